@@ -1,0 +1,100 @@
+//! Lists kept in their canonical encoding, so that nodes pass them on without decoding.
+
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// Items in postcard, back to back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Packed<T> {
+    count: u32,
+    bytes: Bytes,
+    item: PhantomData<fn() -> T>,
+}
+
+impl<T> Default for Packed<T> {
+    fn default() -> Self {
+        Self::from_parts(0, Bytes::new())
+    }
+}
+
+impl<T> Packed<T> {
+    /// Wraps bytes that are known to hold `count` encoded items.
+    pub fn from_parts(count: u32, bytes: Bytes) -> Self {
+        Self { count, bytes, item: PhantomData }
+    }
+
+    /// How many items there are.
+    pub fn len(&self) -> usize {
+        self.count as usize
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// The encoding.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+impl<T: DeserializeOwned> Packed<T> {
+    /// Decodes the items.
+    ///
+    /// # Panics
+    /// If the bytes are damaged. Only nodes pack lists, and links and disks carry checksums.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = T> + '_ {
+        let mut rest = &self.bytes[..];
+        (0..self.count).map(move |_| {
+            let (item, tail) = postcard::take_from_bytes(rest).expect("a packed list holds whole items");
+            rest = tail;
+            item
+        })
+    }
+}
+
+/// Builds a [`Packed`] list.
+#[derive(Debug)]
+pub struct Packer<T> {
+    count: u32,
+    bytes: Vec<u8>,
+    item: PhantomData<fn(T)>,
+}
+
+impl<T> Default for Packer<T> {
+    fn default() -> Self {
+        Self { count: 0, bytes: Vec::new(), item: PhantomData }
+    }
+}
+
+impl<T: Serialize> Packer<T> {
+    /// Appends an item.
+    pub fn push(&mut self, item: &T) {
+        let bytes = std::mem::take(&mut self.bytes);
+        self.bytes = postcard::to_extend(item, bytes).expect("encoding into memory cannot fail");
+        self.count += 1;
+    }
+
+    /// Appends a whole list without decoding it.
+    pub fn append(&mut self, items: &Packed<T>) {
+        self.bytes.extend_from_slice(&items.bytes);
+        self.count += items.count;
+    }
+
+    /// Hands over what was pushed, and starts again.
+    pub fn take(&mut self) -> Packed<T> {
+        Packed::from_parts(std::mem::take(&mut self.count), std::mem::take(&mut self.bytes).into())
+    }
+}
+
+impl<T: Serialize, Item: std::borrow::Borrow<T>> FromIterator<Item> for Packed<T> {
+    fn from_iter<I: IntoIterator<Item = Item>>(items: I) -> Self {
+        let mut packer = Packer::default();
+        items.into_iter().for_each(|item| packer.push(item.borrow()));
+        packer.take()
+    }
+}

@@ -1,0 +1,47 @@
+//! How accounts are divided among machines.
+//!
+//! Accounts fall into a fixed number of *partitions*, each with its own subtree of the state root.
+//! A *shard* is a set of partitions, so the root does not depend on how many shards there are.
+
+use serde::{Deserialize, Serialize};
+
+use crate::AccountId;
+
+/// How many partitions there are, and so the most shards that there can be.
+pub const PARTITIONS: u16 = 256;
+
+impl AccountId {
+    /// Its partition. Runs of 16 accounts go to the partitions in turn.
+    pub fn partition(self) -> u16 {
+        (self.0 >> 4) as u16 % PARTITIONS
+    }
+}
+
+/// The partitions whose number leaves `index` when divided by `count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Shard {
+    /// Which shard this is.
+    pub index: u16,
+    /// How many there are.
+    pub count: u16,
+}
+
+impl Shard {
+    /// All accounts.
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// The shard, of `count`, that holds an account.
+    pub fn of(account: AccountId, count: u16) -> Self {
+        Self { index: account.partition() % count, count }
+    }
+
+    /// Whether it holds an account.
+    pub fn contains(self, account: AccountId) -> bool {
+        account.partition() % self.count == self.index
+    }
+
+    /// Its partitions, in order.
+    pub fn partitions(self) -> impl Iterator<Item = u16> {
+        (self.index..PARTITIONS).step_by(self.count.into())
+    }
+}

@@ -1,0 +1,106 @@
+//! Transactions and their results. docs/transactions.md defines every field.
+//!
+//! The serde form of these types, in postcard, is the canonical encoding that batches are hashed in,
+//! so variants and fields may be appended but never reordered.
+
+#![expect(missing_docs, reason = "docs/transactions.md defines every operation, field and status")]
+
+use keelhaul_rules::Module;
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Amount, AssetId, BrokerId, Date, Listing, Price, RuleId};
+
+/// An operation and the broker that submitted it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    pub by: BrokerId,
+    pub operation: Operation,
+}
+
+/// What a transaction asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    Move(Movement),
+    Atomic(Vec<Movement>),
+    SetAuthority { account: AccountId, broker: BrokerId, allowed: bool },
+    OpenAccounts { first: AccountId, count: u32, broker: BrokerId, class: u8 },
+    ListAsset { asset: AssetId, listing: Box<Listing> },
+    Issue { asset: AssetId, first: AccountId, count: u32, amount: Amount },
+    Retire { asset: AssetId, account: AccountId, amount: Amount },
+    SetPrice { asset: AssetId, price: Price },
+    SetDate { date: Date },
+    SetFrozen { account: AccountId, frozen: bool },
+    InstallRule { rule: RuleId, module: Box<Module> },
+    SetRule { asset: AssetId, rule: RuleId, param: Amount },
+}
+
+/// The five operations that move assets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Movement {
+    Transfer { from: AccountId, to: AccountId, asset: AssetId, amount: Amount },
+    Sweep { from: AccountId, to: AccountId, asset: AssetId, keep: Amount },
+    Trade { buyer: AccountId, seller: AccountId, asset: AssetId, quantity: Amount, price: Price },
+    Subscribe { account: AccountId, asset: AssetId, cash_amount: Amount },
+    Redeem { account: AccountId, asset: AssetId, units: Amount },
+}
+
+/// A transaction's result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub status: Status,
+    pub amount: Amount,
+}
+
+/// Whether a transaction took effect, and if not, the first check that it failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Status {
+    Ok,
+    NotPermitted,
+    AlreadyExists,
+    UnknownAsset,
+    UnknownAccount,
+    UnknownRule,
+    WrongKind,
+    Overflow,
+    InsufficientFunds,
+    DateInPast,
+    Frozen,
+    Matured,
+    OffMarket,
+    TooSmall,
+    RuleDenied,
+    RuleFailed,
+}
+
+impl Transaction {
+    /// The movements that it makes: one, a group's, or none.
+    pub fn movements(&self) -> &[Movement] {
+        match &self.operation {
+            Operation::Move(movement) => std::slice::from_ref(movement),
+            Operation::Atomic(movements) => movements,
+            _ => &[],
+        }
+    }
+}
+
+impl Movement {
+    /// The asset that it names.
+    pub fn asset(&self) -> AssetId {
+        let (Self::Transfer { asset, .. }
+        | Self::Sweep { asset, .. }
+        | Self::Trade { asset, .. }
+        | Self::Subscribe { asset, .. }
+        | Self::Redeem { asset, .. }) = *self;
+        asset
+    }
+
+    /// The one or two accounts that it names.
+    pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
+        let (first, second) = match *self {
+            Self::Transfer { from, to, .. } | Self::Sweep { from, to, .. } => (from, Some(to)),
+            Self::Trade { buyer, seller, .. } => (buyer, Some(seller)),
+            Self::Subscribe { account, .. } | Self::Redeem { account, .. } => (account, None),
+        };
+        std::iter::once(first).chain(second)
+    }
+}

@@ -1,0 +1,57 @@
+//! Ids and quantities, each a type of its own.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! unit {
+    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    )*};
+}
+
+unit! {
+    /// Names an account.
+    AccountId(u32);
+    /// Names an asset.
+    AssetId(u32);
+    /// Names a rule. Rule 0 means none.
+    RuleId(u32);
+    /// Names a broker.
+    BrokerId(u16);
+    /// A whole number of an asset's smallest unit, at most [`Amount::MAX`].
+    Amount(u64);
+    /// Cash units for 1,000,000 units of an asset.
+    Price(u64);
+    /// A transaction's place in the sequence, from 1. As a position, the state after that many.
+    Seq(u64);
+}
+
+impl AccountId {
+    /// The venue's fee account.
+    pub const FEES: Self = Self(0);
+}
+
+impl BrokerId {
+    /// The venue itself.
+    pub const VENUE: Self = Self(0);
+}
+
+impl Amount {
+    /// The largest amount, price and supply.
+    pub const MAX: Self = Self(i64::MAX as u64);
+}
+
+/// Days since 1970-01-01.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Date(pub u32);
+
+/// An asset's name: 1 to 32 printable ASCII characters.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Symbol(pub std::sync::Arc<str>);

@@ -1,0 +1,54 @@
+//! The state, as a transaction sees it.
+//!
+//! Balances are touched in three ways, and a speculating engine treats each differently: an *exact read*
+//! depends on the value, a *predicate* only on which side of a threshold it lies, and a *leg* is a
+//! guarded delta that depends on nothing until it is applied.
+
+use keelhaul_rules::{Arguments, Module, Verdict};
+
+use crate::{Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, RuleId, Write};
+
+/// A movement of one asset between two accounts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leg {
+    /// Who pays.
+    pub from: AccountId,
+    /// Who is paid. It may be the payer.
+    pub to: AccountId,
+    /// In what.
+    pub asset: AssetId,
+    /// How much.
+    pub amount: Amount,
+}
+
+/// Everything that a transaction may ask of the state, or do to it.
+pub trait View {
+    /// The business date.
+    fn date(&self) -> Date;
+    /// An asset's record, if it is listed.
+    fn asset(&self, asset: AssetId) -> Option<&Asset>;
+    /// A rule's module, if it is installed.
+    fn rule(&self, rule: RuleId) -> Option<&Module>;
+    /// An account's record, if it is open.
+    fn account(&self, account: AccountId) -> Option<Account>;
+    /// Whether `broker` was given authority to trade for `account`.
+    fn has_authority(&self, account: AccountId, broker: BrokerId) -> bool;
+    /// An exact read.
+    fn balance(&self, account: AccountId, asset: AssetId) -> Amount;
+    /// A predicate.
+    fn holds(&self, account: AccountId, asset: AssetId, amount: Amount) -> bool {
+        self.balance(account, asset) >= amount
+    }
+    /// Applies a leg if the payer holds enough, and says whether it did.
+    fn try_leg(&mut self, leg: Leg) -> bool;
+    /// Takes back the latest leg that has not been taken back yet.
+    fn undo_leg(&mut self, leg: Leg);
+    /// Makes a change that is not a leg. It is never taken back.
+    fn write(&mut self, write: Write);
+}
+
+/// Where a rule's verdict comes from: running it, or the record of an earlier run.
+pub trait Rules<V: View> {
+    /// The verdict of an installed rule on `view`.
+    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict;
+}

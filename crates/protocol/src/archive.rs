@@ -1,0 +1,163 @@
+//! The conversations with archives: blocks in; state, history and batches out.
+//!
+//! Everything is pulled. A request that cannot be answered yet is held for up to a second, and the asker
+//! turns to another node when it hears nothing.
+
+use bytes::Bytes;
+use keelhaul_clearing::{AccountId, AssetId, Outcome, Packed, Seq, Transaction, Write};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Hash, Shard,
+    log::{Command, LogIndex, StreamId},
+    settle::{BatchNumber, Header},
+};
+
+/// One entry of the log, and all that came of it. Every resolver makes the same block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// Its place in the log.
+    pub index: LogIndex,
+    /// The entry.
+    pub command: Command,
+    /// One for each transaction that was sequenced.
+    pub outcomes: Packed<Outcome>,
+    /// What those changed.
+    pub writes: Packed<Write>,
+}
+
+/// A point in the log, in all three of its measures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// Entries so far.
+    pub index: LogIndex,
+    /// Transactions so far.
+    pub seq: Seq,
+    /// Batches sealed so far.
+    pub batch: BatchNumber,
+}
+
+/// A stretch of the log's effect on one shard. It ends at the first seal that makes a batch, if not sooner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delta {
+    /// Where it ends. If `batch` has grown, it ends exactly at that batch's seal.
+    pub end: Position,
+    /// The writes that touch the shard or the catalog. Ranges may reach outside the shard.
+    pub writes: Packed<Write>,
+}
+
+/// A page of a checkpoint, which is always taken at the seal of a batch whose root is known.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckpointPage {
+    /// Which checkpoint this is. If it is not the one asked for, that one is gone and this is page 0.
+    pub position: Position,
+    /// This page's number.
+    pub page: u32,
+    /// Whether it is the last.
+    pub last: bool,
+    /// Applied to the genesis state, page after page, these give the shard and the catalog.
+    pub writes: Packed<Write>,
+    /// On the last page, for a resolver: the encoded registry.
+    pub registry: Bytes,
+}
+
+/// An executor's part of a batch's state root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardRoots {
+    /// The batch.
+    pub batch: BatchNumber,
+    /// The shard.
+    pub shard: Shard,
+    /// The root of each of its partitions, in order.
+    pub partitions: Vec<Hash>,
+    /// The root of the date, the assets and the rules.
+    pub catalog: Hash,
+}
+
+/// What gateways and posters can ask of an archive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum Lookup {
+    /// Up to `limit` transactions from `from` on, once the archive has reached `min_seq`.
+    /// The answer may stop early at a size limit.
+    History { from: Seq, limit: u32, min_seq: Seq },
+    /// What these numbers of a stream were used for, once the archive has seen them all used.
+    Recall { stream: StreamId, first: u64, count: u32 },
+    /// Up to `limit` finished headers from `from` on, perhaps none.
+    Headers { from: BatchNumber, limit: u32 },
+    /// The header of the batch that holds a transaction, if it is finished.
+    HeaderOf(Seq),
+    /// The partition roots and the catalog root of a recent batch, once it is finished.
+    Roots(BatchNumber),
+}
+
+/// Transactions with consecutive sequence numbers, and their results.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Run {
+    /// The first one's number.
+    pub first: Seq,
+    /// The transactions.
+    pub transactions: Packed<Transaction>,
+    /// One for each.
+    pub outcomes: Packed<Outcome>,
+}
+
+/// The answer to the [`Lookup`] of the same name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "they mirror `Lookup`")]
+pub enum Looked {
+    History(Run),
+    Recall(Vec<Run>),
+    Headers(Vec<Header>),
+    HeaderOf(Option<Header>),
+    Roots(Box<ShardRoots>),
+    /// It was pruned. History is kept from this sequence number on.
+    Pruned(Seq),
+}
+
+/// How far an archive has come.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Holding {
+    /// What it has taken in.
+    pub stored: Position,
+    /// The last block that would survive a loss of power.
+    pub durable: LogIndex,
+    /// The last batch whose header is finished.
+    pub rooted: BatchNumber,
+    /// The size of the transactions that are not yet published, in their canonical encoding.
+    pub backlog_bytes: u64,
+}
+
+/// To or from an archive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum ArchiveMessage {
+    /// Asks a resolver or an archive for the blocks after this one.
+    WantBlocks { after: LogIndex },
+    /// Consecutive blocks. None at all means that the sender no longer has those asked for.
+    Blocks(Vec<Block>),
+    /// Asks for a page of the checkpoint at `index`, or with `None` for page 0 of the newest.
+    /// An archive that has taken none answers with one empty page at the log's start.
+    WantCheckpoint { shard: Shard, index: Option<LogIndex>, page: u32 },
+    /// A page, for that shard.
+    Checkpoint(Shard, CheckpointPage),
+    /// From an executor: what happened to my shard after this entry?
+    WantDeltas { shard: Shard, after: LogIndex },
+    /// Consecutive deltas. None at all means that they are gone, and a checkpoint must be loaded.
+    Deltas { shard: Shard, after: LogIndex, deltas: Vec<Delta> },
+    /// From an executor, unasked when it has hashed a batch, and again on `WantRoots`.
+    Roots(ShardRoots),
+    /// From an archive that lacks a shard's roots from this batch on, to executors.
+    WantRoots(BatchNumber),
+    /// From a gateway to an executor: prove this balance as of the last batch that you hashed.
+    /// Only an executor that holds the account's shard answers.
+    WantProof { id: u64, account: AccountId, asset: AssetId },
+    /// The encoded path from the balance to its partition's root.
+    Proof { id: u64, batch: BatchNumber, path: Bytes },
+    /// A question from a gateway or a poster.
+    Lookup { id: u64, lookup: Lookup },
+    /// Its answer.
+    Looked { id: u64, looked: Looked },
+    /// To gateways, resolvers and the other archives, every 100 ms.
+    Holding(Holding),
+}

@@ -1,0 +1,37 @@
+//! What nodes say to each other, and the shape that every role has.
+//!
+//! Each role is a [`Node`]: a state machine with no sockets, threads or clock of its own. The same code
+//! runs on real machines and in the simulation. Any [`Message`] may be lost, delayed, repeated or
+//! reordered, so whoever needs an answer asks again.
+
+pub mod archive;
+pub mod log;
+mod node;
+pub mod resolve;
+pub mod settle;
+mod topology;
+
+use serde::{Deserialize, Serialize};
+
+pub use node::{Fatal, Io, Node, Report, Time};
+pub use topology::{NodeId, Role, Shard, Topology};
+
+/// A BLAKE3 digest.
+pub type Hash = [u8; 32];
+
+/// Everything that one node can say to another, grouped by conversation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Between the replicas of one log. Only the consensus crate looks inside.
+    Consensus(bytes::Bytes),
+    /// To or from a sequencer.
+    Log(log::LogMessage),
+    /// Between a resolver and a gateway.
+    Resolve(resolve::ResolveMessage),
+    /// To or from an archive.
+    Archive(archive::ArchiveMessage),
+    /// From a poster to gateways and archives.
+    Settled(settle::Settled),
+    /// From every node to every gateway, twice a second.
+    Report(Report),
+}

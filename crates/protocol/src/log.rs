@@ -1,0 +1,120 @@
+//! The log, which is the only truth, and the conversations with its sequencers.
+
+use keelhaul_clearing::{BrokerId, Packed, Transaction};
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, NodeId, settle::BatchNumber};
+
+/// An entry's place in the log, from 1. As a position, the state after that many entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogIndex(pub u64);
+
+impl LogIndex {
+    /// The one after.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// An entry that consensus needed for itself.
+    Nothing,
+    /// Requests from one gateway.
+    Bundle(Bundle),
+    /// Ends the open batch, if it holds any transaction.
+    Seal,
+    /// A challenge of this batch was upheld: no later transaction is taken.
+    Halt(BatchNumber),
+}
+
+/// A gateway's numbered line into the log. Its bundles count once each and in order, so the gateway may
+/// send them again after any doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Channel {
+    /// Where answers go.
+    pub gateway: NodeId,
+    /// Random, and new for each channel.
+    pub nonce: u64,
+    /// An index that was committed before the channel's first bundle was sent.
+    pub opened: LogIndex,
+}
+
+/// The requests that reached a gateway in one instant. An empty one is a read barrier.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bundle {
+    /// Whose it is.
+    pub channel: Channel,
+    /// Its number in the channel, from 0.
+    pub number: u64,
+    /// The requests, in order.
+    pub requests: Vec<Request>,
+}
+
+/// One of a broker's streams.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId {
+    /// The broker whose key was shown.
+    pub broker: BrokerId,
+    /// The broker's name for it.
+    pub name: String,
+}
+
+/// Something that a client asked for, already authenticated and checked for form.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Sequences all of these or none.
+    Submit {
+        /// The stream, and the first transaction's number in it.
+        stream: Option<(StreamId, u64)>,
+        /// The transactions.
+        transactions: Packed<Transaction>,
+    },
+    /// Gives the key with this hash to a broker, or with `None` revokes it.
+    SetKey(Hash, Option<BrokerId>),
+}
+
+/// To or from a sequencer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LogMessage {
+    /// Asks the leader to append. Any other sequencer ignores it, as does a leader whose queue is full.
+    Propose(Command),
+    /// From the leader to a gateway: this bundle is committed.
+    Committed {
+        /// The bundle's channel.
+        channel: Channel,
+        /// Its number.
+        number: u64,
+    },
+    /// From a leader that a majority still follows, to gateways, resolvers and posters: at once on
+    /// election, then every 25 ms.
+    Leading {
+        /// Its Raft term.
+        term: u64,
+        /// The last committed entry.
+        committed: LogIndex,
+    },
+    /// From a resolver, to any sequencer: push me committed entries. It lapses unless repeated in 500 ms.
+    Follow {
+        /// I have everything up to here.
+        have: LogIndex,
+        /// Push nothing beyond this.
+        limit: LogIndex,
+        /// Start again after `have`, as what was pushed beyond it did not arrive.
+        rewind: bool,
+    },
+    /// Committed entries, for a follower.
+    Entries {
+        /// The index of the first.
+        first: LogIndex,
+        /// The entries.
+        commands: Vec<Command>,
+    },
+    /// To a follower that asked for entries which are gone: those up to here were pruned.
+    Pruned(LogIndex),
+    /// From an archive, each second: entries up to here are in my durable checkpoint, and their
+    /// transactions are final. Sequencers prune what a majority of the archives has released.
+    Release(LogIndex),
+}

@@ -1,0 +1,66 @@
+//! The boundary between a role's logic and the world.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Message, NodeId, Topology};
+
+/// Time since this node started. It decides when to try again, and never what is true.
+pub type Time = Duration;
+
+/// A failure that a node cannot work around, such as a failed fsync. The process stops.
+pub type Fatal = std::io::Error;
+
+/// The network, the clock and the dice.
+pub trait Io {
+    /// The time now. It moves during a call, so long work can watch it.
+    fn now(&self) -> Time;
+    /// Sends without waiting. The message is dropped if its link is down or full.
+    fn send(&mut self, to: NodeId, message: Message);
+    /// Starts on their way all messages sent so far. Call it before blocking, as on an fsync.
+    fn flush(&mut self) {}
+    /// A number that an earlier life of this node did not draw.
+    fn random(&mut self) -> u64;
+}
+
+/// One role's logic.
+pub trait Node {
+    /// Takes in one message.
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal>;
+
+    /// Does a short slice of work, and says when to be called again: now, if more is waiting.
+    /// It is also called after every burst of messages.
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal>;
+
+    /// Learns that executors were added or removed.
+    fn reconfigure(&mut self, _topology: &Topology) {}
+
+    /// Describes the node for status pages, metrics and health checks.
+    fn report(&self) -> Report;
+}
+
+/// A node's account of itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Whether it has caught up and does its job.
+    pub ready: bool,
+    /// Whether it leads its role.
+    pub leader: bool,
+    /// Metrics by name. Those that end in `_total` only grow.
+    pub metrics: Vec<(String, u64)>,
+}
+
+impl Report {
+    /// Adds metrics.
+    #[must_use]
+    pub fn with<'a>(mut self, metrics: impl IntoIterator<Item = (&'a str, u64)>) -> Self {
+        self.metrics.extend(metrics.into_iter().map(|(name, value)| (name.to_owned(), value)));
+        self
+    }
+
+    /// One metric, or 0 if the node has none of that name.
+    pub fn metric(&self, name: &str) -> u64 {
+        self.metrics.iter().find(|(known, _)| known == name).map_or(0, |&(_, value)| value)
+    }
+}

@@ -1,0 +1,86 @@
+//! Who is in the cluster.
+
+use std::{fmt, time::Duration};
+
+pub use keelhaul_clearing::Shard;
+use serde::{Deserialize, Serialize};
+
+/// A job that a process does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Talks to brokers.
+    Gateway,
+    /// Keeps the log.
+    Sequencer,
+    /// Settles transactions in sequence order.
+    Resolver,
+    /// Holds a shard, speculates and hashes.
+    Executor,
+    /// Keeps checkpoints, history and the backlog on disk.
+    Archive,
+    /// Carries batches to the base ledger.
+    Poster,
+    /// A replica of the base ledger.
+    Ledger,
+    /// Decides challenges.
+    Referee,
+}
+
+impl Role {
+    /// Every role, in the order that a transaction meets them.
+    pub const ALL: [Self; 8] = [
+        Self::Gateway,
+        Self::Sequencer,
+        Self::Resolver,
+        Self::Executor,
+        Self::Archive,
+        Self::Poster,
+        Self::Ledger,
+        Self::Referee,
+    ];
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// Names a node, as in `executor-7`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId {
+    /// Its job.
+    pub role: Role,
+    /// Its number among the nodes of that role, from 0.
+    pub index: u16,
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{}-{}", self.role, self.index))
+    }
+}
+
+/// What every node knows about the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Topology {
+    /// Every node, in order.
+    pub nodes: Vec<NodeId>,
+    /// How many shards the executors divide the accounts into.
+    pub shards: u16,
+    /// The base ledger's slot, which is also its latency.
+    pub slot: Duration,
+}
+
+impl Topology {
+    /// The nodes of one role.
+    pub fn of(&self, role: Role) -> impl Iterator<Item = NodeId> + Clone + '_ {
+        self.nodes.iter().copied().filter(move |node| node.role == role)
+    }
+
+    /// How often a batch is sealed.
+    pub fn batch_period(&self) -> Duration {
+        self.slot / 6
+    }
+}

@@ -1,0 +1,23 @@
+//! Disks, real and simulated.
+
+use std::io;
+
+/// One node's folder of files. Nothing is durable until it has been synced.
+pub trait Disk: Send {
+    /// The names of all files, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// A file's length.
+    fn length(&mut self, name: &str) -> io::Result<u64>;
+    /// Reads `length` bytes, or fewer where the file ends.
+    fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+    /// Writes at an offset, creating the file if need be.
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Cuts a file short.
+    fn truncate(&mut self, name: &str, length: u64) -> io::Result<()>;
+    /// Makes a file's name and contents durable.
+    fn sync(&mut self, name: &str) -> io::Result<()>;
+    /// Renames a file atomically and durably, replacing any other of that name.
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
+    /// Deletes a file, if it exists.
+    fn remove(&mut self, name: &str) -> io::Result<()>;
+}
