@@ -1,0 +1,176 @@
+//! The fold over the log that gives out sequence numbers and drops repeats.
+//!
+//! Sequencers only order commands. What a command *means* is decided here, from the log alone, so every
+//! resolver and archive reaches the same decision without talking. Repeats are dropped twice over: a
+//! gateway's bundles by their number in its channel, and a broker's requests by their number in its stream.
+
+mod channels;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
+use keelhaul_protocol::{
+    Hash,
+    archive::Position,
+    log::{Bundle, Command, LogIndex, Request, StreamId},
+    resolve::Disposition,
+    settle::BatchNumber,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::channels::Channels;
+
+/// A stream is remembered for ever, so each broker has only so many.
+pub const STREAMS_PER_BROKER_MAX: u32 = 65_536;
+
+/// What one entry of the log amounts to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Admitted {
+    /// Nothing to execute or answer: a repeated or early bundle, an empty batch, a halt.
+    Nothing,
+    /// A bundle that counts, with what became of each request.
+    Bundle(Vec<Disposition>),
+    /// The end of this batch.
+    Sealed(BatchNumber),
+}
+
+impl Admitted {
+    /// The transactions of `command` that got sequence numbers: each request's, with its first number.
+    pub fn sequenced<'a>(
+        &'a self,
+        command: &'a Command,
+    ) -> impl Iterator<Item = (Seq, &'a Packed<Transaction>)> {
+        let (requests, dispositions) = match (command, self) {
+            (Command::Bundle(bundle), Self::Bundle(dispositions)) => {
+                (&bundle.requests[..], &dispositions[..])
+            }
+            _ => (&[][..], &[][..]),
+        };
+        requests.iter().zip(dispositions).filter_map(|pair| match pair {
+            (Request::Submit { transactions, .. }, Disposition::Sequenced { first, .. }) => {
+                Some((*first, transactions))
+            }
+            _ => None,
+        })
+    }
+}
+
+/// All that the log so far says, short of executing it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registry {
+    position: Position,
+    /// The last transaction of the last batch.
+    sealed: Seq,
+    halted: Option<BatchNumber>,
+    channels: Channels,
+    /// Each stream's next number.
+    streams: BTreeMap<StreamId, u64>,
+    stream_counts: BTreeMap<BrokerId, u32>,
+    keys: BTreeMap<Hash, Option<BrokerId>>,
+    keys_version: u64,
+}
+
+impl Registry {
+    /// Takes in the next entry of the log.
+    ///
+    /// # Panics
+    /// If it is not the next.
+    pub fn admit(&mut self, index: LogIndex, command: &Command) -> Admitted {
+        assert_eq!(index, self.position.index.next(), "the log is read in order, without gaps");
+        self.position.index = index;
+        match command {
+            Command::Bundle(bundle) => self.admit_bundle(index, bundle),
+            Command::Seal if self.position.seq > self.sealed => {
+                self.sealed = self.position.seq;
+                self.position.batch.0 += 1;
+                Admitted::Sealed(self.position.batch)
+            }
+            Command::Halt(batch) => {
+                self.halted.get_or_insert(*batch);
+                Admitted::Nothing
+            }
+            Command::Seal | Command::Nothing => Admitted::Nothing,
+        }
+    }
+
+    fn admit_bundle(&mut self, index: LogIndex, bundle: &Bundle) -> Admitted {
+        if !self.channels.accept(bundle.channel, bundle.number, index) {
+            return Admitted::Nothing;
+        }
+        Admitted::Bundle(bundle.requests.iter().map(|request| self.admit_request(request)).collect())
+    }
+
+    fn admit_request(&mut self, request: &Request) -> Disposition {
+        match request {
+            Request::Submit { stream, transactions } => {
+                self.submit(stream.as_ref(), transactions.len() as u32)
+            }
+            Request::SetKey(hash, broker) => {
+                self.keys.insert(*hash, *broker);
+                self.keys_version += 1;
+                Disposition::KeySet
+            }
+        }
+    }
+
+    fn submit(&mut self, stream: Option<&(StreamId, u64)>, count: u32) -> Disposition {
+        let known = stream.and_then(|(id, _)| self.streams.get_mut(id));
+        let next = known.as_deref().copied().unwrap_or(1);
+        // A repeat comes before the halt, so that a broker can still learn what it was told before.
+        match stream {
+            Some(&(_, first)) if first < next => return Disposition::Repeat { next },
+            _ if self.halted.is_some() => return Disposition::Halted,
+            Some(&(_, first)) if first > next => return Disposition::OutOfOrder { next },
+            _ => {}
+        }
+        if let Some(next) = known {
+            *next += u64::from(count);
+        } else if let Some((id, _)) = stream {
+            let opened = self.stream_counts.entry(id.broker).or_default();
+            if *opened == STREAMS_PER_BROKER_MAX {
+                return Disposition::TooManyStreams;
+            }
+            *opened += 1;
+            self.streams.insert(id.clone(), next + u64::from(count));
+        }
+        let first = Seq(self.position.seq.0 + 1);
+        self.position.seq.0 += u64::from(count);
+        Disposition::Sequenced { first, count }
+    }
+
+    /// How much of the log it has taken in.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The number that a stream expects next.
+    pub fn stream_next(&self, stream: &StreamId) -> u64 {
+        self.streams.get(stream).copied().unwrap_or(1)
+    }
+
+    /// The batch whose challenge was upheld.
+    pub fn halted(&self) -> Option<BatchNumber> {
+        self.halted
+    }
+
+    /// Grows with every change to the keys.
+    pub fn keys_version(&self) -> u64 {
+        self.keys_version
+    }
+
+    /// Each key that was ever set: its hash, and its broker unless it is revoked.
+    pub fn keys(&self) -> Vec<(Hash, Option<BrokerId>)> {
+        self.keys.iter().map(|(&hash, &broker)| (hash, broker)).collect()
+    }
+
+    /// Its bytes in a checkpoint.
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("encoding into memory cannot fail").into()
+    }
+
+    /// Reads what [`Self::encode`] wrote. No bytes at all stand for the start of the log.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        if bytes.is_empty() { Some(Self::default()) } else { postcard::from_bytes(bytes).ok() }
+    }
+}

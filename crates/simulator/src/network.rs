@@ -1,0 +1,88 @@
+//! What happens to a message on its way.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use keelhaul_protocol::{Message, NodeId};
+use rand::Rng;
+
+/// The conditions on every link.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Weather {
+    /// The least time that a message takes.
+    pub delay: Duration,
+    /// A random extra of up to this much, which lets messages pass each other.
+    pub jitter: Duration,
+    /// The chance that a message is lost.
+    pub loss: f64,
+    /// The chance that it arrives twice.
+    pub repeat: f64,
+    /// The chance that it is held up for as long as half a second.
+    pub straggle: f64,
+}
+
+impl Weather {
+    /// A 2 ms round trip, in order and without loss.
+    pub const CALM: Self = Self {
+        delay: Duration::from_millis(1),
+        jitter: Duration::ZERO,
+        loss: 0.0,
+        repeat: 0.0,
+        straggle: 0.0,
+    };
+
+    /// Messages delayed, lost, repeated and reordered.
+    pub const ROUGH: Self =
+        Self { jitter: Duration::from_millis(4), loss: 0.02, repeat: 0.03, straggle: 0.01, ..Self::CALM };
+}
+
+const STRAGGLE_MAX: Duration = Duration::from_millis(500);
+
+/// A test's ruling on one message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// The weather decides.
+    Pass,
+    /// It is lost.
+    Drop,
+    /// It takes this much longer.
+    Delay(Duration),
+}
+
+pub(crate) type Filter = Box<dyn FnMut(NodeId, NodeId, &Message) -> Fate>;
+
+pub(crate) struct Network {
+    pub weather: Weather,
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
+    pub filter: Filter,
+}
+
+impl Network {
+    pub fn calm() -> Self {
+        Self { weather: Weather::CALM, cuts: BTreeSet::new(), filter: Box::new(|_, _, _| Fate::Pass) }
+    }
+
+    /// How long each copy of a message takes. There may be none, one or two.
+    pub fn delays(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        message: &Message,
+        rng: &mut impl Rng,
+    ) -> Vec<Duration> {
+        let weather = self.weather;
+        let extra = match (self.filter)(from, to, message) {
+            Fate::Pass => Duration::ZERO,
+            Fate::Delay(extra) => extra,
+            Fate::Drop => return Vec::new(),
+        };
+        if self.cuts.contains(&(from, to)) || rng.random_bool(weather.loss) {
+            return Vec::new();
+        }
+        let copies = 1 + usize::from(rng.random_bool(weather.repeat));
+        let draw = |_| {
+            let spread = if rng.random_bool(weather.straggle) { STRAGGLE_MAX } else { weather.jitter };
+            weather.delay + extra + spread.mul_f64(rng.random())
+        };
+        (0..copies).map(draw).collect()
+    }
+}

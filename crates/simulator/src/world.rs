@@ -1,0 +1,282 @@
+//! The event loop.
+
+use std::{
+    any::Any,
+    cell::Cell,
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::network::{Fate, Network, Weather};
+
+/// What one call to `advance` takes, so that a node that always has work does not stop the clock.
+const TURN: Duration = Duration::from_micros(100);
+/// What one look at the clock takes, so that a loop that watches it ends.
+const GLANCE: Duration = Duration::from_micros(1);
+/// How many messages wait for a paused node, as in its sockets' buffers.
+const INBOX_MAX: usize = 4096;
+
+trait Simulated: Node + Any {}
+impl<T: Node + Any> Simulated for T {}
+
+struct Process {
+    node: Box<dyn Simulated>,
+    /// Its clock reads the world's, less `born`, plus `jumped`.
+    born: Time,
+    jumped: Duration,
+    paused: bool,
+    turn: Duration,
+    inbox: VecDeque<(NodeId, Message)>,
+    /// The one `Wake` event that counts.
+    wake: Option<Time>,
+    busy_until: Time,
+}
+
+enum Event {
+    Deliver { from: NodeId, to: NodeId, message: Box<Message> },
+    Wake(NodeId),
+}
+
+struct Port<'a> {
+    now: Cell<Time>,
+    sent: Vec<(NodeId, Message)>,
+    rng: &'a mut ChaCha8Rng,
+}
+
+impl Io for Port<'_> {
+    fn now(&self) -> Time {
+        self.now.replace(self.now.get() + GLANCE)
+    }
+
+    fn send(&mut self, to: NodeId, message: Message) {
+        self.sent.push((to, message));
+    }
+
+    fn random(&mut self) -> u64 {
+        self.rng.random()
+    }
+}
+
+/// Nodes, the network between them, and time.
+pub struct World {
+    now: Time,
+    rng: ChaCha8Rng,
+    network: Network,
+    processes: BTreeMap<NodeId, Process>,
+    events: BTreeMap<(Time, u64), Event>,
+    events_made: u64,
+    failures: Vec<(NodeId, Fatal)>,
+}
+
+impl World {
+    /// An empty world in calm weather.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            now: Time::ZERO,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            network: Network::calm(),
+            processes: BTreeMap::new(),
+            events: BTreeMap::new(),
+            events_made: 0,
+            failures: Vec::new(),
+        }
+    }
+
+    /// The time since the world began.
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// The seeded dice, for a test's own choices.
+    pub fn rng(&mut self) -> &mut ChaCha8Rng {
+        &mut self.rng
+    }
+
+    /// A number that two runs share only if they went alike.
+    pub fn fingerprint(&self) -> u128 {
+        self.rng.get_word_pos() << 64 | u128::from(self.events_made)
+    }
+
+    /// Starts a node with its clock at zero, in place of any that had its name.
+    pub fn start(&mut self, id: NodeId, node: impl Node + Any) {
+        let process = Process {
+            node: Box::new(node),
+            born: self.now,
+            jumped: Duration::ZERO,
+            paused: false,
+            turn: TURN,
+            inbox: VecDeque::new(),
+            wake: None,
+            busy_until: self.now,
+        };
+        self.processes.insert(id, process);
+        self.wake(id, self.now);
+    }
+
+    /// Ends a node at once.
+    pub fn kill(&mut self, id: NodeId) {
+        self.processes.remove(&id);
+    }
+
+    /// Whether a node was started, and has been neither killed nor stopped by a fatal error.
+    pub fn is_up(&self, id: NodeId) -> bool {
+        self.processes.contains_key(&id)
+    }
+
+    /// Freezes or wakes a node. Its clock runs on and its messages wait.
+    pub fn set_paused(&mut self, id: NodeId, paused: bool) {
+        self.adjust(id, |process| process.paused = paused);
+    }
+
+    /// Makes every turn of a node take this long, or with `None` no longer than usual.
+    pub fn set_slow(&mut self, id: NodeId, turn: Option<Duration>) {
+        self.adjust(id, |process| process.turn = turn.unwrap_or(TURN));
+    }
+
+    /// Moves one node's clock ahead.
+    pub fn jump_clock(&mut self, id: NodeId, by: Duration) {
+        self.adjust(id, |process| process.jumped += by);
+    }
+
+    /// Sets the conditions on every link.
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.network.weather = weather;
+    }
+
+    /// Shows every message to `filter` as it is sent, even one to a node that does not exist.
+    pub fn set_filter(&mut self, filter: impl FnMut(NodeId, NodeId, &Message) -> Fate + 'static) {
+        self.network.filter = Box::new(filter);
+    }
+
+    /// Loses all that one node sends to another.
+    pub fn cut(&mut self, from: NodeId, to: NodeId) {
+        self.network.cuts.insert((from, to));
+    }
+
+    /// Mends every cut.
+    pub fn heal(&mut self) {
+        self.network.cuts.clear();
+    }
+
+    /// Sends a message in any node's name.
+    pub fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
+        for delay in self.network.delays(from, to, &message, &mut self.rng) {
+            self.schedule(self.now + delay, Event::Deliver { from, to, message: Box::new(message.clone()) });
+        }
+    }
+
+    /// Looks at a node, if it is up and is a `T`.
+    pub fn node<T: Any>(&self, id: NodeId) -> Option<&T> {
+        (self.processes.get(&id)?.node.as_ref() as &dyn Any).downcast_ref()
+    }
+
+    /// A node's account of itself, if it is up.
+    pub fn report(&self, id: NodeId) -> Option<Report> {
+        Some(self.processes.get(&id)?.node.report())
+    }
+
+    /// Calls into a node as its process would, if it is up, not paused, and a `T`.
+    pub fn call<T: Any, R>(&mut self, id: NodeId, call: impl FnOnce(&mut T, &mut dyn Io) -> R) -> Option<R> {
+        let result = self.enter(id, |process, io| {
+            (process.node.as_mut() as &mut dyn Any).downcast_mut().map(|node| call(node, io))
+        });
+        self.wake(id, self.now);
+        result.flatten()
+    }
+
+    /// The fatal errors that have stopped nodes since this was last asked.
+    pub fn take_failures(&mut self) -> Vec<(NodeId, Fatal)> {
+        std::mem::take(&mut self.failures)
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end) {
+            self.now = entry.key().0;
+            match entry.remove() {
+                Event::Deliver { from, to, message } => self.adjust(to, |process| {
+                    if process.inbox.len() < INBOX_MAX {
+                        process.inbox.push_back((from, *message));
+                    }
+                }),
+                Event::Wake(id) => self.turn(id),
+            }
+        }
+        self.now = end;
+    }
+
+    /// Lets time pass, asking every millisecond, until `done` says yes. False if `patience` ran out first.
+    #[must_use]
+    pub fn run_until(&mut self, patience: Duration, mut done: impl FnMut(&mut Self) -> bool) -> bool {
+        let end = self.now + patience;
+        while !done(self) {
+            if self.now >= end {
+                return false;
+            }
+            self.run_for(Duration::from_millis(1));
+        }
+        true
+    }
+
+    fn schedule(&mut self, at: Time, event: Event) {
+        self.events_made += 1;
+        self.events.insert((at, self.events_made), event);
+    }
+
+    fn adjust(&mut self, id: NodeId, change: impl FnOnce(&mut Process)) {
+        if let Some(process) = self.processes.get_mut(&id) {
+            change(process);
+            self.wake(id, self.now);
+        }
+    }
+
+    fn wake(&mut self, id: NodeId, at: Time) {
+        let Some(process) = self.processes.get_mut(&id) else { return };
+        let at = at.max(process.busy_until);
+        if process.wake.is_none_or(|planned| at < planned) {
+            process.wake = Some(at);
+            self.schedule(at, Event::Wake(id));
+        }
+    }
+
+    fn enter<R>(&mut self, id: NodeId, work: impl FnOnce(&mut Process, &mut dyn Io) -> R) -> Option<R> {
+        let process = self.processes.get_mut(&id).filter(|process| !process.paused)?;
+        let now = Cell::new(self.now - process.born + process.jumped);
+        let mut port = Port { now, sent: Vec::new(), rng: &mut self.rng };
+        let result = work(process, &mut port);
+        // Glances are kept, so that the node's clock never goes back.
+        process.jumped = port.now.get() - (self.now - process.born);
+        for (to, message) in port.sent {
+            self.send(id, to, message);
+        }
+        Some(result)
+    }
+
+    fn turn(&mut self, id: NodeId) {
+        let now = self.now;
+        let Some(process) = self.processes.get_mut(&id).filter(|process| process.wake == Some(now)) else {
+            return;
+        };
+        process.wake = None;
+        let sleep = self.enter(id, |process, io| {
+            process.busy_until = now + process.turn;
+            while let Some((from, message)) = process.inbox.pop_front() {
+                process.node.receive(from, message, io)?;
+            }
+            Ok(process.node.advance(io)?.saturating_sub(io.now()))
+        });
+        match sleep {
+            Some(Ok(sleep)) => self.wake(id, now.saturating_add(sleep)),
+            Some(Err(error)) => {
+                self.kill(id);
+                self.failures.push((id, error));
+            }
+            None => {}
+        }
+    }
+}
