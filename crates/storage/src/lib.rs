@@ -1,8 +1,20 @@
-//! Disks, real and simulated.
+//! Disks, real and simulated, and checksummed [`record`]s on them.
+//!
+//! A role reaches its files only through [`Disk`], so the same code runs on a [`FileDisk`] and on a
+//! [`SimulatedDisk`] that loses power, fills up and flips bits on demand.
+
+mod file;
+pub mod record;
+mod simulated;
 
 use std::io;
 
+pub use file::FileDisk;
+pub use simulated::{DiskImage, SimulatedDisk};
+
 /// One node's folder of files. Nothing is durable until it has been synced.
+///
+/// Only `write` creates a file, and only `remove` accepts a missing one: the rest fail with `NotFound`.
 pub trait Disk: Send {
     /// The names of all files, sorted.
     fn list(&self) -> io::Result<Vec<String>>;
@@ -18,6 +30,6 @@ pub trait Disk: Send {
     fn sync(&mut self, name: &str) -> io::Result<()>;
     /// Renames a file atomically and durably, replacing any other of that name.
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
-    /// Deletes a file, if it exists.
+    /// Deletes a file, if it exists. It may be back after a loss of power.
     fn remove(&mut self, name: &str) -> io::Result<()>;
 }

@@ -1,0 +1,113 @@
+//! A [`Disk`] that is a real folder.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use crate::Disk;
+
+/// Far below the usual limit of 1,024 descriptors, which sockets share.
+const OPEN_FILES_MAX: usize = 64;
+
+/// A folder on this machine, locked against other processes.
+#[derive(Debug)]
+pub struct FileDisk {
+    path: PathBuf,
+    folder: File,
+    open: BTreeMap<String, File>,
+    /// Whether the folder may hold a name that is not durable yet.
+    names_changed: bool,
+}
+
+impl FileDisk {
+    /// Opens the folder, creating it if need be.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        fs::create_dir_all(&path)?;
+        let path = path.as_ref().canonicalize()?;
+        let folder = File::open(&path)?;
+        if let Err(error) = folder.try_lock() {
+            let reason = format!("cannot lock {}: {error}. Is another node using it?", path.display());
+            return Err(io::Error::new(io::ErrorKind::ResourceBusy, reason));
+        }
+        if let Some(parent) = path.parent() {
+            File::open(parent)?.sync_all()?;
+        }
+        Ok(Self { path, folder, open: BTreeMap::new(), names_changed: true })
+    }
+
+    fn file(&mut self, name: &str, create: bool) -> io::Result<&File> {
+        if !self.open.contains_key(name) {
+            let path = self.path.join(name);
+            self.names_changed |= create && !path.exists();
+            let file = File::options().read(true).write(true).create(create).truncate(false).open(path)?;
+            if self.open.len() == OPEN_FILES_MAX {
+                self.open.pop_first();
+            }
+            self.open.insert(name.to_owned(), file);
+        }
+        Ok(&self.open[name])
+    }
+}
+
+impl Disk for FileDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn length(&mut self, name: &str) -> io::Result<u64> {
+        Ok(self.file(name, false)?.metadata()?.len())
+    }
+
+    fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let available = self.length(name)?.saturating_sub(offset);
+        let mut bytes = vec![0; available.min(length as u64) as usize];
+        self.file(name, false)?.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file(name, true)?.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
+        self.file(name, false)?.set_len(length)
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        self.file(name, false)?.sync_data()?;
+        if std::mem::take(&mut self.names_changed) {
+            self.folder.sync_all()?;
+        }
+        Ok(())
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))?;
+        self.open.remove(from);
+        self.open.remove(to);
+        self.folder.sync_all()
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        match self.file(name, false) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            other => other?,
+        };
+        let file = self.open.remove(name);
+        fs::remove_file(self.path.join(name))?;
+        // The kernel frees a file's blocks at its last close, which for a large file is slow.
+        std::thread::Builder::new().spawn(move || drop(file)).map(drop)
+    }
+}

@@ -1,0 +1,244 @@
+//! A [`Disk`] in memory that fails in the ways real ones do.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::Disk;
+
+/// The unit in which an unsynced write survives or is lost. It is smaller than any real sector, so that
+/// the short writes of tests tear too.
+const SECTOR_BYTES: usize = 64;
+
+#[derive(Clone, Debug)]
+enum Change {
+    Write { offset: usize, bytes: Vec<u8> },
+    Truncate(usize),
+}
+
+impl Change {
+    fn apply(&self, contents: &mut Vec<u8>) {
+        match self {
+            Self::Write { offset, bytes } => write_at(contents, *offset, bytes),
+            Self::Truncate(length) => contents.resize(*length, 0),
+        }
+    }
+
+    /// Applies none, some or all of the change.
+    fn tear(&self, contents: &mut Vec<u8>, dice: &mut ChaCha8Rng) {
+        match (dice.random_range(0..3), self) {
+            (0, _) => {}
+            (1, Self::Write { offset, bytes }) => {
+                for (number, sector) in bytes.chunks(SECTOR_BYTES).enumerate() {
+                    if dice.random() {
+                        write_at(contents, offset + number * SECTOR_BYTES, sector);
+                    }
+                }
+            }
+            _ => self.apply(contents),
+        }
+    }
+}
+
+fn write_at(contents: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    let end = offset + bytes.len();
+    contents.resize(contents.len().max(end), 0);
+    contents[offset..end].copy_from_slice(bytes);
+}
+
+#[derive(Clone, Debug, Default)]
+struct File {
+    /// What a read sees.
+    contents: Vec<u8>,
+    /// What was last synced, if the file ever was.
+    durable: Option<Vec<u8>>,
+    unsynced: Vec<Change>,
+}
+
+impl File {
+    fn change(&mut self, change: Change) {
+        change.apply(&mut self.contents);
+        self.unsynced.push(change);
+    }
+
+    fn after_power_loss(self, dice: &mut ChaCha8Rng) -> Option<Self> {
+        let mut contents = self.durable.or_else(|| dice.random::<bool>().then(Vec::new))?;
+        self.unsynced.iter().for_each(|change| change.tear(&mut contents, dice));
+        Some(Self { durable: Some(contents.clone()), contents, unsynced: Vec::new() })
+    }
+}
+
+/// A copy of a [`SimulatedDisk`], as a backup would make.
+#[derive(Clone, Debug, Default)]
+pub struct DiskImage(BTreeMap<String, File>);
+
+#[derive(Debug, Default)]
+struct Device {
+    files: BTreeMap<String, File>,
+    failing_syncs: bool,
+    full: bool,
+    syncs: u64,
+    bytes_read: u64,
+}
+
+impl Device {
+    fn file(&mut self, name: &str) -> io::Result<&mut File> {
+        self.files.get_mut(name).ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, name))
+    }
+}
+
+/// A handle to a disk in memory. Clones share the disk, so a test keeps one and gives another to a node.
+#[derive(Clone, Debug, Default)]
+pub struct SimulatedDisk(Arc<Mutex<Device>>);
+
+impl SimulatedDisk {
+    /// An empty disk.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Drops, tears or keeps each unsynced write, as the seed decides.
+    pub fn lose_power(&self, seed: u64) {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let files = &mut self.device().files;
+        *files = std::mem::take(files)
+            .into_iter()
+            .filter_map(|(name, file)| Some((name, file.after_power_loss(&mut dice)?)))
+            .collect();
+    }
+
+    /// Deletes everything.
+    pub fn wipe(&self) {
+        self.device().files.clear();
+    }
+
+    /// Copies the disk as it is now.
+    pub fn snapshot(&self) -> DiskImage {
+        DiskImage(self.device().files.clone())
+    }
+
+    /// Goes back to a copy.
+    pub fn restore(&self, image: &DiskImage) {
+        self.device().files = image.0.clone();
+    }
+
+    /// Flips one bit, drawn evenly from all that are stored, and names its file.
+    pub fn flip_bit(&self, seed: u64) -> Option<String> {
+        let bits = self.used_bytes() * 8;
+        let mut bit = (bits > 0).then(|| ChaCha8Rng::seed_from_u64(seed).random_range(0..bits))?;
+        for name in self.list().ok()? {
+            let bits = self.device().files[&name].contents.len() as u64 * 8;
+            if bit < bits {
+                self.flip_bit_in(&name, bit);
+                return Some(name);
+            }
+            bit -= bits;
+        }
+        None
+    }
+
+    /// Flips the given bit of a file, if it has one.
+    pub fn flip_bit_in(&self, name: &str, bit: u64) {
+        let mut device = self.device();
+        let Ok(file) = device.file(name) else { return };
+        for copy in [Some(&mut file.contents), file.durable.as_mut()].into_iter().flatten() {
+            if let Some(byte) = copy.get_mut((bit / 8) as usize) {
+                *byte ^= 1 << (bit % 8);
+            }
+        }
+    }
+
+    /// Makes every sync fail, or work again.
+    pub fn fail_syncs(&self, failing: bool) {
+        self.device().failing_syncs = failing;
+    }
+
+    /// Makes every write that needs more room fail, or work again.
+    pub fn set_full(&self, full: bool) {
+        self.device().full = full;
+    }
+
+    /// The length of all files together.
+    pub fn used_bytes(&self) -> u64 {
+        self.device().files.values().map(|file| file.contents.len() as u64).sum()
+    }
+
+    /// How many syncs there have been, so that a simulation can charge time for them.
+    pub fn syncs(&self) -> u64 {
+        self.device().syncs
+    }
+
+    /// How much has been read.
+    pub fn bytes_read(&self) -> u64 {
+        self.device().bytes_read
+    }
+
+    fn device(&self) -> MutexGuard<'_, Device> {
+        self.0.lock().expect("nothing panics while it holds the disk")
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.device().files.keys().cloned().collect())
+    }
+
+    fn length(&mut self, name: &str) -> io::Result<u64> {
+        Ok(self.device().file(name)?.contents.len() as u64)
+    }
+
+    fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut device = self.device();
+        let rest = device.file(name)?.contents.get(offset as usize..).unwrap_or_default();
+        let bytes = rest[..length.min(rest.len())].to_vec();
+        device.bytes_read += bytes.len() as u64;
+        Ok(bytes)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut device = self.device();
+        let full = device.full;
+        let file = device.files.entry(name.to_owned()).or_default();
+        if full && offset as usize + bytes.len() > file.contents.len() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        file.change(Change::Write { offset: offset as usize, bytes: bytes.to_vec() });
+        Ok(())
+    }
+
+    fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
+        self.device().file(name)?.change(Change::Truncate(length as usize));
+        Ok(())
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        let mut device = self.device();
+        if device.failing_syncs {
+            return Err(io::Error::other("simulated failure of fsync"));
+        }
+        device.syncs += 1;
+        let file = device.file(name)?;
+        let durable = file.durable.get_or_insert_default();
+        file.unsynced.drain(..).for_each(|change| change.apply(durable));
+        Ok(())
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        let mut device = self.device();
+        let mut file = std::mem::take(device.file(from)?);
+        file.durable.get_or_insert_default();
+        device.files.remove(from);
+        device.files.insert(to.to_owned(), file);
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        self.device().files.remove(name);
+        Ok(())
+    }
+}
