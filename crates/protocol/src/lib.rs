@@ -5,6 +5,7 @@
 //! reordered, so whoever needs an answer asks again.
 
 pub mod archive;
+pub mod ledger;
 pub mod log;
 mod node;
 pub mod resolve;
@@ -32,6 +33,8 @@ pub enum Message {
     Archive(archive::ArchiveMessage),
     /// From a poster to gateways and archives.
     Settled(settle::Settled),
+    /// To or from the base ledger.
+    Ledger(ledger::LedgerMessage),
     /// From every node to every gateway, twice a second.
     Report(Report),
 }

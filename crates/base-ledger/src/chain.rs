@@ -1,0 +1,168 @@
+//! The ledger's rules, as a pure state machine.
+//!
+//! Time is a count of slots. An entry's slot decides everything about it:
+//!
+//! ```text
+//! slot:     ... s-2 | s-1   s  | s+1  s+2 ...        s is running
+//! entries:    final |  recent  | pending
+//! ```
+//!
+//! An append waits out the running slot and one whole slot more. A rewrite takes recent entries, of which
+//! there are two at most. Empty slots bury an entry as well as full ones do, so an idle chain becomes final
+//! without growing, and as the slot never goes back, neither does finality.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use keelhaul_protocol::ledger::{
+    Answer, Append, Author, ENTRY_BYTES_MAX, Entry, Head, Height, Link, PAGE_ENTRIES_MAX, Rejection, Reply,
+    Request, Rewrite,
+};
+
+use crate::board::Board;
+
+/// An entry is final once this many later slots have begun.
+const FINALITY_SLOTS: u64 = 2;
+/// The running slot is partly gone, so a full slot of latency ends when the second after it begins.
+const LATENCY_SLOTS: u64 = 2;
+/// Two pending appends use every slot. The rest is slack for a poster that works ahead.
+const PENDING_MAX: usize = 4;
+
+/// The chain and its notice board.
+#[derive(Clone, Debug, Default)]
+pub struct Chain {
+    /// The final entries that have not been handed over, the recent ones and the pending ones.
+    entries: VecDeque<(Link, Entry)>,
+    finalized: Link,
+    slot: u64,
+    revision: u64,
+    rewrites: u64,
+    board: Board,
+}
+
+impl Chain {
+    /// Serves any request. In the answer, `slot_left_ms` is 0, as a chain has no clock.
+    pub fn serve(&mut self, author: Author, request: Request) -> Answer {
+        let reply = match request {
+            Request::Head => Ok(Reply::Head),
+            Request::Entries { from, limit, pending } => Ok(Reply::Entries(self.page(from, limit, pending))),
+            Request::Notes { from, limit } => Ok(Reply::Notes(self.board.page(from, limit))),
+            Request::Append(_) | Request::Rewrite(_) if author != Author::Venue => Err(Rejection::Forbidden),
+            Request::Append(append) => self.append(append).map(Reply::Accepted),
+            Request::Rewrite(rewrite) => self.rewrite(rewrite).map(Reply::Rewritten),
+            Request::Post { body, stamp } => self.post(author, body, stamp).map(Reply::Posted),
+        };
+        Answer { head: self.head(), reply: reply.unwrap_or_else(Reply::Rejected) }
+    }
+
+    /// Accepts the venue's next entry as pending.
+    pub fn append(&mut self, append: Append) -> Result<Link, Rejection> {
+        self.check_append(&append)?;
+        let Append { height, parent, payload } = append;
+        let slot = (self.slot + LATENCY_SLOTS).max(self.head().tip().slot + 1);
+        self.revision += 1;
+        Ok(self.push(Entry { height, parent, slot, author: Author::Venue, payload }))
+    }
+
+    /// Begins the next slot: includes the append that is due, and finalizes what is now deep enough.
+    pub fn tick(&mut self) {
+        self.pass_slots(1);
+    }
+
+    /// Ticks `count` times.
+    pub fn pass_slots(&mut self, count: u64) {
+        self.slot += count;
+        self.revision += 1;
+        let buried = self.unsettled().take_while(|link| link.slot + FINALITY_SLOTS <= self.slot).last();
+        self.finalized = buried.unwrap_or(self.finalized);
+    }
+
+    /// Takes up to `depth` recent entries, and with them all that is pending. Says how many it took.
+    pub fn rewrite(&mut self, rewrite: Rewrite) -> Result<u8, Rejection> {
+        if !(1..=FINALITY_SLOTS).contains(&rewrite.depth.into()) {
+            return Err(Rejection::BadDepth);
+        }
+        let Head { recent, pending, .. } = self.head();
+        let taken = &recent[recent.len().saturating_sub(rewrite.depth.into())..];
+        if taken.is_empty() {
+            return Ok(0);
+        }
+        self.entries.truncate(self.entries.len() - taken.len() - pending.len());
+        self.rewrites += 1;
+        self.revision += 1;
+        for &Link { height, slot, .. } in taken.iter().filter(|_| rewrite.replace) {
+            let payload = Bytes::from(format!("filler of rewrite {}", self.rewrites));
+            let parent = self.head().tip().hash;
+            self.push(Entry { height, parent, slot, author: Author::Public, payload });
+        }
+        Ok(taken.len() as u8)
+    }
+
+    /// Posts a note and gives its number.
+    pub fn post(&mut self, author: Author, body: Bytes, stamp: u64) -> Result<u64, Rejection> {
+        let before = self.board.len();
+        let number = self.board.post(self.slot, author, body, stamp)?;
+        self.revision += self.board.len() - before;
+        Ok(number)
+    }
+
+    /// The end of the chain.
+    pub fn head(&self) -> Head {
+        let (recent, pending) = self.unsettled().partition(|link| link.slot <= self.slot);
+        Head {
+            revision: self.revision,
+            slot: self.slot,
+            slot_left_ms: 0,
+            finalized: self.finalized,
+            recent,
+            pending,
+            notes: self.board.len(),
+            rewrites: self.rewrites,
+        }
+    }
+
+    /// The final entries, in order.
+    pub fn final_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().map(|(_, entry)| entry).take_while(|entry| entry.height <= self.finalized.height)
+    }
+
+    fn check_append(&self, append: &Append) -> Result<(), Rejection> {
+        let head = self.head();
+        if append.payload.len() > ENTRY_BYTES_MAX {
+            Err(Rejection::TooLarge)
+        } else if (append.height, append.parent) != (head.tip().height.next(), head.tip().hash) {
+            Err(Rejection::Stale)
+        } else if head.pending.len() >= PENDING_MAX {
+            Err(Rejection::QueueFull)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn page(&self, from: Height, limit: u32, pending: bool) -> Vec<Entry> {
+        let start = self.entries.partition_point(|(link, _)| link.height < from);
+        let entries = self.entries.range(start..).map(|(_, entry)| entry);
+        let visible = entries.take_while(|entry| pending || entry.slot <= self.slot);
+        visible.take(limit.min(PAGE_ENTRIES_MAX) as usize).cloned().collect()
+    }
+
+    /// The recent entries, then the pending ones.
+    fn unsettled(&self) -> impl Iterator<Item = Link> + '_ {
+        let start = self.entries.partition_point(|(link, _)| link.height <= self.finalized.height);
+        self.entries.range(start..).map(|&(link, _)| link)
+    }
+
+    fn push(&mut self, entry: Entry) -> Link {
+        let link = entry.link();
+        self.entries.push_back((link, entry));
+        link
+    }
+}
+
+/// The rewrite that a seed brings at the end of a slot: one in `one_in` slots, or never if that is 0.
+pub fn seeded_rewrite(seed: u64, one_in: u32, slot: u64) -> Option<Rewrite> {
+    let hash = blake3::hash(&[seed.to_le_bytes(), slot.to_le_bytes()].concat());
+    let [a, b, c, d, shape, ..] = *hash.as_bytes();
+    let strikes = u32::from_le_bytes([a, b, c, d]).checked_rem(one_in) == Some(0);
+    strikes.then_some(Rewrite { depth: 1 + (shape & 1), replace: shape & 2 != 0 })
+}

@@ -1,0 +1,239 @@
+//! The conversation with the base ledger, which knows nothing of what its entries mean.
+//!
+//! Any replica takes any [`Request`]. Every [`Answer`] carries the [`Head`] that it was read under, so one
+//! answer is always consistent, and [`Head::revision`] orders the answers of different replicas.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Hash;
+
+/// The largest payload of an entry.
+pub const ENTRY_BYTES_MAX: usize = 262_144;
+/// The largest body of a note.
+pub const NOTE_BYTES_MAX: usize = 512;
+/// The most entries in one answer.
+pub const PAGE_ENTRIES_MAX: u32 = 8;
+/// The most notes in one answer.
+pub const PAGE_NOTES_MAX: u32 = 256;
+
+/// An entry's place in the chain, from 1. As a position, the chain of that many entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Height(pub u64);
+
+impl Height {
+    /// The one after.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+/// Who wrote an entry or a note. The ledger vouches for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Author {
+    /// A poster, or a holder of the venue's ledger token.
+    Venue,
+    /// The referee.
+    Referee,
+    /// Anybody else. The filler entries that a rewrite brings are theirs.
+    Public,
+}
+
+/// Offers the venue's next entry. It is accepted only as the child of [`Head::tip`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    /// The height that the entry is to have.
+    pub height: Height,
+    /// The hash of the entry before, or zeros at height 1.
+    pub parent: Hash,
+    /// At most [`ENTRY_BYTES_MAX`] bytes.
+    pub payload: Bytes,
+}
+
+/// One entry of the chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its place.
+    pub height: Height,
+    /// The hash of the entry before, or zeros at height 1.
+    pub parent: Hash,
+    /// The slot that included it, or that will.
+    pub slot: u64,
+    /// Readers of the venue's chain skip all but [`Author::Venue`].
+    pub author: Author,
+    /// Its contents.
+    pub payload: Bytes,
+}
+
+impl Entry {
+    /// BLAKE3 of its height (8 bytes, little-endian), parent, author (1 byte) and payload.
+    pub fn hash(&self) -> Hash {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.height.0.to_le_bytes()).update(&self.parent);
+        hasher.update(&[self.author as u8]).update(&self.payload);
+        hasher.finalize().into()
+    }
+
+    /// Names it.
+    pub fn link(&self) -> Link {
+        Link { height: self.height, hash: self.hash(), slot: self.slot }
+    }
+}
+
+/// Names an entry. The default names the start of the chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    /// Its place.
+    pub height: Height,
+    /// Its hash.
+    pub hash: Hash,
+    /// The slot that included it, or that will.
+    pub slot: u64,
+}
+
+/// The end of the chain at one instant.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// Grows with every change.
+    pub revision: u64,
+    /// The slot that is running. An append accepted now is included as slot `slot + 2` begins, or in the
+    /// first slot after that which no pending append has taken.
+    pub slot: u64,
+    /// About how long it has left. An append just before its end waits least.
+    pub slot_left_ms: u64,
+    /// The last entry that no rewrite can touch.
+    pub finalized: Link,
+    /// The entries after it, two at most, which a rewrite may still take.
+    pub recent: Vec<Link>,
+    /// The appends after those, accepted but not yet included. A rewrite drops them all.
+    pub pending: Vec<Link>,
+    /// How many notes there are.
+    pub notes: u64,
+    /// How many rewrites there have been.
+    pub rewrites: u64,
+}
+
+impl Head {
+    /// The last included entry.
+    pub fn included(&self) -> Link {
+        self.recent.last().copied().unwrap_or(self.finalized)
+    }
+
+    /// What the next append must name as its parent: the last entry, pending or included.
+    pub fn tip(&self) -> Link {
+        self.pending.last().copied().unwrap_or_else(|| self.included())
+    }
+
+    /// Whether an append accepted now would be included with the least latency, not queued.
+    pub fn next_slot_is_free(&self) -> bool {
+        self.tip().slot < self.slot + 2
+    }
+}
+
+/// A change of mind about the newest entries. It stops short of any that is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rewrite {
+    /// How many entries it takes: 1 or 2.
+    pub depth: u8,
+    /// Whether filler entries take their places. If not, the chain gets shorter.
+    pub replace: bool,
+}
+
+/// Something on the notice board. It is final as soon as it can be read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    /// Its place on the board, from 1.
+    pub number: u64,
+    /// The slot in which it was posted.
+    pub slot: u64,
+    /// Who posted it.
+    pub author: Author,
+    /// At most [`NOTE_BYTES_MAX`] bytes.
+    pub body: Bytes,
+}
+
+/// What can be asked of the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum Request {
+    /// Only the head.
+    Head,
+    /// Up to `limit` entries from `from` on, running on into the pending ones if `pending` is set.
+    Entries { from: Height, limit: u32, pending: bool },
+    /// Up to `limit` notes from number `from` on.
+    Notes { from: u64, limit: u32 },
+    /// For the venue only.
+    Append(Append),
+    /// For the venue only.
+    Rewrite(Rewrite),
+    /// Posts a note, or finds the one with the same author and body. `stamp` is the proof of work that
+    /// the public must bring while the board is busy, and otherwise anything.
+    Post { body: Bytes, stamp: u64 },
+}
+
+/// What came of a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// See [`Answer::head`].
+    Head,
+    /// Consecutive entries, perhaps none.
+    Entries(Vec<Entry>),
+    /// Consecutive notes, perhaps none.
+    Notes(Vec<Note>),
+    /// The append is durable and pending.
+    Accepted(Link),
+    /// This many entries were taken.
+    Rewritten(u8),
+    /// The note is durable under this number.
+    Posted(u64),
+    /// Nothing changed.
+    Rejected(Rejection),
+}
+
+/// Why the ledger turned a request down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    /// The author may not do that.
+    #[error("only the venue may do this: show its ledger token")]
+    Forbidden,
+    /// The payload or the body is over its limit.
+    #[error("an entry holds at most {ENTRY_BYTES_MAX} bytes, and a note {NOTE_BYTES_MAX}")]
+    TooLarge,
+    /// The append is a repeat, or its parent is not the tip.
+    #[error("the append is not a child of the tip: read the head again")]
+    Stale,
+    /// Too many appends are pending.
+    #[error("too many appends are pending: wait for a slot")]
+    QueueFull,
+    /// The depth is not 1 or 2.
+    #[error("a rewrite takes one entry or two")]
+    BadDepth,
+    /// The board is busy, and the stamp must show this many bits of work.
+    #[error("the notice board is busy: bring a stamp of {0} bits, or wait for a slot")]
+    NeedsWork(u8),
+}
+
+/// A reply, and the head just after it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// The end of the chain.
+    pub head: Head,
+    /// What was asked for.
+    pub reply: Reply,
+}
+
+/// To or from a replica of the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum LedgerMessage {
+    /// To any replica. Posters speak as the venue, and referees as the referee. A replica that is not
+    /// known to be current stays silent, so ask another after a while.
+    Ask { id: u64, request: Request },
+    /// The answer to the `Ask` with that id.
+    Answer { id: u64, answer: Answer },
+    /// From a replica to its leader: a command for their log. Only the ledger looks inside.
+    Forward(Bytes),
+}
