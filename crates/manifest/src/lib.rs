@@ -1,0 +1,69 @@
+//! `cluster.json`: how a client finds a cluster. `keelhaul up` and `keelhaul init` write it.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use keelhaul_protocol::Role;
+use serde::{Deserialize, Serialize};
+
+/// Where commands look for the manifest unless told otherwise.
+pub const DEFAULT_PATH: &str = ".keelhaul/cluster.json";
+
+/// The contents of `cluster.json`. It has no `Debug`, so that its keys cannot slip into a log.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The gateways' URLs. Each serves HTTP and gRPC.
+    pub gateways: Vec<String>,
+    /// The URLs of the base ledger's replicas.
+    #[serde(default)]
+    pub ledgers: Vec<String>,
+    /// Each broker's API key. Broker 0 is the venue.
+    #[serde(default)]
+    pub keys: BTreeMap<u16, String>,
+    /// The certificate, in PEM, of the authority to trust for `https` URLs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca: Option<String>,
+    /// Every node.
+    #[serde(default)]
+    pub nodes: Vec<NodeEntry>,
+}
+
+/// One node of a cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeEntry {
+    /// Its name, as in `executor-7`.
+    pub name: String,
+    /// Its job.
+    pub role: Role,
+    /// Its process, if `keelhaul up` started it.
+    pub pid: Option<u32>,
+    /// Where it keeps its files.
+    pub data_dir: PathBuf,
+    /// The argument list that starts it.
+    pub command: Vec<String>,
+    /// Where it serves `/health` and `/metrics`.
+    #[serde(default)]
+    pub url: String,
+    /// Where other nodes reach it, as `host:port`.
+    #[serde(default)]
+    pub address: String,
+}
+
+impl Manifest {
+    /// Reads a manifest. An error names the file and says what to do.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        let text = fs::read(path).map_err(|error| {
+            let advice = "start a cluster with `keelhaul up`, or name another file with --cluster";
+            io::Error::new(error.kind(), format!("cannot read {}: {error}; {advice}", path.display()))
+        })?;
+        serde_json::from_slice(&text).map_err(|error| {
+            io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("{} is not a cluster file: {error}", path.display()),
+            )
+        })
+    }
+}
