@@ -1,0 +1,161 @@
+//! What the venue writes into one entry of the base ledger. docs/settlement.md gives the bytes.
+
+use bytes::Bytes;
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{
+    Hash,
+    settle::{BatchNumber, Header},
+};
+use serde::{Deserialize, Serialize};
+
+/// How every entry begins. The last byte is the version of the format.
+const MAGIC: &[u8] = b"KEEL\x01";
+
+/// The end of a batch. The default is the start of the chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Boundary {
+    /// The batch.
+    pub batch: BatchNumber,
+    /// Its last transaction.
+    pub seq: Seq,
+}
+
+impl Boundary {
+    /// Where a header's batch ends.
+    pub fn after(header: &Header) -> Self {
+        Self { batch: header.number, seq: header.last }
+    }
+
+    /// The batch that begins here.
+    pub fn next_batch(self) -> BatchNumber {
+        BatchNumber(self.batch.0.saturating_add(1))
+    }
+
+    /// The transaction that comes next.
+    pub fn next_seq(self) -> Seq {
+        Seq(self.seq.0.saturating_add(1))
+    }
+}
+
+/// A point in the body stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// How many bytes come before it.
+    pub offset: u64,
+    /// Their CRC-32. It shows a poster that the stream it would continue is the one it has made.
+    pub checksum: u32,
+}
+
+impl Cursor {
+    /// The point after these further bytes.
+    #[must_use]
+    pub fn past(self, bytes: &[u8]) -> Self {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
+        hasher.update(bytes);
+        Self { offset: self.offset + bytes.len() as u64, checksum: hasher.finalize() }
+    }
+}
+
+/// Where the codec began afresh, so that the stream from there on can be made without what came before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    /// The last batch before it.
+    pub after: Boundary,
+    /// Its first byte.
+    pub start: Cursor,
+}
+
+/// How far settlement has come with an entry. The default is that of an empty ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The last batch whose header is on the ledger.
+    pub anchored: Boundary,
+    /// That header's hash.
+    pub header_hash: Hash,
+    /// The last batch whose whole body is.
+    pub published: Boundary,
+    /// The segment that holds that batch.
+    pub segment: Segment,
+    /// The end of the body stream.
+    pub cursor: Cursor,
+}
+
+/// The venue's payload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// The headers that it anchors. Each follows from the one before.
+    pub headers: Vec<Header>,
+    /// Where things stand after it.
+    pub mark: Mark,
+    /// The next bytes of the body stream.
+    pub body: Bytes,
+}
+
+/// The payload is not an entry of this format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it is not a Keelhaul entry of version 1")]
+pub struct Unreadable;
+
+/// A header without the fields that the one before it implies.
+#[derive(Serialize, Deserialize)]
+struct Successor {
+    count: u64,
+    root: Hash,
+    transactions_hash: Hash,
+    results_hash: Hash,
+}
+
+impl Successor {
+    fn of(header: &Header, before: &Header) -> Self {
+        let Header { root, transactions_hash, results_hash, .. } = *header;
+        let successor = Self { count: header.last.0 - before.last.0, root, transactions_hash, results_hash };
+        assert_eq!(successor.header(before), Some(*header), "an entry's headers follow from each other");
+        successor
+    }
+
+    fn header(&self, before: &Header) -> Option<Header> {
+        Some(Header {
+            number: BatchNumber(before.number.0.checked_add(1)?),
+            first: Seq(before.last.0.checked_add(1)?),
+            last: Seq(before.last.0.checked_add(self.count)?),
+            parent: before.hash(),
+            previous_root: before.root,
+            root: self.root,
+            transactions_hash: self.transactions_hash,
+            results_hash: self.results_hash,
+        })
+    }
+}
+
+/// All that comes between the magic and the body.
+type Front = (Option<(Header, Vec<Successor>)>, Mark);
+
+impl Entry {
+    /// The payload for the ledger.
+    ///
+    /// # Panics
+    /// If a header does not follow from the one before.
+    pub fn encode(&self) -> Bytes {
+        let successors = self.headers.windows(2).map(|pair| Successor::of(&pair[1], &pair[0])).collect();
+        let front: Front = (self.headers.first().map(|&first| (first, successors)), self.mark);
+        let mut payload =
+            postcard::to_extend(&front, MAGIC.to_vec()).expect("encoding into memory cannot fail");
+        payload.extend_from_slice(&self.body);
+        payload.into()
+    }
+
+    /// Reads a payload, whatever it holds.
+    pub fn decode(payload: &Bytes) -> Result<Self, Unreadable> {
+        let rest = payload.strip_prefix(MAGIC).ok_or(Unreadable)?;
+        let ((written, mark), body) = postcard::take_from_bytes::<Front>(rest).map_err(|_| Unreadable)?;
+        let mut headers = Vec::new();
+        if let Some((mut header, successors)) = written {
+            headers.push(header);
+            for successor in successors {
+                header = successor.header(&header).ok_or(Unreadable)?;
+                headers.push(header);
+            }
+        }
+        Ok(Self { headers, mark, body: payload.slice_ref(body) })
+    }
+}

@@ -1,0 +1,41 @@
+//! The body stream is a row of frames, each one block of the codec. No frame spans two batches.
+
+use crate::Unreadable;
+
+/// A reader never buffers more than this for one frame. A poster's frames stay far below it.
+const BLOCK_BYTES_MAX: usize = 1 << 20;
+
+/// Some transactions of one batch, compressed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Frame<'a> {
+    /// Whether the codec begins afresh here.
+    pub opens_segment: bool,
+    /// What the codec wrote.
+    pub block: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    /// Appends it to a stream: a varint of twice the block's length, plus 1 if it opens a segment, then
+    /// the block.
+    pub fn write(self, stream: &mut Vec<u8>) {
+        assert!(self.block.len() <= BLOCK_BYTES_MAX, "the codec does not grow its input threefold");
+        let prefix = (self.block.len() as u32) << 1 | u32::from(self.opens_segment);
+        postcard::to_io(&prefix, &mut *stream).expect("encoding into memory cannot fail");
+        stream.extend_from_slice(self.block);
+    }
+
+    /// The frame at the start of `stream` and its size there, or `None` if it is not all there yet.
+    pub fn read(stream: &'a [u8]) -> Result<Option<(Self, usize)>, Unreadable> {
+        let (prefix, rest) = match postcard::take_from_bytes::<u32>(stream) {
+            Ok(taken) => taken,
+            Err(postcard::Error::DeserializeUnexpectedEnd) => return Ok(None),
+            Err(_) => return Err(Unreadable),
+        };
+        let length = (prefix >> 1) as usize;
+        if length > BLOCK_BYTES_MAX {
+            return Err(Unreadable);
+        }
+        let size = stream.len() - rest.len() + length;
+        Ok(rest.get(..length).map(|block| (Self { opens_segment: prefix & 1 == 1, block }, size)))
+    }
+}

@@ -1,0 +1,186 @@
+//! The body stream: every batch's transactions, compressed, as one row of bytes.
+//!
+//! Where frames and segments end depends on the transactions alone, so every poster makes the same bytes,
+//! and may continue in the middle of another's frame. The codec's model spans a *segment*. A longer one
+//! compresses better, and takes a restarted poster longer to make again.
+//!
+//! Every frame is decoded as soon as it is made, and a batch's bytes are held back until what was decoded
+//! has the hash in its header.
+
+use std::collections::VecDeque;
+
+use keelhaul_clearing::{Packed, Transaction};
+use keelhaul_codec::{Decoder, Encoder};
+use keelhaul_protocol::settle::{BatchNumber, Header};
+
+use crate::{Boundary, Cursor, Frame, Segment};
+
+/// A frame is a millisecond or two of work, and its few bytes of overhead vanish.
+const FRAME_TRANSACTIONS_MAX: usize = 1024;
+/// Ends a frame of large transactions, in canonical bytes.
+const FRAME_BYTES_MAX: usize = 256 << 10;
+/// A segment ends with the batch that takes it past this many canonical bytes: some 4,000,000 transactions.
+const SEGMENT_BYTES: u64 = 64 << 20;
+/// A quiet venue's segment ends after this many batches, which is a day and a half.
+const SEGMENT_BATCHES: u64 = 1 << 16;
+/// The most that is held back of one batch: some 5,000,000 transactions. Past that its frames go out
+/// checked against their source, and only the last waits for the header's hash.
+const HELD_BYTES_MAX: u64 = 32 << 20;
+
+/// A batch cannot be posted. The stream is of no more use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Mismatch {
+    /// The codec is at fault.
+    #[error("batch {} does not decode to what was encoded", .0.0)]
+    Codec(BatchNumber),
+    /// The archive is.
+    #[error("the transactions of batch {} do not have the hash in its header", .0.0)]
+    Hash(BatchNumber),
+}
+
+/// Where a batch's body ends.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BodyEnd {
+    pub boundary: Boundary,
+    pub segment: Segment,
+    pub offset: u64,
+}
+
+/// A window on the body stream, which grows at its end and is let go at its start.
+#[derive(Debug)]
+pub struct Stream {
+    encoder: Encoder,
+    checker: Decoder,
+    segment: Segment,
+    segment_bytes: u64,
+    pub(crate) segment_bytes_max: u64,
+    /// The transactions of the frame being gathered, and their canonical size.
+    gathered: Vec<Transaction>,
+    gathered_bytes: usize,
+    /// How many transactions of the open batch were taken, and the hash of those that were decoded.
+    taken: u64,
+    hasher: blake3::Hasher,
+    /// The last batch that is complete, and where it ends.
+    done: Boundary,
+    done_offset: u64,
+    start: Cursor,
+    end: Cursor,
+    bytes: Vec<u8>,
+    body_ends: VecDeque<BodyEnd>,
+}
+
+impl Stream {
+    /// The stream from the start of a segment.
+    pub fn new(segment: Segment) -> Self {
+        Self {
+            encoder: Encoder::new(),
+            checker: Decoder::new(),
+            segment,
+            segment_bytes: 0,
+            segment_bytes_max: SEGMENT_BYTES,
+            gathered: Vec::new(),
+            gathered_bytes: 0,
+            taken: 0,
+            hasher: blake3::Hasher::new(),
+            done: segment.after,
+            done_offset: segment.start.offset,
+            start: segment.start,
+            end: segment.start,
+            bytes: Vec::new(),
+            body_ends: VecDeque::new(),
+        }
+    }
+
+    /// Takes the next transaction, which belongs to the batch with this header. Says if it ended a frame.
+    pub fn push(&mut self, header: &Header, transaction: Transaction) -> Result<bool, Mismatch> {
+        assert_eq!(header.number, self.done.next_batch(), "batches enter the stream in order");
+        self.gathered_bytes +=
+            postcard::experimental::serialized_size(&transaction).expect("measuring cannot fail");
+        self.gathered.push(transaction);
+        self.taken += 1;
+        let ends_batch = self.done.seq.0 + self.taken == header.last.0;
+        let ends_frame = ends_batch
+            || self.gathered.len() == FRAME_TRANSACTIONS_MAX
+            || self.gathered_bytes >= FRAME_BYTES_MAX;
+        if ends_frame {
+            self.end_frame(header.number)?;
+        }
+        if ends_batch {
+            self.end_batch(header)?;
+        }
+        Ok(ends_frame)
+    }
+
+    fn end_frame(&mut self, batch: BatchNumber) -> Result<(), Mismatch> {
+        let block = self.encoder.encode(&self.gathered);
+        let decoded = self.checker.decode(&block).ok().filter(|decoded| *decoded == self.gathered);
+        let decoded: Packed<Transaction> = decoded.ok_or(Mismatch::Codec(batch))?.iter().collect();
+        self.hasher.update(decoded.bytes());
+        let written = self.bytes.len();
+        Frame { opens_segment: self.end == self.segment.start, block: &block }.write(&mut self.bytes);
+        self.end = self.end.past(&self.bytes[written..]);
+        self.segment_bytes += std::mem::take(&mut self.gathered_bytes) as u64;
+        self.gathered.clear();
+        Ok(())
+    }
+
+    fn end_batch(&mut self, header: &Header) -> Result<(), Mismatch> {
+        if std::mem::take(&mut self.hasher).finalize() != header.transactions_hash {
+            return Err(Mismatch::Hash(header.number));
+        }
+        (self.done, self.done_offset, self.taken) = (Boundary::after(header), self.end.offset, 0);
+        self.body_ends.push_back(BodyEnd {
+            boundary: self.done,
+            segment: self.segment,
+            offset: self.end.offset,
+        });
+        let batches = self.done.batch.0 - self.segment.after.batch.0;
+        if self.segment_bytes >= self.segment_bytes_max || batches >= SEGMENT_BATCHES {
+            (self.encoder, self.checker) = (Encoder::new(), Decoder::new());
+            (self.segment, self.segment_bytes) = (Segment { after: self.done, start: self.end }, 0);
+        }
+        Ok(())
+    }
+
+    /// The last batch that is complete.
+    pub(crate) fn done(&self) -> Boundary {
+        self.done
+    }
+
+    /// The offset up to which bytes may be posted.
+    pub(crate) fn ready(&self) -> u64 {
+        if self.end.offset - self.done_offset < HELD_BYTES_MAX { self.done_offset } else { self.end.offset }
+    }
+
+    /// The bytes from `cursor` on that may be posted once `batch` is anchored. `None` if the stream has not
+    /// come as far as the cursor, or got there with other bytes.
+    pub(crate) fn following(&self, cursor: Cursor, batch: BatchNumber) -> Option<&[u8]> {
+        let index = |offset: u64| usize::try_from(offset.checked_sub(self.start.offset)?).ok();
+        let before = self.bytes.get(..index(cursor.offset)?)?;
+        let limit = if batch > self.done.batch {
+            self.ready()
+        } else {
+            self.body_ends.iter().find(|end| end.boundary.batch == batch).map_or(0, |end| end.offset)
+        };
+        let following = &self.bytes[before.len()..index(limit.max(cursor.offset))?];
+        (self.start.past(before) == cursor).then_some(following)
+    }
+
+    /// The last body in the window that ends at or before an offset.
+    pub(crate) fn last_body_by(&self, offset: u64) -> Option<BodyEnd> {
+        self.body_ends.iter().take_while(|end| end.offset <= offset).last().copied()
+    }
+
+    /// Lets go of what comes before an offset.
+    pub(crate) fn release(&mut self, offset: u64) {
+        let count = offset.min(self.end.offset).saturating_sub(self.start.offset) as usize;
+        self.start = self.start.past(&self.bytes[..count]);
+        self.bytes.drain(..count);
+        while self.body_ends.pop_front_if(|end| end.offset <= offset).is_some() {}
+    }
+
+    /// How many bytes the window holds.
+    pub(crate) fn window_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}

@@ -1,0 +1,191 @@
+//! What a poster reads from the archives: headers to anchor, and transactions to feed its stream.
+//!
+//! The two are far apart under a backlog, so each has its own place in the log and its own question.
+
+use std::collections::VecDeque;
+
+use keelhaul_clearing::{Seq, Transaction};
+use keelhaul_protocol::{
+    Io, Message, NodeId, Role, Time, Topology,
+    archive::{ArchiveMessage, Looked, Lookup},
+    ledger::ENTRY_BYTES_MAX,
+    settle::{BatchNumber, Header},
+};
+
+use crate::{Asker, Mark, Mismatch, Segment, Stream};
+
+/// The most headers in one entry, or in one answer. They fill two fifths of an entry.
+const HEADERS_MAX: usize = 1024;
+/// The most transactions in one answer.
+const HISTORY_MAX: u32 = 16_384;
+/// How far the stream is made ahead of the ledger: the next entry, and one more for slack.
+const LOOKAHEAD_BYTES: u64 = 2 * ENTRY_BYTES_MAX as u64;
+
+fn ask(asker: &mut Asker, lookup: Lookup, io: &mut dyn Io) {
+    asker.ask(io, |id| Message::Archive(ArchiveMessage::Lookup { id, lookup }));
+}
+
+/// Consecutive headers from a given batch on.
+#[derive(Debug, Default)]
+struct HeaderQueue {
+    first: u64,
+    headers: VecDeque<Header>,
+}
+
+impl HeaderQueue {
+    fn start_at(&mut self, batch: BatchNumber) {
+        let passed = if batch.0 < self.first { u64::MAX } else { batch.0 - self.first };
+        self.headers.drain(..passed.min(self.headers.len() as u64) as usize);
+        self.first = batch.0;
+    }
+
+    fn wanted(&self) -> Option<Lookup> {
+        let limit = (HEADERS_MAX - self.headers.len()) as u32;
+        (limit > 0).then_some(Lookup::Headers { from: self.next(), limit })
+    }
+
+    fn next(&self) -> BatchNumber {
+        BatchNumber(self.first.saturating_add(self.headers.len() as u64))
+    }
+
+    /// Adds those that continue the queue, and says whether there were any.
+    fn extend(&mut self, headers: &[Header]) -> bool {
+        let before = self.headers.len();
+        for header in headers {
+            if header.number == self.next() && self.headers.len() < HEADERS_MAX {
+                self.headers.push_back(*header);
+            }
+        }
+        self.headers.len() > before
+    }
+}
+
+/// The headers that are finished and not yet on the ledger.
+#[derive(Debug)]
+pub(crate) struct Anchors {
+    asker: Asker,
+    queue: HeaderQueue,
+}
+
+impl Anchors {
+    pub fn new(id: NodeId, topology: &Topology) -> Self {
+        Self { asker: Asker::new(id, Role::Archive, topology), queue: HeaderQueue::default() }
+    }
+
+    pub fn receive(&mut self, id: u64, looked: &Looked) {
+        let news = matches!(looked, Looked::Headers(headers) if self.queue.extend(headers));
+        self.asker.answered(id, news);
+    }
+
+    /// Keeps up with the ledger's tip, also when a rewrite moves it back, and looks for more.
+    pub fn advance(&mut self, tip: &Mark, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        self.queue.start_at(tip.anchored.next_batch());
+        if self.asker.is_free(now)
+            && self.asker.is_poll_due(now)
+            && let Some(lookup) = self.queue.wanted()
+        {
+            ask(&mut self.asker, lookup, io);
+        }
+        self.asker.wake(now)
+    }
+
+    pub fn waiting(&mut self) -> &[Header] {
+        self.queue.headers.make_contiguous()
+    }
+}
+
+/// The body stream, and what is on its way into it.
+#[derive(Debug)]
+pub(crate) struct Bodies {
+    asker: Asker,
+    pub stream: Stream,
+    queue: HeaderQueue,
+    transactions: VecDeque<Transaction>,
+    /// The last transaction that was fetched.
+    fetched: Seq,
+    pub mismatches: u64,
+}
+
+impl Bodies {
+    pub fn new(id: NodeId, topology: &Topology) -> Self {
+        Self {
+            asker: Asker::new(id, Role::Archive, topology),
+            stream: Stream::new(Segment::default()),
+            queue: HeaderQueue::default(),
+            transactions: VecDeque::new(),
+            fetched: Seq(0),
+            mismatches: 0,
+        }
+    }
+
+    pub fn receive(&mut self, id: u64, looked: &Looked) {
+        let news = match looked {
+            Looked::Headers(headers) => self.queue.extend(headers),
+            Looked::History(run) if self.transactions.is_empty() && run.first.0 == self.fetched.0 + 1 => {
+                self.transactions.extend(run.transactions.iter());
+                self.fetched.0 += run.transactions.len() as u64;
+                !run.transactions.is_empty()
+            }
+            _ => false,
+        };
+        self.asker.answered(id, news);
+    }
+
+    /// Makes a frame's worth of the stream between the ledger's final mark and a little past its tip.
+    pub fn advance(&mut self, finalized: &Mark, tip: &Mark, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        if self.stream.done() < finalized.segment.after {
+            self.restart(finalized.segment);
+        }
+        self.stream.release(finalized.cursor.offset);
+        self.queue.start_at(self.stream.done().next_batch());
+        let wants_more = self.stream.ready() < tip.cursor.offset.saturating_add(LOOKAHEAD_BYTES);
+        let is_free = self.asker.is_free(now);
+        if wants_more && let Some(&header) = self.queue.headers.front().filter(|_| self.has_transactions()) {
+            if let Err(mismatch) = self.feed(&header) {
+                tracing::error!(%mismatch, "reading the segment again from another archive");
+                self.mismatches += 1;
+                self.asker.shun(now);
+                self.restart(finalized.segment);
+            }
+            return now;
+        }
+        if wants_more && is_free && self.asker.is_poll_due(now) {
+            let lookup = self.wanted();
+            ask(&mut self.asker, lookup, io);
+        }
+        self.asker.wake(now)
+    }
+
+    fn has_transactions(&self) -> bool {
+        !self.transactions.is_empty()
+    }
+
+    fn feed(&mut self, header: &Header) -> Result<(), Mismatch> {
+        while let Some(transaction) = self.transactions.pop_front() {
+            if self.stream.push(header, transaction)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn wanted(&self) -> Lookup {
+        let Some(last) = self.queue.headers.back() else {
+            return Lookup::Headers { from: self.queue.next(), limit: HEADERS_MAX as u32 };
+        };
+        let from = Seq(self.fetched.0 + 1);
+        let limit = (last.last.0 - self.fetched.0).min(HISTORY_MAX.into()) as u32;
+        Lookup::History { from, limit, min_seq: from }
+    }
+
+    fn restart(&mut self, segment: Segment) {
+        let segment_bytes_max = self.stream.segment_bytes_max;
+        self.stream = Stream::new(segment);
+        self.stream.segment_bytes_max = segment_bytes_max;
+        self.queue = HeaderQueue::default();
+        self.transactions.clear();
+        self.fetched = segment.after.seq;
+    }
+}
