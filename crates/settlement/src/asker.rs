@@ -57,15 +57,20 @@ impl Asker {
         }
     }
 
-    /// Notes an answer. One that brought news is followed up at once, and any other at the next poll.
-    pub fn answered(&mut self, id: u64, brought_news: bool) {
-        if self.waiting.take_if(|&mut (asked, _)| asked == id).is_some() {
-            if brought_news {
-                self.next_poll = Time::ZERO;
-            } else {
-                // It may be the node that is behind.
-                self.turn += 1;
-            }
+    /// Notes an answer, and says whether it is the one awaited. If it brought news it is followed up at
+    /// once, and otherwise at the next poll.
+    pub fn answered(&mut self, id: u64, brought_news: bool) -> bool {
+        let is_awaited = self.waiting.take_if(|&mut (asked, _)| asked == id).is_some();
+        if is_awaited && brought_news {
+            self.next_poll = Time::ZERO;
+        }
+        is_awaited
+    }
+
+    /// Like `answered`, for nodes that may be behind: after no news, the next one is asked.
+    pub(crate) fn answered_or_behind(&mut self, id: u64, brought_news: bool) {
+        if self.answered(id, brought_news) && !brought_news {
+            self.turn += 1;
         }
     }
 

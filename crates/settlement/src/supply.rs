@@ -74,7 +74,7 @@ impl Anchors {
 
     pub fn receive(&mut self, id: u64, looked: &Looked) {
         let news = matches!(looked, Looked::Headers(headers) if self.queue.extend(headers));
-        self.asker.answered(id, news);
+        self.asker.answered_or_behind(id, news);
     }
 
     /// Keeps up with the ledger's tip, also when a rewrite moves it back, and looks for more.
@@ -129,7 +129,7 @@ impl Bodies {
             }
             _ => false,
         };
-        self.asker.answered(id, news);
+        self.asker.answered_or_behind(id, news);
     }
 
     /// Makes a frame's worth of the stream between the ledger's final mark and a little past its tip.

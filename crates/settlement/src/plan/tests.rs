@@ -104,7 +104,8 @@ fn an_append_goes_late_in_a_slot_that_is_free() {
         ("a slot shorter than any lead", 20, 20, true, true, Plan::Post),
     ];
     for (case, slot_ms, left_ms, slot_is_free, stream_is_ready, expected) in cases {
-        let situation = Situation { slot: ms(slot_ms), slot_left: ms(left_ms), slot_is_free, stream_is_ready };
+        let situation =
+            Situation { slot: ms(slot_ms), slot_left: ms(left_ms), slot_is_free, stream_is_ready };
         assert_eq!(plan(situation), expected, "{case}");
     }
 }
