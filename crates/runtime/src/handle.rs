@@ -5,10 +5,22 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
-use keelhaul_protocol::Io;
+use keelhaul_protocol::{Io, Report};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::Surroundings;
+
+/// About a second of a busy gateway's requests. Beyond it, callers are told at once.
+const QUEUED_ERRANDS_MAX: usize = 65_536;
+
 type Call<N> = Box<dyn FnOnce(&mut N, &mut dyn Io) + Send>;
+
+/// Something for the node's thread to do.
+pub enum Errand<N> {
+    Call(Call<N>),
+    Report(oneshot::Sender<Report>),
+    Reconfigure(Box<Surroundings>),
+}
 
 /// The node has stopped or is too far behind. The call did not run, and never will.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -17,14 +29,48 @@ pub struct Busy;
 
 /// Runs closures on a node's thread. The node's `advance` follows every burst of them.
 pub struct Handle<N> {
-    queue: mpsc::Sender<Call<N>>,
+    queue: mpsc::Sender<Errand<N>>,
     bell: Arc<Bell>,
 }
 
-/// Wakes the node's thread with one system call, however many callers ring before it comes.
+/// The node's end of its handles.
+pub struct Errands<N> {
+    queue: mpsc::Receiver<Errand<N>>,
+    bell: Arc<Bell>,
+}
+
+/// Wakes the node's thread with one system call, and with none if it is awake.
 struct Bell {
     waker: mio::Waker,
-    rung: AtomicBool,
+    asleep: AtomicBool,
+}
+
+pub fn pair<N>(waker: mio::Waker) -> (Handle<N>, Errands<N>) {
+    let (sender, receiver) = mpsc::channel(QUEUED_ERRANDS_MAX);
+    let bell = Arc::new(Bell { waker, asleep: AtomicBool::new(false) });
+    (Handle { queue: sender, bell: bell.clone() }, Errands { queue: receiver, bell })
+}
+
+impl<N> Errands<N> {
+    /// Asks to be woken for the next errand. Returns false if one has come already.
+    pub fn fall_asleep(&self) -> bool {
+        // Both sides swap, so either this sees a caller's errand or that caller sees the flag.
+        self.bell.asleep.swap(true, Ordering::AcqRel);
+        self.queue.is_empty()
+    }
+
+    pub fn wake(&self) {
+        self.bell.asleep.swap(false, Ordering::AcqRel);
+    }
+
+    pub fn next(&mut self) -> Option<Errand<N>> {
+        self.queue.try_recv().ok()
+    }
+
+    /// Whether every handle has been dropped.
+    pub fn abandoned(&self) -> bool {
+        self.queue.is_closed() && self.queue.is_empty()
+    }
 }
 
 impl<N> Clone for Handle<N> {
@@ -36,11 +82,7 @@ impl<N> Clone for Handle<N> {
 impl<N> Handle<N> {
     /// Queues a closure without waiting. For an answer that comes later, give the node a channel's sender.
     pub fn cast(&self, call: impl FnOnce(&mut N, &mut dyn Io) + Send + 'static) -> Result<(), Busy> {
-        self.queue.try_send(Box::new(call)).map_err(|_| Busy)?;
-        if !self.bell.rung.swap(true, Ordering::SeqCst) {
-            self.bell.waker.wake().expect("a waker that is still open can be woken");
-        }
-        Ok(())
+        self.ask(Errand::Call(Box::new(call)))
     }
 
     /// Runs a closure and returns its result.
@@ -51,5 +93,25 @@ impl<N> Handle<N> {
         let (sender, result) = oneshot::channel();
         self.cast(move |node, io| drop(sender.send(call(node, io))))?;
         result.await.map_err(|_| Busy)
+    }
+
+    /// The node's report, with the process's own metrics added.
+    pub async fn report(&self) -> Result<Report, Busy> {
+        let (sender, report) = oneshot::channel();
+        self.ask(Errand::Report(sender))?;
+        report.await.map_err(|_| Busy)
+    }
+
+    /// Tells the node that the cluster has changed.
+    pub fn reconfigure(&self, surroundings: Surroundings) -> Result<(), Busy> {
+        self.ask(Errand::Reconfigure(Box::new(surroundings)))
+    }
+
+    fn ask(&self, errand: Errand<N>) -> Result<(), Busy> {
+        self.queue.try_send(errand).map_err(|_| Busy)?;
+        if self.bell.asleep.swap(false, Ordering::AcqRel) {
+            self.bell.waker.wake().expect("a waker that is still open can be woken");
+        }
+        Ok(())
     }
 }

@@ -1,0 +1,111 @@
+//! Bad weather on demand: a node can mistreat its own outgoing messages, so that tests need no privileges
+//! and no proxy.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_protocol::{Message, NodeId, Time};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use serde::{Deserialize, Serialize};
+
+/// Beyond this many delayed messages, further ones are lost.
+const HELD_MESSAGES_MAX: usize = 100_000;
+
+/// What happens to outgoing messages. By default, nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    /// Seeds the draws.
+    pub seed: u32,
+    /// The share that is lost.
+    pub drop_percent: u8,
+    /// The share that is sent twice.
+    pub repeat_percent: u8,
+    /// Every message is held this long.
+    pub delay_ms: u32,
+    /// And a random time up to this much longer, which reorders them.
+    pub jitter_ms: u32,
+    /// Links that carry nothing.
+    pub cuts: Vec<Cut>,
+}
+
+/// One direction of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The node that is not heard.
+    pub from: NodeId,
+    /// The node that does not hear it.
+    pub to: NodeId,
+}
+
+impl Faults {
+    /// Whether messages are left alone.
+    pub fn is_calm(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// Carries out one node's [`Faults`].
+pub struct Saboteur {
+    id: NodeId,
+    faults: Faults,
+    dice: SmallRng,
+    /// By when they are due, and then in the order that they were sent.
+    held: BTreeMap<(Time, u64), (NodeId, Message)>,
+    taken: u64,
+}
+
+impl Saboteur {
+    pub fn new(id: NodeId, faults: Faults) -> Self {
+        let mut saboteur = Self {
+            id,
+            faults: Faults::default(),
+            dice: SmallRng::seed_from_u64(0),
+            held: BTreeMap::new(),
+            taken: 0,
+        };
+        saboteur.set(faults);
+        saboteur
+    }
+
+    pub fn set(&mut self, faults: Faults) {
+        let NodeId { role, index } = self.id;
+        self.dice =
+            SmallRng::seed_from_u64(u64::from(faults.seed) << 32 | (role as u64) << 16 | u64::from(index));
+        self.faults = faults;
+    }
+
+    pub fn is_active(&self) -> bool {
+        !self.faults.is_calm()
+    }
+
+    /// Takes a message, to [`release`](Self::release) it later, twice or never.
+    pub fn take(&mut self, to: NodeId, message: Message, now: Time) {
+        let is_cut = self.faults.cuts.contains(&Cut { from: self.id, to });
+        if is_cut || self.held.len() >= HELD_MESSAGES_MAX || self.draw(self.faults.drop_percent) {
+            return;
+        }
+        if self.draw(self.faults.repeat_percent) {
+            self.hold(to, message.clone(), now);
+        }
+        self.hold(to, message, now);
+    }
+
+    pub fn due(&self) -> Time {
+        self.held.first_key_value().map_or(Time::MAX, |(&(due, _), _)| due)
+    }
+
+    pub fn release(&mut self, now: Time) -> Option<(NodeId, Message)> {
+        self.held.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
+    }
+
+    fn draw(&mut self, percent: u8) -> bool {
+        self.dice.random_range(0..100) < percent
+    }
+
+    fn hold(&mut self, to: NodeId, message: Message, now: Time) {
+        let jitter = Duration::from_millis(self.faults.jitter_ms.into()).mul_f64(self.dice.random());
+        let due = now + Duration::from_millis(self.faults.delay_ms.into()) + jitter;
+        self.taken += 1;
+        self.held.insert((due, self.taken), (to, message));
+    }
+}

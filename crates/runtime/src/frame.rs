@@ -1,0 +1,139 @@
+//! Messages on a byte stream. A frame is its payload's length and CRC-32, as little-endian `u32`s, and then
+//! the payload in postcard.
+
+use std::io;
+
+use bytes::{Buf, BufMut, BytesMut};
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Far above any message that a role sends. It bounds what one peer can make a node hold.
+pub const PAYLOAD_BYTES_MAX: usize = 64 << 20;
+const HEADER_BYTES: usize = 8;
+/// A buffer that grew beyond this for one burst is given back once it is empty.
+const KEPT_BYTES_MAX: usize = 2 << 20;
+
+/// A queue of frames, of which the first and the last may be partial.
+#[derive(Default)]
+pub struct Frames {
+    bytes: BytesMut,
+    grew_large: bool,
+}
+
+impl Frames {
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn extend(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    /// Forgets the first `count` bytes.
+    pub fn consume(&mut self, count: usize) {
+        self.grew_large |= self.bytes.len() > KEPT_BYTES_MAX;
+        self.bytes.advance(count);
+        if self.grew_large && self.bytes.is_empty() {
+            *self = Self::default();
+        }
+    }
+
+    /// Encodes a value in place, and returns its frame's size. Nothing is added if it is too large.
+    pub fn push(&mut self, value: &impl Serialize) -> Option<usize> {
+        let start = self.bytes.len();
+        self.bytes.put_bytes(0, HEADER_BYTES);
+        postcard::serialize_with_flavor(value, Append(&mut self.bytes))
+            .expect("encoding into memory cannot fail");
+        let (mut header, payload) = self.bytes[start..].split_at_mut(HEADER_BYTES);
+        if payload.len() > PAYLOAD_BYTES_MAX {
+            tracing::error!(bytes = payload.len(), "dropped a message that is too large to send");
+            self.bytes.truncate(start);
+            return None;
+        }
+        header.put_u32_le(payload.len() as u32);
+        header.put_u32_le(crc32fast::hash(payload));
+        Some(self.bytes.len() - start)
+    }
+
+    /// Takes the first frame, if all of it is here. After an error the stream is of no further use.
+    pub fn pop<T: DeserializeOwned>(&mut self, payload_bytes_max: usize) -> io::Result<Option<T>> {
+        let Some((mut header, rest)) = self.bytes.split_at_checked(HEADER_BYTES) else { return Ok(None) };
+        let (length, checksum) = (header.get_u32_le() as usize, header.get_u32_le());
+        if length > payload_bytes_max {
+            return Err(invalid("a frame is too large"));
+        }
+        let Some(payload) = rest.get(..length) else { return Ok(None) };
+        if crc32fast::hash(payload) != checksum {
+            return Err(invalid("a frame's checksum is wrong"));
+        }
+        let value = postcard::from_bytes(payload).map_err(invalid)?;
+        self.consume(HEADER_BYTES + length);
+        Ok(Some(value))
+    }
+}
+
+/// The error for bytes that no node of this cluster would send.
+pub fn invalid(reason: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
+}
+
+struct Append<'a>(&'a mut BytesMut);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn encoded(words: &[&str]) -> Vec<u8> {
+        let mut frames = Frames::default();
+        for word in words {
+            frames.push(word).unwrap();
+        }
+        frames.bytes().to_vec()
+    }
+
+    #[test]
+    fn frames_survive_arriving_a_byte_at_a_time() {
+        let (mut frames, mut words) = (Frames::default(), Vec::new());
+        for byte in encoded(&["keel", "", "haul"]) {
+            frames.extend(&[byte]);
+            words.extend(frames.pop::<String>(100).unwrap());
+        }
+        assert_eq!(words, ["keel", "", "haul"]);
+    }
+
+    #[test]
+    fn a_frame_with_any_bit_flipped_is_never_delivered() {
+        let bytes = encoded(&["keelhaul"]);
+        for bit in 0..bytes.len() * 8 {
+            let mut frames = Frames::default();
+            frames.extend(&bytes);
+            frames.bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(!matches!(frames.pop::<String>(100), Ok(Some(_))), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn a_frame_that_is_too_large_is_refused_by_its_header() {
+        let mut frames = Frames::default();
+        frames.extend(&encoded(&["keelhaul"])[..HEADER_BYTES]);
+        assert!(frames.pop::<String>(4).is_err());
+    }
+}
