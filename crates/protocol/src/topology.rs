@@ -1,9 +1,9 @@
 //! Who is in the cluster.
 
-use std::{fmt, time::Duration};
+use std::{fmt, str::FromStr, time::Duration};
 
 pub use keelhaul_clearing::Shard;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 /// A job that a process does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,8 +47,21 @@ impl fmt::Display for Role {
     }
 }
 
-/// Names a node, as in `executor-7`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+impl FromStr for Role {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        Self::ALL.into_iter().find(|role| role.to_string() == name).ok_or_else(|| {
+            format!(
+                "`{name}` is not a role; the roles are {}",
+                Self::ALL.map(|role| role.to_string()).join(", ")
+            )
+        })
+    }
+}
+
+/// Names a node, as in `executor-7`, which is also how text formats write it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId {
     /// Its job.
     pub role: Role,
@@ -59,6 +72,37 @@ pub struct NodeId {
 impl fmt::Display for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(&format!("{}-{}", self.role, self.index))
+    }
+}
+
+impl FromStr for NodeId {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let parts = name.split_once('-').and_then(|(role, index)| Some((role, index.parse().ok()?)));
+        let (role, index) =
+            parts.ok_or_else(|| format!("`{name}` is not a node's name, such as executor-7"))?;
+        Ok(Self { role: role.parse()?, index })
+    }
+}
+
+impl Serialize for NodeId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(self)
+        } else {
+            (self.role, self.index).serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for NodeId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
+        } else {
+            Deserialize::deserialize(deserializer).map(|(role, index)| Self { role, index })
+        }
     }
 }
 
