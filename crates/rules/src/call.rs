@@ -5,6 +5,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{COST_MAX, FRAMES_MAX, QUESTIONS_MAX};
+
 /// A rule's WebAssembly, exactly as its issuer wrote it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Module(pub Bytes);
@@ -28,6 +30,12 @@ pub struct Arguments {
     pub param: i64,
 }
 
+impl Arguments {
+    pub(crate) fn in_order(&self) -> [i64; 7] {
+        [self.op, self.from, self.to, self.asset, self.quantity, self.price, self.param]
+    }
+}
+
 /// A call from a rule to one of its imports, with the operands as the rule gave them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "docs/transactions.md defines each import")]
@@ -48,6 +56,12 @@ pub trait Host {
     fn answer(&mut self, question: Question) -> Option<i64>;
 }
 
+impl<F: FnMut(Question) -> Option<i64>> Host for F {
+    fn answer(&mut self, question: Question) -> Option<i64> {
+        self(question)
+    }
+}
+
 /// How a call ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Verdict {
@@ -57,4 +71,56 @@ pub enum Verdict {
     Denied,
     /// The rule trapped or passed a limit.
     Failed,
+}
+
+/// A verdict, and the work that went into it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// How the call ended.
+    pub verdict: Verdict,
+    /// The exact cost of a call that returned. A failed call counts as [`COST_MAX`] and an abandoned one
+    /// as 0, so that the figure never depends on how the rule was run.
+    pub cost: u64,
+}
+
+impl Run {
+    pub(crate) const FAILED: Self = Self { verdict: Verdict::Failed, cost: COST_MAX };
+    pub(crate) const ABANDONED: Self = Self { verdict: Verdict::Failed, cost: 0 };
+}
+
+/// A call that ran to its end within the limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Returned {
+    /// What `check` returned.
+    pub result: i64,
+    /// What the call cost.
+    pub cost: u64,
+}
+
+/// Why a call did not return.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Failure {
+    #[error("it cost more than {COST_MAX}")]
+    Cost,
+    #[error("it had more than {FRAMES_MAX} functions on the stack")]
+    Frames,
+    #[error("it called imports more than {QUESTIONS_MAX} times")]
+    Questions,
+    #[error("it trapped: {0}")]
+    Trap(&'static str),
+    #[error("a question of its went unanswered")]
+    Abandoned,
+}
+
+impl From<Result<Returned, Failure>> for Run {
+    fn from(ending: Result<Returned, Failure>) -> Self {
+        match ending {
+            Ok(Returned { result, cost }) => {
+                Self { verdict: u64::try_from(result).map_or(Verdict::Denied, Verdict::Charge), cost }
+            }
+            Err(Failure::Abandoned) => Self::ABANDONED,
+            Err(_) => Self::FAILED,
+        }
+    }
 }

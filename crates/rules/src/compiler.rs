@@ -1,0 +1,89 @@
+//! Compiles rules on one background thread, so that no call ever waits for the compiler.
+//!
+//! Whether a rule has been compiled yet changes how long a call takes, and nothing else.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, LazyLock, OnceLock, mpsc},
+};
+
+use crate::{Module, lower::Step, meter, native::Code, program::Program};
+
+/// A module heavier than this is never compiled. See journal/running-rules.md for what the worst take.
+pub(crate) const WEIGHT_MAX: u64 = 100_000;
+/// Rules that find the queue full ask again later.
+const QUEUE_MAX: usize = 64;
+/// The latest results are kept for other runners in the process that want the same modules.
+const REMEMBERED_MAX: usize = 32;
+/// Four times the default, as the compiler's depth on strange code is not ours to bound.
+const THREAD_STACK_BYTES: usize = 8 << 20;
+
+/// Filled when the compiler is done: with `None` if it could not compile the module.
+pub(crate) type Ticket = Arc<OnceLock<Option<Code>>>;
+
+struct Job {
+    module: Module,
+    program: Arc<Program>,
+    ticket: Ticket,
+}
+
+static QUEUE: LazyLock<mpsc::SyncSender<Job>> = LazyLock::new(|| {
+    let (sender, jobs) = mpsc::sync_channel(QUEUE_MAX);
+    let thread = std::thread::Builder::new().name("rule-compiler".into()).stack_size(THREAD_STACK_BYTES);
+    thread.spawn(|| serve(jobs)).expect("the process can start a thread");
+    sender
+});
+
+/// Asks for a module to be compiled, unless the queue is full.
+pub(crate) fn request(module: &Module, program: &Arc<Program>) -> Option<Ticket> {
+    let ticket = Ticket::default();
+    let job = Job { module: module.clone(), program: program.clone(), ticket: ticket.clone() };
+    QUEUE.try_send(job).ok().map(|()| ticket)
+}
+
+fn serve(jobs: mpsc::Receiver<Job>) {
+    let mut remembered = VecDeque::<(Module, Option<Code>)>::new();
+    for Job { module, program, ticket } in jobs {
+        let known = remembered.iter().position(|(known, _)| *known == module);
+        let (module, code) = known.and_then(|index| remembered.remove(index)).unwrap_or_else(|| {
+            let metered = meter::rewrite(&module.0, &program).expect("the module was parsed before");
+            (module, Code::compile(&metered).ok())
+        });
+        ticket.get_or_init(|| code.clone());
+        remembered.truncate(REMEMBERED_MAX - 1);
+        remembered.push_front((module, code));
+    }
+}
+
+/// Estimates the compiler's work, in units of about one plain instruction.
+///
+/// The size of a module says little: at each place where paths part or join, the compiler may have to
+/// carry every local and operand, and two bytes can pass a thousand values.
+pub(crate) fn weight(program: &Program) -> u64 {
+    /// Every function and type gets a frame or a trampoline, and every segment code to install it.
+    const ITEM_WEIGHT: usize = 50;
+    /// A junction is a block or two, and a check of the fuel.
+    const JUNCTION_WEIGHT: usize = 10;
+
+    let signature = |ty: &wasmparser::FuncType| ITEM_WEIGHT + 4 * (ty.params().len() + ty.results().len());
+    let functions = (0..program.function_types.len()).map(|function| program.signature(function as u32));
+    let signatures: usize = program.types.iter().chain(functions).map(signature).sum();
+    let segments = ITEM_WEIGHT * (program.data.len() + program.elements.len());
+    let elements: usize = program.elements.iter().map(|segment| segment.items.len()).sum();
+    let bodies = program.bodies.iter().map(|body| {
+        let junctions = body.labels.len() + body.steps.iter().map(junctions).sum::<usize>();
+        body.steps.len() + junctions * (JUNCTION_WEIGHT + body.locals + body.operands_max)
+    });
+    (signatures + segments + JUNCTION_WEIGHT * (elements + program.globals.len()) + bodies.sum::<usize>())
+        as u64
+}
+
+fn junctions(step: &Step) -> usize {
+    match step {
+        Step::BrTable(branches) => branches.len(),
+        Step::Br(_) | Step::BrIf(_) | Step::Call(_) | Step::Division(_) | Step::MemoryGrow => 1,
+        Step::Load { .. } | Step::Store { .. } | Step::DataDrop(_) | Step::ElemDrop(_) => 1,
+        Step::CallIndirect { .. } | Step::Bulk(_) => 4,
+        _ => 0,
+    }
+}

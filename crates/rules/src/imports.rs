@@ -1,0 +1,28 @@
+//! What a rule may import.
+
+use crate::Question;
+
+/// The only module that a rule may import from.
+pub(crate) const MODULE: &str = "keelhaul";
+
+/// A function from `operands` i64s to one i64.
+pub(crate) struct Import {
+    pub name: &'static str,
+    pub operands: usize,
+    pub question: fn(&[i64]) -> Question,
+}
+
+pub(crate) static IMPORTS: [Import; 8] = [
+    Import { name: "balance", operands: 2, question: |x| Question::Balance { account: x[0], asset: x[1] } },
+    Import {
+        name: "holds",
+        operands: 3,
+        question: |x| Question::Holds { account: x[0], asset: x[1], amount: x[2] },
+    },
+    Import { name: "class", operands: 1, question: |x| Question::Class { account: x[0] } },
+    Import { name: "price", operands: 1, question: |x| Question::Price { asset: x[0] } },
+    Import { name: "coupon_bps", operands: 1, question: |x| Question::CouponBps { asset: x[0] } },
+    Import { name: "frequency", operands: 1, question: |x| Question::Frequency { asset: x[0] } },
+    Import { name: "coupons_left", operands: 1, question: |x| Question::CouponsLeft { asset: x[0] } },
+    Import { name: "date", operands: 0, question: |_| Question::Date },
+];

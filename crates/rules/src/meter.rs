@@ -1,0 +1,253 @@
+//! Rewrites a rule so that it enforces its own cost and frame limits, exactly, on any engine.
+//!
+//! Code is cut into *stretches*, which end at every branch, call and label. Once a stretch begins, all of it
+//! runs or it traps, and a trap is the same verdict as running out. So a stretch pays its whole cost on entry.
+//!
+//! What is left to spend, the *fuel*, lives in a local, where the compiler can keep it in a register. It passes
+//! through a global at calls and returns. It may run below 0 for a while, as it is looked at only where
+//! that matters: at the top of a loop, before a call or a bulk instruction, and by the caller at the end.
+//! The count of frames left travels the same way, but only downwards.
+
+use wasm_encoder::{
+    BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection, GlobalSection,
+    GlobalType, InstructionSink, MemorySection, MemoryType, RawSection, ValType,
+};
+use wasmparser::{FunctionBody, Operator, Parser, Payload};
+
+use crate::{
+    limits::{COST_MAX, FRAMES_MAX},
+    program::{ENTRY, Program},
+};
+
+/// The names under which the rewritten module exports its fuel and its memory.
+pub(crate) const FUEL: &str = "fuel";
+pub(crate) const MEMORY: &str = "memory";
+
+/// The metered form of `wasm`, which `program` was parsed from.
+pub(crate) fn rewrite(wasm: &[u8], program: &Program) -> wasmparser::Result<Vec<u8>> {
+    let mut module = wasm_encoder::Module::new();
+    let mut code = CodeSection::new();
+    for payload in Parser::new(0).parse_all(wasm) {
+        match payload? {
+            Payload::CodeSectionEntry(body) => {
+                let locals = program.bodies[code.len() as usize].locals as u32;
+                code.function(&Meter::new(program, locals).function(wasm, &body)?);
+                if code.len() as usize == program.bodies.len() {
+                    module.section(code.function(&entry(program)));
+                }
+            }
+            Payload::FunctionSection(_) => drop(module.section(&functions(program))),
+            // Every rule has exports, and the two sections that may be missing come just before them.
+            Payload::ExportSection(_) => {
+                module.section(&memories(program)).section(&globals(program)).section(&exports(program));
+            }
+            Payload::MemorySection(_)
+            | Payload::GlobalSection(_)
+            | Payload::CodeSectionStart { .. }
+            | Payload::CustomSection(_) => {}
+            other => {
+                if let Some((id, range)) = other.as_section() {
+                    module.section(&RawSection { id, data: &wasm[range] });
+                }
+            }
+        }
+    }
+    Ok(module.finish())
+}
+
+/// The module's functions, and then the new entry.
+fn functions(program: &Program) -> FunctionSection {
+    let mut section = FunctionSection::new();
+    for &ty in &program.function_types[program.imports.len()..] {
+        section.function(ty);
+    }
+    section.function(program.function_types[program.check as usize]);
+    section
+}
+
+fn memories(program: &Program) -> MemorySection {
+    let mut section = MemorySection::new();
+    if let Some(pages) = program.memory {
+        let (minimum, maximum) = (pages.initial, Some(pages.max));
+        section.memory(MemoryType { minimum, maximum, memory64: false, shared: false, page_size_log2: None });
+    }
+    section
+}
+
+/// The module's globals, and then the fuel and the frames left.
+fn globals(program: &Program) -> GlobalSection {
+    let mut section = GlobalSection::new();
+    let own = program.globals.iter().map(|(ty, value)| (ty.content_type, ty.mutable, *value));
+    let added = [(wasmparser::ValType::I64, true, 0), (wasmparser::ValType::I32, true, 0)];
+    for (ty, mutable, value) in own.chain(added) {
+        let (val_type, value) = match ty {
+            wasmparser::ValType::I32 => (ValType::I32, ConstExpr::i32_const(value as i32)),
+            _ => (ValType::I64, ConstExpr::i64_const(value as i64)),
+        };
+        section.global(GlobalType { val_type, mutable, shared: false }, &value);
+    }
+    section
+}
+
+fn exports(program: &Program) -> ExportSection {
+    let mut section = ExportSection::new();
+    section.export(ENTRY, ExportKind::Func, program.function_types.len() as u32);
+    section.export(FUEL, ExportKind::Global, program.globals.len() as u32);
+    if program.memory.is_some() {
+        section.export(MEMORY, ExportKind::Memory, 0);
+    }
+    section
+}
+
+/// Puts every global back to its first value, and calls the rule's own `check`.
+fn entry(program: &Program) -> Function {
+    let mut function = Function::new([]);
+    let mut code = function.instructions();
+    for (&(ty, value), index) in program.globals.iter().zip(0..).filter(|((ty, _), _)| ty.mutable) {
+        match ty.content_type {
+            wasmparser::ValType::I32 => code.i32_const(value as i32).global_set(index),
+            _ => code.i64_const(value as i64).global_set(index),
+        };
+    }
+    let meter = Meter::new(program, 0);
+    code.i64_const(COST_MAX as i64).global_set(meter.fuel_global);
+    code.i32_const(FRAMES_MAX as i32).global_set(meter.frames_global);
+    for argument in 0..program.signature(program.check).params().len() {
+        code.local_get(argument as u32);
+    }
+    code.call(program.check).end();
+    function
+}
+
+/// Rewrites one function.
+struct Meter {
+    fuel_global: u32,
+    frames_global: u32,
+    fuel_local: u32,
+    frames_local: u32,
+    length_local: u32,
+    /// How many blocks are open, apart from the function's own.
+    depth: u32,
+    done: Vec<u8>,
+    /// The stretch under way, which is held back until its cost is known.
+    stretch: Vec<u8>,
+    stretch_cost: i64,
+    stretch_tops_a_loop: bool,
+}
+
+impl Meter {
+    fn new(program: &Program, locals: u32) -> Self {
+        let globals = program.globals.len() as u32;
+        Self {
+            fuel_global: globals,
+            frames_global: globals + 1,
+            fuel_local: locals,
+            frames_local: locals + 1,
+            length_local: locals + 2,
+            depth: 0,
+            done: Vec::new(),
+            stretch: Vec::new(),
+            stretch_cost: 0,
+            stretch_tops_a_loop: false,
+        }
+    }
+
+    fn function(mut self, wasm: &[u8], body: &FunctionBody<'_>) -> wasmparser::Result<Function> {
+        let mut code = InstructionSink::new(&mut self.done);
+        code.global_get(self.frames_global).i32_const(1).i32_sub().local_tee(self.frames_local);
+        code.i32_const(0).i32_lt_s().if_(BlockType::Empty).unreachable().end();
+        code.global_get(self.fuel_global).local_set(self.fuel_local);
+
+        let mut operators = body.get_operators_reader()?;
+        while !operators.eof() {
+            let (operator, start) = operators.read_with_offset()?;
+            self.before(&operator);
+            self.stretch.extend(&wasm[start..operators.original_position()]);
+            self.after(&operator);
+        }
+
+        let own = body.get_locals_reader()?.into_iter().flatten().map(|(count, ty)| match ty {
+            wasmparser::ValType::I32 => (count, ValType::I32),
+            _ => (count, ValType::I64),
+        });
+        let mut function =
+            Function::new(own.chain([(1, ValType::I64), (2, ValType::I32)]).collect::<Vec<_>>());
+        function.raw(self.done);
+        Ok(function)
+    }
+
+    fn before(&mut self, operator: &Operator<'_>) {
+        use Operator::*;
+        self.stretch_cost += i64::from(!matches!(operator, Block { .. } | Loop { .. } | Else | End | Nop));
+        let may_return = self.may_return(operator);
+        let mut code = InstructionSink::new(&mut self.stretch);
+        match operator {
+            Call { .. } | CallIndirect { .. } => {
+                trap_if_spent(&mut code, self.fuel_local);
+                code.local_get(self.fuel_local).global_set(self.fuel_global);
+                code.local_get(self.frames_local).global_set(self.frames_global);
+            }
+            MemoryFill { .. }
+            | MemoryCopy { .. }
+            | MemoryInit { .. }
+            | TableCopy { .. }
+            | TableInit { .. } => {
+                code.local_tee(self.length_local).local_get(self.fuel_local).local_get(self.length_local);
+                code.i64_extend_i32_u().i64_sub().local_set(self.fuel_local);
+                trap_if_spent(&mut code, self.fuel_local);
+            }
+            _ if may_return => drop(code.local_get(self.fuel_local).global_set(self.fuel_global)),
+            _ => {}
+        }
+    }
+
+    fn after(&mut self, operator: &Operator<'_>) {
+        use Operator::*;
+        match operator {
+            Block { .. } | Loop { .. } | If { .. } => self.depth += 1,
+            End => self.depth = self.depth.saturating_sub(1),
+            Call { .. } | CallIndirect { .. } => {
+                InstructionSink::new(&mut self.stretch)
+                    .global_get(self.fuel_global)
+                    .local_set(self.fuel_local);
+            }
+            _ => {}
+        }
+        let leaves = matches!(operator, Br { .. } | BrIf { .. } | BrTable { .. } | Return | Unreachable);
+        let calls = matches!(operator, Call { .. } | CallIndirect { .. });
+        if leaves || calls || matches!(operator, Loop { .. } | If { .. } | Else | End) {
+            self.end_stretch();
+            self.stretch_tops_a_loop = matches!(operator, Loop { .. });
+        }
+    }
+
+    fn may_return(&self, operator: &Operator<'_>) -> bool {
+        match operator {
+            Operator::Return => true,
+            Operator::End => self.depth == 0,
+            Operator::Br { relative_depth } | Operator::BrIf { relative_depth } => {
+                *relative_depth == self.depth
+            }
+            Operator::BrTable { targets } => {
+                targets.targets().flatten().chain([targets.default()]).any(|depth| depth == self.depth)
+            }
+            _ => false,
+        }
+    }
+
+    fn end_stretch(&mut self) {
+        let mut code = InstructionSink::new(&mut self.done);
+        if self.stretch_cost > 0 {
+            code.local_get(self.fuel_local).i64_const(self.stretch_cost).i64_sub().local_set(self.fuel_local);
+        }
+        if self.stretch_tops_a_loop {
+            trap_if_spent(&mut code, self.fuel_local);
+        }
+        self.done.append(&mut self.stretch);
+        self.stretch_cost = 0;
+    }
+}
+
+fn trap_if_spent(code: &mut InstructionSink<'_>, fuel_local: u32) {
+    code.local_get(fuel_local).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
+}

@@ -1,0 +1,144 @@
+//! Keeps the rules in use ready to run, and chooses how each is run.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Arguments, Host, Module, Run,
+    compiler::{self, Ticket},
+    interpreter,
+    lower::Step,
+    native::{Native, Unfinished},
+    program::Program,
+};
+
+/// Roughly the most memory that one runner's rules may take: over 500 like rules/stress-charge.wat, compiled.
+const CACHE_BYTES_MAX: usize = 64 << 20;
+/// A rule is compiled once it has been interpreted for this much cost for each unit of its weight. By then it
+/// has taken about as long as compiling will, so rules that are seldom called cannot keep the compiler busy.
+const COST_PER_WEIGHT: u64 = 500;
+/// What setting up an interpreted call counts for.
+const SET_UP_COST: u64 = 100;
+
+/// Runs rules. Every call starts from the module's initial state.
+#[derive(Default)]
+pub struct Runner {
+    rules: FxHashMap<u32, Rule>,
+    cached_bytes: usize,
+    calls: u64,
+}
+
+struct Rule {
+    program: Arc<Program>,
+    tier: Tier,
+    /// Its share of the cache, counted as if it were compiled already.
+    bytes: usize,
+    last_call: u64,
+}
+
+enum Tier {
+    Warming { cost_left: u64 },
+    Compiling(Ticket),
+    Native(Native),
+    Interpreted,
+}
+
+impl Runner {
+    /// A runner that knows no rule yet.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Calls a rule. An `id` must always name the same module.
+    ///
+    /// # Panics
+    /// If the module has not passed [`validate`](crate::validate).
+    pub fn run(&mut self, id: u32, module: &Module, arguments: &Arguments, host: &mut dyn Host) -> Run {
+        self.rule(id, module).run(module, arguments, host)
+    }
+
+    /// Waits until a rule is compiled, and says whether it could be. Only measurements and tests need this.
+    pub fn compile(&mut self, id: u32, module: &Module) -> bool {
+        let rule = self.rule(id, module);
+        loop {
+            match &rule.tier {
+                Tier::Warming { .. } => std::thread::yield_now(),
+                Tier::Compiling(ticket) => drop(ticket.wait()),
+                Tier::Native(_) => return true,
+                Tier::Interpreted => return false,
+            }
+            rule.promote(module, u64::MAX);
+        }
+    }
+
+    fn rule(&mut self, id: u32, module: &Module) -> &mut Rule {
+        if self.cached_bytes > CACHE_BYTES_MAX {
+            self.forget_idle_half();
+        }
+        let rule = self.rules.entry(id).or_insert_with(|| {
+            let rule = Rule::new(module);
+            self.cached_bytes += rule.bytes;
+            rule
+        });
+        self.calls += 1;
+        rule.last_call = self.calls;
+        rule
+    }
+
+    fn forget_idle_half(&mut self) {
+        let mut last_calls: Vec<u64> = self.rules.values().map(|rule| rule.last_call).collect();
+        let (_, &mut median, _) = last_calls.select_nth_unstable(self.rules.len() / 2);
+        self.rules.retain(|_, rule| rule.last_call > median);
+        self.cached_bytes = self.rules.values().map(|rule| rule.bytes).sum();
+    }
+}
+
+impl Rule {
+    fn new(module: &Module) -> Self {
+        /// An instance, and the least that its code takes.
+        const INSTANCE_BYTES: usize = 32 << 10;
+        let program = Program::parse(&module.0).expect("a rule is validated before it is installed");
+        let weight = compiler::weight(&program);
+        let tier = match weight {
+            ..=compiler::WEIGHT_MAX => Tier::Warming { cost_left: weight * COST_PER_WEIGHT },
+            _ => Tier::Interpreted,
+        };
+        // Each byte may become a step, and as much again in native code. The memory is kept twice.
+        let bytes = INSTANCE_BYTES
+            + 2 * (module.0.len() * size_of::<Step>() + program.memory_bytes())
+            + program.table_elements * size_of::<usize>();
+        Self { program: Arc::new(program), tier, bytes, last_call: 0 }
+    }
+
+    fn run(&mut self, module: &Module, arguments: &Arguments, host: &mut dyn Host) -> Run {
+        let Tier::Native(native) = &mut self.tier else {
+            let run = Run::from(interpreter::call(&self.program, arguments, host));
+            self.promote(module, run.cost + SET_UP_COST + self.program.memory_bytes() as u64 / 100);
+            return run;
+        };
+        native.call(arguments, host).unwrap_or_else(|Unfinished { answers }| {
+            // The rule will ask the same again, and the host must hear each question only once.
+            let mut answers = answers.into_iter();
+            let mut replay = |question| answers.next().or_else(|| host.answer(question));
+            interpreter::call(&self.program, arguments, &mut replay).into()
+        })
+    }
+
+    /// Moves towards native code, after `cost` more was spent in the interpreter.
+    fn promote(&mut self, module: &Module, cost: u64) {
+        match &mut self.tier {
+            Tier::Warming { cost_left } if *cost_left > cost => *cost_left -= cost,
+            Tier::Warming { .. } => {
+                let ticket = compiler::request(module, &self.program);
+                self.tier = ticket.map_or(Tier::Warming { cost_left: 0 }, Tier::Compiling);
+            }
+            Tier::Compiling(ticket) => match ticket.get() {
+                Some(Some(code)) => self.tier = Tier::Native(Native::new(code.clone(), &self.program)),
+                Some(None) => self.tier = Tier::Interpreted,
+                None => {}
+            },
+            Tier::Native(_) | Tier::Interpreted => {}
+        }
+    }
+}
