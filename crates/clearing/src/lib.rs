@@ -1,5 +1,14 @@
 //! What a transaction does, written once, against a [`View`] of the state.
+//!
+//! A transaction arrives as JSON ([`json::parse`]) or in binary ([`Transaction::check`]), and either way
+//! may be refused as [`Malformed`]. Every other one has an [`Outcome`], which [`execute`] gives.
+//! docs/transactions.md is the contract that this crate implements.
 
+mod calendar;
+mod execute;
+pub mod files;
+mod form;
+pub mod json;
 mod packed;
 mod records;
 mod shard;
@@ -7,6 +16,8 @@ mod transaction;
 mod units;
 mod view;
 
+pub use execute::{answer, execute};
+pub use form::{GROUP_MOVEMENTS_MAX, Malformed, RANGE_ACCOUNTS_MAX};
 pub use packed::{Packed, Packer};
 pub use records::{Account, Asset, Coupon, Listing, Security, Write};
 pub use shard::{PARTITIONS, Shard};

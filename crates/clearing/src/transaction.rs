@@ -72,6 +72,38 @@ pub enum Status {
     RuleFailed,
 }
 
+impl Status {
+    /// Every status, in the order of their encodings.
+    pub const ALL: [Self; 16] = [Self::Ok, Self::NotPermitted, Self::AlreadyExists, Self::UnknownAsset, Self::UnknownAccount, Self::UnknownRule, Self::WrongKind, Self::Overflow, Self::InsufficientFunds, Self::DateInPast, Self::Frozen, Self::Matured, Self::OffMarket, Self::TooSmall, Self::RuleDenied, Self::RuleFailed];
+
+    /// Its name in results.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Ok => "ok",
+            Self::NotPermitted => "not_permitted",
+            Self::AlreadyExists => "already_exists",
+            Self::UnknownAsset => "unknown_asset",
+            Self::UnknownAccount => "unknown_account",
+            Self::UnknownRule => "unknown_rule",
+            Self::WrongKind => "wrong_kind",
+            Self::Overflow => "overflow",
+            Self::InsufficientFunds => "insufficient_funds",
+            Self::DateInPast => "date_in_past",
+            Self::Frozen => "frozen",
+            Self::Matured => "matured",
+            Self::OffMarket => "off_market",
+            Self::TooSmall => "too_small",
+            Self::RuleDenied => "rule_denied",
+            Self::RuleFailed => "rule_failed",
+        }
+    }
+
+    /// The status of that name.
+    pub fn from_name(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|status| status.name() == name)
+    }
+}
+
 impl Transaction {
     /// The movements that it makes: one, a group's, or none.
     pub fn movements(&self) -> &[Movement] {

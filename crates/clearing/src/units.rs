@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The basis points in a whole.
+pub(crate) const WHOLE_BPS: u16 = 10_000;
+
 macro_rules! unit {
     ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
         $(#[$doc])*
@@ -36,6 +39,16 @@ unit! {
 impl AccountId {
     /// The venue's fee account.
     pub const FEES: Self = Self(0);
+
+    /// The `count` accounts from this one on, as far as there are ids.
+    pub fn range(self, count: u32) -> impl Iterator<Item = Self> {
+        (self.0..=u32::MAX).take(count as usize).map(Self)
+    }
+}
+
+impl RuleId {
+    /// What an asset without a rule has.
+    pub const NONE: Self = Self(0);
 }
 
 impl BrokerId {

@@ -1,0 +1,137 @@
+//! Steps 1 to 6 of the five operations that move assets: all that only reads, ending in a list of legs.
+
+use keelhaul_rules::{Arguments, Verdict};
+
+use super::{ensure, pricing};
+use crate::{AccountId, Amount, Asset, AssetId, BrokerId, Leg, Movement, Price, RuleId, Rules, Security, Status, View};
+
+/// The legs that a movement will try, and its `amount` if they all go through.
+pub(super) struct Plan {
+    pub amount: Amount,
+    legs: [Leg; Self::LEGS_MAX],
+    leg_count: usize,
+}
+
+impl Plan {
+    /// A trade's: delivery, payment, fee and charge.
+    pub const LEGS_MAX: usize = 4;
+
+    #[inline]
+    fn new(amount: Amount) -> Self {
+        let unused = Leg { from: AccountId(0), to: AccountId(0), asset: AssetId(0), amount: Amount(0) };
+        Self { amount, legs: [unused; Self::LEGS_MAX], leg_count: 0 }
+    }
+
+    /// Adds a leg. One of nothing can neither fail nor change anything, and is left out.
+    #[inline]
+    fn leg(mut self, from: AccountId, to: AccountId, asset: AssetId, amount: Amount) -> Self {
+        self.legs[self.leg_count] = Leg { from, to, asset, amount };
+        self.leg_count += usize::from(amount.0 > 0);
+        self
+    }
+
+    #[inline]
+    pub fn legs(&self) -> &[Leg] {
+        &self.legs[..self.leg_count]
+    }
+}
+
+#[inline]
+pub(super) fn plan<V: View>(movement: &Movement, by: BrokerId, view: &V, rules: &mut impl Rules<V>) -> Result<Plan, Status> {
+    let record = view.asset(movement.asset()).ok_or(Status::UnknownAsset)?;
+    let security = record.listing.security.as_ref();
+    let right_kind = match movement {
+        Movement::Transfer { .. } | Movement::Sweep { .. } => true,
+        Movement::Trade { .. } => security.is_some(),
+        Movement::Subscribe { .. } | Movement::Redeem { .. } => security.is_some_and(|terms| terms.coupon.is_none()),
+    };
+    ensure(right_kind, Status::WrongKind)?;
+    check_accounts(movement, by, view)?;
+
+    let plan = own_legs(movement, security, view)?;
+    match security {
+        Some(security) if record.rule != RuleId::NONE && !plan.legs().is_empty() => {
+            let (arguments, payer) = rule_call(movement, &plan, record, security.price);
+            match rules.verdict(record.rule, &arguments, view) {
+                Verdict::Charge(charge) => Ok(plan.leg(payer, security.issuer, security.cash, Amount(charge))),
+                Verdict::Denied => Err(Status::RuleDenied),
+                Verdict::Failed => Err(Status::RuleFailed),
+            }
+        }
+        _ => Ok(plan),
+    }
+}
+
+/// Steps 2 to 4: the named accounts exist, the submitter may use them, and none is frozen.
+#[inline]
+fn check_accounts(movement: &Movement, by: BrokerId, view: &impl View) -> Result<(), Status> {
+    let opened = |account| view.account(account).ok_or(Status::UnknownAccount);
+    let (permitted, frozen) = match *movement {
+        Movement::Transfer { from, to, .. } | Movement::Sweep { from, to, .. } => {
+            let (giver, receiver) = (opened(from)?, opened(to)?);
+            (giver.broker == by, giver.frozen || receiver.frozen)
+        }
+        Movement::Trade { buyer, seller, .. } => {
+            let (buying, selling) = (opened(buyer)?, opened(seller)?);
+            let acts_for = |account, carrier| by == BrokerId::VENUE || by == carrier || view.has_authority(account, by);
+            (acts_for(buyer, buying.broker) && acts_for(seller, selling.broker), buying.frozen || selling.frozen)
+        }
+        Movement::Subscribe { account, .. } | Movement::Redeem { account, .. } => {
+            let holder = opened(account)?;
+            (holder.broker == by, holder.frozen)
+        }
+    };
+    ensure(permitted || by == BrokerId::VENUE, Status::NotPermitted)?;
+    ensure(!frozen, Status::Frozen)
+}
+
+/// Step 5, and every leg but the charge. A sweep that finds nothing has none.
+#[inline]
+fn own_legs(movement: &Movement, security: Option<&Security>, view: &impl View) -> Result<Plan, Status> {
+    let terms = || security.expect("step 1 checked the asset's kind");
+    Ok(match *movement {
+        Movement::Transfer { from, to, asset, amount } => Plan::new(amount).leg(from, to, asset, amount),
+        Movement::Sweep { from, to, asset, keep } => {
+            let excess = Amount(view.balance(from, asset).0.saturating_sub(keep.0));
+            Plan::new(excess).leg(from, to, asset, excess)
+        }
+        Movement::Trade { buyer, seller, asset, quantity, price } => {
+            let payment = pricing::trade(terms(), quantity, price, view.date())?;
+            Plan::new(payment.due)
+                .leg(seller, buyer, asset, quantity)
+                .leg(buyer, seller, terms().cash, payment.due)
+                .leg(seller, AccountId::FEES, terms().cash, payment.fee)
+        }
+        Movement::Subscribe { account, asset, cash_amount } => {
+            let Security { cash, issuer, price, .. } = *terms();
+            let units = pricing::subscription(cash_amount, price)?;
+            Plan::new(units).leg(account, issuer, cash, cash_amount).leg(issuer, account, asset, units)
+        }
+        Movement::Redeem { account, asset, units } => {
+            let Security { cash, issuer, price, .. } = *terms();
+            let paid = pricing::redemption(units, price)?;
+            Plan::new(paid).leg(account, issuer, asset, units).leg(issuer, account, cash, paid)
+        }
+    })
+}
+
+/// What the asset's rule is told, and who pays its charge.
+#[inline]
+fn rule_call(movement: &Movement, plan: &Plan, record: &Asset, mark: Price) -> (Arguments, AccountId) {
+    let (op, delivery, price, payer) = match *movement {
+        Movement::Transfer { from, .. } | Movement::Sweep { from, .. } => (1, plan.legs[0], mark, from),
+        Movement::Trade { seller, price, .. } => (2, plan.legs[0], price, seller),
+        Movement::Subscribe { account, .. } => (3, plan.legs[1], mark, account),
+        Movement::Redeem { account, .. } => (4, plan.legs[0], mark, account),
+    };
+    let arguments = Arguments {
+        op,
+        from: delivery.from.0.into(),
+        to: delivery.to.0.into(),
+        asset: delivery.asset.0.into(),
+        quantity: delivery.amount.0.cast_signed(),
+        price: price.0.cast_signed(),
+        param: record.param.0.cast_signed(),
+    };
+    (arguments, payer)
+}

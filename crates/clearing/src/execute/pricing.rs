@@ -1,0 +1,74 @@
+//! The arithmetic of prices, fees and accrued interest. It is exact, and every division rounds down.
+
+use super::ensure;
+use crate::{Amount, Date, Price, Security, Status, units::WHOLE_BPS};
+
+/// A price is for this many units.
+const LOT_UNITS: u64 = 1_000_000;
+
+/// The cash side of a trade.
+pub(super) struct Payment {
+    /// From the buyer to the seller.
+    pub due: Amount,
+    /// From the seller to the venue.
+    pub fee: Amount,
+}
+
+/// A trade's own checks, and its payment.
+#[inline]
+pub(super) fn trade(security: &Security, quantity: Amount, price: Price, date: Date) -> Result<Payment, Status> {
+    let whole_bps = u64::from(WHOLE_BPS);
+    let mut accrued = 0;
+    if let Some(coupon) = security.coupon {
+        let accrual = coupon.accrual(date).ok_or(Status::Matured)?;
+        let earned = u64::from(coupon.rate_bps) * u64::from(accrual.elapsed_days);
+        accrued = scale(quantity.0, earned, whole_bps * u64::from(coupon.frequency) * u64::from(accrual.period_days));
+    }
+    let mark = security.price.0;
+    let in_band = product(price.0.abs_diff(mark), whole_bps) <= product(mark, security.band_bps.into());
+    ensure(in_band, Status::OffMarket)?;
+
+    // An overflow of the value is one of `due`, and the accrued interest is less than the quantity.
+    let value = narrow(scale(quantity.0, price.0, LOT_UNITS))?;
+    let due = narrow(u128::from(value.0) + accrued)?;
+    ensure(value.0 > 0, Status::TooSmall)?;
+    Ok(Payment { due, fee: narrow(scale(value.0, security.fee_bps.into(), whole_bps))? })
+}
+
+/// The units that a subscription buys.
+#[inline]
+pub(super) fn subscription(cash: Amount, mark: Price) -> Result<Amount, Status> {
+    payable(scale(cash.0, LOT_UNITS, mark.0))
+}
+
+/// The cash that a redemption pays.
+#[inline]
+pub(super) fn redemption(units: Amount, mark: Price) -> Result<Amount, Status> {
+    payable(scale(units.0, mark.0, LOT_UNITS))
+}
+
+#[inline]
+pub(super) fn narrow(exact: u128) -> Result<Amount, Status> {
+    ensure(exact <= Amount::MAX.0.into(), Status::Overflow)?;
+    Ok(Amount(exact as u64))
+}
+
+#[inline]
+fn payable(exact: u128) -> Result<Amount, Status> {
+    ensure(exact > 0, Status::TooSmall)?;
+    narrow(exact)
+}
+
+/// `value * numerator / denominator`. Dividing in 128 bits is a library call, so it is avoided if it can be.
+#[inline]
+fn scale(value: u64, numerator: u64, denominator: u64) -> u128 {
+    match value.checked_mul(numerator) {
+        Some(small) => (small / denominator).into(),
+        None => product(value, numerator) / u128::from(denominator),
+    }
+}
+
+#[inline]
+fn product(left: u64, right: u64) -> u128 {
+    u128::from(left) * u128::from(right)
+}

@@ -1,0 +1,106 @@
+//! The three file formats: transactions, results and balances. Each has one item a line.
+//!
+//! The writers make many small writes, so give them a buffered writer.
+
+use std::io::{self, BufRead, Read, Write};
+
+use crate::{AccountId, Amount, AssetId, Malformed, Outcome, Seq, Status, Transaction, json};
+
+/// Far above the longest transaction, a rule of 64 KiB, even if each character of it is escaped.
+const LINE_BYTES_MAX: u64 = 16 << 20;
+
+/// Why a file could not be read.
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    /// The system's own error.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// A line is not what the format asks for.
+    #[error("line {line}: {fault}")]
+    Line {
+        /// Its number, from 1.
+        line: u64,
+        /// What is wrong with it.
+        fault: Malformed,
+    },
+}
+
+/// Reads a transactions file.
+pub fn read_transactions(reader: impl BufRead) -> impl Iterator<Item = Result<Transaction, FileError>> {
+    read_lines(reader, |line| json::parse(line, None))
+}
+
+/// Reads a results file.
+pub fn read_results(reader: impl BufRead) -> impl Iterator<Item = Result<(Seq, Outcome), FileError>> {
+    read_lines(reader, |line| {
+        read_columns(line, "SEQ STATUS AMOUNT", |[seq, status, amount]| {
+            let outcome = Outcome { status: Status::from_name(status)?, amount: Amount(json::digits(amount)?) };
+            Some((Seq(json::digits(seq)?), outcome))
+        })
+    })
+}
+
+/// Reads a balances file.
+pub fn read_balances(reader: impl BufRead) -> impl Iterator<Item = Result<(AccountId, AssetId, Amount), FileError>> {
+    let id = |text: &str| u32::try_from(json::digits(text)?).ok();
+    read_lines(reader, move |line| {
+        read_columns(line, "ACCOUNT ASSET AMOUNT", |[account, asset, amount]| {
+            Some((AccountId(id(account)?), AssetId(id(asset)?), Amount(json::digits(amount)?)))
+        })
+    })
+}
+
+/// Writes one line of a transactions file.
+pub fn write_transaction(out: &mut impl Write, transaction: &Transaction) -> io::Result<()> {
+    /// Enough for any single movement.
+    const USUAL_LINE_BYTES: usize = 192;
+    let mut line = Vec::with_capacity(USUAL_LINE_BYTES);
+    json::write(transaction, &mut line);
+    line.push(b'\n');
+    out.write_all(&line)
+}
+
+/// Writes one line of a results file.
+pub fn write_result(out: &mut impl Write, seq: Seq, outcome: Outcome) -> io::Result<()> {
+    write_columns(out, seq.0, outcome.status.name(), outcome.amount)
+}
+
+/// Writes one line of a balances file. The caller leaves out zeros and keeps the order.
+pub fn write_balance(out: &mut impl Write, account: AccountId, asset: AssetId, amount: Amount) -> io::Result<()> {
+    write_columns(out, account.0.into(), itoa::Buffer::new().format(asset.0), amount)
+}
+
+fn write_columns(out: &mut impl Write, first: u64, second: &str, amount: Amount) -> io::Result<()> {
+    [itoa::Buffer::new().format(first), " ", second, " ", itoa::Buffer::new().format(amount.0), "\n"]
+        .into_iter()
+        .try_for_each(|part| out.write_all(part.as_bytes()))
+}
+
+fn read_columns<T>(line: &[u8], form: &str, read: impl Fn([&str; 3]) -> Option<T>) -> Result<T, Malformed> {
+    let columns = str::from_utf8(line).ok().and_then(|line| line.split(' ').collect::<Vec<_>>().try_into().ok());
+    columns.and_then(read).ok_or_else(|| Malformed { field: None, problem: format!("must be `{form}`") })
+}
+
+/// Parses each line that is not blank. Blank lines still count towards the line numbers.
+fn read_lines<T>(
+    mut reader: impl BufRead,
+    parse: impl Fn(&[u8]) -> Result<T, Malformed>,
+) -> impl Iterator<Item = Result<T, FileError>> {
+    let (mut text, mut line) = (Vec::new(), 0);
+    std::iter::from_fn(move || {
+        let parsed = loop {
+            text.clear();
+            line += 1;
+            match reader.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut text) {
+                Err(error) => return Some(Err(error.into())),
+                Ok(0) => return None,
+                Ok(size) if size as u64 == LINE_BYTES_MAX => {
+                    break Err(Malformed { field: None, problem: "longer than 16 MiB".to_owned() });
+                }
+                Ok(_) if text.trim_ascii_end().is_empty() => {}
+                Ok(_) => break parse(text.trim_ascii_end()),
+            }
+        };
+        Some(parsed.map_err(|fault| FileError::Line { line, fault }))
+    })
+}
