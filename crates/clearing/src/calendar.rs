@@ -73,7 +73,9 @@ impl FromStr for Date {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let number = |place: Range<usize>| u32::try_from(crate::json::digits(text.get(place)?)?).ok();
         let read = || match text.as_bytes() {
-            [_, _, _, _, b'-', _, _, b'-', _, _] => Self::from_calendar(number(0..4)?, number(5..7)?, number(8..10)?),
+            [_, _, _, _, b'-', _, _, b'-', _, _] => {
+                Self::from_calendar(number(0..4)?, number(5..7)?, number(8..10)?)
+            }
             _ => None,
         };
         read().ok_or(DATE_FORM)
@@ -105,8 +107,11 @@ impl Coupon {
         // The earliest coupon in this month or later is either the next one, or has just been paid.
         let k = (last_month.0 - Month::of(today).0.0) / step_months;
         let nearest = coupon_date(k);
-        let (previous, next, coupons_left) =
-            if nearest > today { (coupon_date(k + 1), nearest, k + 1) } else { (nearest, coupon_date(k - 1), k) };
+        let (previous, next, coupons_left) = if nearest > today {
+            (coupon_date(k + 1), nearest, k + 1)
+        } else {
+            (nearest, coupon_date(k - 1), k)
+        };
         Some(Accrual { elapsed_days: today - previous, period_days: next - previous, coupons_left })
     }
 }

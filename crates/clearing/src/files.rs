@@ -34,14 +34,17 @@ pub fn read_transactions(reader: impl BufRead) -> impl Iterator<Item = Result<Tr
 pub fn read_results(reader: impl BufRead) -> impl Iterator<Item = Result<(Seq, Outcome), FileError>> {
     read_lines(reader, |line| {
         read_columns(line, "SEQ STATUS AMOUNT", |[seq, status, amount]| {
-            let outcome = Outcome { status: Status::from_name(status)?, amount: Amount(json::digits(amount)?) };
+            let outcome =
+                Outcome { status: Status::from_name(status)?, amount: Amount(json::digits(amount)?) };
             Some((Seq(json::digits(seq)?), outcome))
         })
     })
 }
 
 /// Reads a balances file.
-pub fn read_balances(reader: impl BufRead) -> impl Iterator<Item = Result<(AccountId, AssetId, Amount), FileError>> {
+pub fn read_balances(
+    reader: impl BufRead,
+) -> impl Iterator<Item = Result<(AccountId, AssetId, Amount), FileError>> {
     let id = |text: &str| u32::try_from(json::digits(text)?).ok();
     read_lines(reader, move |line| {
         read_columns(line, "ACCOUNT ASSET AMOUNT", |[account, asset, amount]| {
@@ -66,7 +69,12 @@ pub fn write_result(out: &mut impl Write, seq: Seq, outcome: Outcome) -> io::Res
 }
 
 /// Writes one line of a balances file. The caller leaves out zeros and keeps the order.
-pub fn write_balance(out: &mut impl Write, account: AccountId, asset: AssetId, amount: Amount) -> io::Result<()> {
+pub fn write_balance(
+    out: &mut impl Write,
+    account: AccountId,
+    asset: AssetId,
+    amount: Amount,
+) -> io::Result<()> {
     write_columns(out, account.0.into(), itoa::Buffer::new().format(asset.0), amount)
 }
 
@@ -77,7 +85,8 @@ fn write_columns(out: &mut impl Write, first: u64, second: &str, amount: Amount)
 }
 
 fn read_columns<T>(line: &[u8], form: &str, read: impl Fn([&str; 3]) -> Option<T>) -> Result<T, Malformed> {
-    let columns = str::from_utf8(line).ok().and_then(|line| line.split(' ').collect::<Vec<_>>().try_into().ok());
+    let columns =
+        str::from_utf8(line).ok().and_then(|line| line.split(' ').collect::<Vec<_>>().try_into().ok());
     columns.and_then(read).ok_or_else(|| Malformed { field: None, problem: format!("must be `{form}`") })
 }
 

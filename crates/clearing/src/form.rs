@@ -5,8 +5,8 @@
 use std::fmt::Display;
 
 use crate::{
-    AccountId, Amount, Date, Listing, Movement, Operation, RuleId, Security, Transaction, calendar::DATE_FORM,
-    units::WHOLE_BPS,
+    AccountId, Amount, Date, Listing, Movement, Operation, RuleId, Security, Transaction,
+    calendar::DATE_FORM, units::WHOLE_BPS,
 };
 
 /// The most accounts in the range of one `open_accounts` or `issue`.

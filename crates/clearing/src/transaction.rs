@@ -74,7 +74,24 @@ pub enum Status {
 
 impl Status {
     /// Every status, in the order of their encodings.
-    pub const ALL: [Self; 16] = [Self::Ok, Self::NotPermitted, Self::AlreadyExists, Self::UnknownAsset, Self::UnknownAccount, Self::UnknownRule, Self::WrongKind, Self::Overflow, Self::InsufficientFunds, Self::DateInPast, Self::Frozen, Self::Matured, Self::OffMarket, Self::TooSmall, Self::RuleDenied, Self::RuleFailed];
+    pub const ALL: [Self; 16] = [
+        Self::Ok,
+        Self::NotPermitted,
+        Self::AlreadyExists,
+        Self::UnknownAsset,
+        Self::UnknownAccount,
+        Self::UnknownRule,
+        Self::WrongKind,
+        Self::Overflow,
+        Self::InsufficientFunds,
+        Self::DateInPast,
+        Self::Frozen,
+        Self::Matured,
+        Self::OffMarket,
+        Self::TooSmall,
+        Self::RuleDenied,
+        Self::RuleFailed,
+    ];
 
     /// Its name in results.
     pub fn name(self) -> &'static str {

@@ -1,7 +1,9 @@
 //! The operations that have no legs: the venue's, and `set_authority`.
 
 use super::ensure;
-use crate::{Account, AccountId, Amount, Asset, AssetId, BrokerId, Listing, Operation, RuleId, Status, View, Write};
+use crate::{
+    Account, AccountId, Amount, Asset, AssetId, BrokerId, Listing, Operation, RuleId, Status, View, Write,
+};
 
 pub(super) fn administer(operation: &Operation, by: BrokerId, view: &mut impl View) -> Result<(), Status> {
     let open_to_brokers = matches!(operation, Operation::SetAuthority { .. });
@@ -58,10 +60,17 @@ fn list_asset(view: &impl View, asset: AssetId, listing: &Listing) -> Result<Wri
     Ok(Write::Asset { asset, record: Box::new(record) })
 }
 
-fn issue(view: &mut impl View, asset: AssetId, first: AccountId, count: u32, amount: Amount) -> Result<(), Status> {
+fn issue(
+    view: &mut impl View,
+    asset: AssetId,
+    first: AccountId,
+    count: u32,
+    amount: Amount,
+) -> Result<(), Status> {
     let mut record = listed(view, asset)?;
     ensure(first.range(count).all(|account| view.account(account).is_some()), Status::UnknownAccount)?;
-    record.supply = super::pricing::narrow(u128::from(record.supply.0) + u128::from(count) * u128::from(amount.0))?;
+    record.supply =
+        super::pricing::narrow(u128::from(record.supply.0) + u128::from(count) * u128::from(amount.0))?;
     view.write(Write::Asset { asset, record });
     view.write(Write::Credit { first, count, asset, amount });
     Ok(())

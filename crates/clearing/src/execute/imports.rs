@@ -14,7 +14,9 @@ fn known_answer(view: &impl View, question: Question) -> Option<i64> {
     let asset_id = |asset: i64| u32::try_from(asset).ok().map(AssetId);
     let security = |asset| view.asset(asset_id(asset)?)?.listing.security;
     Some(match question {
-        Question::Balance { account, asset } => view.balance(account_id(account)?, asset_id(asset)?).0.cast_signed(),
+        Question::Balance { account, asset } => {
+            view.balance(account_id(account)?, asset_id(asset)?).0.cast_signed()
+        }
         Question::Holds { account, asset, amount } => {
             let (account, asset) = (account_id(account)?, asset_id(asset)?);
             if amount > 0 {

@@ -29,7 +29,12 @@ pub fn execute<V: View>(transaction: &Transaction, view: &mut V, rules: &mut imp
 
 /// Applies all of a movement's legs, or none.
 #[inline]
-fn settle<V: View>(movement: &Movement, by: BrokerId, view: &mut V, rules: &mut impl Rules<V>) -> Result<Plan, Status> {
+fn settle<V: View>(
+    movement: &Movement,
+    by: BrokerId,
+    view: &mut V,
+    rules: &mut impl Rules<V>,
+) -> Result<Plan, Status> {
     let plan = movement::plan(movement, by, view, rules)?;
     for (applied, &leg) in plan.legs().iter().enumerate() {
         if !view.try_leg(leg) {

@@ -3,7 +3,9 @@
 use keelhaul_rules::{Arguments, Verdict};
 
 use super::{ensure, pricing};
-use crate::{AccountId, Amount, Asset, AssetId, BrokerId, Leg, Movement, Price, RuleId, Rules, Security, Status, View};
+use crate::{
+    AccountId, Amount, Asset, AssetId, BrokerId, Leg, Movement, Price, RuleId, Rules, Security, Status, View,
+};
 
 /// The legs that a movement will try, and its `amount` if they all go through.
 pub(super) struct Plan {
@@ -37,13 +39,20 @@ impl Plan {
 }
 
 #[inline]
-pub(super) fn plan<V: View>(movement: &Movement, by: BrokerId, view: &V, rules: &mut impl Rules<V>) -> Result<Plan, Status> {
+pub(super) fn plan<V: View>(
+    movement: &Movement,
+    by: BrokerId,
+    view: &V,
+    rules: &mut impl Rules<V>,
+) -> Result<Plan, Status> {
     let record = view.asset(movement.asset()).ok_or(Status::UnknownAsset)?;
     let security = record.listing.security.as_ref();
     let right_kind = match movement {
         Movement::Transfer { .. } | Movement::Sweep { .. } => true,
         Movement::Trade { .. } => security.is_some(),
-        Movement::Subscribe { .. } | Movement::Redeem { .. } => security.is_some_and(|terms| terms.coupon.is_none()),
+        Movement::Subscribe { .. } | Movement::Redeem { .. } => {
+            security.is_some_and(|terms| terms.coupon.is_none())
+        }
     };
     ensure(right_kind, Status::WrongKind)?;
     check_accounts(movement, by, view)?;
@@ -53,7 +62,9 @@ pub(super) fn plan<V: View>(movement: &Movement, by: BrokerId, view: &V, rules: 
         Some(security) if record.rule != RuleId::NONE && !plan.legs().is_empty() => {
             let (arguments, payer) = rule_call(movement, &plan, record, security.price);
             match rules.verdict(record.rule, &arguments, view) {
-                Verdict::Charge(charge) => Ok(plan.leg(payer, security.issuer, security.cash, Amount(charge))),
+                Verdict::Charge(charge) => {
+                    Ok(plan.leg(payer, security.issuer, security.cash, Amount(charge)))
+                }
                 Verdict::Denied => Err(Status::RuleDenied),
                 Verdict::Failed => Err(Status::RuleFailed),
             }
@@ -73,8 +84,12 @@ fn check_accounts(movement: &Movement, by: BrokerId, view: &impl View) -> Result
         }
         Movement::Trade { buyer, seller, .. } => {
             let (buying, selling) = (opened(buyer)?, opened(seller)?);
-            let acts_for = |account, carrier| by == BrokerId::VENUE || by == carrier || view.has_authority(account, by);
-            (acts_for(buyer, buying.broker) && acts_for(seller, selling.broker), buying.frozen || selling.frozen)
+            let acts_for =
+                |account, carrier| by == BrokerId::VENUE || by == carrier || view.has_authority(account, by);
+            (
+                acts_for(buyer, buying.broker) && acts_for(seller, selling.broker),
+                buying.frozen || selling.frozen,
+            )
         }
         Movement::Subscribe { account, .. } | Movement::Redeem { account, .. } => {
             let holder = opened(account)?;

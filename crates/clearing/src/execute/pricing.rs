@@ -16,13 +16,22 @@ pub(super) struct Payment {
 
 /// A trade's own checks, and its payment.
 #[inline]
-pub(super) fn trade(security: &Security, quantity: Amount, price: Price, date: Date) -> Result<Payment, Status> {
+pub(super) fn trade(
+    security: &Security,
+    quantity: Amount,
+    price: Price,
+    date: Date,
+) -> Result<Payment, Status> {
     let whole_bps = u64::from(WHOLE_BPS);
     let mut accrued = 0;
     if let Some(coupon) = security.coupon {
         let accrual = coupon.accrual(date).ok_or(Status::Matured)?;
         let earned = u64::from(coupon.rate_bps) * u64::from(accrual.elapsed_days);
-        accrued = scale(quantity.0, earned, whole_bps * u64::from(coupon.frequency) * u64::from(accrual.period_days));
+        accrued = scale(
+            quantity.0,
+            earned,
+            whole_bps * u64::from(coupon.frequency) * u64::from(accrual.period_days),
+        );
     }
     let mark = security.price.0;
     let in_band = product(price.0.abs_diff(mark), whole_bps) <= product(mark, security.band_bps.into());

@@ -5,7 +5,9 @@
 
 use std::{borrow::Cow, fmt, marker::PhantomData};
 
-use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{
+    self, Deserialize, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor,
+};
 
 use crate::{GROUP_MOVEMENTS_MAX, Malformed, Movement};
 
@@ -120,7 +122,9 @@ pub(super) trait FromFields: Sized {
 }
 
 /// Reads any JSON value, and makes a `T` of it if it can.
-pub(super) fn object<'de, T: FromFields, D: Deserializer<'de>>(json: D) -> Result<Result<T, Malformed>, D::Error> {
+pub(super) fn object<'de, T: FromFields, D: Deserializer<'de>>(
+    json: D,
+) -> Result<Result<T, Malformed>, D::Error> {
     json.deserialize_any(ObjectVisitor(PhantomData))
 }
 
@@ -139,7 +143,8 @@ impl<'de, T: FromFields> Visitor<'de> for ObjectVisitor<T> {
             let seed = ValueVisitor { has_members: T::HAS_MEMBERS };
             let inserted = match key {
                 Ok(field) => {
-                    let name_it = |error| de::Error::custom(format_args!("in field `{}`: {error}", field.name()));
+                    let name_it =
+                        |error| de::Error::custom(format_args!("in field `{}`: {error}", field.name()));
                     fields.insert(field, map.next_value_seed(seed).map_err(name_it)?)
                 }
                 Err(name) => map.next_value().map(|IgnoredAny| Err(Malformed::new(&name, "is unknown")))?,

@@ -6,8 +6,8 @@ use serde::{Deserialize, Deserializer};
 
 use super::fields::{self, Field, Fields, FromFields, Value, digits};
 use crate::{
-    AccountId, Amount, AssetId, BrokerId, Coupon, Date, Listing, Malformed, Movement, Operation, Price, RuleId,
-    Security, Symbol, Transaction, units::WHOLE_BPS,
+    AccountId, Amount, AssetId, BrokerId, Coupon, Date, Listing, Malformed, Movement, Operation, Price,
+    RuleId, Security, Symbol, Transaction, units::WHOLE_BPS,
 };
 
 /// Reads and checks one transaction. It may leave out `by` if there is a default.
@@ -67,7 +67,8 @@ impl FromFields for Movement {
 
     fn from_fields(fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         let op = fields.text(Field::Op)?;
-        movement(&op, fields)?.ok_or_else(|| Field::Op.fault("must be transfer, sweep, trade, subscribe or redeem"))
+        movement(&op, fields)?
+            .ok_or_else(|| Field::Op.fault("must be transfer, sweep, trade, subscribe or redeem"))
     }
 }
 
@@ -121,7 +122,9 @@ fn other_operation(op: &str, fields: &mut Fields<'_>) -> Result<Operation, Malfo
             broker: fields.get(Field::Broker)?,
             class: fields.get_or(Field::Class, 0)?,
         },
-        "list_asset" => Operation::ListAsset { asset: fields.get(Field::Asset)?, listing: Box::new(listing(fields)?) },
+        "list_asset" => {
+            Operation::ListAsset { asset: fields.get(Field::Asset)?, listing: Box::new(listing(fields)?) }
+        }
         "issue" => Operation::Issue {
             asset: fields.get(Field::Asset)?,
             first: fields.get(Field::First)?,
@@ -133,10 +136,16 @@ fn other_operation(op: &str, fields: &mut Fields<'_>) -> Result<Operation, Malfo
             account: fields.get(Field::Account)?,
             amount: fields.get(Field::Amount)?,
         },
-        "set_price" => Operation::SetPrice { asset: fields.get(Field::Asset)?, price: fields.get(Field::Price)? },
+        "set_price" => {
+            Operation::SetPrice { asset: fields.get(Field::Asset)?, price: fields.get(Field::Price)? }
+        }
         "set_date" => Operation::SetDate { date: fields.date(Field::Date)? },
-        "set_frozen" => Operation::SetFrozen { account: fields.get(Field::Account)?, frozen: fields.flag(Field::Frozen)? },
-        "install_rule" => Operation::InstallRule { rule: fields.get(Field::Rule)?, module: Box::new(module(fields)?) },
+        "set_frozen" => {
+            Operation::SetFrozen { account: fields.get(Field::Account)?, frozen: fields.flag(Field::Frozen)? }
+        }
+        "install_rule" => {
+            Operation::InstallRule { rule: fields.get(Field::Rule)?, module: Box::new(module(fields)?) }
+        }
         "set_rule" => Operation::SetRule {
             asset: fields.get(Field::Asset)?,
             rule: fields.get(Field::Rule)?,
@@ -147,8 +156,14 @@ fn other_operation(op: &str, fields: &mut Fields<'_>) -> Result<Operation, Malfo
 }
 
 fn members(fields: &mut Fields<'_>) -> Result<Vec<Movement>, Malformed> {
-    let Value::Members(members) = fields.take(Field::Txs)? else { return Err(Field::Txs.fault("must be a list")) };
-    members.drain(..).enumerate().map(|(index, member)| member.map_err(|fault| fault.in_member(index))).collect()
+    let Value::Members(members) = fields.take(Field::Txs)? else {
+        return Err(Field::Txs.fault("must be a list"));
+    };
+    members
+        .drain(..)
+        .enumerate()
+        .map(|(index, member)| member.map_err(|fault| fault.in_member(index)))
+        .collect()
 }
 
 fn listing(fields: &mut Fields<'_>) -> Result<Listing, Malformed> {

@@ -79,7 +79,9 @@ impl Writer<'_> {
             }
             Movement::Trade { buyer, seller, asset, quantity, price } => {
                 self.open("trade", by).number(Field::Buyer, buyer.0).number(Field::Seller, seller.0);
-                self.number(Field::Asset, asset.0).amount(Field::Quantity, quantity.0).amount(Field::Price, price.0)
+                self.number(Field::Asset, asset.0)
+                    .amount(Field::Quantity, quantity.0)
+                    .amount(Field::Price, price.0)
             }
             Movement::Subscribe { account, asset, cash_amount } => {
                 self.open("subscribe", by).number(Field::Account, account.0);
