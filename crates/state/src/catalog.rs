@@ -1,0 +1,57 @@
+//! The part of the state that belongs to no account.
+
+use std::collections::BTreeMap;
+
+use keelhaul_clearing::{Asset, AssetId, Date, RuleId, Write};
+use keelhaul_rules::Module;
+use rustc_hash::FxHashMap;
+
+/// The date, the assets and the rules. Every shard holds all of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Catalog {
+    date: Date,
+    /// Only the venue chooses these keys, so an unkeyed hash cannot be flooded.
+    assets: FxHashMap<AssetId, Asset>,
+    rules: BTreeMap<RuleId, Module>,
+}
+
+impl Catalog {
+    /// The business date.
+    #[inline]
+    pub fn date(&self) -> Date {
+        self.date
+    }
+
+    /// An asset's record, if it is listed.
+    #[inline]
+    pub fn asset(&self, asset: AssetId) -> Option<&Asset> {
+        self.assets.get(&asset)
+    }
+
+    /// A rule's module, if it is installed.
+    pub fn rule(&self, rule: RuleId) -> Option<&Module> {
+        self.rules.get(&rule)
+    }
+
+    /// Every asset, in order of id.
+    pub fn assets(&self) -> impl Iterator<Item = (AssetId, &Asset)> {
+        let mut assets: Vec<_> = self.assets.iter().map(|(&asset, record)| (asset, record)).collect();
+        assets.sort_unstable_by_key(|&(asset, _)| asset);
+        assets.into_iter()
+    }
+
+    /// Every rule, in order of id.
+    pub fn rules(&self) -> impl Iterator<Item = (RuleId, &Module)> {
+        self.rules.iter().map(|(&rule, module)| (rule, module))
+    }
+
+    /// Makes a change, unless it is one to accounts.
+    pub fn apply(&mut self, write: &Write) {
+        match write {
+            Write::Date(date) => self.date = *date,
+            Write::Asset { asset, record } => drop(self.assets.insert(*asset, Asset::clone(record))),
+            Write::Rule { rule, module } => drop(self.rules.insert(*rule, Module::clone(module))),
+            Write::Balance { .. } | Write::Credit { .. } | Write::Accounts { .. } | Write::Authority { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! An account as a leaf: its record, the hash of its authorities, and its balances, hashed in one go.
+//!
+//! With up to four balances and no authorities, that is a single BLAKE3 block.
+
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Hash, hash,
+    list::{self, Fork, ListTree},
+    quad::EMPTY,
+};
+use crate::{State, slot::Slot};
+
+/// What comes before the balances.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Heading {
+    record: Account,
+    authorities: Option<Hash>,
+}
+
+impl Heading {
+    fn of(state: &State, account: AccountId, slot: &Slot) -> Option<Self> {
+        let brokers = || state.authorities(account).iter().flat_map(|broker| broker.0.to_le_bytes());
+        Some(Self { record: slot.record?, authorities: slot.delegates.then(|| hash(&brokers().collect::<Vec<_>>())) })
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend(self.record.broker.0.to_le_bytes());
+        out.extend([self.record.class, self.record.frozen.into(), self.authorities.is_some().into()]);
+        out.extend(self.authorities.iter().flatten());
+    }
+}
+
+/// Hashes accounts, reusing its buffers from one to the next.
+#[derive(Default)]
+pub(super) struct LeafHasher {
+    balances: Vec<(AssetId, Amount)>,
+    bytes: Vec<u8>,
+}
+
+impl LeafHasher {
+    /// An account's leaf. `tree` gives the hashes kept for its balances, and is asked only if it has many.
+    pub fn hash<'a>(&mut self, state: &State, account: AccountId, tree: impl FnOnce() -> &'a mut ListTree) -> Hash {
+        let Some(slot) = state.slot(account) else { return EMPTY };
+        let Some(heading) = Heading::of(state, account, slot) else { return EMPTY };
+        slot.list_balances(&mut self.balances);
+        let tree = if self.balances.len() > list::BUCKET_ENTRIES_MAX { tree() } else { &mut ListTree::default() };
+        self.bytes.clear();
+        heading.encode(&mut self.bytes);
+        tree.encode(&self.balances, &mut self.bytes);
+        hash(&self.bytes)
+    }
+}
+
+/// As much of a leaf as it takes to show one balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Opening {
+    heading: Heading,
+    bucket: Vec<(AssetId, Amount)>,
+    forks: Vec<Fork>,
+}
+
+impl Opening {
+    /// `None` if the account is not open. `tree` is what is kept for its balances.
+    pub fn of(state: &State, account: AccountId, asset: AssetId, tree: Option<&ListTree>) -> Option<Self> {
+        let heading = Heading::of(state, account, state.slot(account)?)?;
+        let (_, balances) = state.holdings(account)?;
+        let tree = tree.filter(|_| balances.len() > list::BUCKET_ENTRIES_MAX);
+        let (bucket, forks) = tree.map_or((&balances[..], Vec::new()), |tree| tree.path(&balances, asset.0));
+        Some(Self { heading, bucket: bucket.to_vec(), forks })
+    }
+
+    pub fn amount(&self, asset: AssetId) -> Amount {
+        self.bucket.iter().find(|&&(held, _)| held == asset).map_or(Amount(0), |&(_, amount)| amount)
+    }
+
+    /// The leaf that it claims to be part of.
+    pub fn hash(&self, asset: AssetId) -> Hash {
+        let mut bytes = Vec::new();
+        self.heading.encode(&mut bytes);
+        bytes.extend(list::climb(&self.bucket, asset.0, &self.forks));
+        hash(&bytes)
+    }
+}

@@ -1,0 +1,138 @@
+//! The state root: a Merkle commitment to all of the state. docs/state-root.md gives its bytes.
+//!
+//! Two kinds of tree make it up. Accounts are many and their ids dense, so they sit at fixed places in a
+//! `quad` tree, whose first four levels choose the partition. An account's balances, the assets and the
+//! rules are sorted lists, each hashed by a `list` tree.
+
+mod catalog;
+mod leaf;
+mod list;
+mod partition;
+mod proof;
+mod quad;
+
+use keelhaul_clearing::{AccountId, AssetId, PARTITIONS, Shard, Write};
+pub use proof::{BalanceProof, PartitionPath};
+
+use crate::{Sink, State};
+use catalog::CatalogTree;
+use partition::PartitionTree;
+
+/// A BLAKE3 digest.
+pub type Hash = [u8; 32];
+
+/// The hashes of one shard. Tell it of every write with [`touch`](Self::touch), and bring it up to the
+/// state with [`update`](Self::update) before asking for a root or a proof.
+#[derive(Clone, Debug)]
+pub struct Commitment {
+    /// One for each partition; `None` for those of other shards.
+    partitions: Vec<Option<PartitionTree>>,
+    catalog: CatalogTree,
+}
+
+impl Commitment {
+    /// The commitment that goes with [`State::genesis`].
+    pub fn new(shard: Shard) -> Self {
+        let mut partitions = vec![None; PARTITIONS.into()];
+        for partition in shard.partitions() {
+            partitions[usize::from(partition)] = Some(PartitionTree::new(partition));
+        }
+        let mut commitment = Self { partitions, catalog: CatalogTree::default() };
+        commitment.touch_account(AccountId::FEES, None);
+        commitment.update(&State::genesis(shard), usize::MAX);
+        commitment
+    }
+
+    /// Notes what a write makes stale, as far as it concerns this shard. It hashes nothing.
+    #[inline]
+    pub fn touch(&mut self, write: &Write) {
+        match *write {
+            Write::Balance { account, asset, .. } => self.touch_account(account, Some(asset)),
+            Write::Credit { first, count, asset, .. } => self.touch_range(first, count, Some(asset)),
+            Write::Accounts { first, count, .. } => self.touch_range(first, count, None),
+            Write::Authority { account, .. } => self.touch_account(account, None),
+            Write::Asset { asset, .. } => self.catalog.touch_asset(asset),
+            Write::Rule { rule, .. } => self.catalog.touch_rule(rule),
+            // The date is read anew at every update.
+            Write::Date(_) => {}
+        }
+    }
+
+    /// Rehashes about `budget` changed accounts, at about a microsecond each, and says whether that was all.
+    /// More may be written and touched between calls.
+    pub fn update(&mut self, state: &State, budget: usize) -> bool {
+        let mut budget = budget.max(1);
+        let done = self.partitions.iter_mut().flatten().all(|partition| partition.update(state, &mut budget));
+        if done {
+            self.catalog.update(state.catalog());
+        }
+        done
+    }
+
+    /// The root of each of the shard's partitions, in order.
+    ///
+    /// # Panics
+    /// If anything is stale.
+    pub fn partition_roots(&self) -> Vec<Hash> {
+        self.partitions.iter().flatten().map(PartitionTree::root).collect()
+    }
+
+    /// The root of the date, the assets and the rules, as of the last finished update.
+    pub fn catalog_root(&self) -> Hash {
+        self.catalog.root()
+    }
+
+    /// The path from a balance to its partition's root. The balance may be 0, and the account not open.
+    ///
+    /// # Panics
+    /// If the account's partition is stale, or another shard's.
+    pub fn prove(&self, state: &State, account: AccountId, asset: AssetId) -> PartitionPath {
+        let partition = self.partitions[usize::from(account.partition())].as_ref();
+        partition.expect("a shard proves only its own accounts").prove(state, account, asset)
+    }
+
+    fn touch_range(&mut self, first: AccountId, count: u32, asset: Option<AssetId>) {
+        first.range(count).for_each(|account| self.touch_account(account, asset));
+    }
+
+    #[inline]
+    fn touch_account(&mut self, account: AccountId, asset: Option<AssetId>) {
+        if let Some(partition) = &mut self.partitions[usize::from(account.partition())] {
+            partition.touch(account, asset);
+        }
+    }
+}
+
+impl Sink for Commitment {
+    #[inline]
+    fn push(&mut self, write: &Write) {
+        self.touch(write);
+    }
+
+    /// Rehashing what did not change does no harm.
+    fn retract(&mut self, _write: &Write) {}
+}
+
+/// The state root, from the roots of all partitions and of the catalog.
+///
+/// # Panics
+/// Unless there is one root for each partition.
+pub fn state_root(partitions: &[Hash], catalog: &Hash) -> Hash {
+    let (accounts, _) = quad::over_partitions(partitions, 0);
+    join(&accounts, catalog)
+}
+
+/// The root of the state before the first transaction.
+pub fn genesis_root() -> Hash {
+    let commitment = Commitment::new(Shard::WHOLE);
+    state_root(&commitment.partition_roots(), &commitment.catalog_root())
+}
+
+fn join(accounts: &Hash, catalog: &Hash) -> Hash {
+    hash([*accounts, *catalog].as_flattened())
+}
+
+#[inline]
+fn hash(bytes: &[u8]) -> Hash {
+    blake3::hash(bytes).into()
+}

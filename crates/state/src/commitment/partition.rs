@@ -1,0 +1,121 @@
+//! The hashes kept for one partition, and how they are brought up to date.
+//!
+//! Leaves are not kept: they would take half as much memory as the state itself. So the unit of work is a
+//! *family*, the four neighbouring accounts under one lowest node, which are all hashed if one has changed.
+
+use keelhaul_clearing::{AccountId, AssetId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{
+    Hash, PartitionPath,
+    leaf::{LeafHasher, Opening},
+    list::ListTree,
+    quad::{self, EMPTY, PARTITION_LEVELS, Quad},
+};
+use crate::State;
+
+/// Families hashed in one go. Their accounts are all fetched first, and must fit in the nearest cache.
+const STRIDE_FAMILIES: usize = 32;
+
+/// The keys of its maps are places of open accounts, which only the venue chooses: they cannot be flooded.
+#[derive(Clone, Debug, Default)]
+pub(super) struct PartitionTree {
+    number: u16,
+    root: Hash,
+    /// From the families' parents up to the root: each node's children, by the node's place in its level.
+    levels: [FxHashMap<u32, Quad>; PARTITION_LEVELS - 1],
+    /// The hashes within accounts that have, or once had, more than a bucket of balances.
+    wide: FxHashMap<AccountId, ListTree>,
+    /// The places of the families touched since `queue` was last filled.
+    touched: FxHashSet<u32>,
+    /// Stale families in order, so that neighbours share the work on their ancestors.
+    queue: Vec<u32>,
+}
+
+impl PartitionTree {
+    pub fn new(number: u16) -> Self {
+        Self { number, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn touch(&mut self, account: AccountId, asset: Option<AssetId>) {
+        self.touched.insert(quad::place(account) / 4);
+        if let Some(asset) = asset
+            && let Some(tree) = self.wide.get_mut(&account)
+        {
+            tree.touch(asset.0);
+        }
+    }
+
+    /// Rehashes families while the budget lasts, and says whether none is left.
+    pub fn update(&mut self, state: &State, budget: &mut usize) -> bool {
+        let mut hasher = LeafHasher::default();
+        let mut changed = Vec::new();
+        if self.queue.is_empty() && !self.touched.is_empty() && *budget > 0 {
+            self.queue.extend(self.touched.drain());
+            self.queue.sort_unstable();
+        }
+        let families = self.queue.split_off(self.queue.len().saturating_sub(*budget));
+        *budget -= families.len();
+        for stride in families.chunks(STRIDE_FAMILIES) {
+            stride.iter().for_each(|&family| self.prefetch(state, family));
+            changed.extend(stride.iter().map(|&family| (family, self.hash_family(state, family, &mut hasher))));
+        }
+        self.propagate(changed);
+        self.is_fresh() || (*budget > 0 && self.update(state, budget))
+    }
+
+    pub fn root(&self) -> Hash {
+        assert!(self.is_fresh(), "the commitment is updated before it is read");
+        self.root
+    }
+
+    pub fn prove(&self, state: &State, account: AccountId, asset: AssetId) -> PartitionPath {
+        assert!(self.is_fresh(), "the commitment is updated before it is read");
+        let open = |account| Opening::of(state, account, asset, self.wide.get(&account));
+        let place = quad::place(account);
+        let siblings = std::array::from_fn(|level| {
+            let child = place >> (2 * level);
+            let children = match level.checked_sub(1) {
+                Some(kept) => self.levels[kept].get(&(child / 4)).copied().unwrap_or_default(),
+                None => self.members(child / 4).map(|member| open(member).map_or(EMPTY, |leaf| leaf.hash(asset))),
+            };
+            quad::siblings(&children, child)
+        });
+        PartitionPath { account, asset, leaf: open(account), siblings: Box::new(siblings) }
+    }
+
+    fn is_fresh(&self) -> bool {
+        self.queue.is_empty() && self.touched.is_empty()
+    }
+
+    fn members(&self, family: u32) -> [AccountId; 4] {
+        [0, 1, 2, 3].map(|member| quad::account_at(self.number, family * 4 + member))
+    }
+
+    fn prefetch(&self, state: &State, family: u32) {
+        self.members(family).into_iter().for_each(|account| state.prefetch(account));
+    }
+
+    fn hash_family(&mut self, state: &State, family: u32, hasher: &mut LeafHasher) -> Hash {
+        let members = self.members(family);
+        quad::hash_quad(&members.map(|account| hasher.hash(state, account, || self.wide.entry(account).or_default())))
+    }
+
+    /// Carries new hashes of families, in order of place, up to the root.
+    fn propagate(&mut self, mut changed: Vec<(u32, Hash)>) {
+        if changed.is_empty() {
+            return;
+        }
+        for level in &mut self.levels {
+            let rehash_parent = |children: &[(u32, Hash)]| {
+                let parent = children[0].0 / 4;
+                let node = level.entry(parent).or_default();
+                children.iter().for_each(|&(place, hash)| node[place as usize % 4] = hash);
+                (parent, quad::hash_quad(node))
+            };
+            changed = changed.chunk_by(|left, right| left.0 / 4 == right.0 / 4).map(rehash_parent).collect();
+        }
+        self.root = changed[0].1;
+    }
+}

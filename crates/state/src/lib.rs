@@ -1,0 +1,19 @@
+//! The state in memory, its Merkle commitment, and the one-at-a-time engine.
+//!
+//! A [`State`] holds one shard's accounts and the whole [`Catalog`]. Executing on it through a [`Recording`]
+//! yields the writes that bring any other copy to the same point. A [`Commitment`] hears of those writes and
+//! rehashes only what they touched. [`Serial`] joins all three, and is what every other engine must equal.
+
+mod accounts;
+mod catalog;
+mod commitment;
+mod recording;
+mod serial;
+mod slot;
+mod state;
+
+pub use catalog::Catalog;
+pub use commitment::{BalanceProof, Commitment, Hash, PartitionPath, genesis_root, state_root};
+pub use recording::{Recording, Sink};
+pub use serial::Serial;
+pub use state::State;

@@ -1,0 +1,66 @@
+//! One transaction at a time on one thread: the definition of the right answer.
+
+use keelhaul_clearing::{AccountId, AssetId, Outcome, Shard, Transaction, execute};
+use keelhaul_rules::Runner;
+
+use crate::{BalanceProof, Commitment, Hash, Recording, State, state_root};
+
+/// The whole state, with what it takes to execute on it and to hash it. It hashes only when asked.
+pub struct Serial {
+    state: State,
+    commitment: Commitment,
+    runner: Runner,
+}
+
+impl Default for Serial {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Serial {
+    /// Starts at genesis.
+    pub fn new() -> Self {
+        Self::resume(State::genesis(Shard::WHOLE))
+    }
+
+    /// Starts at a state of all accounts.
+    pub fn resume(state: State) -> Self {
+        assert_eq!(state.shard(), Shard::WHOLE, "a transaction may name any account");
+        let mut commitment = Commitment::new(Shard::WHOLE);
+        state.writes().for_each(|write| commitment.touch(&write));
+        Self { state, commitment, runner: Runner::new() }
+    }
+
+    /// Runs the next transaction, which must have passed [`Transaction::check`].
+    pub fn execute(&mut self, transaction: &Transaction) -> Outcome {
+        execute(transaction, &mut Recording::new(&mut self.state, &mut self.commitment), &mut self.runner)
+    }
+
+    /// Runs the next transactions. This is quicker than one by one, as it fetches their accounts ahead.
+    pub fn execute_all(&mut self, transactions: &[Transaction]) -> Vec<Outcome> {
+        let run = |(index, transaction)| {
+            self.state.prefetch_ahead(&transactions[index + 1..]);
+            self.execute(transaction)
+        };
+        transactions.iter().enumerate().map(run).collect()
+    }
+
+    /// The state as it stands.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// The state root, rehashing what changed since it was last asked for.
+    pub fn root(&mut self) -> Hash {
+        self.commitment.update(&self.state, usize::MAX);
+        state_root(&self.commitment.partition_roots(), &self.commitment.catalog_root())
+    }
+
+    /// A proof of one balance under [`Serial::root`].
+    pub fn prove(&mut self, account: AccountId, asset: AssetId) -> BalanceProof {
+        self.commitment.update(&self.state, usize::MAX);
+        let path = self.commitment.prove(&self.state, account, asset);
+        BalanceProof::new(path, &self.commitment.partition_roots(), self.commitment.catalog_root())
+    }
+}

@@ -1,0 +1,213 @@
+//! One shard of the state, at one point in the sequence.
+
+use std::collections::BTreeMap;
+
+use keelhaul_clearing::{
+    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, PARTITIONS, RuleId, Shard, Transaction, View, Write,
+};
+use keelhaul_rules::Module;
+
+use crate::{
+    Catalog,
+    accounts::Accounts,
+    slot::{Slot, prefetch},
+};
+
+/// How many transactions before its turn an account is fetched. At about 100 ns each, these cover a miss.
+const LOOKAHEAD_TRANSACTIONS: usize = 8;
+
+/// A shard's accounts, and the catalog. To a transaction, accounts outside the shard do not exist.
+#[derive(Clone, Debug)]
+pub struct State {
+    shard: Shard,
+    catalog: Catalog,
+    accounts: Accounts,
+    /// Each list is sorted, and none is empty.
+    authorities: BTreeMap<AccountId, Vec<BrokerId>>,
+}
+
+impl State {
+    /// The state before the first transaction.
+    pub fn genesis(shard: Shard) -> Self {
+        let mut state = Self { shard, catalog: Catalog::default(), accounts: Accounts::default(), authorities: BTreeMap::new() };
+        state.apply(&Write::Accounts { first: AccountId::FEES, count: 1, record: Account::default() });
+        state
+    }
+
+    /// Which accounts it holds.
+    pub fn shard(&self) -> Shard {
+        self.shard
+    }
+
+    /// The date, the assets and the rules.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Makes a change, as far as it concerns this shard.
+    pub fn apply(&mut self, write: &Write) {
+        let shard = self.shard;
+        let own = move |first: AccountId, count| first.range(count).filter(move |&account| shard.contains(account));
+        match *write {
+            Write::Balance { account, asset, amount } if shard.contains(account) => {
+                self.opened(account).update(asset, |_| Some(amount.0));
+            }
+            Write::Credit { first, count, asset, amount } => own(first, count).for_each(|account| {
+                self.credit(account, asset, amount);
+            }),
+            Write::Accounts { first, count, record } => {
+                own(first, count).for_each(|account| self.accounts.allocate(account).record = Some(record));
+            }
+            Write::Authority { account, broker, allowed } if shard.contains(account) => {
+                self.set_authority(account, broker, allowed);
+            }
+            _ => self.catalog.apply(write),
+        }
+    }
+
+    /// Starts loading an account into the cache.
+    #[inline]
+    pub fn prefetch(&self, account: AccountId) {
+        if let Some(slot) = self.accounts.slot(account) {
+            prefetch(slot);
+        }
+    }
+
+    /// Starts loading what later transactions need. Call it before each one, with those that follow it.
+    #[inline]
+    pub fn prefetch_ahead(&self, upcoming: &[Transaction]) {
+        let named = |distance: usize| {
+            let movements = upcoming.get(distance).map_or(&[][..], Transaction::movements);
+            movements.iter().flat_map(|movement| movement.accounts())
+        };
+        named(LOOKAHEAD_TRANSACTIONS).for_each(|account| self.prefetch(account));
+    }
+
+    /// An open account's record, and its balances above 0 in order of asset.
+    pub fn holdings(&self, account: AccountId) -> Option<(Account, Vec<(AssetId, Amount)>)> {
+        let slot = self.slot(account)?;
+        Some((slot.record?, listed_balances(slot)))
+    }
+
+    /// The brokers that were given an account's authority, in order.
+    pub fn authorities(&self, account: AccountId) -> &[BrokerId] {
+        self.authorities.get(&account).map_or(&[], Vec::as_slice)
+    }
+
+    /// Every balance above 0, in order of account and then of asset.
+    pub fn balances(&self) -> impl Iterator<Item = (AccountId, AssetId, Amount)> {
+        self.accounts.open(0..PARTITIONS).flat_map(|(account, slot)| {
+            listed_balances(slot).into_iter().map(move |(asset, amount)| (account, asset, amount))
+        })
+    }
+
+    /// Writes that rebuild the catalog from genesis.
+    pub fn catalog_writes(&self) -> impl Iterator<Item = Write> {
+        let rules = self.catalog.rules().map(|(rule, module)| Write::Rule { rule, module: Box::new(module.clone()) });
+        let assets = self.catalog.assets().map(|(asset, record)| Write::Asset { asset, record: Box::new(record.clone()) });
+        [Write::Date(self.catalog.date())].into_iter().chain(rules).chain(assets)
+    }
+
+    /// Writes that rebuild one partition from genesis.
+    pub fn partition_writes(&self, partition: u16) -> impl Iterator<Item = Write> {
+        self.accounts.open(partition..partition + 1).flat_map(|(account, slot)| {
+            let record = slot.record.map(|record| Write::Accounts { first: account, count: 1, record });
+            let brokers = if slot.delegates { self.authorities(account) } else { &[] };
+            let authorities = brokers.iter().map(move |&broker| Write::Authority { account, broker, allowed: true });
+            let balances = listed_balances(slot).into_iter();
+            let balances = balances.map(move |(asset, amount)| Write::Balance { account, asset, amount });
+            record.into_iter().chain(authorities).chain(balances)
+        })
+    }
+
+    /// Writes that rebuild all of it from genesis. Equal states give equal writes.
+    pub fn writes(&self) -> impl Iterator<Item = Write> {
+        self.catalog_writes().chain(self.shard.partitions().flat_map(|partition| self.partition_writes(partition)))
+    }
+
+    #[inline]
+    pub(crate) fn slot(&self, account: AccountId) -> Option<&Slot> {
+        self.accounts.slot(account)
+    }
+
+    /// Applies a leg if the payer holds enough, and returns the two balances as it left each.
+    #[inline]
+    pub(crate) fn settle(&mut self, leg: Leg) -> Option<[Amount; 2]> {
+        let left = self.opened(leg.from).update(leg.asset, |balance| balance.checked_sub(leg.amount.0))?;
+        Some([left, self.credit(leg.to, leg.asset, leg.amount)])
+    }
+
+    #[inline]
+    fn credit(&mut self, account: AccountId, asset: AssetId, amount: Amount) -> Amount {
+        let credited = self.opened(account).update(asset, |balance| balance.checked_add(amount.0));
+        credited.expect("no balance passes its asset's supply")
+    }
+
+    #[inline]
+    fn opened(&mut self, account: AccountId) -> &mut Slot {
+        self.accounts.slot_mut(account).filter(|slot| slot.record.is_some()).expect("only open accounts change")
+    }
+
+    fn set_authority(&mut self, account: AccountId, broker: BrokerId, allowed: bool) {
+        let mut brokers = self.authorities.remove(&account).unwrap_or_default();
+        match (brokers.binary_search(&broker), allowed) {
+            (Err(place), true) => brokers.insert(place, broker),
+            (Ok(place), false) => drop(brokers.remove(place)),
+            _ => {}
+        }
+        self.opened(account).delegates = !brokers.is_empty();
+        if !brokers.is_empty() {
+            self.authorities.insert(account, brokers);
+        }
+    }
+}
+
+fn listed_balances(slot: &Slot) -> Vec<(AssetId, Amount)> {
+    let mut balances = Vec::new();
+    slot.list_balances(&mut balances);
+    balances
+}
+
+impl View for State {
+    #[inline]
+    fn date(&self) -> Date {
+        self.catalog.date()
+    }
+
+    #[inline]
+    fn asset(&self, asset: AssetId) -> Option<&Asset> {
+        self.catalog.asset(asset)
+    }
+
+    fn rule(&self, rule: RuleId) -> Option<&Module> {
+        self.catalog.rule(rule)
+    }
+
+    #[inline]
+    fn account(&self, account: AccountId) -> Option<Account> {
+        self.slot(account)?.record
+    }
+
+    fn has_authority(&self, account: AccountId, broker: BrokerId) -> bool {
+        self.authorities(account).binary_search(&broker).is_ok()
+    }
+
+    #[inline]
+    fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
+        self.slot(account).map_or(Amount(0), |slot| slot.balance(asset))
+    }
+
+    #[inline]
+    fn try_leg(&mut self, leg: Leg) -> bool {
+        self.settle(leg).is_some()
+    }
+
+    fn undo_leg(&mut self, leg: Leg) {
+        let returned = self.try_leg(Leg { from: leg.to, to: leg.from, ..leg });
+        assert!(returned, "legs are taken back in reverse order");
+    }
+
+    fn write(&mut self, write: Write) {
+        self.apply(&write);
+    }
+}
