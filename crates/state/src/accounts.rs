@@ -48,11 +48,15 @@ impl Accounts {
 
     /// The open accounts of some partitions, in order of id.
     pub fn open(&self, partitions: std::ops::Range<u16>) -> impl Iterator<Item = (AccountId, &Slot)> {
-        let rounds = entries(&self.regions, 0).flat_map(|(number, region)| entries(region, number * REGION_ROUNDS));
+        let rounds =
+            entries(&self.regions, 0).flat_map(|(number, region)| entries(region, number * REGION_ROUNDS));
         let (from, to) = (usize::from(partitions.start), usize::from(partitions.end));
-        let pages = rounds.flat_map(move |(number, round)| entries(&round[from..to], number * ROUND_PAGES + from));
+        let pages =
+            rounds.flat_map(move |(number, round)| entries(&round[from..to], number * ROUND_PAGES + from));
         pages
-            .flat_map(|(number, page)| AccountId((number * PAGE_SLOTS) as u32).range(PAGE_SLOTS as u32).zip(page))
+            .flat_map(|(number, page)| {
+                AccountId((number * PAGE_SLOTS) as u32).range(PAGE_SLOTS as u32).zip(page)
+            })
             .filter(|(_, slot)| slot.record.is_some())
     }
 }

@@ -51,7 +51,10 @@ impl Catalog {
             Write::Date(date) => self.date = *date,
             Write::Asset { asset, record } => drop(self.assets.insert(*asset, Asset::clone(record))),
             Write::Rule { rule, module } => drop(self.rules.insert(*rule, Module::clone(module))),
-            Write::Balance { .. } | Write::Credit { .. } | Write::Accounts { .. } | Write::Authority { .. } => {}
+            Write::Balance { .. }
+            | Write::Credit { .. }
+            | Write::Accounts { .. }
+            | Write::Authority { .. } => {}
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Executing on a state while noting what changes.
 
-use keelhaul_clearing::{Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, Packer, RuleId, View, Write};
+use keelhaul_clearing::{
+    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, Packer, RuleId, View, Write,
+};
 use keelhaul_rules::Module;
 
 use crate::State;

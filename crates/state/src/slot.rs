@@ -67,7 +67,8 @@ impl Slot {
     /// Compares all four at once: which place an asset has is too random to branch on.
     #[inline]
     fn inline_place(&self, asset: AssetId) -> Option<usize> {
-        let matches = (0..INLINE_BALANCES).fold(0, |bits, place| bits | u32::from(self.assets[place] == asset) << place);
+        let matches = (0..INLINE_BALANCES)
+            .fold(0, |bits, place| bits | u32::from(self.assets[place] == asset) << place);
         (matches != 0).then(|| matches.trailing_zeros() as usize)
     }
 

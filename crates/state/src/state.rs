@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, PARTITIONS, RuleId, Shard, Transaction, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, PARTITIONS, RuleId, Shard, Transaction,
+    View, Write,
 };
 use keelhaul_rules::Module;
 
@@ -29,7 +30,12 @@ pub struct State {
 impl State {
     /// The state before the first transaction.
     pub fn genesis(shard: Shard) -> Self {
-        let mut state = Self { shard, catalog: Catalog::default(), accounts: Accounts::default(), authorities: BTreeMap::new() };
+        let mut state = Self {
+            shard,
+            catalog: Catalog::default(),
+            accounts: Accounts::default(),
+            authorities: BTreeMap::new(),
+        };
         state.apply(&Write::Accounts { first: AccountId::FEES, count: 1, record: Account::default() });
         state
     }
@@ -47,7 +53,8 @@ impl State {
     /// Makes a change, as far as it concerns this shard.
     pub fn apply(&mut self, write: &Write) {
         let shard = self.shard;
-        let own = move |first: AccountId, count| first.range(count).filter(move |&account| shard.contains(account));
+        let own =
+            move |first: AccountId, count| first.range(count).filter(move |&account| shard.contains(account));
         match *write {
             Write::Balance { account, asset, amount } if shard.contains(account) => {
                 self.opened(account).update(asset, |_| Some(amount.0));
@@ -81,6 +88,10 @@ impl State {
             movements.iter().flat_map(|movement| movement.accounts())
         };
         named(LOOKAHEAD_TRANSACTIONS).for_each(|account| self.prefetch(account));
+        // By half way the slot has arrived, and says where its spill is.
+        named(LOOKAHEAD_TRANSACTIONS / 2)
+            .filter_map(|account| self.slot(account))
+            .for_each(Slot::prefetch_spill);
     }
 
     /// An open account's record, and its balances above 0 in order of asset.
@@ -103,8 +114,12 @@ impl State {
 
     /// Writes that rebuild the catalog from genesis.
     pub fn catalog_writes(&self) -> impl Iterator<Item = Write> {
-        let rules = self.catalog.rules().map(|(rule, module)| Write::Rule { rule, module: Box::new(module.clone()) });
-        let assets = self.catalog.assets().map(|(asset, record)| Write::Asset { asset, record: Box::new(record.clone()) });
+        let rules =
+            self.catalog.rules().map(|(rule, module)| Write::Rule { rule, module: Box::new(module.clone()) });
+        let assets = self
+            .catalog
+            .assets()
+            .map(|(asset, record)| Write::Asset { asset, record: Box::new(record.clone()) });
         [Write::Date(self.catalog.date())].into_iter().chain(rules).chain(assets)
     }
 
@@ -113,7 +128,8 @@ impl State {
         self.accounts.open(partition..partition + 1).flat_map(|(account, slot)| {
             let record = slot.record.map(|record| Write::Accounts { first: account, count: 1, record });
             let brokers = if slot.delegates { self.authorities(account) } else { &[] };
-            let authorities = brokers.iter().map(move |&broker| Write::Authority { account, broker, allowed: true });
+            let authorities =
+                brokers.iter().map(move |&broker| Write::Authority { account, broker, allowed: true });
             let balances = listed_balances(slot).into_iter();
             let balances = balances.map(move |(asset, amount)| Write::Balance { account, asset, amount });
             record.into_iter().chain(authorities).chain(balances)
@@ -122,7 +138,8 @@ impl State {
 
     /// Writes that rebuild all of it from genesis. Equal states give equal writes.
     pub fn writes(&self) -> impl Iterator<Item = Write> {
-        self.catalog_writes().chain(self.shard.partitions().flat_map(|partition| self.partition_writes(partition)))
+        self.catalog_writes()
+            .chain(self.shard.partitions().flat_map(|partition| self.partition_writes(partition)))
     }
 
     #[inline]
@@ -145,7 +162,10 @@ impl State {
 
     #[inline]
     fn opened(&mut self, account: AccountId) -> &mut Slot {
-        self.accounts.slot_mut(account).filter(|slot| slot.record.is_some()).expect("only open accounts change")
+        self.accounts
+            .slot_mut(account)
+            .filter(|slot| slot.record.is_some())
+            .expect("only open accounts change")
     }
 
     fn set_authority(&mut self, account: AccountId, broker: BrokerId, allowed: bool) {

@@ -22,7 +22,10 @@ struct Heading {
 impl Heading {
     fn of(state: &State, account: AccountId, slot: &Slot) -> Option<Self> {
         let brokers = || state.authorities(account).iter().flat_map(|broker| broker.0.to_le_bytes());
-        Some(Self { record: slot.record?, authorities: slot.delegates.then(|| hash(&brokers().collect::<Vec<_>>())) })
+        Some(Self {
+            record: slot.record?,
+            authorities: slot.delegates.then(|| hash(&brokers().collect::<Vec<_>>())),
+        })
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
@@ -41,11 +44,17 @@ pub(super) struct LeafHasher {
 
 impl LeafHasher {
     /// An account's leaf. `tree` gives the hashes kept for its balances, and is asked only if it has many.
-    pub fn hash<'a>(&mut self, state: &State, account: AccountId, tree: impl FnOnce() -> &'a mut ListTree) -> Hash {
+    pub fn hash<'a>(
+        &mut self,
+        state: &State,
+        account: AccountId,
+        tree: impl FnOnce() -> &'a mut ListTree,
+    ) -> Hash {
         let Some(slot) = state.slot(account) else { return EMPTY };
         let Some(heading) = Heading::of(state, account, slot) else { return EMPTY };
         slot.list_balances(&mut self.balances);
-        let tree = if self.balances.len() > list::BUCKET_ENTRIES_MAX { tree() } else { &mut ListTree::default() };
+        let tree =
+            if self.balances.len() > list::BUCKET_ENTRIES_MAX { tree() } else { &mut ListTree::default() };
         self.bytes.clear();
         heading.encode(&mut self.bytes);
         tree.encode(&self.balances, &mut self.bytes);

@@ -86,10 +86,13 @@ impl ListTree {
         let shift = (first ^ last).ilog2();
         let pivot = last >> shift << shift;
         self.split.take_if(|split| split.pivot != pivot);
-        let split = self.split.get_or_insert_with(|| Box::new(Split { pivot, halves: Default::default(), hashes: [None; 2] }));
+        let split = self
+            .split
+            .get_or_insert_with(|| Box::new(Split { pivot, halves: Default::default(), hashes: [None; 2] }));
 
         let lists = halves(list, pivot);
-        let hashes = [0, 1].map(|side| *split.hashes[side].get_or_insert_with(|| split.halves[side].hash(lists[side], out)));
+        let hashes = [0, 1]
+            .map(|side| *split.hashes[side].get_or_insert_with(|| split.halves[side].hash(lists[side], out)));
         encode_split(pivot, hashes, out);
     }
 
@@ -107,7 +110,10 @@ impl ListTree {
         let Some(split) = &self.split else { return (list, Vec::new()) };
         let side = usize::from(key >= split.pivot);
         let (bucket, mut forks) = split.halves[side].path(halves(list, split.pivot)[side], key);
-        forks.push(Fork { pivot: split.pivot, sibling: split.hashes[1 - side].expect("the tree is up to date") });
+        forks.push(Fork {
+            pivot: split.pivot,
+            sibling: split.hashes[1 - side].expect("the tree is up to date"),
+        });
         (bucket, forks)
     }
 }

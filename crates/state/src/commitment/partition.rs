@@ -59,7 +59,8 @@ impl PartitionTree {
         *budget -= families.len();
         for stride in families.chunks(STRIDE_FAMILIES) {
             stride.iter().for_each(|&family| self.prefetch(state, family));
-            changed.extend(stride.iter().map(|&family| (family, self.hash_family(state, family, &mut hasher))));
+            changed
+                .extend(stride.iter().map(|&family| (family, self.hash_family(state, family, &mut hasher))));
         }
         self.propagate(changed);
         self.is_fresh() || (*budget > 0 && self.update(state, budget))
@@ -78,7 +79,9 @@ impl PartitionTree {
             let child = place >> (2 * level);
             let children = match level.checked_sub(1) {
                 Some(kept) => self.levels[kept].get(&(child / 4)).copied().unwrap_or_default(),
-                None => self.members(child / 4).map(|member| open(member).map_or(EMPTY, |leaf| leaf.hash(asset))),
+                None => {
+                    self.members(child / 4).map(|member| open(member).map_or(EMPTY, |leaf| leaf.hash(asset)))
+                }
             };
             quad::siblings(&children, child)
         });
@@ -99,7 +102,9 @@ impl PartitionTree {
 
     fn hash_family(&mut self, state: &State, family: u32, hasher: &mut LeafHasher) -> Hash {
         let members = self.members(family);
-        quad::hash_quad(&members.map(|account| hasher.hash(state, account, || self.wide.entry(account).or_default())))
+        quad::hash_quad(
+            &members.map(|account| hasher.hash(state, account, || self.wide.entry(account).or_default())),
+        )
     }
 
     /// Carries new hashes of families, in order of place, up to the root.

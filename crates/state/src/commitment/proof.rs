@@ -56,7 +56,8 @@ impl BalanceProof {
     #[must_use]
     pub fn verify(&self, root: &Hash) -> Option<Amount> {
         let PartitionPath { account, asset, ref leaf, ref siblings } = self.path;
-        let (leaf, amount) = leaf.as_ref().map_or((EMPTY, Amount(0)), |leaf| (leaf.hash(asset), leaf.amount(asset)));
+        let (leaf, amount) =
+            leaf.as_ref().map_or((EMPTY, Amount(0)), |leaf| (leaf.hash(asset), leaf.amount(asset)));
         let partition = quad::climb(leaf, quad::place(account), &siblings[..]);
         let accounts = quad::climb(partition, account.partition().into(), &self.siblings);
         (join(&accounts, &self.catalog) == *root).then_some(amount)
