@@ -10,6 +10,7 @@ pub mod log;
 mod node;
 pub mod resolve;
 pub mod settle;
+pub mod speculate;
 mod topology;
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ pub enum Message {
     Log(log::LogMessage),
     /// Between a resolver and a gateway.
     Resolve(resolve::ResolveMessage),
+    /// Between resolvers and executors.
+    Speculate(speculate::SpeculateMessage),
     /// To or from an archive.
     Archive(archive::ArchiveMessage),
     /// From a poster to gateways and archives.
@@ -38,3 +41,20 @@ pub enum Message {
     /// From every node to every gateway, twice a second.
     Report(Report),
 }
+
+macro_rules! conversations {
+    ($($variant:ident($inner:ty)),*) => {$(
+        impl From<$inner> for Message {
+            fn from(message: $inner) -> Self {
+                Self::$variant(message)
+            }
+        }
+    )*};
+}
+
+conversations!(
+    Log(log::LogMessage),
+    Resolve(resolve::ResolveMessage),
+    Speculate(speculate::SpeculateMessage),
+    Archive(archive::ArchiveMessage)
+);

@@ -1,0 +1,50 @@
+//! Guessing what a chunk will read, so that one exchange fetches it all.
+//!
+//! A movement names most of what it reads. What else its rule reads is learnt from misses, as a pattern
+//! such as "account 1, in the traded asset".
+
+use std::collections::VecDeque;
+
+use keelhaul_clearing::{AccountId, AssetId, Movement, RuleId};
+use keelhaul_protocol::speculate::Key;
+use rustc_hash::FxHashMap;
+
+/// Each habit costs every call a read, so only the latest few are kept.
+const HABITS_PER_RULE_MAX: usize = 6;
+const RULES_MAX: usize = 4096;
+
+/// `None` stands for what the movement itself names.
+type Habit = (Option<AccountId>, Option<AssetId>);
+
+#[derive(Default)]
+pub(super) struct Habits {
+    by_rule: FxHashMap<RuleId, VecDeque<Habit>>,
+}
+
+impl Habits {
+    /// Notes that `rule` read `key` during `movement`, and that it had not been fetched.
+    pub fn learn(&mut self, rule: RuleId, movement: &Movement, (account, asset): Key) {
+        if self.by_rule.len() > RULES_MAX {
+            self.by_rule.clear();
+        }
+        let named = movement.accounts().any(|named| named == account);
+        let habit = ((!named).then_some(account), (asset != movement.asset()).then_some(asset));
+        let habits = self.by_rule.entry(rule).or_default();
+        if habit != (None, None) && !habits.contains(&habit) {
+            habits.push_front(habit);
+            habits.truncate(HABITS_PER_RULE_MAX);
+        }
+    }
+
+    /// Calls `want` with every key that `movement` is likely to read.
+    pub fn predict(&self, rule: RuleId, movement: &Movement, mut want: impl FnMut(Key)) {
+        let learnt = self.by_rule.get(&rule).into_iter().flatten();
+        for &(account, asset) in learnt.chain(&[(None, None)]) {
+            let asset = asset.unwrap_or(movement.asset());
+            match account {
+                Some(account) => want((account, asset)),
+                None => movement.accounts().for_each(|account| want((account, asset))),
+            }
+        }
+    }
+}

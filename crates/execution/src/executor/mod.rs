@@ -1,0 +1,180 @@
+//! The executor: one core that speculates, serves its shard to the others, and hashes it at each seal.
+
+mod feed;
+mod guess;
+mod habits;
+mod job;
+mod notary;
+mod versions;
+
+use std::{collections::VecDeque, time::Duration};
+
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Shard, Time, Topology,
+    archive::ArchiveMessage,
+    speculate::{SpeculateMessage, Standing},
+};
+use keelhaul_rules::Runner;
+
+use self::{
+    feed::Feed,
+    habits::Habits,
+    job::{Counts, Job, Workshop},
+    notary::Notary,
+};
+use crate::pace::{Every, Rotation};
+
+/// Other executors' reads wait this long at most, or for one rule.
+const SPECULATION_SLICE: Duration = Duration::from_millis(1);
+/// Accounts hashed in one turn: a fraction of the slice above, as nobody waits for a root.
+const HASHING_SLICE: usize = 200;
+const JOBS_MAX: usize = 8;
+const STANDING_PERIOD: Duration = Duration::from_millis(100);
+const HOMING_PERIOD: Duration = Duration::from_secs(20);
+
+/// The executor role.
+pub struct Executor {
+    resolvers: Vec<NodeId>,
+    feed: Feed,
+    notary: Notary,
+    jobs: VecDeque<Job>,
+    shop: Workshop,
+    standing: Every,
+    homing: Every,
+}
+
+impl Executor {
+    /// An executor that has yet to load its shard.
+    pub fn new(id: NodeId, topology: &Topology) -> Self {
+        let shard = Shard { index: id.index % topology.shards, count: topology.shards };
+        Self {
+            resolvers: topology.of(Role::Resolver).collect(),
+            feed: Feed::new(shard, Rotation::new(topology, Role::Archive, id.index.into())),
+            notary: Notary::default(),
+            jobs: VecDeque::new(),
+            shop: Workshop {
+                runner: Runner::new(),
+                habits: Habits::default(),
+                next_fetch: 0,
+                counts: Counts::default(),
+            },
+            standing: Every::new(STANDING_PERIOD),
+            homing: Every::new(HOMING_PERIOD),
+        }
+    }
+
+    fn reload(&mut self, shard: Shard) {
+        tracing::info!(shard = shard.index, "loading a shard afresh");
+        self.feed.reload(shard);
+        self.notary = Notary::default();
+    }
+
+    fn on_speculate(&mut self, from: NodeId, message: SpeculateMessage, io: &mut dyn Io) {
+        match (message, self.feed.versions()) {
+            (SpeculateMessage::Chunk(chunk), Some(held)) => {
+                // After a pause, the oldest are those that the resolver has given up on.
+                if self.jobs.len() == JOBS_MAX {
+                    self.jobs.pop_front();
+                }
+                self.jobs.push_back(Job::start(from, chunk, held, &mut self.shop, io));
+            }
+            (SpeculateMessage::Fetch { id, before, keys }, Some(held)) => {
+                let cells = keys.iter().map(|key| held.read(key, before)).collect();
+                io.send(from, SpeculateMessage::Fetched { id, cells }.into());
+            }
+            (SpeculateMessage::Fetched { id, cells }, _) => {
+                self.jobs.iter_mut().for_each(|job| job.on_fetched(id, &cells));
+            }
+            (SpeculateMessage::Adopt(shard), _) if shard != self.feed.shard() => self.reload(shard),
+            _ => {}
+        }
+    }
+
+    fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) {
+        match message {
+            ArchiveMessage::Checkpoint(shard, page) => self.feed.on_page(from, shard, &page),
+            ArchiveMessage::Deltas { shard, after, deltas } => {
+                self.feed.on_deltas(from, shard, after, &deltas, io.now());
+            }
+            ArchiveMessage::WantRoots(batch) => {
+                if self.notary.resend(from, batch, io) > self.feed.archives().len() / 2 {
+                    self.reload(self.feed.shard());
+                }
+            }
+            ArchiveMessage::WantProof { id, account, asset } if self.feed.shard().contains(account) => {
+                self.notary.want_proof(from, id, (account, asset));
+            }
+            _ => {}
+        }
+    }
+
+    fn speculate(&mut self, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        self.jobs.retain(|job| !job.is_expired(now));
+        let Some(held) = self.feed.versions() else { return Time::MAX };
+        if let Some(next) = self.jobs.iter().position(Job::is_runnable) {
+            io.flush();
+            if self.jobs[next].run(SPECULATION_SLICE, held, &mut self.shop, io) {
+                self.jobs.remove(next);
+            }
+        }
+        self.jobs.iter_mut().map(|job| job.hedge(&mut self.shop.counts, io)).min().unwrap_or(Time::MAX)
+    }
+
+    fn keep_shard(&mut self, io: &mut dyn Io) -> Time {
+        let Some(held) = self.feed.versions_mut() else { return Time::MAX };
+        self.notary.prove(held, io);
+        let mut roots = None;
+        if held.next_work().is_some_and(|due| due <= io.now()) {
+            io.flush();
+            roots = held.work(HASHING_SLICE);
+            self.notary.prove(held, io);
+        }
+        let next = held.next_work().unwrap_or(Time::MAX);
+        if let Some(roots) = roots {
+            self.notary.announce(roots, self.feed.archives(), io);
+        }
+        next
+    }
+}
+
+impl Node for Executor {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            Message::Speculate(message) => self.on_speculate(from, message, io),
+            Message::Archive(message) => self.on_archive(from, message, io),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let now = io.now();
+        if self.standing.due(now) {
+            let head = self.feed.versions().map(|held| held.head().seq);
+            let standing = SpeculateMessage::Standing(Standing { shard: self.feed.shard(), head });
+            self.resolvers.iter().for_each(|&resolver| io.send(resolver, standing.clone().into()));
+        }
+        if self.homing.due(now) {
+            self.feed.go_home();
+        }
+        let wake = self.speculate(io).min(self.keep_shard(io));
+        Ok(wake.min(self.feed.poll(io)).min(self.standing.next()))
+    }
+
+    fn report(&self) -> Report {
+        let (counts, held) = (&self.shop.counts, self.feed.versions());
+        Report { ready: held.is_some(), ..Report::default() }.with([
+            ("shard", self.feed.shard().index.into()),
+            ("head_seq", held.map_or(0, |held| held.head().seq.0)),
+            ("hashed_batch", self.notary.last_batch().0),
+            ("speculated_total", counts.speculated),
+            ("speculated_again_total", counts.missed),
+            ("rule_cost_total", counts.rule_cost),
+            ("local_reads_total", counts.local_reads),
+            ("remote_reads_total", counts.remote_reads),
+            ("fetches_total", counts.fetches),
+            ("fetches_hedged_total", counts.fetches_hedged),
+        ])
+    }
+}

@@ -1,0 +1,26 @@
+//! Speculation and resolution: parallel execution whose outcome is exactly the serial one.
+//!
+//! A transaction has a cheap part, its checks and legs, and sometimes a dear one, its asset's rule.
+//!
+//! - An [`Executor`] *speculates*: it runs a *chunk* of transactions on slightly old state, read from the
+//!   shards, and returns a *trace* of each rule that ran.
+//! - A [`Resolver`] walks the log in order over the exact state. It applies the legs, which are guarded
+//!   deltas and so never conflict, and takes each rule's verdict from its trace if the trace's
+//!   *observations* still hold. If not, that is a *conflict*, and it *re-runs* that one rule on the spot.
+//!
+//! Neither has a disk. Both start from an archive's checkpoint, and all that they hold can be recomputed.
+
+mod executor;
+mod loader;
+mod pace;
+mod resolver;
+
+pub use executor::Executor;
+pub use resolver::{Resolver, Settings};
+
+use keelhaul_clearing::View;
+use keelhaul_protocol::speculate::{Cell, Key};
+
+fn cell(view: &impl View, (account, asset): Key) -> Cell {
+    view.account(account).map(|record| (record, view.balance(account, asset)))
+}

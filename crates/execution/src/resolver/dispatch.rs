@@ -1,0 +1,292 @@
+//! Cutting the log into chunks, sending them out, and gathering their traces in order.
+//!
+//! Speculation is only ever an offer of help. An overdue chunk goes to a second executor, and if that is
+//! overdue too the resolver goes on without it, so no executor can hold up the log for long.
+
+use std::{collections::VecDeque, time::Duration};
+
+use keelhaul_clearing::{BrokerId, Operation, Packed, Packer, Seq, Transaction};
+use keelhaul_protocol::{
+    Io, NodeId, Time,
+    speculate::{Chunk, SpeculateMessage, Trace},
+};
+
+use super::{Settings, judge::Judge, pipeline::Pipeline, roster::Roster};
+
+/// Transactions looked at in one turn.
+const CUT_SLICE: usize = 4096;
+/// How far cutting may run ahead of executing.
+const LOOKAHEAD_MAX: u64 = 200_000;
+/// What speculating on a transaction costs besides its rule, in instructions.
+const TRANSACTION_COST: u64 = 5_000;
+/// A chunk that is not full waits this long after the last, for more to join it.
+const CHUNK_GAP: Duration = Duration::from_millis(1);
+/// Changes to the catalog that are remembered for executors that have not seen them.
+const NEWS_MAX: usize = 4096;
+/// The least allowance for the network and the fetch.
+const SLACK_MIN: Duration = Duration::from_millis(12);
+const SLACK_MAX: Duration = Duration::from_millis(300);
+
+/// A chunk that is being cut, or is out.
+#[derive(Default)]
+struct Cut {
+    first: Seq,
+    last: Seq,
+    seqs: Vec<Seq>,
+    cost: u64,
+}
+
+struct Flight {
+    cut: Cut,
+    state: FlightState,
+    hedged: bool,
+}
+
+enum FlightState {
+    Out { executor: NodeId, expected: Time, overdue: Time },
+    Back(Packed<Trace>),
+}
+
+pub(super) struct Dispatcher {
+    id: NodeId,
+    settings: Settings,
+    pub roster: Roster,
+    /// The last transaction that was looked at.
+    cursor: Seq,
+    open: Cut,
+    sent_at: Time,
+    flights: VecDeque<Flight>,
+    out: usize,
+    news: VecDeque<(Seq, Transaction)>,
+    /// A running mean of how much later than their work alone chunks come back.
+    lateness: Duration,
+    counts: Counts,
+}
+
+#[derive(Default)]
+struct Counts {
+    chunks: u64,
+    hedged: u64,
+    abandoned: u64,
+    speculated: u64,
+    speculated_again: u64,
+}
+
+impl Dispatcher {
+    pub fn new(id: NodeId, shards: u16, settings: Settings) -> Self {
+        Self {
+            id,
+            settings,
+            roster: Roster::new(shards),
+            cursor: Seq(0),
+            open: Cut::default(),
+            sent_at: Time::ZERO,
+            flights: VecDeque::new(),
+            out: 0,
+            news: VecDeque::new(),
+            lateness: Duration::ZERO,
+            counts: Counts::default(),
+        }
+    }
+
+    /// Forgets every chunk, and will go on from whatever is executed by then.
+    pub fn forget(&mut self) {
+        (self.cursor, self.open, self.out) = (Seq(0), Cut::default(), 0);
+        self.flights.clear();
+        self.news.clear();
+        self.roster.forget_chunks();
+    }
+
+    /// Hands the judge the traces that are next, and says through which transaction it may now execute.
+    pub fn release(&mut self, executed: Seq, judge: &mut Judge) -> Seq {
+        while let Some(flight) = self.flights.front() {
+            match &flight.state {
+                FlightState::Back(traces) if flight.cut.first.0 <= executed.0 + 1 => judge.admit(traces),
+                _ => return Seq(flight.cut.first.0 - 1),
+            }
+            self.flights.pop_front();
+        }
+        if self.open.seqs.is_empty() { self.cursor } else { Seq(self.open.first.0 - 1) }
+    }
+
+    /// Hedges, cuts and sends what it can, and says when there may be more to do.
+    pub fn poll(&mut self, pipeline: &mut Pipeline, judge: &mut Judge, io: &mut dyn Io) -> Time {
+        // Blocks from another resolver may have overtaken what is out.
+        let unreleased = self.flights.front().map(|flight| &flight.cut).or(Some(&self.open));
+        if unreleased.is_some_and(|cut| !cut.seqs.is_empty() && cut.first <= pipeline.executed()) {
+            self.forget();
+            judge.forget();
+        }
+        self.cursor = self.cursor.max(pipeline.executed());
+        let now = io.now();
+        let hedge_at = self.hedge(pipeline, now, io);
+        let mut budget = CUT_SLICE;
+        loop {
+            let full = self.cut(pipeline, judge, &mut budget);
+            if budget == 0 && !full {
+                return now;
+            }
+            if self.open.seqs.is_empty() {
+                return hedge_at;
+            }
+            if !full && now < self.sent_at + CHUNK_GAP {
+                return hedge_at.min(self.sent_at + CHUNK_GAP);
+            }
+            match self.roster.pick(self.open.cost, now) {
+                Some(executor) => {
+                    let cut = std::mem::take(&mut self.open);
+                    let state = self.send(executor, &cut, pipeline, io);
+                    self.counts.speculated += cut.seqs.len() as u64;
+                    self.flights.push_back(Flight { cut, state, hedged: false });
+                    self.out += 1;
+                }
+                // Nobody will come free, so the resolver does the work itself.
+                None if self.out == 0 && self.open.first.0 == pipeline.executed().0 + 1 => {
+                    self.open = Cut::default();
+                    return now;
+                }
+                None => return hedge_at,
+            }
+        }
+    }
+
+    /// Small chunks are done soonest, and large ones cost the fewest messages, so they grow with the load.
+    fn chunk_cost(&self) -> u64 {
+        let (least, most) = (self.settings.chunk_cost_min, self.settings.chunk_cost_max);
+        let usable = self.roster.usable().max(1) as u64;
+        least + most.saturating_sub(least) * (self.out as u64).min(usable * 2) / (usable * 2)
+    }
+
+    /// Adds to the open chunk, and says whether it is full.
+    fn cut(&mut self, pipeline: &mut Pipeline, judge: &mut Judge, budget: &mut usize) -> bool {
+        let full_cost = self.chunk_cost();
+        while self.open.cost < full_cost
+            && *budget > 0
+            && self.cursor.0 < pipeline.executed().0 + LOOKAHEAD_MAX
+        {
+            let seq = Seq(self.cursor.0 + 1);
+            if pipeline.transaction(seq).is_none() {
+                break;
+            }
+            (self.cursor, *budget) = (seq, *budget - 1);
+            let transaction = pipeline.unpacked(seq);
+            match judge.forecast.cost(transaction, &pipeline.state) {
+                Some(cost) if cost >= self.settings.speculation_cost_min => {
+                    self.open.seqs.push(seq);
+                    (self.open.first, self.open.last) = (self.open.seqs[0], seq);
+                    self.open.cost += cost + TRANSACTION_COST;
+                }
+                _ => self.note_news(seq, transaction, judge),
+            }
+        }
+        self.open.cost >= full_cost
+    }
+
+    /// A new price is in the log before anyone executes it, so speculation can be shown it.
+    fn note_news(&mut self, seq: Seq, transaction: &Transaction, judge: &mut Judge) {
+        match transaction.operation {
+            _ if transaction.by != BrokerId::VENUE => return,
+            Operation::SetRule { asset, rule, .. } => judge.forecast.expect_rule(asset, rule),
+            Operation::SetPrice { .. } | Operation::SetDate { .. } => {}
+            _ => return,
+        }
+        if self.news.len() == NEWS_MAX {
+            self.news.pop_front();
+        }
+        self.news.push_back((seq, transaction.clone()));
+    }
+
+    fn send(&mut self, executor: NodeId, cut: &Cut, pipeline: &Pipeline, io: &mut dyn Io) -> FlightState {
+        let seen = self.roster.head(executor);
+        let unseen = self.news.range(self.news.partition_point(|(seq, _)| *seq <= seen)..);
+        let mut news = unseen.take_while(|(seq, _)| *seq < cut.last).peekable();
+        let mut transactions = Packer::default();
+        for &seq in &cut.seqs {
+            while let Some(earlier) = news.next_if(|(news_seq, _)| *news_seq < seq) {
+                transactions.push(earlier);
+            }
+            transactions.push(&(seq, pipeline.unpacked(seq).clone()));
+        }
+        let sources = self.roster.sources(executor, self.id);
+        let chunk = Chunk { first: cut.first, transactions: transactions.take(), sources };
+        io.send(executor, SpeculateMessage::Chunk(chunk).into());
+        let now = io.now();
+        let expected = self.roster.book(executor, cut.cost, now);
+        self.sent_at = now;
+        self.counts.chunks += 1;
+        let slack = (SLACK_MIN + self.lateness * 2).min(SLACK_MAX);
+        FlightState::Out { executor, expected, overdue: expected + (expected - now) / 2 + slack }
+    }
+
+    /// Deals with overdue chunks, and says when the next will be.
+    fn hedge(&mut self, pipeline: &Pipeline, now: Time, io: &mut dyn Io) -> Time {
+        let mut flights = std::mem::take(&mut self.flights);
+        let mut next = Time::MAX;
+        for flight in &mut flights {
+            let FlightState::Out { executor, expected, overdue } = flight.state else { continue };
+            if now < overdue {
+                next = next.min(overdue);
+                continue;
+            }
+            next = now;
+            self.counts.speculated_again += flight.cut.seqs.len() as u64;
+            self.roster.failed(executor, now);
+            self.note_lateness(now - expected);
+            if let Some(second) = self.roster.pick_spare(flight.cut.cost, now).filter(|_| !flight.hedged) {
+                flight.state = self.send(second, &flight.cut, pipeline, io);
+                flight.hedged = true;
+                self.counts.hedged += 1;
+            } else {
+                flight.state = FlightState::Back(Packed::default());
+                self.out -= 1;
+                self.counts.abandoned += 1;
+            }
+        }
+        self.flights = flights;
+        next
+    }
+
+    fn note_lateness(&mut self, lateness: Duration) {
+        self.lateness = (self.lateness * 31 + lateness.min(SLACK_MAX)) / 32;
+    }
+
+    pub fn on_traces(
+        &mut self,
+        from: NodeId,
+        first: Seq,
+        traces: Packed<Trace>,
+        work: (Duration, u32),
+        now: Time,
+    ) {
+        let (busy, repeated) = work;
+        self.roster.pardon(from);
+        self.counts.speculated_again += u64::from(repeated);
+        let Ok(place) = self.flights.binary_search_by_key(&first, |flight| flight.cut.first) else { return };
+        let flight = &mut self.flights[place];
+        let cost = flight.cut.cost;
+        if let FlightState::Out { executor, expected, .. } =
+            std::mem::replace(&mut flight.state, FlightState::Back(traces))
+        {
+            self.out -= 1;
+            self.roster.returned(executor, (executor == from).then_some((cost, busy)));
+            self.note_lateness(now.saturating_sub(expected));
+        }
+    }
+
+    /// Executions beyond one a transaction that happened on executors.
+    pub fn speculated_again(&self) -> u64 {
+        self.counts.speculated_again
+    }
+
+    pub fn metrics(&self) -> [(&'static str, u64); 7] {
+        [
+            ("executors_usable", self.roster.usable() as u64),
+            ("chunks_out", self.out as u64),
+            ("chunk_lateness_us", self.lateness.as_micros() as u64),
+            ("chunks_total", self.counts.chunks),
+            ("chunks_hedged_total", self.counts.hedged),
+            ("chunks_abandoned_total", self.counts.abandoned),
+            ("dispatched_total", self.counts.speculated),
+        ]
+    }
+}

@@ -1,0 +1,171 @@
+//! One turn of a resolver's loop.
+
+use std::time::Duration;
+
+use keelhaul_protocol::{
+    Io, Message, Role, Time,
+    log::LogIndex,
+    resolve::{Progress, ResolveMessage},
+    speculate::{Beat, SpeculateMessage},
+};
+
+use super::Resolver;
+use crate::{loader::Loader, pace::Every};
+
+/// Messages wait this long at most, or for one rule.
+const WORK_SLICE: Duration = Duration::from_micros(700);
+/// Transactions between two looks at the clock.
+const STEP_TRANSACTIONS: u64 = 64;
+const BEAT_PERIOD: Duration = Duration::from_millis(15);
+const PROGRESS_PERIOD: Duration = Duration::from_millis(50);
+/// A resolver is current once it reaches within this time what was the end of the log.
+const CATCH_UP_LAP: Duration = Duration::from_millis(500);
+/// How long every archive may lack what the shelf no longer has, before the resolver goes back for them.
+const STRANDED_PATIENCE: Duration = Duration::from_secs(5);
+
+pub(super) enum Readiness {
+    Loading(Loader),
+    /// It serves no gateway yet. With the entry that it is making for, and since when.
+    CatchingUp(Option<(LogIndex, Time)>),
+    Current,
+}
+
+pub(super) struct Rhythm {
+    beat: Every,
+    progress: Every,
+    /// How far the archives had come when they were last seen to be able to go on.
+    archives_moved: (LogIndex, Time),
+}
+
+impl Rhythm {
+    pub fn new() -> Self {
+        let archives_moved = (LogIndex(0), Time::ZERO);
+        Self { beat: Every::new(BEAT_PERIOD), progress: Every::new(PROGRESS_PERIOD), archives_moved }
+    }
+}
+
+impl Resolver {
+    pub(super) fn turn(&mut self, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        let copying_archive =
+            self.duty.term().is_none() && self.copier.poll(self.duty.lead(now), &self.pipeline, io);
+        if self.is_current() || !copying_archive {
+            self.follower.poll(&self.pipeline, io);
+            self.duty.review(self.dispatcher.roster.usable(), now);
+        }
+        let mut wake = Time::MAX;
+        if self.duty.term().is_some() {
+            wake = self.dispatcher.poll(&mut self.pipeline, &mut self.judge, io);
+            io.flush();
+        }
+        if self.work(now + WORK_SLICE, io) {
+            wake = now;
+        }
+        if self.is_current() {
+            wake = wake.min(self.desk.serve(&self.pipeline, io));
+        }
+        wake = wake.min(self.shelf.serve(io));
+        if self.rhythm.beat.due(now) {
+            self.beat(io);
+        }
+        wake.min(self.rhythm.beat.next())
+    }
+
+    /// Finishes entries until `deadline`. True if it got anything done.
+    fn work(&mut self, deadline: Time, io: &mut dyn Io) -> bool {
+        let mut worked = false;
+        while !self.shelf.is_full() && (!worked || io.now() < deadline) {
+            if let Some((block, answer)) = self.pipeline.finish() {
+                self.shelf.push(block);
+                if let Some(answer) = answer {
+                    self.desk.file(answer, self.is_current());
+                }
+            } else {
+                let through = match self.duty.term() {
+                    Some(_) => self.dispatcher.release(self.pipeline.executed(), &mut self.judge),
+                    None => self.pipeline.begun_through().unwrap_or_default(),
+                };
+                if !self.pipeline.execute(through, STEP_TRANSACTIONS, &mut self.judge) {
+                    break;
+                }
+            }
+            worked = true;
+        }
+        worked
+    }
+
+    fn beat(&mut self, io: &mut dyn Io) {
+        let now = io.now();
+        self.dispatcher.roster.review(now);
+        self.shelf.trim(self.copier.archives(now).map(|(_, holding)| holding.durable));
+        self.review_readiness(now);
+        if let Some(term) = self.duty.term() {
+            self.dispatcher.roster.rehome_orphans(io);
+            let beat = Beat {
+                term,
+                finished: self.pipeline.finished(),
+                executed: self.pipeline.executed(),
+                shelved_after: self.shelf.after(),
+                executors: self.dispatcher.roster.usable() as u16,
+            };
+            self.tell(Role::Resolver, &SpeculateMessage::Beat(beat).into(), io);
+        }
+        if self.is_current() && self.rhythm.progress.due(now) {
+            let progress = Progress {
+                sequenced: self.pipeline.sequenced(),
+                executed: self.pipeline.executed(),
+                index: self.pipeline.finished(),
+                keys_version: self.pipeline.registry.keys_version(),
+                halted: self.pipeline.registry.halted(),
+                hottest: self.judge.hottest.accounts.clone(),
+            };
+            let (halted, progress) = (progress.halted.is_some(), ResolveMessage::Progress(progress).into());
+            self.tell(Role::Gateway, &progress, io);
+            if halted {
+                self.tell(Role::Poster, &progress, io);
+            }
+        }
+        self.rescue_archives(now);
+    }
+
+    fn tell(&self, role: Role, message: &Message, io: &mut dyn Io) {
+        self.topology
+            .of(role)
+            .filter(|&node| node != self.id)
+            .for_each(|node| io.send(node, message.clone()));
+    }
+
+    fn review_readiness(&mut self, now: Time) {
+        let Readiness::CatchingUp(lap) = &mut self.readiness else { return };
+        match *lap {
+            Some((end, began)) if now < began + CATCH_UP_LAP && self.pipeline.finished() >= end => {
+                self.readiness = Readiness::Current;
+            }
+            Some((_, began)) if now < began + CATCH_UP_LAP => {}
+            _ => {
+                let stored = self.copier.archives(now).map(|(_, holding)| holding.stored.index);
+                let lead = self.duty.lead(now).map(|lead| lead.beat.finished);
+                let end = stored.chain(lead).chain(self.follower.committed(now)).max();
+                *lap = end.map(|end| (end.max(self.pipeline.taken()), now));
+            }
+        }
+    }
+
+    /// If the archives have lost blocks that are no longer on the shelf, only executing again can remake them.
+    fn rescue_archives(&mut self, now: Time) {
+        let heard = self.copier.archives(now).count();
+        let furthest =
+            self.copier.archives(now).map(|(archive, holding)| (holding.stored.index, archive)).max();
+        let Some((stored, archive)) = furthest else { return };
+        let (last, since) = self.rhythm.archives_moved;
+        if stored != last
+            || stored >= self.shelf.after()
+            || heard <= self.topology.of(Role::Archive).count() / 2
+        {
+            self.rhythm.archives_moved = (stored, now);
+        } else if now > since + STRANDED_PATIENCE {
+            self.rhythm.archives_moved = (stored, now);
+            self.reload(archive);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Between resolvers and executors: chunks out, traces back, and the reads in between.
+//!
+//! Nothing here can make a result wrong. A [`Trace`] is a fact about a rule, true whatever state it was
+//! found on, and the resolver uses it only where the exact state gives the same answers.
+
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, RuleId, Seq, Transaction};
+use keelhaul_rules::{Arguments, Question, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Shard, log::LogIndex};
+
+/// One run of a rule: what went in, what it asked and was told, and what came out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trace {
+    /// The transaction that it was run for.
+    pub seq: Seq,
+    /// The rule.
+    pub rule: RuleId,
+    /// What it was called with.
+    pub arguments: Arguments,
+    /// Its questions and their answers, in order.
+    pub observations: Vec<(Question, i64)>,
+    /// How it ended.
+    pub verdict: Verdict,
+    /// What it cost, in instructions.
+    pub cost: u64,
+}
+
+/// Transactions for one executor to run ahead of their turn.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    /// The first one's number, which names the chunk.
+    pub first: Seq,
+    /// The transactions, in order. Among and before them are the latest changes of prices, dates and
+    /// rules, which the executor's own state may not show yet.
+    pub transactions: Packed<(Seq, Transaction)>,
+    /// Whom to read each shard from.
+    pub sources: Vec<NodeId>,
+}
+
+/// The unit of reading: one balance, which brings its account's record along.
+pub type Key = (AccountId, AssetId);
+
+/// What a [`Key`] holds, or `None` if there is no such account.
+pub type Cell = Option<(Account, Amount)>;
+
+/// An executor's state of readiness.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    /// What it holds, or is loading.
+    pub shard: Shard,
+    /// The last transaction whose writes it has, once it has loaded a checkpoint.
+    pub head: Option<Seq>,
+}
+
+/// The sign of life of the resolver on duty, for those that stand by.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Beat {
+    /// Grows with each takeover. The lower term gives way.
+    pub term: u64,
+    /// The last entry that it finished.
+    pub finished: LogIndex,
+    /// The last transaction that it executed.
+    pub executed: Seq,
+    /// It can hand over the blocks after this one.
+    pub shelved_after: LogIndex,
+    /// How many executors it can use.
+    pub executors: u16,
+}
+
+/// Between resolvers and executors.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum SpeculateMessage {
+    /// Work for an executor.
+    Chunk(Chunk),
+    /// A chunk's traces in order, how long they took to make, and how many transactions ran twice or more.
+    Traces { first: Seq, traces: Packed<Trace>, busy_us: u32, repeated: u32 },
+    /// Asks for the newest values that transaction `before` may see.
+    Fetch { id: u64, before: Seq, keys: Packed<Key> },
+    /// The values, in the order asked.
+    Fetched { id: u64, cells: Packed<Cell> },
+    /// From every executor to every resolver, ten times a second.
+    Standing(Standing),
+    /// Asks an executor to give up its shard for one that has no copy left.
+    Adopt(Shard),
+    /// Between resolvers.
+    Beat(Beat),
+}
