@@ -107,6 +107,7 @@ impl Disk for FileDisk {
         };
         let file = self.open.remove(name);
         fs::remove_file(self.path.join(name))?;
+        self.names_changed = true;
         // The kernel frees a file's blocks at its last close, which for a large file is slow.
         std::thread::Builder::new().spawn(move || drop(file)).map(drop)
     }

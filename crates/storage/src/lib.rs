@@ -30,6 +30,6 @@ pub trait Disk: Send {
     fn sync(&mut self, name: &str) -> io::Result<()>;
     /// Renames a file atomically and durably, replacing any other of that name.
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
-    /// Deletes a file, if it exists. It may be back after a loss of power.
+    /// Deletes a file, if it exists. The next sync of any file makes that durable.
     fn remove(&mut self, name: &str) -> io::Result<()>;
 }

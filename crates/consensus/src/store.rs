@@ -1,0 +1,102 @@
+//! The [`Log`] as the Raft library wants to see it.
+
+use std::{
+    cell::{Cell, RefCell},
+    io,
+};
+
+use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
+
+use crate::log::{Entry, Log, Position};
+
+pub struct Store {
+    pub log: RefCell<Log>,
+    voters: Vec<u64>,
+    /// Whether old entries were read in this turn. Left alone, the library would read a follower's whole
+    /// window at once, and commits would wait.
+    read_old_entries: Cell<bool>,
+    /// The library panics on an error of the disk, so that is kept from it, here.
+    failure: Cell<Option<io::Error>>,
+}
+
+impl Store {
+    pub fn new(log: Log, voters: Vec<u64>) -> Self {
+        Self { log: RefCell::new(log), voters, read_old_entries: Cell::new(false), failure: Cell::new(None) }
+    }
+
+    /// Allows another read of old entries, and reports a read that failed.
+    pub fn end_turn(&self) -> io::Result<()> {
+        self.read_old_entries.set(false);
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// A snapshot holds no state. It only says where the log goes on.
+    pub fn snapshot_at(&self, pruned: Position) -> eraftpb::Snapshot {
+        let mut snapshot = eraftpb::Snapshot::default();
+        let metadata = snapshot.mut_metadata();
+        (metadata.term, metadata.index) = (pruned.term, pruned.index);
+        metadata.mut_conf_state().voters.clone_from(&self.voters);
+        snapshot
+    }
+}
+
+impl raft::Storage for Store {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let (log, mut state) = (self.log.borrow(), RaftState::default());
+        (state.hard_state.term, state.hard_state.vote) = log.ballot();
+        state.hard_state.commit = log.committed();
+        state.conf_state.voters.clone_from(&self.voters);
+        Ok(state)
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        let mut log = self.log.borrow_mut();
+        if log.is_recent(low) || !self.read_old_entries.replace(true) {
+            match log.read(low, high - 1, max_size.into().map_or(usize::MAX, |size| size as usize)) {
+                Ok(entries) if entries.is_empty() => {}
+                Ok(entries) => return Ok(entries.into_iter().map(Into::into).collect()),
+                Err(error) => self.failure.set(Some(error)),
+            }
+        }
+        Err(StorageError::LogTemporarilyUnavailable.into())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        Ok(self.log.borrow().position(index).ok_or(StorageError::Unavailable)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.log.borrow().pruned().index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.log.borrow().last().index)
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
+        Ok(self.snapshot_at(self.log.borrow().pruned()))
+    }
+}
+
+impl From<Entry> for eraftpb::Entry {
+    fn from(Entry { position: Position { term, index }, payload }: Entry) -> Self {
+        Self { term, index, data: payload, ..Self::default() }
+    }
+}
+
+impl From<&eraftpb::Entry> for Entry {
+    fn from(entry: &eraftpb::Entry) -> Self {
+        Self { position: Position { term: entry.term, index: entry.index }, payload: entry.data.clone() }
+    }
+}
+
+/// Where a snapshot says that the log goes on.
+pub fn position_of(snapshot: &eraftpb::Snapshot) -> Position {
+    Position { term: snapshot.get_metadata().term, index: snapshot.get_metadata().index }
+}

@@ -1,0 +1,145 @@
+//! What replicas say to each other.
+//!
+//! The Raft library's messages are copied field by field into our own, so no protobuf is ever parsed, and
+//! only the kinds that we use can reach it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_protocol::Message;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    log::{Entry, Position},
+    store::{self, Store},
+};
+
+/// A replica's name in the Raft library: its node's index plus one.
+pub type Peer = u64;
+
+/// A random name for one run of a replica, from a start to the next crash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Life(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Letter {
+    /// A message of Raft, and how long the sender's fsyncs take.
+    Raft(RaftMessage, Duration),
+    /// From the leader of this term: elect another without waiting.
+    Resign(u64),
+    /// From a replica that is recovering: where do you stand?
+    Survey(Survey),
+    Standing(Survey, Standing),
+    /// From a replica that is recovering: send what follows this index.
+    WantExcerpt(u64),
+    Excerpt(Excerpt),
+    /// From a replica with a hole.
+    WantEntry(Position),
+    Holding(Position, Holding),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    pub life: Life,
+    pub round: u64,
+}
+
+/// What a replica has on its disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    pub life: Life,
+    pub term: u64,
+    pub last: Position,
+    /// From a leader: an entry that it made after the asker's life began, and has committed.
+    pub marker: Option<Position>,
+}
+
+/// A stretch of a replica's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Excerpt {
+    pub pruned: Position,
+    /// The entry before the first of these.
+    pub previous: Position,
+    pub entries: Vec<Entry>,
+    /// The end of the whole log.
+    pub last: Position,
+    pub committed: u64,
+}
+
+/// What a replica has of one entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Holding {
+    Intact(Bytes),
+    Pruned,
+    /// No sound copy, and no knowledge that it was committed.
+    Nothing,
+}
+
+impl Letter {
+    pub fn encode(&self) -> Message {
+        Message::Consensus(postcard::to_stdvec(self).expect("encoding into memory cannot fail").into())
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+const KINDS: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgSnapshot,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaftMessage {
+    /// A place in `KINDS`.
+    kind: usize,
+    term: u64,
+    position: Position,
+    entries: Vec<Entry>,
+    commit: u64,
+    reject_hint: Option<u64>,
+    context: Bytes,
+}
+
+impl RaftMessage {
+    pub fn pack(message: &eraftpb::Message) -> Self {
+        let position = Position { term: message.log_term, index: message.index };
+        Self {
+            kind: KINDS.iter().position(|&kind| kind == message.msg_type).expect("Raft sends no other kind"),
+            term: message.term,
+            position: message.snapshot.as_ref().map_or(position, store::position_of),
+            entries: message.entries.iter().map(Into::into).collect(),
+            commit: message.commit,
+            reject_hint: message.reject.then_some(message.reject_hint),
+            context: message.context.clone(),
+        }
+    }
+
+    pub fn unpack(self, from: Peer, store: &Store) -> Option<eraftpb::Message> {
+        let msg_type = *KINDS.get(self.kind)?;
+        let snapshot = (msg_type == MessageType::MsgSnapshot).then(|| store.snapshot_at(self.position));
+        Some(eraftpb::Message {
+            msg_type,
+            from,
+            term: self.term,
+            log_term: self.position.term,
+            index: self.position.index,
+            entries: self.entries.into_iter().map(Into::into).collect(),
+            commit: self.commit,
+            snapshot: snapshot.into(),
+            reject: self.reject_hint.is_some(),
+            reject_hint: self.reject_hint.unwrap_or_default(),
+            context: self.context,
+            ..eraftpb::Message::default()
+        })
+    }
+}
