@@ -1,5 +1,6 @@
 //! The commands. Each module has an `Args`, whose comment is the command's help, and a `run`.
 
+mod replay;
 mod up;
 
 use std::process::ExitCode;
@@ -10,6 +11,7 @@ use crate::conclude;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Up(up::Args),
+    Replay(replay::Args),
 }
 
 impl Command {
@@ -17,6 +19,7 @@ impl Command {
     pub fn run(self) -> ExitCode {
         match self {
             Self::Up(args) => conclude(up::run(args)),
+            Self::Replay(args) => conclude(replay::run(args)),
         }
     }
 }
