@@ -128,6 +128,19 @@ pub struct Holding {
     pub backlog_bytes: u64,
 }
 
+/// A file that has the same bytes on every archive that holds it, so that any copy can mend any other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveFile {
+    /// The state at this entry.
+    State(LogIndex),
+    /// The writes of the segment that follows this entry.
+    Writes(LogIndex),
+    /// The commands and outcomes of the segment that follows this entry.
+    History(LogIndex),
+    /// Every finished header.
+    Headers,
+}
+
 /// To or from an archive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
@@ -160,4 +173,12 @@ pub enum ArchiveMessage {
     Looked { id: u64, looked: Looked },
     /// To gateways, resolvers and the other archives, every 100 ms.
     Holding(Holding),
+    /// Between archives: asks for a file's intact records from an offset on.
+    WantRecords { file: ArchiveFile, offset: u64 },
+    /// Whole records. None at all means that the file was pruned, or that a later checkpoint covers it.
+    Records { file: ArchiveFile, offset: u64, bytes: Bytes },
+    /// Between archives: asks for the description of a checkpoint later than this entry.
+    WantManifest { beyond: LogIndex },
+    /// That description, encoded.
+    Manifest(Bytes),
 }

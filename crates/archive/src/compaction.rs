@@ -1,0 +1,211 @@
+//! Making a checkpoint from the one before and the writes since, in small steps.
+//!
+//! The archive never holds the whole state. A *pass* reads all the new writes and keeps those of as many
+//! partitions as fit in memory. Then each of those partitions in turn is loaded, brought up to date and
+//! written out. One that nothing touched is copied as it is.
+
+use std::collections::VecDeque;
+
+use keelhaul_clearing::{PARTITIONS, Packed, Packer, Shard, Write};
+use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex};
+use keelhaul_state::State;
+
+use crate::{
+    checkpoint::{Chunk, Manifest},
+    files::{self, Fault, Files},
+    split::Split,
+    store::{Cut, SYNC_BYTES, Store},
+};
+
+/// About 12,000 writes, which take under a millisecond to apply.
+const CHUNK_BYTES: usize = 128 << 10;
+/// A checkpoint waits until the blocks since the last are as large as that one was, so that its cost is in
+/// proportion to the traffic, but never for more than this, which bounds the disk and a restart's work.
+const BLOCK_BYTES_MAX: u64 = 512 << 20;
+
+/// The catalog or one partition, on its way into the new checkpoint.
+struct Part {
+    partition: Option<u16>,
+    /// Its chunks in the old checkpoint that are yet to be read.
+    old: VecDeque<Chunk>,
+    /// Its new writes that are yet to be applied.
+    new: VecDeque<Packed<Write>>,
+    state: Option<Box<State>>,
+}
+
+pub(crate) struct Compaction {
+    cut: Cut,
+    /// The parts that are not written yet.
+    parts: VecDeque<Part>,
+    parts_per_pass: usize,
+    /// How many of `parts` belong to this pass.
+    parts_in_pass: usize,
+    /// How far this pass has read.
+    gathered: LogIndex,
+    chunks: Vec<Chunk>,
+    synced_bytes: u64,
+}
+
+impl Compaction {
+    /// Begins one at the latest cut that has its root, if it is time to.
+    pub fn begin_if_due(store: &mut Store) -> Option<Self> {
+        let rooted = store.cuts.partition_point(|cut| cut.position.batch <= store.batches.rooted());
+        store.cuts.drain(..rooted.checked_sub(1)?);
+        let (base, end) = (&store.checkpoints.newest, store.cuts[0].position);
+        let covered = base.position.index..end.index;
+        let segments = || store.finished.iter().filter(|segment| covered.contains(&segment.start.index));
+        let block_bytes: u64 = segments().map(|segment| segment.block_bytes()).sum();
+        let due = block_bytes >= base.state().end.min(BLOCK_BYTES_MAX)
+            || end.batch.0 - base.position.batch.0 >= store.settings.segment_batches;
+        if !due || covered.is_empty() || store.checkpoints.all().count() > 1 {
+            return None;
+        }
+        let writes_bytes: u64 = segments().map(|segment| segment.end.writes_offset).sum();
+        let passes = writes_bytes.div_ceil(store.settings.compaction_bytes.max(1)).max(1);
+        let parts: VecDeque<_> = Part::all(base).collect();
+        Some(Self {
+            cut: store.cuts[0].clone(),
+            parts_per_pass: parts.len().div_ceil(passes as usize),
+            parts,
+            parts_in_pass: 0,
+            gathered: base.position.index,
+            chunks: Vec::new(),
+            synced_bytes: 0,
+        })
+    }
+
+    /// Does one step, and after the last hands over the durable checkpoint. A failed step can be repeated.
+    pub fn step(&mut self, store: &Store, files: &mut Files) -> Result<Option<Manifest>, Fault> {
+        let base = &store.checkpoints.newest;
+        if self.parts.is_empty() {
+            return self.finish(store, files).map(Some);
+        }
+        if self.parts_in_pass == 0 {
+            (self.parts_in_pass, self.gathered) = (self.parts_per_pass, base.position.index);
+        }
+        if self.gathered < self.cut.position.index {
+            self.gather(store, files)?;
+        } else {
+            self.fold(base, files)?;
+        }
+        Ok(None)
+    }
+
+    fn gather(&mut self, store: &Store, files: &mut Files) -> Result<(), Fault> {
+        let changes: Vec<_> = store.changes(files, self.gathered)?.collect();
+        self.gathered = changes.last().expect("the cut lies ahead").end.index;
+        let split = Split::new(&changes, PARTITIONS);
+        for part in self.parts.iter_mut().take(self.parts_in_pass) {
+            let writes = part.partition.map_or(&split.catalog, |number| &split.shards[usize::from(number)]);
+            if !writes.is_empty() {
+                // A copy has no spare capacity, which would otherwise be half of a pass's memory.
+                part.new.push_back(Packed::from_parts(writes.len() as u32, writes.bytes().to_vec().into()));
+            }
+        }
+        Ok(())
+    }
+
+    fn fold(&mut self, base: &Manifest, files: &mut Files) -> Result<(), Fault> {
+        let part = &mut self.parts[0];
+        let partition = part.partition;
+        if let Some(chunk) = part.old.front() {
+            let writes = base.read(files, chunk)?;
+            part.old.pop_front();
+            if part.new.is_empty() {
+                return self.write(files, partition, &writes);
+            }
+            part.apply(&writes);
+        } else if !part.new.is_empty() {
+            part.apply_new();
+        } else {
+            for writes in part.chunks() {
+                self.write(files, partition, &writes)?;
+            }
+            self.parts.pop_front();
+            self.parts_in_pass -= 1;
+        }
+        Ok(())
+    }
+
+    fn file(&self) -> ArchiveFile {
+        ArchiveFile::State(self.cut.position.index)
+    }
+
+    fn write(&mut self, files: &mut Files, partition: Option<u16>, writes: &Packed<Write>) -> Result<(), Fault> {
+        let (offset, mut bytes) = (self.chunks.last().map_or(0, |last| last.end), Vec::new());
+        files::append(&mut bytes, writes);
+        files.write(self.file(), offset, &bytes)?;
+        let end = offset + bytes.len() as u64;
+        self.chunks.push(Chunk { partition, offset, end });
+        if end >= self.synced_bytes + SYNC_BYTES {
+            files.sync(self.file())?;
+            self.synced_bytes = end;
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, store: &Store, files: &mut Files) -> Result<Manifest, Fault> {
+        let position = self.cut.position;
+        let batch = store.batches.read(files, position.batch, u32::from(position.batch.0 > 0))?.pop();
+        let before = store.finished.iter().take_while(|segment| segment.start.index < position.index);
+        let manifest = Manifest {
+            position,
+            registry: self.cut.registry.clone(),
+            batch,
+            published_bytes: store.batches.published_bytes,
+            chunks: std::mem::take(&mut self.chunks),
+            segments: before.cloned().collect(),
+        };
+        files.sync(self.file())?;
+        files.sync(ArchiveFile::Headers)?;
+        files.save(&manifest.name(), &manifest)?;
+        Ok(manifest)
+    }
+}
+
+impl Part {
+    fn all(base: &Manifest) -> impl Iterator<Item = Self> {
+        let mut chunks = base.chunks.iter().copied().peekable();
+        [None].into_iter().chain(Shard::WHOLE.partitions().map(Some)).map(move |partition| {
+            let old = std::iter::from_fn(|| chunks.next_if(|chunk| chunk.partition == partition)).collect();
+            Self { partition, old, new: VecDeque::new(), state: None }
+        })
+    }
+
+    fn apply(&mut self, writes: &Packed<Write>) {
+        let shard = Shard { index: self.partition.unwrap_or(0), count: PARTITIONS };
+        let state = self.state.get_or_insert_with(|| Box::new(State::genesis(shard)));
+        writes.iter().for_each(|write| state.apply(&write));
+    }
+
+    fn apply_new(&mut self) {
+        let mut applied_bytes = 0;
+        while applied_bytes < CHUNK_BYTES
+            && let Some(writes) = self.new.pop_front()
+        {
+            self.apply(&writes);
+            applied_bytes += writes.bytes().len();
+        }
+    }
+
+    /// Its state, if it was loaded, as chunks.
+    fn chunks(&self) -> Vec<Packed<Write>> {
+        match (&self.state, self.partition) {
+            (None, _) => Vec::new(),
+            (Some(state), None) => chunked(state.catalog_writes()),
+            (Some(state), Some(partition)) => chunked(state.partition_writes(partition)),
+        }
+    }
+}
+
+fn chunked(writes: impl Iterator<Item = Write>) -> Vec<Packed<Write>> {
+    let (mut chunks, mut packer) = (Vec::new(), Packer::default());
+    for write in writes {
+        if packer.size_bytes() >= CHUNK_BYTES {
+            chunks.push(packer.take());
+        }
+        packer.push(&write);
+    }
+    chunks.push(packer.take());
+    chunks
+}

@@ -1,0 +1,287 @@
+//! The archive: everything durable but the log.
+//!
+//! An archive pulls blocks from a resolver and stores them in *segments* (`intake`, `store`, `segment`).
+//! From those it feeds executors (`deltas`), makes checkpoints (`compaction`, `checkpoint`), finishes batch
+//! headers (`batches`), and answers for the past (`desk`, `history`) until that may go (`retention`).
+//!
+//! Archives do not vote or agree on anything. Their files are pure functions of the log, alike to the
+//! byte, so one that lacks something stays silent about it and copies it from another (`repair`).
+
+mod batches;
+mod checkpoint;
+mod compaction;
+mod deltas;
+mod desk;
+mod files;
+mod history;
+mod intake;
+mod peers;
+mod repair;
+mod retention;
+mod segment;
+mod settings;
+mod split;
+mod store;
+
+use std::{io, time::Duration};
+
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    archive::{ArchiveFile, ArchiveMessage, Holding, Looked},
+    log::LogMessage,
+    settle::Settled,
+};
+use keelhaul_storage::Disk;
+pub use settings::Settings;
+
+use crate::{
+    compaction::Compaction,
+    deltas::Strides,
+    desk::Desk,
+    files::{Fault, Files},
+    intake::Intake,
+    peers::Peers,
+    repair::Repair,
+    store::Store,
+};
+
+/// How often the archive says what it holds.
+const HOLDING_PERIOD: Duration = Duration::from_millis(100);
+/// How often it prunes, and tells the sequencers what they may.
+const RELEASE_PERIOD: Duration = Duration::from_secs(1);
+/// It counts as caught up while no peer is more batches ahead than this.
+const READY_LAG_BATCHES: u64 = 2;
+
+/// The archive role.
+pub struct Archive {
+    id: NodeId,
+    topology: Topology,
+    files: Files,
+    store: Store,
+    peers: Peers,
+    intake: Intake,
+    desk: Desk,
+    strides: Strides,
+    compaction: Option<Compaction>,
+    repair: Repair,
+    /// The latest that any poster has reported in this life.
+    settled: Option<Settled>,
+    holding_due: Time,
+    release_due: Time,
+    checkpoint_count: u64,
+}
+
+impl Archive {
+    /// Opens what the disk holds, which may be nothing.
+    pub fn new(id: NodeId, topology: &Topology, settings: Settings, disk: Box<dyn Disk>) -> io::Result<Self> {
+        let mut files = Files::new(disk);
+        let store = Store::open(&mut files, settings, Time::ZERO)?;
+        let mut repair = Repair::default();
+        repair.survey(&store, &mut files)?;
+        Ok(Self {
+            id,
+            topology: topology.clone(),
+            files,
+            store,
+            peers: Peers::new(id, topology),
+            intake: Intake::new(id),
+            desk: Desk::default(),
+            strides: Strides::default(),
+            compaction: None,
+            repair,
+            settled: None,
+            holding_due: Time::ZERO,
+            release_due: Time::ZERO,
+            checkpoint_count: 0,
+        })
+    }
+
+    /// How far it has come.
+    pub fn holding(&self) -> Holding {
+        Holding {
+            stored: self.store.position(),
+            durable: self.store.durable,
+            rooted: self.store.batches.rooted(),
+            backlog_bytes: self.store.batches.backlog_bytes(),
+        }
+    }
+
+    fn tell(&self, roles: &[Role], message: &ArchiveMessage, io: &mut dyn Io) {
+        for &node in self.topology.nodes.iter().filter(|&&node| node != self.id && roles.contains(&node.role)) {
+            send(io, node, message.clone());
+        }
+    }
+
+    /// Has damage mended. Any other fault stops the node.
+    fn suffer(&mut self, fault: Fault) -> Result<(), Fatal> {
+        match fault {
+            Fault::Damaged(file) => self.repair.report_damage(&self.store, file),
+            Fault::Fatal(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn converse(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            ArchiveMessage::Blocks(blocks) => self.receive_blocks(from, blocks, io)?,
+            ArchiveMessage::Roots(roots) => self.store.batches.hear(roots),
+            ArchiveMessage::Looked { looked: Looked::Headers(headers), .. } => {
+                self.store.batches.adopt(&mut self.files, &headers)?;
+            }
+            ArchiveMessage::Holding(holding) => self.peers.hear(from, holding, io.now()),
+            ArchiveMessage::Manifest(bytes) => {
+                let turn = self.peers.others.iter().position(|&peer| peer == from).unwrap_or(0);
+                self.repair.receive_manifest(&self.store, &bytes, turn);
+            }
+            ArchiveMessage::Records { file, bytes, .. } if bytes.is_empty() => self.give_up(file, from, io)?,
+            ArchiveMessage::Records { file, offset, bytes } => {
+                self.repair.receive_records(&mut self.files, file, offset, &bytes)?;
+            }
+            ArchiveMessage::WantBlocks { .. }
+            | ArchiveMessage::WantDeltas { .. }
+            | ArchiveMessage::WantCheckpoint { .. }
+            | ArchiveMessage::WantRecords { .. }
+            | ArchiveMessage::WantManifest { .. }
+            | ArchiveMessage::Lookup { .. } => self.desk.take(from, message, io.now()),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Does as a peer did, which has let go of a file that this archive lacks.
+    fn give_up(&mut self, file: ArchiveFile, peer: NodeId, io: &mut dyn Io) -> Result<(), Fatal> {
+        match file {
+            _ if !self.repair.lacks(file) => {}
+            ArchiveFile::State(index) | ArchiveFile::Writes(index) => self.repair.want_checkpoint(peer, index, io),
+            ArchiveFile::History(index) if index >= self.store.checkpoints.newest.position.index => {
+                self.repair.want_checkpoint(peer, index, io);
+            }
+            ArchiveFile::History(index) => self.store.prune_through(&mut self.files, index)?,
+            ArchiveFile::Headers => {}
+        }
+        Ok(())
+    }
+
+    fn hear_settled(&mut self, settled: Settled) -> Result<(), Fatal> {
+        if self.settled.as_ref().is_some_and(|known| known.revision > settled.revision) {
+            return Ok(());
+        }
+        let published = self.settled.insert(settled).published;
+        self.store.batches.publish(&mut self.files, published).or_else(|fault| self.suffer(fault))
+    }
+
+    /// Does what is due by the clock, and says when more is.
+    fn keep_house(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let now = io.now();
+        if self.store.sync_due().is_some_and(|due| now >= due) {
+            io.flush();
+            self.store.sync(&mut self.files, now)?;
+        }
+        if now >= self.holding_due {
+            self.holding_due = now + HOLDING_PERIOD;
+            self.peers.forget_silent(now);
+            let audience = [Role::Gateway, Role::Resolver, Role::Archive];
+            self.tell(&audience, &ArchiveMessage::Holding(self.holding()), io);
+        }
+        if self.store.checkpoints.retire(Duration::from_millis(self.store.settings.checkpoint_grace_ms), now) {
+            self.store.sweep(&mut self.files)?;
+        }
+        if let Some(settled) = self.settled.as_ref().filter(|_| now >= self.release_due) {
+            self.release_due = now + RELEASE_PERIOD;
+            self.store.prune(&mut self.files, settled, now)?;
+            if let Some(index) = self.store.releasable(settled, |file| self.repair.lacks(file)) {
+                for sequencer in self.topology.of(Role::Sequencer) {
+                    io.send(sequencer, Message::Log(LogMessage::Release(index)));
+                }
+            }
+        }
+        Ok(self.holding_due)
+    }
+
+    /// Does a step towards the next checkpoint, and says whether another can follow at once.
+    fn compact(&mut self, now: Time) -> Result<bool, Fatal> {
+        if self.repair.is_copying() {
+            self.compaction = None;
+        } else if self.compaction.is_none() {
+            self.compaction = Compaction::begin_if_due(&mut self.store);
+        }
+        let Some(compaction) = &mut self.compaction else { return Ok(false) };
+        match compaction.step(&self.store, &mut self.files) {
+            Ok(None) => return Ok(true),
+            Ok(Some(manifest)) => {
+                self.store.checkpoints.replace(manifest, now);
+                self.checkpoint_count += 1;
+                self.compaction = None;
+            }
+            Err(fault) => self.suffer(fault)?,
+        }
+        Ok(false)
+    }
+
+    /// Starts over from a peer's checkpoint, once all of it is here.
+    fn adopt_copy(&mut self, now: Time) -> Result<(), Fatal> {
+        if self.repair.complete_copy(&mut self.files)? {
+            self.compaction = None;
+            self.store = Store::open(&mut self.files, self.store.settings, now)?;
+            self.repair.survey(&self.store, &mut self.files)?;
+        }
+        Ok(())
+    }
+}
+
+impl Node for Archive {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            Message::Archive(message) => self.converse(from, message, io),
+            Message::Settled(settled) => self.hear_settled(settled),
+            _ => Ok(()),
+        }
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let now = io.now();
+        self.adopt_copy(now)?;
+        self.store.batches.finish_rooted(&mut self.files)?;
+        self.chase_roots(io);
+        let serving = self.serve(io)?;
+        let due = [
+            self.chase_blocks(io),
+            self.keep_house(io)?,
+            self.repair.step(&self.store, &mut self.files, &self.peers.others, io)?,
+            Some(self.strides.resting_until).filter(|&until| until > now).unwrap_or(Time::MAX),
+        ];
+        let compacting = self.compact(now)?;
+        Ok(if serving || compacting { now } else { due.into_iter().fold(Time::MAX, Time::min) })
+    }
+
+    fn reconfigure(&mut self, topology: &Topology) {
+        self.topology = topology.clone();
+        self.peers = Peers::new(self.id, topology);
+    }
+
+    fn report(&self) -> Report {
+        let (holding, checkpoint) = (self.holding(), &self.store.checkpoints.newest);
+        let behind = self.peers.any(|peer| peer.stored.batch.0 > holding.stored.batch.0 + READY_LAG_BATCHES);
+        Report { ready: !behind && !self.repair.is_copying(), ..Report::default() }.with([
+            ("stored_index", holding.stored.index.0),
+            ("stored_seq", holding.stored.seq.0),
+            ("durable_index", holding.durable.0),
+            ("rooted_batch", holding.rooted.0),
+            ("backlog_bytes", holding.backlog_bytes),
+            ("pruned_seq", self.store.floor().seq.0),
+            ("history_bytes", self.store.segments().map(|segment| segment.history().end).sum()),
+            ("checkpoint_index", checkpoint.position.index.0),
+            ("checkpoint_bytes", checkpoint.state().end),
+            ("checkpoints_total", self.checkpoint_count),
+            ("answers_total", self.desk.answered_count),
+            ("disk_read_bytes_total", self.files.read_bytes),
+            ("files_lacking", self.repair.files_lacking() as u64),
+            ("damaged_files_total", self.repair.damage_count),
+            ("repair_bytes_total", self.repair.fetched_bytes),
+        ])
+    }
+}
+
+fn send(io: &mut dyn Io, to: NodeId, message: ArchiveMessage) {
+    io.send(to, Message::Archive(message));
+}

@@ -1,0 +1,48 @@
+//! What can be tuned.
+
+use serde::{Deserialize, Serialize};
+
+/// An archive's settings. History is pruned only when no poster needs it and all three of its limits allow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The newest history that is always kept, by size.
+    pub history_bytes: u64,
+    /// The same by age. Brokers are promised the results of a repeated request for ten minutes.
+    pub history_ms: u64,
+    /// The same by batches, so that a clock that jumps cannot break that promise.
+    pub history_batches: u64,
+    /// How long a replaced checkpoint and its writes outlive their last reader. No new one is begun until
+    /// they are gone, so this is also the least time between checkpoints.
+    pub checkpoint_grace_ms: u64,
+    /// How many bytes of writes the making of a checkpoint may hold in memory.
+    pub compaction_bytes: u64,
+    /// A segment ends at the first seal past this size. This and the next are part of the files' format,
+    /// the same on all archives for ever, so only simulations may change them.
+    #[serde(skip)]
+    pub segment_bytes: u64,
+    /// It also ends after this many batches, and a checkpoint follows, as a new executor hashes each one.
+    #[serde(skip)]
+    pub segment_batches: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            history_bytes: 2 << 30,
+            history_ms: 15 * 60 * 1000,
+            history_batches: 300,
+            checkpoint_grace_ms: 5000,
+            compaction_bytes: 256 << 20,
+            segment_bytes: 32 << 20,
+            segment_batches: 256,
+        }
+    }
+}
+
+impl Settings {
+    /// Tiny segments and a short grace, so that a few seconds of simulation see many checkpoints.
+    pub fn small() -> Self {
+        Self { checkpoint_grace_ms: 500, segment_bytes: 16 << 10, segment_batches: 8, ..Self::default() }
+    }
+}
