@@ -93,6 +93,17 @@ impl<T: Serialize> Packer<T> {
         self.count += items.count;
     }
 
+    /// Appends an item that is encoded already.
+    pub fn push_encoded(&mut self, item: &[u8]) {
+        self.bytes.extend_from_slice(item);
+        self.count += 1;
+    }
+
+    /// The size of what was pushed.
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Hands over what was pushed, and starts again.
     pub fn take(&mut self) -> Packed<T> {
         Packed::from_parts(std::mem::take(&mut self.count), std::mem::take(&mut self.bytes).into())
