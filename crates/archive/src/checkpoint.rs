@@ -79,11 +79,11 @@ impl Manifest {
         let held = |partition| partition % shard.count == shard.index;
         let (mut writes, mut passed_bytes, mut last) = (Packer::default(), 0, true);
         for chunk in self.chunks.iter().filter(|chunk| chunk.partition.is_none_or(held)) {
-            if passed_bytes / PAGE_BYTES > page.into() {
+            if passed_bytes / PAGE_BYTES > u64::from(page) {
                 last = false;
                 break;
             }
-            if passed_bytes / PAGE_BYTES == page.into() {
+            if passed_bytes / PAGE_BYTES == u64::from(page) {
                 writes.append(&self.read(files, chunk)?);
             }
             passed_bytes += chunk.end - chunk.offset;
@@ -129,7 +129,8 @@ impl Checkpoints {
     /// Whether the state at an entry can be rebuilt and moved on. If so, that lasts a while longer.
     pub fn claim(&mut self, index: LogIndex, now: Time) -> bool {
         let kept = index >= self.oldest().position.index;
-        if let Some(replaced) = self.replaced.as_mut().filter(|_| kept && index < self.newest.position.index) {
+        if let Some(replaced) = self.replaced.as_mut().filter(|_| kept && index < self.newest.position.index)
+        {
             replaced.used_at = now;
         }
         kept

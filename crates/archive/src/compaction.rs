@@ -131,7 +131,12 @@ impl Compaction {
         ArchiveFile::State(self.cut.position.index)
     }
 
-    fn write(&mut self, files: &mut Files, partition: Option<u16>, writes: &Packed<Write>) -> Result<(), Fault> {
+    fn write(
+        &mut self,
+        files: &mut Files,
+        partition: Option<u16>,
+        writes: &Packed<Write>,
+    ) -> Result<(), Fault> {
         let (offset, mut bytes) = (self.chunks.last().map_or(0, |last| last.end), Vec::new());
         files::append(&mut bytes, writes);
         files.write(self.file(), offset, &bytes)?;

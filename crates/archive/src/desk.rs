@@ -104,12 +104,16 @@ impl Archive {
             }
             ArchiveMessage::WantDeltas { shard, after } => {
                 let done = self.gather_deltas(shard, after, &mut waiting.deltas, now)?;
-                done.then(|| ArchiveMessage::Deltas { shard, after, deltas: std::mem::take(&mut waiting.deltas) })
+                done.then(|| ArchiveMessage::Deltas {
+                    shard,
+                    after,
+                    deltas: std::mem::take(&mut waiting.deltas),
+                })
             }
             ArchiveMessage::WantCheckpoint { shard, index, page } => self.page(shard, index, page, now)?,
-            ArchiveMessage::Lookup { id, ref lookup } => {
-                self.look_up(lookup, &mut waiting.runs, io)?.map(|looked| ArchiveMessage::Looked { id, looked })
-            }
+            ArchiveMessage::Lookup { id, ref lookup } => self
+                .look_up(lookup, &mut waiting.runs, io)?
+                .map(|looked| ArchiveMessage::Looked { id, looked }),
             ArchiveMessage::WantRecords { file, offset } => {
                 self.records(file, offset, now)?.map(|bytes| ArchiveMessage::Records { file, offset, bytes })
             }
@@ -151,7 +155,13 @@ impl Archive {
         Ok(true)
     }
 
-    fn page(&mut self, shard: Shard, index: Option<LogIndex>, page: u32, now: Time) -> Answer<ArchiveMessage> {
+    fn page(
+        &mut self,
+        shard: Shard,
+        index: Option<LogIndex>,
+        page: u32,
+        now: Time,
+    ) -> Answer<ArchiveMessage> {
         let checkpoints = &mut self.store.checkpoints;
         let asked = checkpoints.all().find(|manifest| Some(manifest.position.index) == index);
         if asked.is_none() && self.repair.is_copying() {

@@ -107,7 +107,8 @@ impl Archive {
     }
 
     fn tell(&self, roles: &[Role], message: &ArchiveMessage, io: &mut dyn Io) {
-        for &node in self.topology.nodes.iter().filter(|&&node| node != self.id && roles.contains(&node.role)) {
+        for &node in self.topology.nodes.iter().filter(|&&node| node != self.id && roles.contains(&node.role))
+        {
             send(io, node, message.clone());
         }
     }
@@ -133,7 +134,9 @@ impl Archive {
                 let turn = self.peers.others.iter().position(|&peer| peer == from).unwrap_or(0);
                 self.repair.receive_manifest(&self.store, &bytes, turn);
             }
-            ArchiveMessage::Records { file, bytes, .. } if bytes.is_empty() => self.give_up(file, from, io)?,
+            ArchiveMessage::Records { file, bytes, .. } if bytes.is_empty() => {
+                self.give_up(file, from, io)?
+            }
             ArchiveMessage::Records { file, offset, bytes } => {
                 self.repair.receive_records(&mut self.files, file, offset, &bytes)?;
             }
@@ -152,7 +155,9 @@ impl Archive {
     fn give_up(&mut self, file: ArchiveFile, peer: NodeId, io: &mut dyn Io) -> Result<(), Fatal> {
         match file {
             _ if !self.repair.lacks(file) => {}
-            ArchiveFile::State(index) | ArchiveFile::Writes(index) => self.repair.want_checkpoint(peer, index, io),
+            ArchiveFile::State(index) | ArchiveFile::Writes(index) => {
+                self.repair.want_checkpoint(peer, index, io)
+            }
             ArchiveFile::History(index) if index >= self.store.checkpoints.newest.position.index => {
                 self.repair.want_checkpoint(peer, index, io);
             }
@@ -183,7 +188,8 @@ impl Archive {
             let audience = [Role::Gateway, Role::Resolver, Role::Archive];
             self.tell(&audience, &ArchiveMessage::Holding(self.holding()), io);
         }
-        if self.store.checkpoints.retire(Duration::from_millis(self.store.settings.checkpoint_grace_ms), now) {
+        if self.store.checkpoints.retire(Duration::from_millis(self.store.settings.checkpoint_grace_ms), now)
+        {
             self.store.sweep(&mut self.files)?;
         }
         if let Some(settled) = self.settled.as_ref().filter(|_| now >= self.release_due) {

@@ -14,7 +14,10 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
-        Self { heard: BTreeMap::new(), others: topology.of(Role::Archive).filter(|&peer| peer != id).collect() }
+        Self {
+            heard: BTreeMap::new(),
+            others: topology.of(Role::Archive).filter(|&peer| peer != id).collect(),
+        }
     }
 
     pub fn hear(&mut self, peer: NodeId, holding: Holding, now: Time) {

@@ -92,7 +92,8 @@ pub(crate) struct Repair {
 impl Repair {
     /// Starts afresh, with the files that are plainly too short.
     pub fn survey(&mut self, store: &Store, files: &mut Files) -> io::Result<()> {
-        *self = Self { damage_count: self.damage_count, fetched_bytes: self.fetched_bytes, ..Self::default() };
+        *self =
+            Self { damage_count: self.damage_count, fetched_bytes: self.fetched_bytes, ..Self::default() };
         for extent in store.inventory() {
             if files.length(extent.file)? < extent.end {
                 self.mends.push_back(Mend::new(extent, self.mends.len()));

@@ -148,7 +148,8 @@ impl Store {
         let admitted = self.registry.admit(index, &command);
         let end = self.position();
         assert_eq!(end.seq.0 - before.seq.0, outcomes.len() as u64, "each transaction has one outcome");
-        let dispositions = if let Admitted::Bundle(dispositions) = &admitted { &dispositions[..] } else { &[] };
+        let dispositions =
+            if let Admitted::Bundle(dispositions) = &admitted { &dispositions[..] } else { &[] };
         let sequenced = dispositions.iter().map(|one| matches!(one, Disposition::Sequenced { .. })).collect();
         let entry = Entry { end, command, sequenced, outcomes };
         let sealed = end.batch > before.batch;

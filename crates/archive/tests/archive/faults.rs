@@ -106,7 +106,11 @@ fn strike(rig: &mut Rig, old: &keelhaul_storage::DiskImage) {
         }),
         3 if victim < 2 => drop(disk.flip_bit(seed)),
         4 => {
-            if seed % 2 == 0 { rig.disks[0].wipe() } else { rig.disks[0].restore(old) }
+            if seed % 2 == 0 {
+                rig.disks[0].wipe()
+            } else {
+                rig.disks[0].restore(old)
+            }
             rig.start(archive(0));
         }
         5 => rig.world.cut(node(Role::Resolver, victim % 2), archive(victim)),

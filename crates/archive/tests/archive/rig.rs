@@ -127,7 +127,8 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(seed: u64, length: u64, settings: Settings) -> Self {
-        let counts = [(Role::Sequencer, 1), (Role::Resolver, 2), (Role::Executor, SHARDS), (Role::Archive, 3)];
+        let counts =
+            [(Role::Sequencer, 1), (Role::Resolver, 2), (Role::Executor, SHARDS), (Role::Archive, 3)];
         let nodes = counts.iter().flat_map(|&(role, count)| (0..count).map(move |index| node(role, index)));
         let mut rig = Self {
             world: World::new(seed),
