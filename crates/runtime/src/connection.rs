@@ -54,6 +54,8 @@ impl Connection {
     pub fn new(socket: TcpStream, dialed: Option<NodeId>, roster: &Roster, now: Time) -> io::Result<Self> {
         let options = SockRef::from(&socket);
         options.set_tcp_nodelay(true)?;
+        // Or the port that this socket was given could keep a node on this machine from starting.
+        options.set_reuse_address(true)?;
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(SILENCE_MAX))?;
         #[cfg(target_os = "linux")]
         options.set_tcp_user_timeout(Some(SILENCE_MAX))?;

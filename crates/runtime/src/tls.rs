@@ -31,6 +31,10 @@ impl Tls {
         let certificate: CertificateDer = decode(certificate, "the certificate")?;
         let key: PrivateKeyDer = decode(key, "the key")?;
 
+        #[expect(
+            deprecated,
+            reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
+        )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let verifier = verifier.build().map_err(invalid)?;

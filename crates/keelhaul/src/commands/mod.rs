@@ -1,6 +1,9 @@
 //! The commands. Each module has an `Args`, whose comment is the command's help, and a `run`.
 
 mod replay;
+mod init;
+mod node;
+mod reap;
 mod up;
 
 use std::process::ExitCode;
@@ -12,6 +15,9 @@ use crate::conclude;
 pub enum Command {
     Up(up::Args),
     Replay(replay::Args),
+    Init(init::Args),
+    Node(node::Args),
+    Reap(reap::Args),
 }
 
 impl Command {
@@ -20,6 +26,9 @@ impl Command {
         match self {
             Self::Up(args) => conclude(up::run(args)),
             Self::Replay(args) => conclude(replay::run(args)),
+            Self::Init(args) => conclude(init::run(args)),
+            Self::Node(args) => conclude(node::run(args)),
+            Self::Reap(args) => conclude(reap::run(args)),
         }
     }
 }

@@ -1,9 +1,102 @@
 //! `keelhaul up`.
 
-/// Starts a whole cluster on this machine, each node its own process.
-#[derive(clap::Args)]
-pub struct Args {}
+use std::{
+    io::Write,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("no role can be started yet")
+use keelhaul_node::{LocalCluster, Options, Tuning, interrupt_flag};
+use keelhaul_protocol::Role;
+
+/// How soon a signal, or a node's end, is noticed.
+const WATCH_PERIOD: Duration = Duration::from_millis(25);
+
+/// Starts a whole cluster on this machine, each node its own process, and stays in the foreground
+///
+/// On an existing folder it resumes, and whatever is left out stays as it was.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the cluster keeps everything
+    #[arg(long, default_value = ".keelhaul")]
+    dir: PathBuf,
+    /// Replicas of the log [default: 3]
+    #[arg(long, value_name = "N")]
+    sequencers: Option<u16>,
+    /// Nodes that hold shards and run rules [default: 4]
+    #[arg(long, value_name = "N")]
+    executors: Option<u16>,
+    /// Nodes that serve brokers [default: 2]
+    #[arg(long, value_name = "N")]
+    gateways: Option<u16>,
+    /// Nodes that settle transactions in order [default: 2]
+    #[arg(long, value_name = "N")]
+    resolvers: Option<u16>,
+    /// Nodes that keep checkpoints and history [default: 3]
+    #[arg(long, value_name = "N")]
+    archives: Option<u16>,
+    /// Nodes that carry batches to the base ledger [default: 2]
+    #[arg(long, value_name = "N")]
+    posters: Option<u16>,
+    /// Replicas of the base ledger [default: 3]
+    #[arg(long, value_name = "N")]
+    ledgers: Option<u16>,
+    /// Nodes that decide challenges [default: 1]
+    #[arg(long, value_name = "N")]
+    referees: Option<u16>,
+    /// The first gateway's port; each node takes two from there on [default: any that are free]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+impl Args {
+    /// Starts the cluster, unless `interrupted` is set first.
+    pub fn start(self, interrupted: Arc<AtomicBool>) -> anyhow::Result<LocalCluster> {
+        let counts = [
+            (Role::Sequencer, self.sequencers),
+            (Role::Executor, self.executors),
+            (Role::Gateway, self.gateways),
+            (Role::Resolver, self.resolvers),
+            (Role::Archive, self.archives),
+            (Role::Poster, self.posters),
+            (Role::Ledger, self.ledgers),
+            (Role::Referee, self.referees),
+        ];
+        let counts = counts.into_iter().filter_map(|(role, count)| Some((role, count?))).collect();
+        let Tuning { shards, slot_ms, tls, settings } = self.tuning;
+        let options =
+            Options { counts, shards, slot_ms, base_port: self.base_port, tls, settings, interrupted };
+        LocalCluster::start(&std::env::current_exe()?, &self.dir, options)
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let interrupted = interrupt_flag()?;
+    let mut cluster = args.start(interrupted.clone())?;
+    let manifest = cluster.manifest();
+    say(&format!(
+        "Keelhaul is up, with {} nodes. Ctrl-C stops it.\n  gateways  {}\n  ledgers   {}\n  keys      {}",
+        manifest.nodes.len(),
+        manifest.gateways.join("  "),
+        manifest.ledgers.join("  "),
+        cluster.manifest_path().display(),
+    ));
+    while !interrupted.load(Ordering::Relaxed) {
+        for (id, status) in cluster.ended() {
+            say(&format!("{id} ended with {status}; see {}", cluster.log_path(id).display()));
+        }
+        std::thread::sleep(WATCH_PERIOD);
+    }
+    Ok(())
+}
+
+/// Unlike `println!`, this does not take the cluster down when nobody reads the output any more.
+fn say(text: &str) {
+    _ = writeln!(std::io::stdout(), "{text}");
 }

@@ -1,0 +1,45 @@
+//! `keelhaul init`.
+
+use std::path::PathBuf;
+
+use keelhaul_node::Tuning;
+
+/// Writes configuration and certificates for a list of machines
+///
+/// Run it again on the same folder after changing the list: secrets, keys and names are kept.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Each line of the list is a host, or a range of hosts, and the roles that it runs:
+
+  seq[1-5].example.com  sequencer
+  exec[01-64]           executor
+  10.0.0.[1-2]          gateway resolver poster
+  10.0.1.[1-3]          archive ledger
+  10.0.2.1              referee executor*4")]
+pub struct Args {
+    /// The list of machines
+    machines: PathBuf,
+    /// Where to write
+    #[arg(long, default_value = ".keelhaul")]
+    dir: PathBuf,
+    /// The first port on each machine; each node takes two
+    #[arg(long, value_name = "PORT", default_value_t = 7400)]
+    base_port: u16,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let plan = keelhaul_node::init(&args.machines, &args.dir, args.base_port, &args.tuning)?;
+    for node in plan.manifest().nodes {
+        println!("{:<14}{}", node.name, node.url);
+    }
+    let dir = args.dir.display();
+    println!(
+        "\nCopy {dir}/config/NAME.toml to each node's machine, and run `keelhaul node --config NAME.toml`."
+    );
+    println!(
+        "Clients take --cluster {dir}/cluster.json. Keep {dir}/plan.json secret, and keep a copy of it."
+    );
+    Ok(())
+}

@@ -1,0 +1,39 @@
+//! `keelhaul node`.
+
+use std::path::PathBuf;
+
+use keelhaul_node::{Config, LogFormat};
+
+/// Runs one node, from a file that `keelhaul init` wrote
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's configuration
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Where it keeps its files [default: NAME.data, beside the configuration]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Only check the configuration
+    #[arg(long)]
+    check: bool,
+    /// How to write the log; KEELHAUL_LOG sets its level
+    #[arg(long, value_enum, default_value_t, env = "KEELHAUL_LOG_FORMAT")]
+    log_format: LogFormat,
+    /// Append the log to this file instead of standard error
+    #[arg(long, value_name = "FILE")]
+    log_file: Option<PathBuf>,
+    /// Hold a lock on this file, by which `keelhaul up` finds the process
+    #[arg(long, hide = true)]
+    lock_file: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    if args.check {
+        let config = Config::read(&args.config)?;
+        println!("{} is a good configuration for {}", args.config.display(), config.name);
+        return Ok(());
+    }
+    let _lock = args.lock_file.as_deref().map(keelhaul_node::hold_lock).transpose()?;
+    keelhaul_node::start_logging(args.log_format, args.log_file.as_deref())?;
+    keelhaul_node::run(&args.config, &args.data_dir.unwrap_or_else(|| Config::usual_data_dir(&args.config)))
+}

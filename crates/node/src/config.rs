@@ -1,0 +1,184 @@
+//! One node's configuration file, which holds all that the node needs.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use keelhaul_clearing::{BrokerId, PARTITIONS};
+use keelhaul_protocol::{Hash, NodeId, Role, Topology};
+use keelhaul_runtime::{Faults, Identity, Surroundings, Tls};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::process::check_settings;
+
+/// A sixth of a slot is the batch period, and timers count in milliseconds.
+const SLOT_MS_MIN: u64 = 12;
+
+/// The file's contents. It has no `Debug`, so that its secrets cannot slip into a log.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Which node this is.
+    pub name: NodeId,
+    /// Where it serves `/health`, `/metrics` and its role's API.
+    pub http_port: u16,
+    /// The one interface to listen on. By default it is all of them, unless the node's address is loopback.
+    pub listen: Option<IpAddr>,
+    /// How many shards the executors divide the accounts into.
+    pub shards: u16,
+    /// The base ledger's slot.
+    pub slot_ms: u64,
+    /// The cluster's secret, in hexadecimal.
+    pub secret: String,
+    /// The settings of the node's role.
+    #[serde(default)]
+    pub settings: toml::Table,
+    /// Where every node listens for the others, as `host:port`. A running node follows changes.
+    pub nodes: BTreeMap<NodeId, String>,
+    /// What to do to outgoing messages, for tests. A running node follows changes.
+    #[serde(default, skip_serializing_if = "Faults::is_calm")]
+    pub faults: Faults,
+    /// Required unless every node is on loopback.
+    pub tls: Option<Certificates>,
+    /// For a gateway: the BLAKE3 of each API key that the cluster started with, and its broker.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub key_hashes: BTreeMap<String, BrokerId>,
+}
+
+/// Three PEM texts.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Certificates {
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+impl Config {
+    /// Reads a file, and checks everything in it.
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Self::parse(&text).with_context(|| format!("{} is wrong", path.display()))
+    }
+
+    /// Where a node keeps its files unless told otherwise: beside its configuration.
+    pub fn usual_data_dir(path: &Path) -> PathBuf {
+        path.with_extension("data")
+    }
+
+    pub(crate) fn parse(text: &str) -> anyhow::Result<Self> {
+        // The parser's full message quotes the line, which may hold a secret.
+        let config: Self = toml::from_str(text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())
+        })?;
+        config.check()?;
+        Ok(config)
+    }
+
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        ensure!(self.nodes.contains_key(&self.name), "{} is not listed under [nodes]", self.name);
+        ensure!(self.slot_ms >= SLOT_MS_MIN, "slot_ms must be at least {SLOT_MS_MIN}");
+        self.check_addresses()?;
+        check_topology(&self.topology())?;
+        self.identity()?;
+        self.keys()?;
+        check_settings(self).with_context(|| format!("the {}'s settings", self.name.role))
+    }
+
+    fn check_addresses(&self) -> anyhow::Result<()> {
+        let mut owners = BTreeMap::new();
+        for (&id, address) in &self.nodes {
+            let (host, _) =
+                split(address).with_context(|| format!("{id}'s address `{address}` is not host:port"))?;
+            ensure!(self.tls.is_some() || is_loopback(host), "{id} is off loopback, so [tls] is required");
+            if let Some(other) = owners.insert(address, id) {
+                bail!("{other} and {id} both have the address {address}");
+            }
+        }
+        let (interface, port) = self.endpoint();
+        ensure!(port != self.http_port, "http_port must differ from the port in {}'s address", self.name);
+        ensure!(self.tls.is_some() || interface.is_loopback(), "to listen on {interface}, [tls] is required");
+        Ok(())
+    }
+
+    /// The interface to listen on, and the port for other nodes.
+    pub(crate) fn endpoint(&self) -> (IpAddr, u16) {
+        let (host, port) = split(&self.nodes[&self.name]).expect("addresses were checked");
+        let usual = match host.parse::<IpAddr>() {
+            Ok(address) if address.is_loopback() => address,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if is_loopback(host) => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        (self.listen.unwrap_or(usual), port)
+    }
+
+    pub(crate) fn topology(&self) -> Topology {
+        let nodes = self.nodes.keys().copied().collect();
+        Topology { nodes, shards: self.shards, slot: Duration::from_millis(self.slot_ms) }
+    }
+
+    pub(crate) fn surroundings(&self) -> Surroundings {
+        Surroundings { topology: self.topology(), addresses: self.nodes.clone(), faults: self.faults.clone() }
+    }
+
+    pub(crate) fn identity(&self) -> anyhow::Result<Identity> {
+        let tls =
+            self.tls.as_ref().map(|pem| Tls::new(self.name, &pem.authority, &pem.certificate, &pem.key));
+        let tls = tls.transpose().context("[tls] cannot be used; take a fresh copy from `keelhaul init`")?;
+        Ok(Identity { id: self.name, secret: from_hex(&self.secret).context("secret")?, tls })
+    }
+
+    pub(crate) fn keys(&self) -> anyhow::Result<Vec<(Hash, BrokerId)>> {
+        self.key_hashes
+            .iter()
+            .map(|(hash, &broker)| Ok((from_hex(hash).context("key_hashes")?, broker)))
+            .collect()
+    }
+
+    /// The role's settings. A key that the role does not know is an error, as it is probably misspelt.
+    pub(crate) fn settings<S: DeserializeOwned>(&self) -> anyhow::Result<S> {
+        let mut unknown = None;
+        let settings =
+            serde_ignored::deserialize(self.settings.clone(), |key| unknown = Some(key.to_string()));
+        let settings = settings.map_err(|error| anyhow!(error.to_string().trim().replace('\n', " ")))?;
+        unknown.map_or(Ok(settings), |key| bail!("there is no setting `{key}`"))
+    }
+}
+
+fn check_topology(topology: &Topology) -> anyhow::Result<()> {
+    for role in Role::ALL {
+        let present = topology.of(role).next().is_some();
+        ensure!(present || role == Role::Referee, "a cluster needs at least one {role}");
+    }
+    let shards = topology.shards;
+    ensure!((1..=PARTITIONS).contains(&shards), "shards must be from 1 to {PARTITIONS}");
+    for shard in 0..shards {
+        ensure!(
+            topology.of(Role::Executor).any(|executor| executor.index % shards == shard),
+            "shard {shard} of {shards} has no executor (executor-N holds shard N mod {shards}); \
+             add executors or use fewer shards"
+        );
+    }
+    Ok(())
+}
+
+fn from_hex(text: &str) -> anyhow::Result<Hash> {
+    hex::FromHex::from_hex(text).map_err(|_| anyhow!("64 hexadecimal digits are expected"))
+}
+
+fn split(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':').filter(|(host, _)| !host.is_empty())?;
+    Some((host.trim_matches(['[', ']']), port.parse().ok().filter(|&port| port != 0)?))
+}
+
+/// Whether a host name or address is certain to mean this machine.
+pub fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+}

@@ -1,0 +1,54 @@
+//! Small habits with files.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+
+/// How long a process that was just killed may take to let go of its locks and ports.
+const RELEASE_TIME_MAX: Duration = Duration::from_secs(5);
+/// How often a condition is looked at while waiting for it.
+pub const POLL_PERIOD: Duration = Duration::from_millis(20);
+
+/// Replaces a file in one step, so that no reader sees half of it. Only its owner can read it.
+pub fn write_private(path: &Path, contents: &str) -> anyhow::Result<()> {
+    if fs::read_to_string(path).is_ok_and(|known| known == contents) {
+        return Ok(());
+    }
+    let write = || {
+        let draft = path.with_extension("draft");
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(contents.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Makes a folder if it is missing, and keeps other processes out for as long as the result is open.
+pub fn lock_folder(path: &Path) -> anyhow::Result<File> {
+    let folder = fs::create_dir_all(path).and_then(|()| File::open(path));
+    let folder = folder.with_context(|| format!("cannot open the folder {}", path.display()))?;
+    patiently(|| folder.try_lock())
+        .ok()
+        .with_context(|| format!("{} is in use by another process", path.display()))?;
+    Ok(folder)
+}
+
+/// Keeps trying to take something that a dying process may still hold.
+pub fn patiently<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    let deadline = Instant::now() + RELEASE_TIME_MAX;
+    loop {
+        match attempt() {
+            Err(_) if Instant::now() < deadline => thread::sleep(POLL_PERIOD),
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! From roles to running processes.
+//!
+//! A [`Plan`] says which node runs where, and holds the cluster's secrets. Each node gets its part of it as
+//! one [`Config`] file, from which [`run`] wires its role to sockets and a disk. A [`LocalCluster`] makes a
+//! plan for this machine, and starts every node of it.
+
+mod config;
+mod files;
+mod local;
+mod plan;
+mod process;
+
+pub use config::Config;
+pub use keelhaul_runtime::{Cut, Faults};
+pub use local::{LocalCluster, Options, hold_lock, interrupt_flag, reap};
+pub use plan::{Plan, Tuning, init};
+pub use process::{LogFormat, run, start_logging};

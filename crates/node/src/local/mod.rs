@@ -1,0 +1,277 @@
+//! A whole cluster on this machine, each node its own process. `keelhaul up`, `demo` and `chaos` are built
+//! on it, and so are the tests.
+//!
+//! Beside its [`Plan`], the cluster's folder has `data/NAME/`, `logs/NAME.log` and `run/NAME.lock`.
+
+mod options;
+mod ports;
+mod probe;
+mod reaper;
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail, ensure};
+use keelhaul_manifest::Manifest;
+use keelhaul_protocol::{NodeId, Role};
+use keelhaul_runtime::Faults;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{
+    Plan,
+    files::{POLL_PERIOD, lock_folder},
+    plan::{Place, free_name},
+};
+pub use options::Options;
+use ports::Ports;
+use reaper::{LOCKS_FOLDER, Reaper};
+pub use reaper::{hold_lock, interrupt_flag, reap};
+
+/// Enough to load a large checkpoint on a busy machine.
+const READY_TIME_MAX: Duration = Duration::from_secs(300);
+/// Once the gateways take transactions, the other nodes get this long to be ready too.
+const STRAGGLER_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// A running cluster. Dropping it kills every node.
+pub struct LocalCluster {
+    program: PathBuf,
+    dir: PathBuf,
+    plan: Plan,
+    children: BTreeMap<NodeId, Child>,
+    interrupted: Arc<AtomicBool>,
+    reaper: Reaper,
+    ports: Ports,
+}
+
+impl LocalCluster {
+    /// Starts a cluster in `dir`, or resumes the one that is there, with the `keelhaul` at `program`.
+    /// Returns once it takes transactions, and `cluster.json` is written.
+    pub fn start(program: &Path, dir: &Path, options: Options) -> anyhow::Result<Self> {
+        let folder_lock = lock_folder(dir)?;
+        let (program, dir) = (std::path::absolute(program)?, fs::canonicalize(dir)?);
+        reaper::kill_all(&dir);
+        let mut ports = Ports::new(options.base_port);
+        let plan = options.plan(&dir, &mut ports)?;
+        plan.write()?;
+        ignore_missing(fs::remove_file(plan.manifest_path()))?;
+        for folder in ["logs", LOCKS_FOLDER] {
+            fs::create_dir_all(dir.join(folder))?;
+        }
+        let reaper = Reaper::start(&program, &dir, folder_lock)?;
+        let (children, interrupted) = (BTreeMap::new(), options.interrupted);
+        let mut cluster = Self { program, dir, plan, children, interrupted, reaper, ports };
+        for id in cluster.nodes() {
+            cluster.spawn(id)?;
+        }
+        let (gateways, others): (Vec<_>, _) =
+            cluster.nodes().into_iter().partition(|id| id.role == Role::Gateway);
+        cluster.wait_until_ready(&gateways)?;
+        cluster.wait_for(&others, STRAGGLER_TIME_MAX)?;
+        cluster.publish()?;
+        Ok(cluster)
+    }
+
+    /// Every node, running or not.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.plan.places().into_keys().collect()
+    }
+
+    /// What `cluster.json` holds.
+    pub fn manifest(&self) -> Manifest {
+        let mut manifest = self.plan.manifest();
+        for (entry, id) in manifest.nodes.iter_mut().zip(self.nodes()) {
+            entry.pid = self.pid(id).map(|pid| pid.as_raw_pid().cast_unsigned());
+            entry.data_dir = self.data_dir(id);
+            entry.command = self.command(id);
+        }
+        manifest
+    }
+
+    /// Where `cluster.json` is.
+    pub fn manifest_path(&self) -> PathBuf {
+        self.plan.manifest_path()
+    }
+
+    /// Where a node keeps its files.
+    pub fn data_dir(&self, id: NodeId) -> PathBuf {
+        self.dir.join(format!("data/{id}"))
+    }
+
+    /// Where a node writes its log.
+    pub fn log_path(&self, id: NodeId) -> PathBuf {
+        self.dir.join(format!("logs/{id}.log"))
+    }
+
+    /// Whether a node has caught up and does its job.
+    pub fn is_ready(&self, id: NodeId) -> bool {
+        probe::is_ready(&self.plan.config(id))
+    }
+
+    /// Waits for these nodes to be ready. It fails if any node ends by itself meanwhile.
+    pub fn wait_until_ready(&mut self, nodes: &[NodeId]) -> anyhow::Result<()> {
+        match self.wait_for(nodes, READY_TIME_MAX)? {
+            Some(id) => bail!("{id} did not become ready; see {}", self.log_path(id).display()),
+            None => Ok(()),
+        }
+    }
+
+    /// The nodes that have ended since the last call, other than through [`kill`](Self::kill).
+    pub fn ended(&mut self) -> Vec<(NodeId, ExitStatus)> {
+        let status = |(&id, child): (&NodeId, &mut Child)| Some((id, child.try_wait().ok()??));
+        let ended: Vec<_> = self.children.iter_mut().filter_map(status).collect();
+        self.children.retain(|id, _| ended.iter().all(|(gone, _)| gone != id));
+        ended
+    }
+
+    /// Kills a node as a crash would, if it is running, and waits until it is gone.
+    pub fn kill(&mut self, id: NodeId) -> anyhow::Result<()> {
+        if let Some(mut child) = self.children.remove(&id) {
+            child.kill()?;
+            child.wait()?;
+        }
+        reaper::kill(&[self.lock_path(id)]);
+        Ok(())
+    }
+
+    /// Freezes a node.
+    pub fn pause(&self, id: NodeId) -> anyhow::Result<()> {
+        self.signal(id, Signal::STOP)
+    }
+
+    /// Lets a frozen node go on.
+    pub fn resume(&self, id: NodeId) -> anyhow::Result<()> {
+        self.signal(id, Signal::CONT)
+    }
+
+    /// Kills a node if it is running, and starts it again, without waiting for it to be ready.
+    pub fn restart(&mut self, id: NodeId) -> anyhow::Result<()> {
+        ensure!(self.nodes().contains(&id), "there is no {id}");
+        self.kill(id)?;
+        self.spawn(id)?;
+        self.publish()
+    }
+
+    /// Kills a node if it is running, and deletes its files.
+    pub fn wipe(&mut self, id: NodeId) -> anyhow::Result<()> {
+        self.kill(id)?;
+        Ok(ignore_missing(fs::remove_dir_all(self.data_dir(id)))?)
+    }
+
+    /// Starts one more node of a role that does not vote.
+    pub fn add(&mut self, role: Role) -> anyhow::Result<NodeId> {
+        let id = free_name(&self.plan.places(), role)?;
+        self.replace(id).map(|()| id)
+    }
+
+    /// Puts a node of the same name, with an empty disk, at a new address.
+    pub fn replace(&mut self, id: NodeId) -> anyhow::Result<()> {
+        let mut places = self.plan.places();
+        places.insert(id, self.ports.claim(None)?);
+        self.replan(places)?;
+        self.wipe(id)?;
+        self.restart(id)
+    }
+
+    /// Takes a node out of the cluster for good.
+    pub fn remove(&mut self, id: NodeId) -> anyhow::Result<()> {
+        let mut places = self.plan.places();
+        places.remove(&id);
+        self.replan(places)?;
+        self.wipe(id)?;
+        self.publish()
+    }
+
+    /// Has every node mistreat its messages so, from within a fraction of a second. The default heals.
+    pub fn set_faults(&mut self, faults: Faults) -> anyhow::Result<()> {
+        self.plan.faults = faults;
+        self.plan.write()
+    }
+
+    fn replan(&mut self, places: BTreeMap<NodeId, Place>) -> anyhow::Result<()> {
+        let mut plan = self.plan.clone();
+        plan.place(places)?;
+        plan.write()?;
+        self.plan = plan;
+        Ok(())
+    }
+
+    fn publish(&self) -> anyhow::Result<()> {
+        self.plan.write_manifest(&self.manifest())
+    }
+
+    fn lock_path(&self, id: NodeId) -> PathBuf {
+        self.dir.join(format!("{LOCKS_FOLDER}/{id}.lock"))
+    }
+
+    fn pid(&self, id: NodeId) -> Option<Pid> {
+        reaper::holder(&self.lock_path(id)).or_else(|| self.children.get(&id).map(Pid::from_child))
+    }
+
+    fn signal(&self, id: NodeId, signal: Signal) -> anyhow::Result<()> {
+        Ok(kill_process(self.pid(id).with_context(|| format!("{id} is not running"))?, signal)?)
+    }
+
+    fn command(&self, id: NodeId) -> Vec<String> {
+        let paths = [
+            ("--config", self.plan.config_path(id)),
+            ("--data-dir", self.data_dir(id)),
+            ("--log-file", self.log_path(id)),
+            ("--lock-file", self.lock_path(id)),
+        ];
+        let flags = paths.iter().flat_map(|(flag, path)| [(*flag).into(), path.to_string_lossy()]);
+        [self.program.to_string_lossy(), "node".into()].into_iter().chain(flags).map(String::from).collect()
+    }
+
+    fn spawn(&mut self, id: NodeId) -> anyhow::Result<()> {
+        let log = File::options().create(true).append(true).open(self.log_path(id))?;
+        let mut command = Command::new(&self.program);
+        command.args(&self.command(id)[1..]).process_group(self.reaper.group());
+        let child = command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn();
+        self.children.insert(id, child.with_context(|| format!("cannot start {id}"))?);
+        Ok(())
+    }
+
+    /// Returns a node that was still not ready when the time was up.
+    fn wait_for(&mut self, nodes: &[NodeId], time_max: Duration) -> anyhow::Result<Option<NodeId>> {
+        let deadline = Instant::now() + time_max;
+        for &id in nodes {
+            while !self.is_ready(id) {
+                ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted before {id} was ready");
+                if let Some((id, status)) = self.ended().pop() {
+                    let log = fs::read_to_string(self.log_path(id)).unwrap_or_default();
+                    let last_words = log.lines().last().unwrap_or_default().trim_start_matches("keelhaul: ");
+                    bail!("{id} ended with {status}: {last_words} (see {})", self.log_path(id).display());
+                }
+                if Instant::now() > deadline {
+                    return Ok(Some(id));
+                }
+                thread::sleep(POLL_PERIOD);
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        // All die before any is waited for, so that none lives to see the others go.
+        self.children.values_mut().for_each(|child| _ = child.kill());
+        self.children.values_mut().for_each(|child| _ = child.wait());
+    }
+}
+
+fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,98 @@
+//! From a list of machines to a plan.
+//!
+//! Each line of the list is a host and the roles that it runs. `exec[01-64]` stands for 64 hosts, and
+//! `executor*4` for four executors on each.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, ensure};
+use keelhaul_protocol::{NodeId, Role};
+use rustls::pki_types::ServerName;
+
+use super::{Place, Plan, Tuning, free_name};
+
+/// Far beyond any real cluster, so more is a slip of the finger.
+const NODES_MAX: usize = 1024;
+
+/// Writes the files for a list of machines into `dir`. If a plan is there already, its secrets are kept, and
+/// so are the names and ports of the nodes that stay where they are.
+pub fn init(machines: &Path, dir: &Path, base_port: u16, tuning: &Tuning) -> anyhow::Result<Plan> {
+    let text = fs::read_to_string(machines).with_context(|| format!("cannot read {}", machines.display()))?;
+    let wanted = parse(&text).with_context(|| format!("{} is wrong", machines.display()))?;
+    let mut plan = Plan::open(&std::path::absolute(dir)?)?;
+    plan.place(assign(wanted, plan.places(), base_port)?)?;
+    plan.tune(tuning)?;
+    plan.write()?;
+    plan.write_manifest(&plan.manifest())?;
+    Ok(plan)
+}
+
+fn parse(text: &str) -> anyhow::Result<Vec<(String, Role)>> {
+    let mut nodes = Vec::new();
+    for (number, line) in (1..).zip(text.lines()) {
+        let line = line.split('#').next().unwrap_or_default();
+        parse_line(line, &mut nodes).with_context(|| format!("line {number}"))?;
+    }
+    Ok(nodes)
+}
+
+fn parse_line(line: &str, nodes: &mut Vec<(String, Role)>) -> anyhow::Result<()> {
+    let mut words = line.split([' ', '\t', ',']).filter(|word| !word.is_empty()).peekable();
+    let Some(pattern) = words.next() else { return Ok(()) };
+    ensure!(words.peek().is_some(), "`{pattern}` needs at least one role after it");
+    let hosts = expand(pattern)?;
+    for word in words {
+        let (role, copies) = word.split_once('*').unwrap_or((word, "1"));
+        let role: Role = role.parse().map_err(anyhow::Error::msg)?;
+        let copies: u16 = copies.parse().ok().with_context(|| format!("write `{word}` as in {role}*4"))?;
+        ensure!(
+            nodes.len() + hosts.len() * usize::from(copies) <= NODES_MAX,
+            "there are over {NODES_MAX} nodes"
+        );
+        nodes.extend(hosts.iter().flat_map(|host| vec![(host.clone(), role); copies.into()]));
+    }
+    Ok(())
+}
+
+fn expand(pattern: &str) -> anyhow::Result<Vec<String>> {
+    let hosts = if pattern.contains('[') {
+        expand_range(pattern).with_context(|| format!("write the range in `{pattern}` as in exec[1-64]"))?
+    } else {
+        vec![pattern.to_owned()]
+    };
+    let valid = hosts.iter().all(|host| ServerName::try_from(host.as_str()).is_ok());
+    ensure!(valid, "`{pattern}` is not a host name or an IP address");
+    Ok(hosts)
+}
+
+fn expand_range(pattern: &str) -> Option<Vec<String>> {
+    let (prefix, rest) = pattern.split_once('[')?;
+    let (range, suffix) = rest.split_once(']')?;
+    let (first, last) = range.split_once('-')?;
+    let (width, numbers) = (first.len(), first.parse::<u16>().ok()?..=last.parse().ok()?);
+    (!numbers.is_empty()).then(|| numbers.map(|number| format!("{prefix}{number:0width$}{suffix}")).collect())
+}
+
+/// A newcomer takes the lowest free name, so it takes over from a node of its role that has left.
+fn assign(
+    wanted: Vec<(String, Role)>,
+    before: BTreeMap<NodeId, Place>,
+    base_port: u16,
+) -> anyhow::Result<BTreeMap<NodeId, Place>> {
+    let (mut newcomers, mut places) = (wanted, before);
+    places.retain(|id, place| {
+        let line = newcomers.iter().position(|(host, role)| *host == place.host && *role == id.role);
+        line.map(|line| newcomers.remove(line)).is_some()
+    });
+    // Gateways come first, so that one has the base port wherever it runs.
+    newcomers.sort_by_key(|&(_, role)| role);
+    for (host, role) in newcomers {
+        let mut ports = (base_port..u16::MAX).step_by(Place::PORTS.into());
+        let clashes =
+            |port: u16, other: &Place| other.host == host && other.port.abs_diff(port) < Place::PORTS;
+        let port = ports.find(|&port| !places.values().any(|other| clashes(port, other)));
+        let port = port.with_context(|| format!("{host} has too few ports from {base_port} on"))?;
+        places.insert(free_name(&places, role)?, Place { host, port });
+    }
+    Ok(places)
+}

@@ -1,0 +1,232 @@
+//! The whole cluster on paper: which node runs where, and every secret.
+//!
+//! A plan lives in a folder, as `plan.json`. The other files there are made from it: `config/NAME.toml` for
+//! each node, and `cluster.json` for clients.
+
+mod authority;
+mod machines;
+mod tuning;
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use keelhaul_clearing::BrokerId;
+use keelhaul_manifest::{Manifest, NodeEntry};
+use keelhaul_protocol::{NodeId, Role};
+use keelhaul_runtime::Faults;
+use serde::{Deserialize, Serialize};
+
+use crate::{Config, config::Certificates, files::write_private};
+use authority::Credential;
+pub use machines::init;
+pub use tuning::Tuning;
+
+/// The venue and this many brokers start with a key. More can be added while the cluster runs.
+const BROKERS_WITH_KEYS: u16 = 200;
+/// Roles that decide by majority. Another set of members would have other majorities, and could forget.
+const VOTING_ROLES: [Role; 3] = [Role::Sequencer, Role::Archive, Role::Ledger];
+
+/// Where a node runs. It serves HTTP on `port`, and other nodes on the port after.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub host: String,
+    pub port: u16,
+}
+
+impl Place {
+    /// How many ports a node takes.
+    pub const PORTS: u16 = 2;
+
+    pub fn http_address(&self) -> String {
+        self.with_port(self.port)
+    }
+
+    fn peer_address(&self) -> String {
+        self.with_port(self.port + 1)
+    }
+
+    fn with_port(&self, port: u16) -> String {
+        let host = &self.host;
+        if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Member {
+    place: Place,
+    credential: Credential,
+}
+
+/// A whole cluster's configuration.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Plan {
+    #[serde(skip)]
+    dir: PathBuf,
+    #[serde(skip)]
+    pub(crate) faults: Faults,
+    tls: bool,
+    shards: Option<u16>,
+    slot_ms: Option<u64>,
+    settings: BTreeMap<Role, toml::Table>,
+    secret: String,
+    authority: Credential,
+    members: BTreeMap<NodeId, Member>,
+    keys: BTreeMap<u16, String>,
+}
+
+impl Plan {
+    /// The plan in a folder, or else one with new secrets and no nodes.
+    pub(crate) fn open(dir: &Path) -> anyhow::Result<Self> {
+        let path = dir.join("plan.json");
+        let plan = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Self::blank(),
+            text => text.map_err(anyhow::Error::from).and_then(|text| Ok(serde_json::from_slice(&text)?)),
+        };
+        Ok(Self { dir: dir.to_owned(), ..plan.with_context(|| format!("cannot read {}", path.display()))? })
+    }
+
+    fn blank() -> anyhow::Result<Self> {
+        let key = |broker| (broker, format!("kh_{}", hex::encode(rand::random::<[u8; 20]>())));
+        Ok(Self {
+            dir: PathBuf::new(),
+            faults: Faults::default(),
+            tls: false,
+            shards: None,
+            slot_ms: None,
+            settings: BTreeMap::new(),
+            secret: hex::encode(rand::random::<[u8; 32]>()),
+            authority: Credential::authority()?,
+            members: BTreeMap::new(),
+            keys: (0..=BROKERS_WITH_KEYS).map(key).collect(),
+        })
+    }
+
+    /// Every node, and where it runs.
+    pub(crate) fn places(&self) -> BTreeMap<NodeId, Place> {
+        self.members.iter().map(|(&id, member)| (id, member.place.clone())).collect()
+    }
+
+    /// Makes these the cluster's nodes. One that stays on its host keeps its certificate.
+    pub(crate) fn place(&mut self, places: BTreeMap<NodeId, Place>) -> anyhow::Result<()> {
+        for role in VOTING_ROLES {
+            let (before, after) = (count(&self.members, role), count(&places, role));
+            ensure!(
+                before == 0 || before == after,
+                "this cluster has {before} {role}s, not {after}; they can be replaced, but their number is fixed"
+            );
+        }
+        let mut members = BTreeMap::new();
+        for (id, place) in places {
+            let credential = match self.members.get(&id) {
+                Some(member) if member.place.host == place.host => member.credential.clone(),
+                _ => self.authority.issue(id, &place.host)?,
+            };
+            self.tls |= !crate::config::is_loopback(&place.host);
+            members.insert(id, Member { place, credential });
+        }
+        self.members = members;
+        Ok(())
+    }
+
+    /// Writes the plan and every node's file, or nothing if any of them would be wrong.
+    pub(crate) fn write(&self) -> anyhow::Result<()> {
+        ensure!(!self.members.is_empty(), "the cluster has no nodes");
+        let configs: Vec<Config> = self.members.keys().map(|&id| self.config(id)).collect();
+        configs.iter().try_for_each(Config::check)?;
+        write_private(&self.dir.join("plan.json"), &serde_json::to_string_pretty(self)?)?;
+        for config in &configs {
+            write_private(&self.config_path(config.name), &toml::to_string(config)?)?;
+        }
+        for file in fs::read_dir(self.dir.join("config"))? {
+            let path = file?.path();
+            let owner = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".toml")?.parse().ok());
+            if owner.is_some_and(|id| !self.members.contains_key(&id)) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn config(&self, id: NodeId) -> Config {
+        let Member { place, credential } = &self.members[&id];
+        let hashed =
+            |(&broker, key): (&u16, &String)| (blake3::hash(key.as_bytes()).to_string(), BrokerId(broker));
+        Config {
+            name: id,
+            http_port: place.port,
+            listen: None,
+            shards: self.shards(),
+            slot_ms: self.slot_ms(),
+            secret: self.secret.clone(),
+            settings: self.settings.get(&id.role).cloned().unwrap_or_default(),
+            nodes: self.members.iter().map(|(&id, member)| (id, member.place.peer_address())).collect(),
+            faults: self.faults.clone(),
+            tls: self.tls.then(|| Certificates {
+                authority: self.authority.certificate.clone(),
+                certificate: credential.certificate.clone(),
+                key: credential.key.clone(),
+            }),
+            key_hashes: self.keys.iter().filter(|_| id.role == Role::Gateway).map(hashed).collect(),
+        }
+    }
+
+    /// Where a node's configuration is written.
+    pub fn config_path(&self, id: NodeId) -> PathBuf {
+        self.dir.join(format!("config/{id}.toml"))
+    }
+
+    /// Where `cluster.json` is written.
+    pub fn manifest_path(&self) -> PathBuf {
+        self.dir.join("cluster.json")
+    }
+
+    /// What clients need to know, with the plainest command for each node.
+    pub fn manifest(&self) -> Manifest {
+        let nodes: Vec<NodeEntry> =
+            self.members.iter().map(|(&id, member)| self.entry(id, &member.place)).collect();
+        let urls =
+            |role| nodes.iter().filter(|node| node.role == role).map(|node| node.url.clone()).collect();
+        Manifest {
+            gateways: urls(Role::Gateway),
+            ledgers: urls(Role::Ledger),
+            keys: self.keys.clone(),
+            ca: self.tls.then(|| self.authority.certificate.clone()),
+            nodes,
+        }
+    }
+
+    fn entry(&self, id: NodeId, place: &Place) -> NodeEntry {
+        let config = self.config_path(id);
+        NodeEntry {
+            name: id.to_string(),
+            role: id.role,
+            pid: None,
+            data_dir: Config::usual_data_dir(&config),
+            command: ["keelhaul", "node", "--config", &config.to_string_lossy()].map(String::from).into(),
+            url: format!("{}://{}", if self.tls { "https" } else { "http" }, place.http_address()),
+            address: place.peer_address(),
+        }
+    }
+
+    pub(crate) fn write_manifest(&self, manifest: &Manifest) -> anyhow::Result<()> {
+        if self.tls {
+            write_private(&self.dir.join("ca.pem"), &self.authority.certificate)?;
+        }
+        write_private(&self.manifest_path(), &serde_json::to_string_pretty(manifest)?)
+    }
+}
+
+/// How many of these nodes have a role.
+pub fn count<T>(nodes: &BTreeMap<NodeId, T>, role: Role) -> u16 {
+    nodes.keys().filter(|id| id.role == role).count() as u16
+}
+
+/// The first name of a role that none of these nodes has.
+pub fn free_name<T>(nodes: &BTreeMap<NodeId, T>, role: Role) -> anyhow::Result<NodeId> {
+    let mut names = (0..=u16::MAX).map(|index| NodeId { role, index });
+    names.find(|id| !nodes.contains_key(id)).with_context(|| format!("there are too many {role}s"))
+}

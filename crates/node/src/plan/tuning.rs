@@ -1,0 +1,66 @@
+//! What an operator may choose about a cluster, apart from its machines.
+
+use anyhow::Context;
+use keelhaul_protocol::Role;
+
+use super::{Plan, count};
+
+const USUAL_SLOT_MS: u64 = 12_000;
+/// A chunk's reads cost a message for each shard, so beyond this many, executors become copies instead.
+const USUAL_SHARDS_MAX: u16 = 8;
+/// So that a shard survives the loss of any one executor.
+const USUAL_COPIES_MIN: u16 = 2;
+
+/// Changes to a plan. Whatever is left out stays as it was.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Tuning {
+    /// How many shards the executors divide the accounts into [default: half the executors, at most 8]
+    #[arg(long, value_name = "N")]
+    pub shards: Option<u16>,
+    /// The base ledger's slot, which also sets its latency and the batch period [default: 12000]
+    #[arg(long, value_name = "MS")]
+    pub slot_ms: Option<u64>,
+    /// Use TLS even on loopback
+    #[arg(long)]
+    pub tls: bool,
+    /// Change one of a role's settings; may be repeated
+    #[arg(long = "set", value_name = "ROLE.KEY=VALUE")]
+    pub settings: Vec<String>,
+}
+
+impl Plan {
+    /// Call it once the nodes are placed. It settles the number of shards, which then stays as executors
+    /// come and go.
+    pub(crate) fn tune(&mut self, tuning: &Tuning) -> anyhow::Result<()> {
+        self.shards = Some(tuning.shards.unwrap_or(self.shards()));
+        self.slot_ms = tuning.slot_ms.or(self.slot_ms);
+        self.tls |= tuning.tls;
+        tuning.settings.iter().try_for_each(|text| self.set(text).with_context(|| format!("--set {text}")))
+    }
+
+    /// Lets the next [`tune`](Self::tune) fit the shards to the executors.
+    pub(crate) fn forget_shards(&mut self) {
+        self.shards = None;
+    }
+
+    pub(super) fn shards(&self) -> u16 {
+        self.shards
+            .unwrap_or((count(&self.members, Role::Executor) / USUAL_COPIES_MIN).clamp(1, USUAL_SHARDS_MAX))
+    }
+
+    pub(super) fn slot_ms(&self) -> u64 {
+        self.slot_ms.unwrap_or(USUAL_SLOT_MS)
+    }
+
+    fn set(&mut self, text: &str) -> anyhow::Result<()> {
+        let parts = text.split_once('=').and_then(|(path, value)| Some((path.split_once('.')?, value)));
+        let ((role, mut key), value) = parts.context("write it as role.key=value")?;
+        let mut table = self.settings.entry(role.parse().map_err(anyhow::Error::msg)?).or_default();
+        while let Some((group, rest)) = key.split_once('.') {
+            let inner = table.entry(group).or_insert(toml::Table::new().into()).as_table_mut();
+            (table, key) = (inner.with_context(|| format!("`{group}` is not a group of settings"))?, rest);
+        }
+        table.insert(key.to_owned(), value.parse().unwrap_or_else(|_| value.into()));
+        Ok(())
+    }
+}
