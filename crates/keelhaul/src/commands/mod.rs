@@ -1,9 +1,9 @@
 //! The commands. Each module has an `Args`, whose comment is the command's help, and a `run`.
 
-mod replay;
 mod init;
 mod node;
 mod reap;
+mod replay;
 mod up;
 
 use std::process::ExitCode;

@@ -8,6 +8,9 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
+/// Every client knows it, and a handshake with it is cheap enough for the thread that runs the role.
+const ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+
 /// A certificate and its private key, in PEM. Certificates do not expire, so no clock can stop a cluster.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credential {
@@ -18,7 +21,7 @@ pub struct Credential {
 impl Credential {
     /// A new authority.
     pub fn authority() -> anyhow::Result<Self> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(ALGORITHM)?;
         Ok(Self { certificate: authority_params().self_signed(&key)?.pem(), key: key.serialize_pem() })
     }
 
@@ -31,7 +34,7 @@ impl Credential {
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
         let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&self.key)?);
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(ALGORITHM)?;
         Ok(Self { certificate: params.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
     }
 }

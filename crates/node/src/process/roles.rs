@@ -1,7 +1,9 @@
 //! Which state machine each role is, and what it is given.
 
 use axum::Router;
+use keelhaul_execution::{Executor, Resolver};
 use keelhaul_protocol::Role;
+use keelhaul_sequencer::Sequencer;
 use keelhaul_settlement::Poster;
 use serde::Deserialize;
 
@@ -13,12 +15,26 @@ struct NoSettings {}
 
 /// Checks the settings against what the node's role takes.
 pub fn check_settings(config: &Config) -> anyhow::Result<()> {
-    config.settings::<NoSettings>().map(drop)
+    match config.name.role {
+        Role::Sequencer => config.settings::<keelhaul_sequencer::Settings>().map(drop),
+        Role::Resolver => config.settings::<keelhaul_execution::Settings>().map(drop),
+        _ => config.settings::<NoSettings>().map(drop),
+    }
 }
 
 pub(super) fn start(process: &Process) -> anyhow::Result<()> {
-    let (id, topology) = (process.config.name, process.config.topology());
+    let Process { config, data, .. } = process;
+    let (id, topology) = (config.name, config.topology());
     match id.role {
+        Role::Sequencer => {
+            let (settings, disk) = (config.settings()?, data.disk()?);
+            process.host(move || Sequencer::new(id, &topology, settings, disk), no_api)
+        }
+        Role::Resolver => {
+            let settings = config.settings()?;
+            process.host(move || Ok(Resolver::new(id, &topology, settings)), no_api)
+        }
+        Role::Executor => process.host(move || Ok(Executor::new(id, &topology)), no_api),
         Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),
         _ => {
             process.data.disk()?;
