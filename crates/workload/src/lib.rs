@@ -1,0 +1,61 @@
+//! Seeded traffic, for measurements and for tests. docs/workloads.md describes it.
+//!
+//! A [`Workload`] is a venue's *set-up*, which funds it, and endless *traffic*. The traffic can be split into
+//! *lanes* that are generated apart, on any number of threads or machines, and still agree on every price.
+//!
+//! ```
+//! use keelhaul_workload::{Params, Workload};
+//!
+//! let workload = Workload::new(Params::named("close", 10_000, 7));
+//! let transactions: Vec<_> = workload.setup().chain(workload.traffic().take(1000)).collect();
+//! ```
+
+pub mod conflict;
+mod market;
+mod params;
+mod rules;
+mod setup;
+mod traffic;
+
+use std::sync::Arc;
+
+use keelhaul_clearing::{AccountId, BrokerId, Transaction};
+
+use market::Market;
+pub use params::{BadParams, Name, Params};
+pub use traffic::{Lane, Traffic};
+
+/// A venue and its traffic. Clones share their tables.
+#[derive(Clone)]
+pub struct Workload(Arc<Market>);
+
+impl Workload {
+    /// Draws the venue: its assets, and who is issued which.
+    ///
+    /// # Panics
+    /// If [`Params::check`] fails.
+    pub fn new(params: Params) -> Self {
+        params.check().expect("the workload's parameters make sense");
+        Self(Arc::new(Market::new(params)))
+    }
+
+    /// The transactions that open, list and fund everything. All succeed on an empty venue.
+    pub fn setup(&self) -> impl Iterator<Item = Transaction> + use<> {
+        setup::transactions(&self.0).into_iter()
+    }
+
+    /// All the traffic, without end.
+    pub fn traffic(&self) -> Traffic {
+        self.lane(Lane::WHOLE, self.0.params.seed)
+    }
+
+    /// One lane of the traffic that `seed` gives. The set-up does not depend on that seed.
+    pub fn lane(&self, lane: Lane, seed: u64) -> Traffic {
+        Traffic::new(self.0.clone(), lane, seed)
+    }
+
+    /// The broker that carries one of the accounts from 1 on.
+    pub fn carrier(&self, account: AccountId) -> BrokerId {
+        self.0.carrier(account)
+    }
+}

@@ -1,0 +1,146 @@
+//! The venue that a workload's set-up builds and its traffic deals in.
+//!
+//! Asset 1 is cash, the bonds follow from 2, and the funds after them. Every account from 3 on is a *client*.
+
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Coupon, Date, Price, Security};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Zipf;
+
+use crate::{Name, Params};
+
+/// 2027-01-04.
+pub(crate) const TODAY: Date = Date(20_822);
+pub(crate) const CASH: AssetId = AssetId(1);
+pub(crate) const FIRST_SECURITY: u32 = 2;
+pub(crate) const MARKET_MAKER: AccountId = AccountId(1);
+pub(crate) const ISSUER: AccountId = AccountId(2);
+pub(crate) const FIRST_CLIENT: u32 = 3;
+
+/// What each account of one run is issued, besides cash.
+#[derive(Clone, Copy)]
+pub(crate) struct Portfolio {
+    pub bonds: [AssetId; 2],
+    pub fund: AssetId,
+}
+
+pub(crate) struct Market {
+    pub params: Params,
+    /// From [`FIRST_SECURITY`] on.
+    pub securities: Vec<Security>,
+    /// One for each run of accounts.
+    pub portfolios: Vec<Portfolio>,
+    clients: Shuffle,
+    activity: Zipf<f64>,
+}
+
+impl Market {
+    pub fn new(params: Params) -> Self {
+        let random = &mut ChaCha8Rng::seed_from_u64(params.seed);
+        let clients = Shuffle::new(params.accounts - FIRST_CLIENT + 1, random);
+        let activity = zipf(clients.count, params.client_skew);
+        let runs = params.accounts.div_ceil(params.run_accounts());
+        let portfolios = (0..runs).map(|_| portfolio(&params, random)).collect();
+        let mut market = Self { params, securities: Vec::new(), portfolios, clients, activity };
+        let securities = market.params.bonds() + market.params.funds();
+        market.securities = (0..securities).map(|index| market.security(index, random)).collect();
+        market
+    }
+
+    fn security(&self, index: u32, random: &mut impl Rng) -> Security {
+        let params = &self.params;
+        let days = |years: u32| years * 1461 / 4;
+        let coupon = Coupon {
+            rate_bps: random.random_range(params.coupon_bps[0]..=params.coupon_bps[1]),
+            frequency: params.frequency,
+            maturity: Date(
+                TODAY.0 + random.random_range(days(params.term_years[0])..=days(params.term_years[1])),
+            ),
+        };
+        // In `flat` each security has an issuer of its own, from among the least active clients.
+        let own_issuer = self.client_of_rank(self.clients.count - 1 - index % self.clients.count);
+        Security {
+            cash: CASH,
+            issuer: if params.name == Name::Flat { own_issuer } else { ISSUER },
+            price: Price(random.random_range(params.prices[0]..=params.prices[1])),
+            band_bps: params.band_bps,
+            fee_bps: params.fee_bps(),
+            coupon: (index < params.bonds()).then_some(coupon),
+        }
+    }
+
+    pub fn carrier(&self, account: AccountId) -> BrokerId {
+        let share =
+            u64::from(account.0 - 1) * u64::from(self.params.brokers()) / u64::from(self.params.accounts);
+        BrokerId(share as u16 + 1)
+    }
+
+    pub fn portfolio(&self, account: AccountId) -> Portfolio {
+        self.portfolios[((account.0 - 1) / self.params.run_accounts()) as usize]
+    }
+
+    /// A client, drawn by how active it is.
+    pub fn client(&self, random: &mut impl Rng) -> AccountId {
+        self.client_of_rank((random.sample(self.activity) as u32).min(self.clients.count) - 1)
+    }
+
+    fn client_of_rank(&self, rank: u32) -> AccountId {
+        AccountId(FIRST_CLIENT + self.clients.at(rank))
+    }
+}
+
+fn zipf(count: u32, exponent: f64) -> Zipf<f64> {
+    Zipf::new(count.into(), exponent).expect("the parameters were checked")
+}
+
+fn portfolio(params: &Params, random: &mut impl Rng) -> Portfolio {
+    let mut draw = |first: u32, count: u32| {
+        AssetId(first + (random.sample(zipf(count, params.asset_skew)) as u32).min(count) - 1)
+    };
+    let fund = draw(FIRST_SECURITY + params.bonds(), params.funds());
+    let first = draw(FIRST_SECURITY, params.bonds());
+    loop {
+        let second = draw(FIRST_SECURITY, params.bonds());
+        if second != first {
+            return Portfolio { bonds: [first, second], fund };
+        }
+    }
+}
+
+/// A permutation of the numbers below `count`, computed rather than stored.
+struct Shuffle {
+    count: u32,
+    bits: u32,
+    keys: [u64; 3],
+}
+
+impl Shuffle {
+    fn new(count: u32, random: &mut impl Rng) -> Self {
+        Self { count, bits: count.next_power_of_two().ilog2(), keys: random.random() }
+    }
+
+    /// Each round permutes the numbers of `bits` bits. Going on until the result is in range permutes the range.
+    fn at(&self, index: u32) -> u32 {
+        let mut value = u64::from(index);
+        loop {
+            for key in self.keys {
+                value = value.wrapping_mul(key | 1).wrapping_add(key >> 32) & ((1 << self.bits) - 1);
+                value ^= value >> self.bits.div_ceil(2);
+            }
+            if value < self.count.into() {
+                return value as u32;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_shuffle_holds_every_number_once() {
+    for count in [8, 9, 1000, 4096] {
+        let shuffle = Shuffle::new(count, &mut ChaCha8Rng::seed_from_u64(count.into()));
+        let mut numbers: Vec<u32> = (0..count).map(|index| shuffle.at(index)).collect();
+        assert!(!numbers.is_sorted());
+        numbers.sort_unstable();
+        assert!(numbers.into_iter().eq(0..count));
+    }
+}

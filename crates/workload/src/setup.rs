@@ -1,0 +1,90 @@
+//! The transactions that build a workload's venue.
+
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Listing, Operation, RuleId, Security, Symbol, Transaction,
+};
+
+use crate::{
+    market::{CASH, FIRST_CLIENT, FIRST_SECURITY, ISSUER, MARKET_MAKER, Market, TODAY},
+    rules,
+};
+
+/// The most accounts that one transaction may open.
+const RANGE_ACCOUNTS_MAX: usize = 1000;
+/// The class of the market maker and the issuer. Clients are class 0.
+const HOUSE_CLASS: u8 = 2;
+const RULE: RuleId = RuleId(1);
+
+pub(crate) fn transactions(market: &Market) -> Vec<Transaction> {
+    let operations =
+        [vec![Operation::SetDate { date: TODAY }], accounts(market), assets(market), rule(market)];
+    let mut transactions: Vec<_> = operations.into_iter().flatten().map(by_venue).collect();
+    transactions.extend((1..=market.params.brokers()).map(|broker| Transaction {
+        by: market.carrier(MARKET_MAKER),
+        operation: Operation::SetAuthority { account: MARKET_MAKER, broker: BrokerId(broker), allowed: true },
+    }));
+    transactions.extend(clients_holdings(market).map(by_venue));
+    transactions
+}
+
+pub(crate) fn by_venue(operation: Operation) -> Transaction {
+    Transaction { by: BrokerId::VENUE, operation }
+}
+
+pub(crate) fn list(asset: AssetId, security: Option<Security>) -> Operation {
+    let kind = security.map_or("CASH", |security| if security.coupon.is_some() { "BOND" } else { "FUND" });
+    let symbol = Symbol(format!("{kind}-{asset}").into());
+    Operation::ListAsset { asset, listing: Box::new(Listing { symbol, security }) }
+}
+
+pub(crate) fn issue(asset: AssetId, first: AccountId, count: u32, amount: u64) -> Operation {
+    Operation::Issue { asset, first, count, amount: Amount(amount) }
+}
+
+fn accounts(market: &Market) -> Vec<Operation> {
+    let open = |first: u32, count: u32, class: u8| {
+        let first = AccountId(first);
+        Operation::OpenAccounts { first, count, broker: market.carrier(first), class }
+    };
+    let mut operations = vec![open(MARKET_MAKER.0, 1, HOUSE_CLASS), open(ISSUER.0, 1, HOUSE_CLASS)];
+    let (accounts, brokers) = (u64::from(market.params.accounts), u64::from(market.params.brokers()));
+    let range_start = |broker: u64| ((broker * accounts).div_ceil(brokers) as u32 + 1).max(FIRST_CLIENT);
+    for broker in 0..brokers {
+        let end = range_start(broker + 1);
+        let firsts = (range_start(broker)..end).step_by(RANGE_ACCOUNTS_MAX);
+        operations.extend(firsts.map(|first| open(first, (end - first).min(RANGE_ACCOUNTS_MAX as u32), 0)));
+    }
+    operations
+}
+
+/// Lists every asset, and funds the market maker and the issuers.
+fn assets(market: &Market) -> Vec<Operation> {
+    let holding = market.params.house_holding;
+    let mut operations = vec![list(CASH, None), issue(CASH, MARKET_MAKER, 2, holding)];
+    for (&security, asset) in market.securities.iter().zip((FIRST_SECURITY..).map(AssetId)) {
+        operations.extend([list(asset, Some(security)), issue(asset, MARKET_MAKER, 2, holding)]);
+        if security.issuer != ISSUER && security.coupon.is_none() {
+            operations.extend([asset, CASH].map(|asset| issue(asset, security.issuer, 1, holding)));
+        }
+    }
+    operations
+}
+
+fn rule(market: &Market) -> Vec<Operation> {
+    let Some(module) = rules::of(market.params.name) else { return Vec::new() };
+    let param = Amount(market.params.param());
+    let bonds = (FIRST_SECURITY..).take(market.params.bonds() as usize);
+    let set = bonds.map(|bond| Operation::SetRule { asset: AssetId(bond), rule: RULE, param });
+    [Operation::InstallRule { rule: RULE, module }].into_iter().chain(set).collect()
+}
+
+fn clients_holdings(market: &Market) -> impl Iterator<Item = Operation> {
+    let (params, run_accounts) = (&market.params, market.params.run_accounts());
+    market.portfolios.iter().zip(0..).flat_map(move |(portfolio, run)| {
+        let first = (run * run_accounts + 1).max(FIRST_CLIENT);
+        let count = (((run + 1) * run_accounts).min(params.accounts) + 1).saturating_sub(first);
+        let assets = [CASH, portfolio.bonds[0], portfolio.bonds[1], portfolio.fund];
+        let assets = assets.into_iter().filter(move |_| count > 0);
+        assets.map(move |asset| issue(asset, AccountId(first), count, params.issued))
+    })
+}
