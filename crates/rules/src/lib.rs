@@ -23,6 +23,7 @@ mod program;
 mod runner;
 
 pub use call::{Arguments, Failure, Host, Module, Question, Returned, Run, Verdict};
+pub use imports::import_names;
 pub use program::InvalidRule;
 pub use runner::Runner;
 

@@ -1,7 +1,8 @@
 //! The transactions that build a workload's venue.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Listing, Operation, RuleId, Security, Symbol, Transaction,
+    AccountId, Amount, AssetId, BrokerId, Listing, Operation, RANGE_ACCOUNTS_MAX, RuleId, Security, Symbol,
+    Transaction,
 };
 
 use crate::{
@@ -9,8 +10,6 @@ use crate::{
     rules,
 };
 
-/// The most accounts that one transaction may open.
-const RANGE_ACCOUNTS_MAX: usize = 1000;
 /// The class of the market maker and the issuer. Clients are class 0.
 const HOUSE_CLASS: u8 = 2;
 const RULE: RuleId = RuleId(1);
@@ -51,8 +50,8 @@ fn accounts(market: &Market) -> Vec<Operation> {
     let range_start = |broker: u64| ((broker * accounts).div_ceil(brokers) as u32 + 1).max(FIRST_CLIENT);
     for broker in 0..brokers {
         let end = range_start(broker + 1);
-        let firsts = (range_start(broker)..end).step_by(RANGE_ACCOUNTS_MAX);
-        operations.extend(firsts.map(|first| open(first, (end - first).min(RANGE_ACCOUNTS_MAX as u32), 0)));
+        let firsts = (range_start(broker)..end).step_by(RANGE_ACCOUNTS_MAX as usize);
+        operations.extend(firsts.map(|first| open(first, (end - first).min(RANGE_ACCOUNTS_MAX), 0)));
     }
     operations
 }

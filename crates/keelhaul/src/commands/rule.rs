@@ -1,0 +1,122 @@
+//! `keelhaul rule`.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufReader},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow, bail};
+use keelhaul_clearing::{BrokerId, Operation, RuleId, Transaction, answer, files};
+use keelhaul_rules::{Arguments, Module, Question, Returned, limits::COST_MAX};
+use keelhaul_state::Serial;
+
+/// Checks an issuer's rule, calls it once, and shows what it asked, what it decided and what that cost
+#[derive(clap::Args)]
+pub struct Args {
+    /// The rule, as WebAssembly text or binary
+    file: PathBuf,
+    /// Makes no call, but prints the transaction that installs the rule under this id
+    #[arg(long, value_name = "ID", value_parser = clap::value_parser!(u32).range(1..))]
+    install: Option<u32>,
+    /// A transactions file that builds the state which answers the rule [default: an empty venue]
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// Gives this answer to every call of an import, whatever the state says
+    #[arg(long, value_name = "IMPORT=VALUE", value_parser = parse_answer)]
+    answer: Vec<(String, i64)>,
+    #[command(flatten, next_help_heading = "The call")]
+    call: Call,
+}
+
+#[derive(clap::Args)]
+struct Call {
+    /// What is being done
+    #[arg(long, default_value = "transfer")]
+    op: Op,
+    /// The account that gives the asset
+    #[arg(long, default_value_t = 1)]
+    from: u32,
+    /// The account that receives it
+    #[arg(long, default_value_t = 2)]
+    to: u32,
+    /// The asset that carries the rule
+    #[arg(long, default_value_t = 1)]
+    asset: u32,
+    /// How much of it moves
+    #[arg(long, default_value_t = 1)]
+    quantity: i64,
+    /// The trade's price, or else the mark
+    #[arg(long, default_value_t = 1_000_000)]
+    price: i64,
+    /// The asset's param
+    #[arg(long, default_value_t = 0)]
+    param: i64,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Op {
+    #[value(alias = "1", alias = "sweep")]
+    Transfer = 1,
+    #[value(alias = "2")]
+    Trade = 2,
+    #[value(alias = "3")]
+    Subscribe = 3,
+    #[value(alias = "4")]
+    Redeem = 4,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let name = args.file.display();
+    let source = fs::read(&args.file).with_context(|| format!("cannot read {name}"))?;
+    let wasm = wat::Parser::new().parse_bytes(Some(&args.file), &source)?.into_owned();
+    keelhaul_rules::validate(&wasm).with_context(|| format!("{name} is not a valid rule"))?;
+
+    if let Some(id) = args.install {
+        let operation = Operation::InstallRule { rule: RuleId(id), module: Box::new(Module(wasm.into())) };
+        return Ok(files::write_transaction(&mut io::stdout(), &Transaction { by: BrokerId::VENUE, operation })?);
+    }
+    println!("a valid rule of {} bytes", wasm.len());
+    call(&wasm, &args)
+}
+
+fn call(wasm: &[u8], args: &Args) -> anyhow::Result<()> {
+    let Call { op, from, to, asset, quantity, price, param } = args.call;
+    let (op, from, to, asset) = (op as i64, from.into(), to.into(), asset.into());
+    let venue = args.state.as_deref().map(replay).transpose()?.unwrap_or_default();
+    let mut host = |question: Question| {
+        let given = args.answer.iter().rfind(|(import, _)| import == question.import());
+        let value = given.map_or_else(|| answer(venue.state(), question), |&(_, value)| value);
+        println!("  {question} = {value}");
+        Some(value)
+    };
+
+    println!("check({op}, {from}, {to}, {asset}, {quantity}, {price}, {param})");
+    let arguments = Arguments { op, from, to, asset, quantity, price, param };
+    let Returned { result, cost } = keelhaul_rules::explain(wasm, &arguments, &mut host)?
+        .map_err(|failure| anyhow!("rule_failed: {failure}"))?;
+    match result {
+        ..0 => println!("rule_denied: it returned {result}"),
+        0.. => println!("ok: the charge is {result}"),
+    }
+    println!("cost {cost} of {COST_MAX}");
+    Ok(())
+}
+
+fn replay(path: &Path) -> anyhow::Result<Serial> {
+    let unreadable = || format!("cannot read {}", path.display());
+    let mut venue = Serial::new();
+    for transaction in files::read_transactions(BufReader::new(File::open(path).with_context(unreadable)?)) {
+        venue.execute(&transaction.with_context(unreadable)?);
+    }
+    Ok(venue)
+}
+
+fn parse_answer(text: &str) -> anyhow::Result<(String, i64)> {
+    let (import, value) = text.split_once('=').context("it must be like class=2")?;
+    let known: Vec<_> = keelhaul_rules::import_names().collect();
+    if !known.contains(&import) {
+        bail!("the imports are {}", known.join(", "));
+    }
+    Ok((import.to_owned(), value.parse()?))
+}

@@ -1,0 +1,144 @@
+//! Each limit holds to the last unit. The costs here were counted by hand.
+
+use keelhaul_rules::{Question, Run, Runner, Verdict, limits::COST_MAX};
+
+use crate::{Both, arguments, module};
+
+const DATE: &str = r#"(import "keelhaul" "date" (func $date (result i64)))"#;
+/// Counts `$n` down to 0, at a cost of 7 a turn.
+const AGAIN: &str = "(br_if 0 (i64.ne (local.tee $n (i64.sub (local.get $n) (i64.const 1))) (i64.const 0)))";
+
+fn charge(amount: u64, cost: u64) -> Run {
+    Run { verdict: Verdict::Charge(amount), cost }
+}
+
+#[test]
+fn the_sign_of_the_result_decides_between_a_charge_and_a_denial() {
+    let mut rule = Both::new(module("", "(local.get $n)"));
+    assert_eq!(rule.call(0), charge(0, 1));
+    assert_eq!(rule.call(-1), Run { verdict: Verdict::Denied, cost: 1 });
+}
+
+#[test]
+fn a_call_may_cost_ten_million_and_no_more() {
+    let looped = |tail: &str| Both::new(module("", &format!("(loop (nop) {AGAIN}) {tail} (i64.const 5)")));
+    assert_eq!(looped("(drop (i32.const 0))").call(1_428_571), charge(5, COST_MAX));
+    assert_eq!(looped("(drop (i32.eqz (i32.const 0)))").call(1_428_571).verdict, Verdict::Failed);
+    assert_eq!(Both::new(module("", "(loop (br 0)) (i64.const 0)")).call(0).verdict, Verdict::Failed);
+}
+
+#[test]
+fn only_the_path_taken_is_paid_for() {
+    let body = "(if (i64.eqz (local.get $n)) (then (nop)) (else (drop (i32.const 1))))
+        (block (block (block (br_table 0 1 2 (i32.wrap_i64 (local.get $n))) (drop (i32.const 9)))
+          (return (i64.const 10)) (drop (i32.const 9)))
+          (drop (br_if 1 (i64.const 11) (i32.const 1))))
+        (i64.const 12)";
+    let mut rule = Both::new(module("", body));
+    assert_eq!([0, 1, 7].map(|n| rule.call(n)), [charge(10, 8), charge(11, 11), charge(12, 9)]);
+}
+
+#[test]
+fn every_bulk_instruction_costs_its_length_on_top() {
+    let fields = r#"(memory 1) (table 8 funcref) (data $d "12345678") (elem $e func 0 0 0 0 0 0 0 0)"#;
+    for instruction in ["memory.fill", "memory.copy", "memory.init $d", "table.copy", "table.init $e"] {
+        let body = format!(
+            "({instruction} (i32.const 0) (i32.const 0) (i32.wrap_i64 (local.get $n))) (i64.const 1)"
+        );
+        let mut rule = Both::new(module(fields, &body));
+        assert_eq!([0, 8].map(|n| rule.call(n)), [charge(1, 6), charge(1, 14)], "{instruction}");
+        assert_eq!(rule.call(-1).verdict, Verdict::Failed);
+    }
+}
+
+#[test]
+fn sixty_four_frames_fit_and_imports_are_not_frames() {
+    for call in ["(call $down (local.get 0))", "(call_indirect (type $t) (local.get 0) (i32.const 0))"] {
+        let fields = format!(
+            "{DATE} (type $t (func (param i64) (result i64))) (table funcref (elem $down))
+            (func $down (type $t)
+              (if (result i64) (i64.eqz (local.tee 0 (i64.sub (local.get 0) (i64.const 1))))
+                (then (call $date)) (else {call})))"
+        );
+        let mut rule =
+            Both::new(module(&fields, "(drop (call $down (local.get $n))) (call $down (local.get $n))"));
+        assert_eq!(
+            [63, 64, 63].map(|n| rule.call(n).verdict),
+            [Verdict::Charge(2), Verdict::Failed, Verdict::Charge(2)]
+        );
+    }
+}
+
+#[test]
+fn imports_may_be_called_256_times_directly_or_through_the_table() {
+    let fields = format!("{DATE} (table funcref (elem $date))");
+    let body = format!("(loop (drop (call_indirect (result i64) (i32.const 0))) {AGAIN}) (call $date)");
+    let mut rule = Both::new(module(&fields, &body));
+    assert_eq!(rule.call(255), charge(256, 2551));
+    assert_eq!(rule.call(256).verdict, Verdict::Failed);
+    assert_eq!(
+        rule.call_answering(255, 2),
+        (Run { verdict: Verdict::Failed, cost: 0 }, vec![Question::Date; 3])
+    );
+}
+
+#[test]
+fn an_import_passes_on_its_operands_in_order() {
+    let fields = r#"(import "keelhaul" "holds" (func $holds (param i64 i64 i64) (result i64)))"#;
+    let mut rule = Both::new(module(fields, "(call $holds (local.get 2) (local.get 3) (local.get $n))"));
+    assert_eq!(rule.call_answering(-5, 1).1, [Question::Holds { account: 3, asset: 4, amount: -5 }]);
+}
+
+#[test]
+fn memory_grows_to_sixteen_pages_or_its_own_maximum() {
+    let body = "(i64.extend_i32_s (memory.grow (i32.wrap_i64 (local.get $n))))";
+    for (memory, room) in [("(memory 1)", 15), ("(memory 1 100)", 15), ("(memory 1 3)", 2)] {
+        let mut rule = Both::new(module(memory, body));
+        assert_eq!([room, room].map(|n| rule.call(n)), [charge(1, 4); 2]);
+        assert_eq!(rule.call(room + 1).verdict, Verdict::Denied);
+    }
+}
+
+#[test]
+fn a_segment_that_does_not_fit_fails_every_call() {
+    for fields in [r#"(memory 1) (data (i32.const 65535) "ab")"#, "(table 1 funcref) (elem (i32.const 1) 0)"]
+    {
+        let mut rule = Both::new(module(fields, "(i64.const 0)"));
+        assert_eq!([0, 1].map(|n| rule.call(n).verdict), [Verdict::Failed; 2]);
+    }
+}
+
+/// Recurses `$n` deep with 1,024 locals and 1,000 operands alive in every frame.
+fn widest_frames() -> keelhaul_rules::Module {
+    let fill: String = (1..1024)
+        .map(|i| format!("(local.set {i} (i64.rotl (local.get {}) (local.get 0)))", i - 1))
+        .collect();
+    let push: String = (1..=1000).map(|i| format!("(i64.mul (local.get {i}) (local.get {i}))")).collect();
+    let fold: String = (1..1024).map(|i| format!("(i64.add (local.get {i}))")).collect();
+    let fields = format!(
+        "{DATE} (func $down (param i64) (result i64) (local {locals})
+          (if (i64.eqz (local.get 0)) (then (return (i64.const 0))))
+          (drop (call $date)) {fill} {push} (call $down (i64.sub (local.get 0) (i64.const 1))) {adds} {fold})",
+        locals = "i64 ".repeat(1023),
+        adds = "(i64.add)".repeat(1000),
+    );
+    module(&fields, "(i64.shr_u (call $down (local.get $n)) (i64.const 1))")
+}
+
+#[test]
+fn the_widest_frames_fit_whatever_the_thread() {
+    let mut rule = Both::new(widest_frames());
+    let calls = move || [1, 62, 63].map(|n| rule.call(n).verdict == Verdict::Failed);
+    let thread = std::thread::Builder::new().stack_size(64 << 10).spawn(calls).unwrap();
+    assert_eq!(thread.join().unwrap(), [false, false, true]);
+}
+
+#[test]
+fn a_module_too_heavy_to_compile_still_runs() {
+    let values = "i64 ".repeat(1000);
+    let fields = format!("(func $pass (param {values}) (result {values}) (unreachable))");
+    let body = format!("(return (i64.const 3)) {} (unreachable)", "(call $pass)".repeat(2000));
+    let (module, mut runner) = (module(&fields, &body), Runner::new());
+    assert!(!runner.compile(1, &module));
+    assert_eq!(runner.run(1, &module, &arguments(0), &mut |_| None), charge(3, 2));
+}

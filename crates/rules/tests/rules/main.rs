@@ -1,0 +1,51 @@
+//! Every test of a call makes it both in the interpreter and as native code, and demands that they agree.
+
+mod differential;
+mod isolation;
+mod limits;
+mod validation;
+
+use keelhaul_rules::{Arguments, Module, Question, Run, Runner, explain};
+
+const CHECK: &str =
+    r#"func $check (export "check") (param i64 i64 i64 i64) (param $n i64) (param i64 i64) (result i64)"#;
+
+/// A module with these fields, and a `check` with this body, in which `$n` is the quantity.
+fn module(fields: &str, body: &str) -> Module {
+    Module(wat::parse_str(format!("(module {fields} ({CHECK} {body}))")).unwrap().into())
+}
+
+fn arguments(quantity: i64) -> Arguments {
+    Arguments { op: 1, from: 2, to: 3, asset: 4, quantity, price: 6, param: 7 }
+}
+
+struct Both {
+    module: Module,
+    runner: Runner,
+}
+
+impl Both {
+    fn new(module: Module) -> Self {
+        let mut runner = Runner::new();
+        assert!(runner.compile(1, &module));
+        Self { module, runner }
+    }
+
+    fn call(&mut self, quantity: i64) -> Run {
+        self.call_answering(quantity, usize::MAX).0
+    }
+
+    /// The host answers each question with its number, and abandons the call after `answers_max`.
+    fn call_answering(&mut self, quantity: i64, answers_max: usize) -> (Run, Vec<Question>) {
+        let answer = |asked: &mut Vec<Question>, question| {
+            asked.push(question);
+            (asked.len() <= answers_max).then_some(asked.len() as i64)
+        };
+        let (mut natively, mut interpreted, arguments) = (Vec::new(), Vec::new(), arguments(quantity));
+        let run =
+            self.runner.run(1, &self.module, &arguments, &mut |question| answer(&mut natively, question));
+        let ending = explain(&self.module.0, &arguments, &mut |question| answer(&mut interpreted, question));
+        assert_eq!((run, &natively), (ending.unwrap().into(), &interpreted));
+        (run, natively)
+    }
+}
