@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_clearing::{Packed, RuleId, Seq, Transaction, View, execute};
+use keelhaul_clearing::{Packed, RuleId, Seq, Transaction, execute};
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
     speculate::{Cell, Chunk, Key, SpeculateMessage, Trace},

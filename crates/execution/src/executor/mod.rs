@@ -97,7 +97,8 @@ impl Executor {
                 self.feed.on_deltas(from, shard, after, &deltas, io.now());
             }
             ArchiveMessage::WantRoots(batch) => {
-                if self.notary.resend(from, batch, io) > self.feed.archives().len() / 2 {
+                let stuck_archives = self.notary.resend(from, batch, io);
+                if stuck_archives > self.feed.archives().len() / 2 {
                     self.reload(self.feed.shard());
                 }
             }

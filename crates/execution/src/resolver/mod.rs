@@ -143,7 +143,8 @@ impl Resolver {
             _ if !self.is_loaded() => {}
             ArchiveMessage::WantBlocks { after } => self.shelf.want(from, after),
             ArchiveMessage::Blocks(blocks) if blocks.is_empty() => {
-                if from.role == Role::Archive && self.copier.is_waiting_on(from, &self.pipeline) {
+                let gone = from.role == Role::Archive && self.copier.is_waiting_on(from, &self.pipeline);
+                if gone {
                     self.reload(from);
                 }
             }
