@@ -24,6 +24,8 @@ const SLOW_DISK_FACTOR: u32 = 4;
 #[derive(Debug, Default)]
 pub struct Election {
     last_leader: Peer,
+    /// The last term whose leader resigned. Its appends may still be on their way.
+    resigned_term: u64,
     loyal_until: Duration,
     stand_at: Duration,
     heartbeat: Every,
@@ -56,7 +58,7 @@ impl Replica {
                 }
             }
             MessageType::MsgRequestPreVote if granted => self.make_way(),
-            _ if term != self.raft.term => {}
+            _ if term != self.raft.term || term == self.election.resigned_term => {}
             MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot => {
                 self.follow(from)
             }
@@ -72,6 +74,7 @@ impl Replica {
 
     pub(super) fn hear_resignation(&mut self, term: u64) {
         if term == self.raft.term && !self.is_leader() {
+            self.election.resigned_term = term;
             self.election.loyal_until = Duration::ZERO;
             self.stand_after(Duration::ZERO);
         }

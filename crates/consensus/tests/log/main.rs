@@ -1,0 +1,8 @@
+//! The replicated log under faults, on a simulated network, clock and disks.
+
+mod cluster;
+mod damage;
+mod failover;
+mod host;
+mod restarts;
+mod storms;
