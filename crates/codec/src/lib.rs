@@ -3,11 +3,29 @@
 //! An [`Encoder`] turns transactions into blocks. Its model carries over from block to block, so a
 //! [`Decoder`] must be given the same blocks in the same order, starting from the same `new`. To reset the
 //! model, make a new one; to remember a point in the stream, clone it.
+//!
+//! Each field is predicted from all that came before, and an arithmetic coder turns good predictions into
+//! few bits. The model knows what the fields mean, but nothing about any traffic until it has seen some.
+//! It uses integers only and never iterates a hash map, so every machine makes the same bytes.
 
-use keelhaul_clearing::Transaction;
+mod accounts;
+mod assets;
+mod coder;
+mod mixing;
+mod model;
+mod movements;
+mod predictor;
+mod verbatim;
+
+use keelhaul_clearing::{BrokerId, Operation, Transaction};
+
+use crate::{
+    coder::{Coder, Reader, Writer},
+    model::Model,
+};
 
 /// The first byte of every block. It changes whenever the model does.
-pub const VERSION: u8 = 0;
+pub const VERSION: u8 = 1;
 /// The most transactions in one block.
 pub const BLOCK_TRANSACTIONS_MAX: usize = 65_536;
 
@@ -24,7 +42,9 @@ pub enum Corrupt {
 
 /// Compresses a stream of transactions, a block at a time.
 #[derive(Clone, Debug, Default)]
-pub struct Encoder {}
+pub struct Encoder {
+    model: Model,
+}
 
 impl Encoder {
     /// An encoder that has learnt nothing.
@@ -38,13 +58,21 @@ impl Encoder {
     /// If there are more than [`BLOCK_TRANSACTIONS_MAX`] transactions.
     pub fn encode(&mut self, transactions: &[Transaction]) -> Vec<u8> {
         assert!(transactions.len() <= BLOCK_TRANSACTIONS_MAX, "too many transactions for one block");
-        postcard::to_extend(transactions, vec![VERSION]).expect("encoding into memory cannot fail")
+        let mut writer = Writer::after(vec![VERSION]);
+        self.model.count(&mut writer, transactions.len() as u32);
+        for transaction in transactions {
+            let coded = self.model.transaction(&mut writer, transaction);
+            assert_eq!(coded.as_ref(), Some(transaction), "the model wrote something else than it was given");
+        }
+        writer.finish()
     }
 }
 
 /// Undoes an [`Encoder`].
 #[derive(Clone, Debug, Default)]
-pub struct Decoder {}
+pub struct Decoder {
+    model: Model,
+}
 
 impl Decoder {
     /// A decoder that has learnt nothing.
@@ -55,7 +83,7 @@ impl Decoder {
     /// Decodes the next block. Garbage gives an error or other transactions, which need not be well formed.
     pub fn decode(&mut self, block: &[u8]) -> Result<Vec<Transaction>, Corrupt> {
         match block {
-            [VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|_| Corrupt::Damaged),
+            [VERSION, rest @ ..] => self.read(Reader::new(rest)).ok_or(Corrupt::Damaged),
             [version, ..] => Err(Corrupt::Version(*version)),
             [] => Err(Corrupt::Damaged),
         }
@@ -63,6 +91,16 @@ impl Decoder {
 
     /// An encoder that carries on where the blocks decoded so far end.
     pub fn to_encoder(&self) -> Encoder {
-        Encoder {}
+        Encoder { model: self.model.clone() }
+    }
+
+    fn read(&mut self, mut reader: Reader) -> Option<Vec<Transaction>> {
+        let placeholder = Transaction { by: BrokerId::VENUE, operation: Operation::Atomic(Vec::new()) };
+        let count = self.model.count(&mut reader, 0) as usize;
+        if count > BLOCK_TRANSACTIONS_MAX {
+            return None;
+        }
+        let next = |_| self.model.transaction(&mut reader, &placeholder).filter(|_| !reader.overrun());
+        (0..count).map(next).collect::<Option<_>>().filter(|_| reader.is_finished())
     }
 }
