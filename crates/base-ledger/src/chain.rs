@@ -66,12 +66,7 @@ impl Chain {
 
     /// Begins the next slot: includes the append that is due, and finalizes what is now deep enough.
     pub fn tick(&mut self) {
-        self.pass_slots(1);
-    }
-
-    /// Ticks `count` times.
-    pub fn pass_slots(&mut self, count: u64) {
-        self.slot += count;
+        self.slot += 1;
         self.revision += 1;
         let buried = self.unsettled().take_while(|link| link.slot + FINALITY_SLOTS <= self.slot).last();
         self.finalized = buried.unwrap_or(self.finalized);
@@ -79,9 +74,7 @@ impl Chain {
 
     /// Takes up to `depth` recent entries, and with them all that is pending. Says how many it took.
     pub fn rewrite(&mut self, rewrite: Rewrite) -> Result<u8, Rejection> {
-        if !(1..=FINALITY_SLOTS).contains(&rewrite.depth.into()) {
-            return Err(Rejection::BadDepth);
-        }
+        check_depth(rewrite)?;
         let Head { recent, pending, .. } = self.head();
         let taken = &recent[recent.len().saturating_sub(rewrite.depth.into())..];
         if taken.is_empty() {
@@ -126,6 +119,23 @@ impl Chain {
         self.entries.iter().map(|(_, entry)| entry).take_while(|entry| entry.height <= self.finalized.height)
     }
 
+    /// Whether serving a request would change anything. If not, it need not be replicated.
+    pub(crate) fn would_change(&self, author: Author, request: &Request) -> bool {
+        match request {
+            Request::Head | Request::Entries { .. } | Request::Notes { .. } => false,
+            Request::Append(_) | Request::Rewrite(_) if author != Author::Venue => false,
+            Request::Append(append) => self.check_append(append).is_ok(),
+            Request::Rewrite(rewrite) => check_depth(*rewrite).is_ok() && !self.head().recent.is_empty(),
+            Request::Post { body, stamp } => self.board.check(self.slot, author, body, *stamp) == Ok(None),
+        }
+    }
+
+    /// Hands over the oldest final entry, which the chain then no longer serves.
+    pub(crate) fn take_final(&mut self) -> Option<Entry> {
+        let finalized = self.finalized.height;
+        self.entries.pop_front_if(|(link, _)| link.height <= finalized).map(|(_, entry)| entry)
+    }
+
     fn check_append(&self, append: &Append) -> Result<(), Rejection> {
         let head = self.head();
         if append.payload.len() > ENTRY_BYTES_MAX {
@@ -139,7 +149,7 @@ impl Chain {
         }
     }
 
-    fn page(&self, from: Height, limit: u32, pending: bool) -> Vec<Entry> {
+    pub(crate) fn page(&self, from: Height, limit: u32, pending: bool) -> Vec<Entry> {
         let start = self.entries.partition_point(|(link, _)| link.height < from);
         let entries = self.entries.range(start..).map(|(_, entry)| entry);
         let visible = entries.take_while(|entry| pending || entry.slot <= self.slot);
@@ -157,6 +167,10 @@ impl Chain {
         self.entries.push_back((link, entry));
         link
     }
+}
+
+fn check_depth(rewrite: Rewrite) -> Result<(), Rejection> {
+    if (1..=FINALITY_SLOTS).contains(&rewrite.depth.into()) { Ok(()) } else { Err(Rejection::BadDepth) }
 }
 
 /// The rewrite that a seed brings at the end of a slot: one in `one_in` slots, or never if that is 0.

@@ -1,9 +1,14 @@
 //! The base ledger: a slow public chain that now and then rewrites its newest entries.
 //!
 //! It knows nothing of what its entries mean. [`Chain`] is the whole model, with no clock or disk.
+//! [`Ledger`] is one replica of it, and [`http`] is how the public reaches one.
 
 mod board;
 mod chain;
+pub mod http;
+mod node;
+mod replay;
 
 pub use board::find_stamp;
 pub use chain::{Chain, seeded_rewrite};
+pub use node::{Ledger, Settings};

@@ -47,8 +47,10 @@ pub struct Append {
     /// The height that the entry is to have.
     pub height: Height,
     /// The hash of the entry before, or zeros at height 1.
+    #[serde(with = "crate::text::hash")]
     pub parent: Hash,
     /// At most [`ENTRY_BYTES_MAX`] bytes.
+    #[serde(with = "crate::text::bytes")]
     pub payload: Bytes,
 }
 
@@ -58,12 +60,14 @@ pub struct Entry {
     /// Its place.
     pub height: Height,
     /// The hash of the entry before, or zeros at height 1.
+    #[serde(with = "crate::text::hash")]
     pub parent: Hash,
     /// The slot that included it, or that will.
     pub slot: u64,
     /// Readers of the venue's chain skip all but [`Author::Venue`].
     pub author: Author,
     /// Its contents.
+    #[serde(with = "crate::text::bytes")]
     pub payload: Bytes,
 }
 
@@ -88,6 +92,7 @@ pub struct Link {
     /// Its place.
     pub height: Height,
     /// Its hash.
+    #[serde(with = "crate::text::hash")]
     pub hash: Hash,
     /// The slot that included it, or that will.
     pub slot: u64,
@@ -151,6 +156,7 @@ pub struct Note {
     /// Who posted it.
     pub author: Author,
     /// At most [`NOTE_BYTES_MAX`] bytes.
+    #[serde(with = "crate::text::bytes")]
     pub body: Bytes,
 }
 
@@ -175,6 +181,7 @@ pub enum Request {
 
 /// What came of a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Reply {
     /// See [`Answer::head`].
     Head,
@@ -229,11 +236,11 @@ pub struct Answer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
 pub enum LedgerMessage {
-    /// To any replica. Posters speak as the venue, and referees as the referee. A replica that is not
-    /// known to be current stays silent, so ask another after a while.
+    /// To any replica. Posters speak as the venue, and referees as the referee. A replica that knows
+    /// of no leader stays silent, so ask another after a while.
     Ask { id: u64, request: Request },
     /// The answer to the `Ask` with that id.
     Answer { id: u64, answer: Answer },
-    /// From a replica to its leader: a command for their log. Only the ledger looks inside.
-    Forward(Bytes),
+    /// From a replica to its leader: somebody else's `Ask`, whose `Answer` it will pass back.
+    Forward { id: u64, author: Author, request: Request },
 }

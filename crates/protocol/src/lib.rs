@@ -11,6 +11,7 @@ mod node;
 pub mod resolve;
 pub mod settle;
 pub mod speculate;
+pub mod text;
 mod topology;
 
 use serde::{Deserialize, Serialize};

@@ -1,0 +1,41 @@
+//! The ledger's public face: JSON over HTTP, as docs/base-ledger.md describes it.
+
+mod client;
+mod server;
+
+use bytes::Bytes;
+pub use client::{Client, Unreachable};
+use keelhaul_protocol::ledger::PAGE_NOTES_MAX;
+use serde::{Deserialize, Serialize};
+pub use server::router;
+
+const HEAD_PATH: &str = "/v1/head";
+const ENTRIES_PATH: &str = "/v1/entries";
+const NOTES_PATH: &str = "/v1/notes";
+const APPEND_PATH: &str = "/v1/append";
+const REWRITE_PATH: &str = "/v1/rewrite";
+
+/// The query that picks a page of entries or notes.
+#[derive(Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Page {
+    from: u64,
+    limit: u32,
+    pending: bool,
+}
+
+impl Default for Page {
+    fn default() -> Self {
+        Self { from: 1, limit: PAGE_NOTES_MAX, pending: false }
+    }
+}
+
+/// The body that posts a note.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Post {
+    #[serde(with = "keelhaul_protocol::text::bytes")]
+    body: Bytes,
+    #[serde(default)]
+    stamp: u64,
+}

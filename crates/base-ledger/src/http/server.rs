@@ -1,0 +1,161 @@
+//! Turns HTTP requests into [`Request`]s for the replica in this process.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    extract::{
+        DefaultBodyLimit, Query, State,
+        rejection::{JsonRejection, QueryRejection},
+    },
+    http::{HeaderMap, StatusCode, header::AUTHORIZATION},
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use keelhaul_protocol::ledger::{Answer, Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite};
+use keelhaul_runtime::Handle;
+use serde::Serialize;
+use tokio::sync::{Semaphore, oneshot};
+
+use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRITE_PATH};
+use crate::Ledger;
+
+/// Every request is answered within this.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Room for a full entry in base64.
+const BODY_BYTES_MAX: usize = 2 * ENTRY_BYTES_MAX;
+/// The public's requests reach the replica this many at a time, so that they cannot starve its log.
+const PUBLIC_REQUESTS_MAX: usize = 8;
+
+struct Server {
+    ledger: Handle<Ledger>,
+    /// Hashes compare in constant time.
+    token: blake3::Hash,
+    public_turns: Semaphore,
+}
+
+type Shared = State<Arc<Server>>;
+type Answered = Result<Response, Failure>;
+
+/// The public API of one replica. Whoever shows `token` speaks as the venue.
+pub fn router(ledger: Handle<Ledger>, token: &str) -> Router {
+    let public_turns = Semaphore::new(PUBLIC_REQUESTS_MAX);
+    Router::new()
+        .route(HEAD_PATH, get(head))
+        .route(ENTRIES_PATH, get(entries))
+        .route(NOTES_PATH, get(notes).post(post_note))
+        .route(APPEND_PATH, post(append))
+        .route(REWRITE_PATH, post(rewrite))
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .with_state(Arc::new(Server { ledger, token: blake3::hash(token.as_bytes()), public_turns }))
+}
+
+async fn head(server: Shared) -> Answered {
+    server.serve(Author::Public, Request::Head).await
+}
+
+async fn entries(server: Shared, page: Result<Query<Page>, QueryRejection>) -> Answered {
+    let Page { from, limit, pending } = page?.0;
+    server.serve(Author::Public, Request::Entries { from: Height(from), limit, pending }).await
+}
+
+async fn notes(server: Shared, page: Result<Query<Page>, QueryRejection>) -> Answered {
+    let Page { from, limit, .. } = page?.0;
+    server.serve(Author::Public, Request::Notes { from, limit }).await
+}
+
+async fn post_note(server: Shared, headers: HeaderMap, note: Result<Json<Post>, JsonRejection>) -> Answered {
+    let Post { body, stamp } = note?.0;
+    server.serve(server.author(&headers), Request::Post { body, stamp }).await
+}
+
+async fn append(server: Shared, headers: HeaderMap, append: Result<Json<Append>, JsonRejection>) -> Answered {
+    server.serve(server.author(&headers), Request::Append(append?.0)).await
+}
+
+async fn rewrite(server: Shared, headers: HeaderMap, rewrite: Result<Json<Rewrite>, JsonRejection>) -> Answered {
+    server.serve(server.author(&headers), Request::Rewrite(rewrite?.0)).await
+}
+
+impl Server {
+    fn author(&self, headers: &HeaderMap) -> Author {
+        let shown = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+        if shown.is_some_and(|shown| blake3::hash(shown) == self.token) { Author::Venue } else { Author::Public }
+    }
+
+    async fn serve(&self, author: Author, request: Request) -> Answered {
+        let answer = tokio::time::timeout(PATIENCE, self.ask(author, request)).await.ok().flatten();
+        let answer = answer.ok_or_else(|| Failure {
+            status: StatusCode::SERVICE_UNAVAILABLE,
+            code: "unavailable",
+            message: "the ledger's leader did not answer, and a write may or may not have happened: try again".into(),
+        })?;
+        let error = if let Reply::Rejected(rejection) = answer.reply { Some(rejection.into()) } else { None };
+        Ok(Body { answer: Some(answer), error }.into_response())
+    }
+
+    async fn ask(&self, author: Author, request: Request) -> Option<Answer> {
+        let _turn = if author == Author::Public { self.public_turns.acquire().await.ok() } else { None };
+        let (sender, answer) = oneshot::channel();
+        self.ledger.cast(move |ledger, io| ledger.ask(author, request, |answer| drop(sender.send(answer)), io)).ok()?;
+        answer.await.ok()
+    }
+}
+
+/// A rejection has both parts, so that the caller sees the head that it was judged by.
+#[derive(Serialize)]
+struct Body {
+    #[serde(flatten)]
+    answer: Option<Answer>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<Failure>,
+}
+
+#[derive(Serialize)]
+struct Failure {
+    #[serde(skip)]
+    status: StatusCode,
+    code: &'static str,
+    message: String,
+}
+
+impl IntoResponse for Body {
+    fn into_response(self) -> Response {
+        (self.error.as_ref().map_or(StatusCode::OK, |error| error.status), Json(self)).into_response()
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        Body { answer: None, error: Some(self) }.into_response()
+    }
+}
+
+impl From<Rejection> for Failure {
+    fn from(rejection: Rejection) -> Self {
+        let (status, code) = match rejection {
+            Rejection::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+            Rejection::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Rejection::Stale => (StatusCode::CONFLICT, "stale"),
+            Rejection::QueueFull => (StatusCode::TOO_MANY_REQUESTS, "queue_full"),
+            Rejection::BadDepth => (StatusCode::BAD_REQUEST, "bad_depth"),
+            Rejection::NeedsWork(_) => (StatusCode::TOO_MANY_REQUESTS, "needs_work"),
+        };
+        Self { status, code, message: rejection.to_string() }
+    }
+}
+
+impl From<JsonRejection> for Failure {
+    fn from(rejection: JsonRejection) -> Self {
+        if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE {
+            return Rejection::TooLarge.into();
+        }
+        Self { status: StatusCode::BAD_REQUEST, code: "malformed", message: rejection.body_text() }
+    }
+}
+
+impl From<QueryRejection> for Failure {
+    fn from(rejection: QueryRejection) -> Self {
+        Self { status: StatusCode::BAD_REQUEST, code: "malformed", message: rejection.body_text() }
+    }
+}
