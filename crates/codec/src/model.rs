@@ -118,7 +118,7 @@ impl Model {
         let context = |field| Context::new(field, broad, asset.0.into());
         let last = self.last_amounts.entry(broad).or_default();
         // A round amount is learnt whole anyway, and a flag for it would only take away from its odds.
-        let is_odd = last.0 % 100 != 0 && last.0 > 100;
+        let is_odd = !last.0.is_multiple_of(100) && last.0 > 100;
         if !(is_odd && self.predictor.flag(coder, context(Field::SameAmount), amount == *last)) {
             *last = Amount(self.predictor.decimal(coder, context(Field::Amount), amount.0));
         }
