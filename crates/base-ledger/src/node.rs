@@ -53,6 +53,11 @@ impl Default for Settings {
     }
 }
 
+/// Slots are long, so the ledger can afford a calmer log than the sequencers', and a smaller cache.
+fn log_settings() -> keelhaul_consensus::Settings {
+    keelhaul_consensus::Settings { heartbeat_ms: 50, election_ms: 300, recent_bytes_max: 16 << 20, ..Default::default() }
+}
+
 /// Who waits for an answer.
 enum Asker {
     Node(NodeId, u64),
@@ -99,7 +104,7 @@ impl Ledger {
         Ok(Self {
             settings,
             slot: topology.slot,
-            replica: Replica::open(id, topology, keelhaul_consensus::Settings::default(), disk)?,
+            replica: Replica::open(id, topology, log_settings(), disk)?,
             replay: Replay::default(),
             lead: None,
             slot_end: topology.slot,
