@@ -55,7 +55,12 @@ impl Default for Settings {
 
 /// Slots are long, so the ledger can afford a calmer log than the sequencers', and a smaller cache.
 fn log_settings() -> keelhaul_consensus::Settings {
-    keelhaul_consensus::Settings { heartbeat_ms: 50, election_ms: 300, recent_bytes_max: 16 << 20, ..Default::default() }
+    keelhaul_consensus::Settings {
+        heartbeat_ms: 50,
+        election_ms: 300,
+        recent_bytes_max: 16 << 20,
+        ..Default::default()
+    }
 }
 
 /// Who waits for an answer.
@@ -100,7 +105,12 @@ pub struct Ledger {
 
 impl Ledger {
     /// Opens a replica on its disk, which may be empty.
-    pub fn new(id: NodeId, topology: &Topology, settings: Settings, disk: Box<dyn Disk>) -> Result<Self, Fatal> {
+    pub fn new(
+        id: NodeId,
+        topology: &Topology,
+        settings: Settings,
+        disk: Box<dyn Disk>,
+    ) -> Result<Self, Fatal> {
         Ok(Self {
             settings,
             slot: topology.slot,
@@ -132,7 +142,13 @@ impl Ledger {
         self.replay.chain.head()
     }
 
-    fn route(&mut self, author: Author, request: Request, asker: Asker, io: &mut dyn Io) -> Result<(), Fatal> {
+    fn route(
+        &mut self,
+        author: Author,
+        request: Request,
+        asker: Asker,
+        io: &mut dyn Io,
+    ) -> Result<(), Fatal> {
         if self.replica.leading().is_some() {
             return self.serve(author, request, asker, io);
         }
@@ -145,7 +161,13 @@ impl Ledger {
     }
 
     /// Queues a write, or answers at once.
-    fn serve(&mut self, author: Author, request: Request, asker: Asker, io: &mut dyn Io) -> Result<(), Fatal> {
+    fn serve(
+        &mut self,
+        author: Author,
+        request: Request,
+        asker: Asker,
+        io: &mut dyn Io,
+    ) -> Result<(), Fatal> {
         let term = self.replica.leading();
         let Some(lead) = self.lead.as_mut().filter(|lead| lead.is_current && Some(lead.term) == term) else {
             return Ok(());
@@ -214,7 +236,8 @@ impl Ledger {
     fn follow_term(&mut self) {
         let term = self.replica.leading();
         if self.lead.as_ref().map(|lead| lead.term) != term {
-            self.lead = term.map(|term| Lead { term, is_current: false, in_flight: None, queue: VecDeque::new() });
+            self.lead =
+                term.map(|term| Lead { term, is_current: false, in_flight: None, queue: VecDeque::new() });
         }
     }
 
@@ -225,7 +248,10 @@ impl Ledger {
             (Command::Barrier, None)
         } else if io.now() >= self.slot_end {
             let Settings { rewrite_seed, rewrite_one_in } = self.settings;
-            (Command::EndSlot(seeded_rewrite(rewrite_seed, rewrite_one_in, self.replay.chain.head().slot)), None)
+            (
+                Command::EndSlot(seeded_rewrite(rewrite_seed, rewrite_one_in, self.replay.chain.head().slot)),
+                None,
+            )
         } else if let Some((author, request, asker)) = lead.queue.pop_front() {
             if !self.replay.chain.would_change(author, &request) {
                 return self.read(author, request, asker, io).map(|()| true);

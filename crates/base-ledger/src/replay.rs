@@ -77,7 +77,12 @@ impl Replay {
     }
 
     /// Answers a request that changes nothing, or gives `None` while the log is repairing what it needs.
-    pub fn read(&mut self, replica: &mut Replica, author: Author, request: Request) -> Result<Option<Answer>, Fatal> {
+    pub fn read(
+        &mut self,
+        replica: &mut Replica,
+        author: Author,
+        request: Request,
+    ) -> Result<Option<Answer>, Fatal> {
         let Request::Entries { from, limit, pending } = request else {
             return Ok(Some(self.chain.serve(author, request)));
         };

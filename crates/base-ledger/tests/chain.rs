@@ -66,7 +66,10 @@ fn repeats_forks_and_oversized_entries_are_rejected_without_a_trace() {
     let before = chain.head();
     assert_eq!(chain.append(child_of(before.included(), "d")), Err(Rejection::Stale));
     assert_eq!(chain.append(child_of(Link { hash: [7; 32], ..before.tip() }, "e")), Err(Rejection::Stale));
-    assert_eq!(chain.append(child_of(Link { height: Height(9), ..before.tip() }, "e")), Err(Rejection::Stale));
+    assert_eq!(
+        chain.append(child_of(Link { height: Height(9), ..before.tip() }, "e")),
+        Err(Rejection::Stale)
+    );
     assert_eq!(append(&mut chain, vec![0; ENTRY_BYTES_MAX + 1]), Err(Rejection::TooLarge));
     assert_eq!(chain.rewrite(Rewrite { depth: 3, replace: false }), Err(Rejection::BadDepth));
     assert_eq!(chain.head(), before);
@@ -123,7 +126,8 @@ fn a_seed_brings_every_kind_of_rewrite_at_about_its_rate() {
 #[test]
 fn a_note_is_posted_once_for_each_author() {
     let mut chain = Chain::default();
-    let numbers = [Author::Public, Author::Referee, Author::Public].map(|author| chain.post(author, "hi".into(), 0));
+    let numbers =
+        [Author::Public, Author::Referee, Author::Public].map(|author| chain.post(author, "hi".into(), 0));
     assert_eq!(numbers, [Ok(1), Ok(2), Ok(1)]);
     assert_eq!(chain.post(Author::Referee, vec![0; NOTE_BYTES_MAX + 1].into(), 0), Err(Rejection::TooLarge));
 }

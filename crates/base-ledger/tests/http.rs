@@ -18,14 +18,20 @@ const PATIENCE: Duration = Duration::from_secs(120);
 async fn start(slot: Duration) -> Vec<String> {
     let nodes: Vec<_> = (0..3).map(|index| NodeId { role: Role::Ledger, index }).collect();
     let listeners: Vec<_> = nodes.iter().map(|&id| (id, TcpListener::bind("127.0.0.1:0").unwrap())).collect();
-    let addresses = listeners.iter().map(|(id, listener)| (*id, listener.local_addr().unwrap().to_string())).collect();
-    let surroundings = Surroundings { topology: Topology { nodes, shards: 1, slot }, addresses, faults: Faults::default() };
+    let addresses =
+        listeners.iter().map(|(id, listener)| (*id, listener.local_addr().unwrap().to_string())).collect();
+    let surroundings =
+        Surroundings { topology: Topology { nodes, shards: 1, slot }, addresses, faults: Faults::default() };
     let mut urls = Vec::new();
     for (id, listener) in listeners {
         let topology = surroundings.topology.clone();
-        let (runtime, handle) = Runtime::new(Identity { id, secret: [1; 32], tls: None }, surroundings.clone(), listener).unwrap();
+        let (runtime, handle) =
+            Runtime::new(Identity { id, secret: [1; 32], tls: None }, surroundings.clone(), listener)
+                .unwrap();
         let settings = Settings { rewrite_one_in: 0, ..Settings::default() };
-        std::thread::spawn(move || runtime.run(Ledger::new(id, &topology, settings, Box::new(SimulatedDisk::new()))?));
+        std::thread::spawn(move || {
+            runtime.run(Ledger::new(id, &topology, settings, Box::new(SimulatedDisk::new()))?)
+        });
         let public = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(format!("http://{}", public.local_addr().unwrap()));
         tokio::spawn(axum::serve(public, http::router(handle, TOKEN)).into_future());
@@ -57,8 +63,11 @@ async fn the_venue_appends_a_full_entry_and_anyone_reads_it_from_any_replica() {
     }
     for url in urls {
         let client = http::Client::new(["http://127.0.0.1:1", &url]).with_patience(PATIENCE);
-        let answer = client.ask(Request::Entries { from: Height(1), limit: 8, pending: false }).await.unwrap();
-        assert!(matches!(&answer.reply, Reply::Entries(entries) if entries.len() == 1 && entries[0].link() == tip));
+        let answer =
+            client.ask(Request::Entries { from: Height(1), limit: 8, pending: false }).await.unwrap();
+        assert!(
+            matches!(&answer.reply, Reply::Entries(entries) if entries.len() == 1 && entries[0].link() == tip)
+        );
     }
 }
 
@@ -68,7 +77,9 @@ async fn the_client_works_its_way_onto_a_busy_board() {
     for number in 1..=20 {
         assert_eq!(client.post(format!("note {number}").into()).await.unwrap().reply, Reply::Posted(number));
     }
-    let Reply::Notes(notes) = client.ask(Request::Notes { from: 20, limit: 5 }).await.unwrap().reply else { panic!() };
+    let Reply::Notes(notes) = client.ask(Request::Notes { from: 20, limit: 5 }).await.unwrap().reply else {
+        panic!()
+    };
     assert!(matches!(&notes[..], [note] if note.body == "note 20" && note.author == Author::Public));
 }
 
@@ -76,7 +87,8 @@ async fn the_client_works_its_way_onto_a_busy_board() {
 async fn a_malformed_request_is_told_so() {
     let url = start(Duration::from_secs(3600)).await.remove(0);
     let plain = reqwest::Client::new();
-    let append = plain.post(format!("{url}/v1/append")).json(&json!({"height": 1, "parent": "xyz", "payload": ""}));
+    let append =
+        plain.post(format!("{url}/v1/append")).json(&json!({"height": 1, "parent": "xyz", "payload": ""}));
     for request in [plain.get(format!("{url}/v1/entries?from=-1")), append] {
         let response = request.send().await.unwrap();
         assert_eq!(response.status(), 400);

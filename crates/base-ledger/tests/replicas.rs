@@ -39,7 +39,10 @@ impl Cluster {
     fn start(&mut self, index: usize) {
         let topology = Topology { nodes: (0..3).map(replica).collect(), shards: 1, slot: SLOT };
         let disk = Box::new(self.disks[index].clone());
-        self.world.start(replica(index), Ledger::new(replica(index), &topology, self.settings.clone(), disk).unwrap());
+        self.world.start(
+            replica(index),
+            Ledger::new(replica(index), &topology, self.settings.clone(), disk).unwrap(),
+        );
     }
 
     /// Asks one replica once, and checks its answer against all earlier ones.
@@ -111,7 +114,11 @@ impl Cluster {
 
     /// Does some harm to one replica, appends meanwhile, and waits until it is well again.
     fn strike(&mut self) -> Vec<Link> {
-        let (index, harm, seed) = (self.world.rng().random_range(0..3), self.world.rng().random_range(0..5), self.world.rng().random());
+        let (index, harm, seed) = (
+            self.world.rng().random_range(0..3),
+            self.world.rng().random_range(0..5),
+            self.world.rng().random(),
+        );
         let old_disk = self.disks[index].snapshot();
         let mut accepted = self.post_for(3 * SLOT);
         match harm {
@@ -227,10 +234,16 @@ fn a_nodes_role_decides_whether_it_may_append() {
     });
     for role in [Role::Gateway, Role::Referee, Role::Poster] {
         let request = Request::Append(Append { height: Height(1), parent: [0; 32], payload: "a".into() });
-        cluster.world.send(NodeId { role, index: 0 }, replica(1), Message::Ledger(LedgerMessage::Ask { id: 7, request }));
+        cluster.world.send(
+            NodeId { role, index: 0 },
+            replica(1),
+            Message::Ledger(LedgerMessage::Ask { id: 7, request }),
+        );
         cluster.world.run_for(SLOT);
     }
     let forbidden = Reply::Rejected(Rejection::Forbidden);
     let replies: Vec<_> = replies.try_iter().collect();
-    assert!(matches!(&replies[..], [first, second, Reply::Accepted(_)] if *first == forbidden && *second == forbidden));
+    assert!(
+        matches!(&replies[..], [first, second, Reply::Accepted(_)] if *first == forbidden && *second == forbidden)
+    );
 }

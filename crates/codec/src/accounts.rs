@@ -101,7 +101,13 @@ impl Accounts {
         (account, found)
     }
 
-    fn spell(&mut self, coder: &mut impl Coder, predictor: &mut Predictor, seat: Seat, account: AccountId) -> AccountId {
+    fn spell(
+        &mut self,
+        coder: &mut impl Coder,
+        predictor: &mut Predictor,
+        seat: Seat,
+        account: AccountId,
+    ) -> AccountId {
         let mut context = Context::new(Field::ClientPage, [], seat.by.0.into());
         if !seat.consents || seat.by == BrokerId::VENUE {
             context = context.borrowed_by(Field::OtherPage);

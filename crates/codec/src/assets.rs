@@ -70,9 +70,10 @@ impl Assets {
     ) -> AssetId {
         let context = Context::new(Field::AssetKind, [situation], 0);
         let kind = Kind::ALL[predictor.bits(coder, context, 2, self.kind(asset) as u64) as usize];
-        let asset = self.offer(coder, predictor, (situation, kind), page_of(holder), asset).unwrap_or_else(|| {
-            AssetId(predictor.id(coder, Context::new(Field::Asset, [kind as u64], situation), asset.0))
-        });
+        let asset =
+            self.offer(coder, predictor, (situation, kind), page_of(holder), asset).unwrap_or_else(|| {
+                AssetId(predictor.id(coder, Context::new(Field::Asset, [kind as u64], situation), asset.0))
+            });
         let known = self.entry(asset);
         known.kind = known.kind.max(implied);
         self.hold(page_of(holder), asset);
@@ -92,7 +93,8 @@ impl Assets {
         let mut offers = 0;
         for distance in NEARBY_PAGES {
             let Some(held) = self.held.get(&page.wrapping_add_signed(distance)) else { continue };
-            let fits = held.map(|held| held.filter(|&held| self.kind(held) == kind && !refused.contains(&Some(held))));
+            let fits = held
+                .map(|held| held.filter(|&held| self.kind(held) == kind && !refused.contains(&Some(held))));
             let rivals = fits.iter().flatten().count() as u64;
             for offered in fits.into_iter().flatten().take(HELD_MAX - offers) {
                 let broad = [kind as u64, distance.unsigned_abs().into(), offers as u64, rivals];
@@ -107,7 +109,13 @@ impl Assets {
     }
 
     /// Codes the price of a trade.
-    pub fn code_trade_price(&mut self, coder: &mut impl Coder, predictor: &mut Predictor, asset: AssetId, price: Price) -> Price {
+    pub fn code_trade_price(
+        &mut self,
+        coder: &mut impl Coder,
+        predictor: &mut Predictor,
+        asset: AssetId,
+        price: Price,
+    ) -> Price {
         let known = self.entry(asset);
         let mark = known.mark.filter(|_| known.lean <= 0);
         let basis = if mark.is_some() { Basis::Mark } else { Basis::LastTrade };
@@ -121,10 +129,22 @@ impl Assets {
     }
 
     /// Codes both fields of a `set_price`.
-    pub fn code_new_mark(&mut self, coder: &mut impl Coder, predictor: &mut Predictor, asset: AssetId, price: Price) -> (AssetId, Price) {
+    pub fn code_new_mark(
+        &mut self,
+        coder: &mut impl Coder,
+        predictor: &mut Predictor,
+        asset: AssetId,
+        price: Price,
+    ) -> (AssetId, Price) {
         let asset = AssetId(predictor.id(coder, Context::new(Field::Asset, [], 0), asset.0));
         let known = self.entry(asset);
-        let price = code_move(coder, predictor, (Basis::OldMark, asset), known.mark.unwrap_or(known.last_trade), price);
+        let price = code_move(
+            coder,
+            predictor,
+            (Basis::OldMark, asset),
+            known.mark.unwrap_or(known.last_trade),
+            price,
+        );
         known.set_mark(price);
         (asset, price)
     }
@@ -180,7 +200,13 @@ enum Basis {
     OldMark,
 }
 
-fn code_move(coder: &mut impl Coder, predictor: &mut Predictor, (basis, asset): (Basis, AssetId), from: Price, to: Price) -> Price {
+fn code_move(
+    coder: &mut impl Coder,
+    predictor: &mut Predictor,
+    (basis, asset): (Basis, AssetId),
+    from: Price,
+    to: Price,
+) -> Price {
     let context = |field| Context::new(field, [basis as u64, u64::from(from.0 == 0)], asset.0.into());
     let distance = predictor.decimal(coder, context(Field::PriceMove), to.0.abs_diff(from.0));
     let fell = distance != 0 && predictor.flag(coder, context(Field::PriceFell), to < from);

@@ -100,7 +100,8 @@ impl Mixer {
     #[inline]
     pub fn code(&mut self, coder: &mut impl Coder, counters: [Counter; 2], bit: bool) -> bool {
         let opinions = counters.map(Counter::log_odds);
-        let sum: i64 = self.0.iter().zip(opinions).map(|(&weight, odds)| i64::from(weight) * i64::from(odds)).sum();
+        let sum: i64 =
+            self.0.iter().zip(opinions).map(|(&weight, odds)| i64::from(weight) * i64::from(odds)).sum();
         let log_odds = ((sum >> WEIGHT_BITS) as i32).clamp(-LOG_ODDS_MAX, LOG_ODDS_MAX);
         let probability = PROBABILITIES[(log_odds + LOG_ODDS_MAX) as usize];
         let bit = coder.bit(probability.into(), bit);

@@ -89,7 +89,13 @@ impl Model {
             .collect()
     }
 
-    fn movement(&mut self, coder: &mut impl Coder, by: BrokerId, place: u64, given: Flat) -> Option<Movement> {
+    fn movement(
+        &mut self,
+        coder: &mut impl Coder,
+        by: BrokerId,
+        place: u64,
+        given: Flat,
+    ) -> Option<Movement> {
         let shape = given.shape;
         let situation = (place << Shape::BITS) | shape as u64;
         let seat = Seat { situation, after: None, by, consents: true };
@@ -134,7 +140,12 @@ impl Model {
         Operation::SetPrice { asset, price }
     }
 
-    fn other_operation(&mut self, coder: &mut impl Coder, by: BrokerId, given: &Operation) -> Option<Operation> {
+    fn other_operation(
+        &mut self,
+        coder: &mut impl Coder,
+        by: BrokerId,
+        given: &Operation,
+    ) -> Option<Operation> {
         let operation = self.verbatim.code(coder, &mut self.predictor, given)?;
         match operation {
             _ if by != BrokerId::VENUE => {}

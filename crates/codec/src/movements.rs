@@ -64,7 +64,9 @@ impl From<&Movement> for Flat {
             Movement::Transfer { from, to, amount, .. } => (Shape::Transfer, from, to, amount),
             Movement::Sweep { from, to, keep, .. } => (Shape::Sweep, from, to, keep),
             Movement::Trade { buyer, seller, quantity, .. } => (Shape::Trade, seller, buyer, quantity),
-            Movement::Subscribe { account, cash_amount, .. } => (Shape::Subscribe, account, account, cash_amount),
+            Movement::Subscribe { account, cash_amount, .. } => {
+                (Shape::Subscribe, account, account, cash_amount)
+            }
             Movement::Redeem { account, units, .. } => (Shape::Redeem, account, account, units),
         };
         let price = if let Movement::Trade { price, .. } = *movement { price } else { Price(0) };

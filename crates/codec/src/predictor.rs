@@ -148,7 +148,13 @@ impl Predictor {
 
     /// Codes a number as its length in bits, then the bits after its leading one. `learnt` says, for
     /// each count of those, how many to predict. The rest go as they are.
-    fn number(&mut self, coder: &mut impl Coder, context: Context, value: u64, learnt: fn(u32) -> u32) -> u64 {
+    fn number(
+        &mut self,
+        coder: &mut impl Coder,
+        context: Context,
+        value: u64,
+        learnt: fn(u32) -> u32,
+    ) -> u64 {
         let length = u64::BITS - value.leading_zeros();
         let (length, context) = self.small(coder, context, u64::BITS.into(), length.into());
         let Some(rest) = (length as u32).checked_sub(1) else { return 0 };
@@ -158,7 +164,13 @@ impl Predictor {
     }
 
     /// Codes a number up to `max` as a sum of symbols, and gives the context that follows it.
-    fn small(&mut self, coder: &mut impl Coder, mut context: Context, max: u64, value: u64) -> (u64, Context) {
+    fn small(
+        &mut self,
+        coder: &mut impl Coder,
+        mut context: Context,
+        max: u64,
+        value: u64,
+    ) -> (u64, Context) {
         let mut sum = 0;
         loop {
             let symbol = self.symbol(coder, context, SYMBOL_BITS, value.saturating_sub(sum).min(SYMBOL_MAX));
@@ -175,12 +187,19 @@ impl Predictor {
             self.lines.clear();
         }
         let broad = self.place(context.keys[0]);
-        let narrow = if context.teaches_narrow { Some(self.place(context.keys[1])) } else { self.find(context.keys[1]) };
+        let narrow = if context.teaches_narrow {
+            Some(self.place(context.keys[1]))
+        } else {
+            self.find(context.keys[1])
+        };
         let mixers = &mut self.mixers[context.field as usize * STEPS + context.step];
         let mut node = 1;
         for place in (0..width as usize).rev() {
-            let counters = [self.lines[broad].0[node], narrow.map_or(Counter::NEW, |line| self.lines[line].0[node])];
-            let mixer = counters.iter().fold(place, |index, counter| index * Counter::CONFIDENCES + counter.confidence());
+            let counters =
+                [self.lines[broad].0[node], narrow.map_or(Counter::NEW, |line| self.lines[line].0[node])];
+            let mixer = counters
+                .iter()
+                .fold(place, |index, counter| index * Counter::CONFIDENCES + counter.confidence());
             let bit = mixers[mixer].code(coder, counters, (value >> place) & 1 == 1);
             self.lines[broad].0[node].learn(bit);
             if let Some(line) = narrow.filter(|_| context.teaches_narrow) {

@@ -23,7 +23,12 @@ pub struct Verbatim {
 
 impl Verbatim {
     /// Gives `None` if what was read is not an operation.
-    pub fn code(&mut self, coder: &mut impl Coder, predictor: &mut Predictor, operation: &Operation) -> Option<Operation> {
+    pub fn code(
+        &mut self,
+        coder: &mut impl Coder,
+        predictor: &mut Predictor,
+        operation: &Operation,
+    ) -> Option<Operation> {
         let given = postcard::to_stdvec(operation).expect("encoding into memory cannot fail");
         let context = Context::new(Field::Byte, [], self.last_variant.into());
         let variant = predictor.bits(coder, context, u8::BITS, given[0].into()) as u8;
@@ -40,7 +45,9 @@ impl Verbatim {
                 let above = last.get(place).copied().unwrap_or(0);
                 let change_before = bytes[place - 1].wrapping_sub(last.get(place - 1).copied().unwrap_or(0));
                 let context = Context::new(Field::Byte, [variant.into(), place as u64], change_before.into());
-                above.wrapping_add(predictor.bits(coder, context, u8::BITS, byte.wrapping_sub(above).into()) as u8)
+                above.wrapping_add(
+                    predictor.bits(coder, context, u8::BITS, byte.wrapping_sub(above).into()) as u8
+                )
             } else {
                 coder.raw(u8::BITS, byte.into()) as u8
             });

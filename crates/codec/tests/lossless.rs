@@ -1,8 +1,8 @@
 //! Whatever goes in comes out, and garbage does no harm.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Coupon, Date, Listing, Movement, Operation, Price, RuleId, Security,
-    Symbol, Transaction,
+    AccountId, Amount, AssetId, BrokerId, Coupon, Date, Listing, Movement, Operation, Price, RuleId,
+    Security, Symbol, Transaction,
 };
 use keelhaul_codec::{BLOCK_TRANSACTIONS_MAX, Corrupt, Decoder, Encoder, VERSION};
 use keelhaul_rules::Module;
@@ -10,7 +10,8 @@ use proptest::{collection::vec, option, prelude::*, sample::Index};
 
 /// Small values, which repeat; round ones; the edges; and anything.
 fn number() -> impl Strategy<Value = u64> {
-    let round = (1..2_000_u64, 0..20_u32).prop_map(|(digits, zeros)| digits.saturating_mul(10_u64.pow(zeros)));
+    let round =
+        (1..2_000_u64, 0..20_u32).prop_map(|(digits, zeros)| digits.saturating_mul(10_u64.pow(zeros)));
     let edge = (0..64_u32, 0..2_u64).prop_map(|(shift, more)| (u64::MAX >> shift).wrapping_add(more));
     prop_oneof![0..4_u64, 0..300_u64, round, edge, any::<u64>()]
 }
@@ -30,11 +31,23 @@ fn movement() -> impl Strategy<Value = Movement> {
 }
 
 fn listing() -> impl Strategy<Value = Listing> {
-    let coupon = any::<(u16, u8, u32)>().prop_map(|(rate_bps, frequency, days)| Coupon { rate_bps, frequency, maturity: Date(days) });
+    let coupon = any::<(u16, u8, u32)>().prop_map(|(rate_bps, frequency, days)| Coupon {
+        rate_bps,
+        frequency,
+        maturity: Date(days),
+    });
     let security = (any::<(u32, u32, u16, u16)>(), number(), option::of(coupon)).prop_map(
-        |((cash, issuer, band_bps, fee_bps), price, coupon)| Security { cash: AssetId(cash), issuer: AccountId(issuer), price: Price(price), band_bps, fee_bps, coupon },
+        |((cash, issuer, band_bps, fee_bps), price, coupon)| Security {
+            cash: AssetId(cash),
+            issuer: AccountId(issuer),
+            price: Price(price),
+            band_bps,
+            fee_bps,
+            coupon,
+        },
     );
-    ("[ -~]{1,32}", option::of(security)).prop_map(|(symbol, security)| Listing { symbol: Symbol(symbol.into()), security })
+    ("[ -~]{1,32}", option::of(security))
+        .prop_map(|(symbol, security)| Listing { symbol: Symbol(symbol.into()), security })
 }
 
 fn other_operation() -> impl Strategy<Value = Operation> {
@@ -109,7 +122,8 @@ fn another_version_is_named() {
 
 #[test]
 fn a_short_block_cannot_hold_large_modules() {
-    let operation = Operation::InstallRule { rule: RuleId(1), module: Box::new(Module(vec![0; 65_536].into())) };
+    let operation =
+        Operation::InstallRule { rule: RuleId(1), module: Box::new(Module(vec![0; 65_536].into())) };
     let block = vec![Transaction { by: BrokerId::VENUE, operation }; 4];
     let bytes = Encoder::new().encode(&block);
     assert!(bytes.len() > 4 * 65_000);

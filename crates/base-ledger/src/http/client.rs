@@ -113,10 +113,14 @@ impl Client {
 
     fn prepare(&self, url: &str, request: &Request) -> RequestBuilder {
         let get = |path| self.http.get(format!("{url}{path}"));
-        let post = |path| self.token.iter().fold(self.http.post(format!("{url}{path}")), RequestBuilder::bearer_auth);
+        let post = |path| {
+            self.token.iter().fold(self.http.post(format!("{url}{path}")), RequestBuilder::bearer_auth)
+        };
         match request.clone() {
             Request::Head => get(HEAD_PATH),
-            Request::Entries { from, limit, pending } => get(ENTRIES_PATH).query(&Page { from: from.0, limit, pending }),
+            Request::Entries { from, limit, pending } => {
+                get(ENTRIES_PATH).query(&Page { from: from.0, limit, pending })
+            }
             Request::Notes { from, limit } => get(NOTES_PATH).query(&Page { from, limit, pending: false }),
             Request::Append(append) => post(APPEND_PATH).json(&append),
             Request::Rewrite(rewrite) => post(REWRITE_PATH).json(&rewrite),
@@ -138,7 +142,8 @@ async fn fetch(request: RequestBuilder) -> Result<Answer, String> {
             return Err("its answer is too long".to_owned());
         }
     }
-    serde_json::from_slice(&body).map_err(|_| format!("it gave no ledger's answer, with status {}", response.status()))
+    serde_json::from_slice(&body)
+        .map_err(|_| format!("it gave no ledger's answer, with status {}", response.status()))
 }
 
 fn root_cause(error: &dyn std::error::Error) -> String {

@@ -12,7 +12,9 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use keelhaul_protocol::ledger::{Answer, Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite};
+use keelhaul_protocol::ledger::{
+    Answer, Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite,
+};
 use keelhaul_runtime::Handle;
 use serde::Serialize;
 use tokio::sync::{Semaphore, oneshot};
@@ -73,14 +75,22 @@ async fn append(server: Shared, headers: HeaderMap, append: Result<Json<Append>,
     server.serve(server.author(&headers), Request::Append(append?.0)).await
 }
 
-async fn rewrite(server: Shared, headers: HeaderMap, rewrite: Result<Json<Rewrite>, JsonRejection>) -> Answered {
+async fn rewrite(
+    server: Shared,
+    headers: HeaderMap,
+    rewrite: Result<Json<Rewrite>, JsonRejection>,
+) -> Answered {
     server.serve(server.author(&headers), Request::Rewrite(rewrite?.0)).await
 }
 
 impl Server {
     fn author(&self, headers: &HeaderMap) -> Author {
         let shown = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-        if shown.is_some_and(|shown| blake3::hash(shown) == self.token) { Author::Venue } else { Author::Public }
+        if shown.is_some_and(|shown| blake3::hash(shown) == self.token) {
+            Author::Venue
+        } else {
+            Author::Public
+        }
     }
 
     async fn serve(&self, author: Author, request: Request) -> Answered {
@@ -88,7 +98,9 @@ impl Server {
         let answer = answer.ok_or_else(|| Failure {
             status: StatusCode::SERVICE_UNAVAILABLE,
             code: "unavailable",
-            message: "the ledger's leader did not answer, and a write may or may not have happened: try again".into(),
+            message:
+                "the ledger's leader did not answer, and a write may or may not have happened: try again"
+                    .into(),
         })?;
         let error = if let Reply::Rejected(rejection) = answer.reply { Some(rejection.into()) } else { None };
         Ok(Body { answer: Some(answer), error }.into_response())
@@ -97,7 +109,9 @@ impl Server {
     async fn ask(&self, author: Author, request: Request) -> Option<Answer> {
         let _turn = if author == Author::Public { self.public_turns.acquire().await.ok() } else { None };
         let (sender, answer) = oneshot::channel();
-        self.ledger.cast(move |ledger, io| ledger.ask(author, request, |answer| drop(sender.send(answer)), io)).ok()?;
+        self.ledger
+            .cast(move |ledger, io| ledger.ask(author, request, |answer| drop(sender.send(answer)), io))
+            .ok()?;
         answer.await.ok()
     }
 }
