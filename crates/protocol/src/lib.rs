@@ -4,6 +4,7 @@
 //! runs on real machines and in the simulation. Any [`Message`] may be lost, delayed, repeated or
 //! reordered, so whoever needs an answer asks again.
 
+pub mod api;
 pub mod archive;
 pub mod ledger;
 pub mod log;

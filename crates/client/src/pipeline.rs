@@ -1,0 +1,236 @@
+//! The requests of one stream, and what each answer proves about them.
+//!
+//! A request gets its numbers when it is first sent. If it is refused, those after it are out of order,
+//! and all can give their numbers back. But once an attempt has gone unanswered the request is *in doubt*:
+//! that attempt may land at any time, and no later refusal says otherwise. So it keeps its numbers, as do
+//! all before it, and is sent again until its results come.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use keelhaul_clearing::{Packed, Transaction};
+
+use crate::{Code, Failure, OnRefusal, Results};
+
+/// Overload passes in about this time.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A settlement backlog takes seconds at least.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(500);
+
+pub type Done = Box<dyn FnOnce(Result<Results, Failure>) + Send>;
+
+struct Request {
+    transactions: Packed<Transaction>,
+    /// Gone once the caller has been told something.
+    done: Option<Done>,
+    deadline: Instant,
+}
+
+struct Numbered {
+    request: Request,
+    first: u64,
+    state: State,
+    in_doubt: bool,
+}
+
+enum State {
+    /// `leads` says that all earlier numbers were known to be used when it was sent.
+    Sent { attempt: u64, leads: bool },
+    Rejected(Failure),
+    Applied,
+}
+
+pub struct Pipeline {
+    on_refusal: OnRefusal,
+    numbered: VecDeque<Numbered>,
+    waiting: VecDeque<Request>,
+    next: u64,
+    /// While some request stands rejected: when it may be sent again.
+    retry_at: Option<Instant>,
+    /// The latest refusal, which explains a request that runs out of patience.
+    refusal: Option<Failure>,
+    /// Why the stream takes no more.
+    broken: Option<Failure>,
+}
+
+impl Request {
+    fn finish(&mut self, result: Result<Results, Failure>) {
+        if let Some(done) = self.done.take() {
+            done(result);
+        }
+    }
+}
+
+impl Pipeline {
+    pub fn new(next: u64, on_refusal: OnRefusal) -> Self {
+        let (numbered, waiting) = Default::default();
+        Self { on_refusal, numbered, waiting, next, retry_at: None, refusal: None, broken: None }
+    }
+
+    pub fn push(&mut self, transactions: Packed<Transaction>, done: Done, deadline: Instant) {
+        match &self.broken {
+            Some(failure) => done(Err(failure.clone())),
+            None => self.waiting.push_back(Request { transactions, done: Some(done), deadline }),
+        }
+    }
+
+    /// Fails a request without sending it.
+    pub fn refuse(&mut self, failure: Failure, done: Done) {
+        if self.on_refusal == OnRefusal::Retry {
+            self.broken.get_or_insert_with(|| failure.clone());
+        }
+        done(Err(failure));
+    }
+
+    /// Whether no attempt can be in flight.
+    pub fn is_drained(&self) -> bool {
+        self.numbered.is_empty()
+    }
+
+    /// Whether some caller still waits for an answer.
+    pub fn is_awaited(&self) -> bool {
+        !self.waiting.is_empty() || self.numbered.iter().any(|entry| entry.request.done.is_some())
+    }
+
+    /// Hands `send` all that should go out now, with its first number. `send` names the attempt.
+    pub fn poll(&mut self, now: Instant, mut send: impl FnMut(u64, &Packed<Transaction>) -> u64) {
+        if let Some(retry_at) = self.retry_at {
+            if !self.release_numbers() || now < retry_at {
+                return;
+            }
+            self.retry_at = None;
+            for (place, entry) in self.numbered.iter_mut().enumerate() {
+                if matches!(entry.state, State::Rejected(_)) {
+                    let attempt = send(entry.first, &entry.request.transactions);
+                    entry.state = State::Sent { attempt, leads: place == 0 };
+                }
+            }
+        }
+        while let Some(request) = self.waiting.pop_front() {
+            let first = self.next;
+            self.next = first.saturating_add(request.transactions.len() as u64);
+            let state = State::Sent { attempt: send(first, &request.transactions), leads: self.is_drained() };
+            self.numbered.push_back(Numbered { request, first, state, in_doubt: false });
+        }
+    }
+
+    /// Takes back the numbers of the last requests, as far as they are certainly unused. False if that
+    /// cannot be told yet, because a request behind a rejected one is still in flight.
+    fn release_numbers(&mut self) -> bool {
+        let mut behind = self.numbered.iter().skip_while(|entry| !matches!(entry.state, State::Rejected(_)));
+        if behind.any(|entry| matches!(entry.state, State::Sent { .. })) {
+            return false;
+        }
+        let is_unused = |entry: &mut Numbered| matches!(entry.state, State::Rejected(_)) && !entry.in_doubt;
+        while let Some(Numbered { mut request, first, state, .. }) = self.numbered.pop_back_if(is_unused) {
+            self.next = first;
+            match state {
+                State::Rejected(failure)
+                    if self.on_refusal == OnRefusal::Report && failure.code != Code::OutOfOrder =>
+                {
+                    request.finish(Err(failure));
+                }
+                _ if request.done.is_some() => self.waiting.push_front(request),
+                _ => {}
+            }
+        }
+        // What is left must be applied before the stream can go on.
+        let is_hopeless = |failure: &Failure| !failure.code.is_passing() && failure.code != Code::OutOfOrder;
+        let hopeless = self.numbered.iter().find_map(|entry| match &entry.state {
+            State::Rejected(failure) if is_hopeless(failure) => Some(failure.clone()),
+            _ => None,
+        });
+        if let Some(failure) = hopeless {
+            self.fail_all(&failure);
+        }
+        true
+    }
+
+    /// Takes in the answer to an attempt at the request numbered from `first`.
+    pub fn answer(&mut self, first: u64, answered: u64, result: Result<Results, Failure>, now: Instant) {
+        let Ok(place) = self.numbered.binary_search_by_key(&first, |entry| entry.first) else { return };
+        let entry = &mut self.numbered[place];
+        match (result, &entry.state) {
+            (Err(failure), &State::Sent { attempt, leads }) if failure.code != Code::AlreadyApplied => {
+                if attempt == answered {
+                    self.reject(place, leads, failure, now);
+                }
+            }
+            (Err(failure), _) if failure.code != Code::AlreadyApplied => {}
+            // Results are good whichever attempt brings them.
+            (result, _) => {
+                entry.request.finish(result);
+                entry.state = State::Applied;
+                while self.numbered.pop_front_if(|entry| matches!(entry.state, State::Applied)).is_some() {}
+            }
+        }
+    }
+
+    fn reject(&mut self, place: usize, leads: bool, failure: Failure, now: Instant) {
+        let entry = &mut self.numbered[place];
+        entry.in_doubt |= failure.code == Code::OutcomeUnknown;
+        entry.state = State::Rejected(failure.clone());
+        let retries = entry.in_doubt || self.on_refusal == OnRefusal::Retry;
+        let pause = match failure.code {
+            Code::StreamConflict => return self.fail_all(&failure),
+            Code::OutOfOrder if leads => return self.fail_all(&failure),
+            Code::OutOfOrder => Duration::ZERO,
+            code if retries && !code.is_passing() => return self.fail_all(&failure),
+            Code::SettlementBacklog if retries => BACKLOG_PAUSE,
+            _ if retries || self.numbered.iter().any(|entry| entry.in_doubt) => RETRY_PAUSE,
+            _ => Duration::ZERO,
+        };
+        self.retry_at = self.retry_at.max(Some(now + pause));
+        if failure.code != Code::OutOfOrder && failure.code != Code::OutcomeUnknown {
+            self.refusal = Some(failure);
+        }
+    }
+
+    /// Gives up on the attempts in flight, so that they are made again.
+    pub fn abandon(&mut self, now: Instant) {
+        for entry in &mut self.numbered {
+            if matches!(entry.state, State::Sent { .. }) {
+                entry.in_doubt = true;
+                entry.state = State::Rejected(Code::OutcomeUnknown.because("the gateway did not answer"));
+                self.retry_at = Some(now);
+            }
+        }
+    }
+
+    /// Answers the callers whose patience has run out.
+    pub fn expire(&mut self, now: Instant) {
+        let numbered = self.numbered.iter().map(|entry| &entry.request);
+        let oldest = numbered.chain(&self.waiting).find(|request| request.done.is_some());
+        if oldest.is_none_or(|request| now < request.deadline) {
+            return;
+        }
+        let failure = self.refusal.clone().unwrap_or_else(|| Code::Unavailable.because("no gateway answers"));
+        if self.on_refusal == OnRefusal::Retry {
+            return self.fail_all(&failure);
+        }
+        for entry in self.numbered.iter_mut().take_while(|entry| entry.request.deadline <= now) {
+            entry.request.finish(Err(unknown(&failure)));
+        }
+        while let Some(mut request) = self.waiting.pop_front_if(|request| request.deadline <= now) {
+            request.finish(Err(failure.clone()));
+        }
+    }
+
+    fn fail_all(&mut self, failure: &Failure) {
+        for mut entry in self.numbered.drain(..) {
+            let is_certain = matches!(entry.state, State::Rejected(_)) && !entry.in_doubt;
+            entry.request.finish(Err(if is_certain { failure.clone() } else { unknown(failure) }));
+        }
+        self.waiting.drain(..).for_each(|mut request| request.finish(Err(failure.clone())));
+        self.broken = Some(failure.clone());
+    }
+}
+
+fn unknown(cause: &Failure) -> Failure {
+    Code::OutcomeUnknown.because(format_args!("it was sent, and may have been sequenced ({cause})"))
+}
+
+#[cfg(test)]
+mod tests;

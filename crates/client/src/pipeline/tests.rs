@@ -1,0 +1,109 @@
+//! A pipeline against a stream that loses, delays, reorders and refuses attempts.
+
+use std::sync::{Arc, Mutex};
+
+use keelhaul_clearing::{Amount, AssetId, BrokerId, Operation, Outcome, Price, Seq, Status};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const REQUESTS: u64 = 60;
+
+struct Attempt {
+    id: u64,
+    first: u64,
+    transactions: Vec<Transaction>,
+}
+
+/// Every transaction of a request carries the request's number.
+fn marked(request: u64) -> Transaction {
+    Transaction { by: BrokerId(0), operation: Operation::SetPrice { asset: AssetId(1), price: Price(request) } }
+}
+
+fn serve(log: &mut Vec<Transaction>, attempt: &Attempt) -> Result<Results, Failure> {
+    let start = attempt.first as usize - 1;
+    if start > log.len() {
+        return Err(Code::OutOfOrder.because("a gap"));
+    } else if start == log.len() {
+        log.extend_from_slice(&attempt.transactions);
+    }
+    assert!(log[start..].starts_with(&attempt.transactions), "numbers were used for two requests");
+    let outcome = Outcome { status: Status::Ok, amount: Amount(0) };
+    Ok((attempt.first..).take(attempt.transactions.len()).map(|seq| (Seq(seq), outcome)).collect())
+}
+
+type Told = Vec<(u64, Result<Results, Failure>)>;
+
+fn run(seed: u64, on_refusal: OnRefusal, patience: Duration) -> (Vec<Transaction>, Told) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut pipeline = Pipeline::new(1, on_refusal);
+    let (mut log, mut network, mut attempts) = (Vec::new(), Vec::new(), 0);
+    let told = Arc::new(Mutex::new(Told::new()));
+    let mut now = Instant::now();
+    for step in 0.. {
+        now += Duration::from_millis(5);
+        if step % 4 == 0 && step / 4 < REQUESTS {
+            let (told, request) = (told.clone(), step / 4);
+            let transactions = (0..rng.random_range(1..4)).map(|_| marked(request)).collect();
+            let done = Box::new(move |result| told.lock().unwrap().push((request, result)));
+            pipeline.push(transactions, done, now + patience);
+        }
+        pipeline.expire(now);
+        pipeline.poll(now, |first, transactions| {
+            attempts += 1;
+            network.push(Attempt { id: attempts, first, transactions: transactions.iter().collect() });
+            attempts
+        });
+        if network.is_empty() && told.lock().unwrap().len() as u64 == REQUESTS {
+            break;
+        }
+        for _ in 0..network.len().div_ceil(3) {
+            let place = if rng.random_bool(0.1) { rng.random_range(0..network.len()) } else { 0 };
+            let attempt = network.remove(place);
+            match rng.random_range(0..40) {
+                0..4 => pipeline.answer(attempt.first, attempt.id, Err(Code::Overloaded.because("")), now),
+                4 => {
+                    pipeline.answer(attempt.first, attempt.id, Err(Code::OutcomeUnknown.because("")), now);
+                    network.push(attempt);
+                }
+                5 => {
+                    pipeline.abandon(now);
+                    network.push(attempt);
+                }
+                _ => pipeline.answer(attempt.first, attempt.id, serve(&mut log, &attempt), now),
+            }
+        }
+    }
+    (log, std::mem::take(&mut told.lock().unwrap()))
+}
+
+#[test]
+fn results_name_the_right_transactions_and_a_refused_request_is_never_applied() {
+    let (mut refused, mut unknown) = (0, 0);
+    for seed in 0..500 {
+        let (log, told) = run(seed, OnRefusal::Report, Duration::from_millis(100));
+        for (request, result) in told {
+            let applied = (1..).zip(&log).filter(|(_, logged)| **logged == marked(request));
+            let applied: Vec<_> = applied.map(|(seq, _)| Seq(seq)).collect();
+            match result {
+                Ok(results) => assert!(results.iter().map(|result| result.0).eq(applied), "seed {seed}"),
+                Err(failure) if failure.code == Code::OutcomeUnknown => unknown += 1,
+                Err(_) => {
+                    assert_eq!(applied, [], "seed {seed}");
+                    refused += 1;
+                }
+            }
+        }
+    }
+    assert!(refused > 100 && unknown > 100, "the test met {refused} refusals and {unknown} unknowns");
+}
+
+#[test]
+fn with_retries_every_request_is_applied_once_and_in_order() {
+    for seed in 0..500 {
+        let (mut log, told) = run(seed, OnRefusal::Retry, Duration::from_secs(3600));
+        assert_eq!(told.iter().map(|(_, result)| result.as_ref().unwrap().len()).sum::<usize>(), log.len());
+        log.dedup();
+        assert!(log.into_iter().eq((0..REQUESTS).map(marked)), "seed {seed}");
+    }
+}

@@ -1,0 +1,76 @@
+//! The caller's end of a stream.
+
+use std::sync::atomic::Ordering;
+
+use keelhaul_clearing::{Packed, Transaction};
+use keelhaul_protocol::api::{REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
+use tokio::sync::oneshot;
+
+use crate::{Client, Code, Failure, Results, driver::Order};
+
+/// Two seconds of the fastest cluster. Past this, a client refuses by itself.
+const OUTSTANDING_TRANSACTIONS_MAX: usize = 2_000_000;
+
+/// One of a broker's numbered streams. Its requests are applied at most once, in the order submitted.
+pub struct Stream {
+    client: Client,
+    id: usize,
+}
+
+impl Stream {
+    pub(crate) fn open(client: Client, name: &str, next: u64) -> Self {
+        let id = client.shared.streams_opened.fetch_add(1, Ordering::Relaxed);
+        drop(client.orders.send(Order::Open { id, key: client.key.clone(), name: name.to_owned(), next }));
+        Self { client, id }
+    }
+
+    /// Submits up to 8,000 transactions, all or none. The request is on its way when this returns, so
+    /// submit several before awaiting any. Any failure but [`Code::OutcomeUnknown`] means that it was not
+    /// applied and never will be.
+    pub fn submit(
+        &self,
+        transactions: Packed<Transaction>,
+    ) -> impl Future<Output = Result<Results, Failure>> + use<> {
+        let (sender, result) = oneshot::channel();
+        self.submit_then(transactions, move |results| drop(sender.send(results)));
+        async { result.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because("the runtime stopped"))) }
+    }
+
+    /// As [`Self::submit`], with a callback. It runs on the client's own task, and must not block.
+    pub fn submit_then(
+        &self,
+        transactions: Packed<Transaction>,
+        done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
+    ) {
+        let count = transactions.len();
+        if count == 0 {
+            return done(Ok(Results::new()));
+        }
+        let too_large = count > REQUEST_TRANSACTIONS_MAX || transactions.bytes().len() > REQUEST_BYTES_MAX;
+        let shared = self.client.shared.clone();
+        let outstanding = shared.outstanding.fetch_add(count, Ordering::Relaxed);
+        let done = Box::new(move |results: Result<Results, Failure>| {
+            shared.outstanding.fetch_sub(count, Ordering::Relaxed);
+            if let Some((seq, _)) = results.as_ref().ok().and_then(|results| results.last()) {
+                shared.seen.fetch_max(seq.0, Ordering::Release);
+            }
+            done(results);
+        });
+        let order = if too_large {
+            let failure = Code::TooLarge.because("a request holds at most 8,000 transactions and 6 MiB");
+            Order::Refuse { id: self.id, failure, done }
+        } else if outstanding > OUTSTANDING_TRANSACTIONS_MAX {
+            let failure = Code::Overloaded.because("this client has too much in flight");
+            Order::Refuse { id: self.id, failure, done }
+        } else {
+            Order::Submit { id: self.id, transactions, done }
+        };
+        drop(self.client.orders.send(order));
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        drop(self.client.orders.send(Order::Close { id: self.id }));
+    }
+}

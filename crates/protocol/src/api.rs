@@ -1,0 +1,105 @@
+//! What gateways and clients agree on, whatever carries their words: the limits and the errors.
+
+use std::fmt;
+
+/// The most transactions in one request.
+pub const REQUEST_TRANSACTIONS_MAX: usize = 8_000;
+/// The most that a request's transactions may take in their canonical encoding. The largest groups fit.
+pub const REQUEST_BYTES_MAX: usize = 6 << 20;
+
+/// Why a request failed. Every code but [`Code::OutcomeUnknown`] means that the request added nothing to
+/// the sequence, and never will.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[expect(missing_docs, reason = "docs/api.md says when each arises")]
+pub enum Code {
+    Malformed,
+    TooLarge,
+    Unauthenticated,
+    Forbidden,
+    NotFound,
+    Pruned,
+    OutOfOrder,
+    StreamConflict,
+    AlreadyApplied,
+    Overloaded,
+    SettlementBacklog,
+    Unavailable,
+    Halted,
+    OutcomeUnknown,
+}
+
+const CODES: [(Code, &str, u16); 14] = [
+    (Code::Malformed, "malformed", 400),
+    (Code::TooLarge, "too_large", 413),
+    (Code::Unauthenticated, "unauthenticated", 401),
+    (Code::Forbidden, "forbidden", 403),
+    (Code::NotFound, "not_found", 404),
+    (Code::Pruned, "pruned", 410),
+    (Code::OutOfOrder, "out_of_order", 409),
+    (Code::StreamConflict, "stream_conflict", 409),
+    (Code::AlreadyApplied, "already_applied", 409),
+    (Code::Overloaded, "overloaded", 429),
+    (Code::SettlementBacklog, "settlement_backlog", 429),
+    (Code::Unavailable, "unavailable", 503),
+    (Code::Halted, "halted", 503),
+    (Code::OutcomeUnknown, "outcome_unknown", 504),
+];
+
+impl Code {
+    /// Its name on the wire.
+    pub fn name(self) -> &'static str {
+        CODES[self as usize].1
+    }
+
+    /// The code of that name.
+    pub fn from_name(name: &str) -> Option<Self> {
+        CODES.iter().find(|known| known.1 == name).map(|known| known.0)
+    }
+
+    /// The HTTP status that goes with it.
+    pub fn http_status(self) -> u16 {
+        CODES[self as usize].2
+    }
+
+    /// Whether the same request may succeed later.
+    pub fn is_passing(self) -> bool {
+        matches!(self, Self::Overloaded | Self::SettlementBacklog | Self::Unavailable | Self::OutcomeUnknown)
+    }
+
+    /// A failure of this kind.
+    pub fn because(self, message: impl fmt::Display) -> Failure {
+        Failure { code: self, message: message.to_string(), next: None }
+    }
+}
+
+/// An error, as a broker sees it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}: {message}", code.name())]
+pub struct Failure {
+    /// Its kind.
+    pub code: Code,
+    /// What was wrong, and what to do.
+    pub message: String,
+    /// The number that the stream expects, or after [`Code::Pruned`] the first sequence number kept.
+    pub next: Option<u64>,
+}
+
+impl Failure {
+    /// Adds the number to go on from.
+    #[must_use]
+    pub fn with_next(self, next: u64) -> Self {
+        Self { next: Some(next), ..self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_table_is_in_the_order_of_the_codes() {
+        for (code, name, _) in CODES {
+            assert_eq!((code.name(), Code::from_name(name)), (name, Some(code)));
+        }
+    }
+}

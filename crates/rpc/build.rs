@@ -1,0 +1,58 @@
+//! Generates the messages and the gRPC stubs, and says how each message looks in JSON.
+
+use std::{env, error::Error, fs, path::PathBuf};
+
+use prost::Message;
+
+/// Sequence numbers and amounts in answers are strings, as a JSON number cannot hold them all.
+const DECIMALS: &str = "TransactionResult.seq TransactionResult.amount QueryReply.seq LogReply.next
+    LogEntry.seq LogEntry.amount StatusReply.sequenced StatusReply.executed StatusReply.anchored
+    StatusReply.published StatusReply.final Batch.first Batch.last ProofReply.amount";
+
+/// What only gRPC carries.
+const BINARY: &str = "SubmitRequest.packed SubmitReply.packed LogEntry.packed";
+
+/// Left out when absent, as a transaction may not hold a null.
+const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Issue.count SetRule.param
+    ListAsset.cash ListAsset.issuer ListAsset.price ListAsset.band_bps ListAsset.fee_bps ListAsset.coupon_bps
+    ListAsset.frequency ListAsset.maturity Error.next Key.key";
+
+const FIELDS: [(&str, &str); 6] = [
+    (DECIMALS, r#"#[serde(serialize_with = "crate::json::decimal")] #[schema(value_type = String)]"#),
+    (BINARY, "#[serde(skip)]"),
+    (OPTIONAL, r#"#[serde(skip_serializing_if = "Option::is_none")]"#),
+    ("LogEntry.tx", r#"#[serde(serialize_with = "crate::json::raw")] #[schema(value_type = Transaction)]"#),
+    (
+        "InstallRule.wasm ProofReply.proof PackedResults.outcomes StateRequest.cursor StateReply.writes
+         StateReply.cursor",
+        r#"#[serde(serialize_with = "crate::json::base64")] #[schema(value_type = String, format = Byte)]"#,
+    ),
+    (
+        "AccountBalances.balances",
+        r#"#[serde(serialize_with = "crate::json::decimals")]
+           #[schema(value_type = std::collections::BTreeMap<String, String>)]"#,
+    ),
+];
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let descriptors = protox::compile(["keelhaul.proto"], ["proto"])?;
+    fs::write(PathBuf::from(env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
+
+    let mut builder = tonic_prost_build::configure()
+        .bytes(".")
+        .btree_map(".")
+        .type_attribute(".", "#[derive(serde::Serialize, utoipa::ToSchema)]");
+    for (fields, attribute) in FIELDS {
+        for field in fields.split_whitespace() {
+            builder = builder.field_attribute(format!(".keelhaul.v1.{field}"), attribute);
+        }
+    }
+    for message in ["Transaction", "Movement"] {
+        // A path without the leading dot matches by its end, and so spares the variants.
+        let path = format!("{message}.operation");
+        let tagged = format!(r#"#[serde(tag = "op", rename_all = "snake_case")] #[schema(as = {message}Op)]"#);
+        builder = builder.enum_attribute(&path, tagged).field_attribute(&path, "#[serde(flatten)]");
+    }
+    Ok(builder.compile_fds(descriptors)?)
+}
