@@ -51,7 +51,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     for message in ["Transaction", "Movement"] {
         // A path without the leading dot matches by its end, and so spares the variants.
         let path = format!("{message}.operation");
-        let tagged = format!(r#"#[serde(tag = "op", rename_all = "snake_case")] #[schema(as = {message}Op)]"#);
+        let tagged =
+            format!(r#"#[serde(tag = "op", rename_all = "snake_case")] #[schema(as = {message}Op)]"#);
         builder = builder.enum_attribute(&path, tagged).field_attribute(&path, "#[serde(flatten)]");
     }
     Ok(builder.compile_fds(descriptors)?)

@@ -72,7 +72,11 @@ pub fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Order> {
 }
 
 impl Driver {
-    async fn run(mut self, mut orders: mpsc::UnboundedReceiver<Order>, mut events: mpsc::Receiver<(usize, Event)>) {
+    async fn run(
+        mut self,
+        mut orders: mpsc::UnboundedReceiver<Order>,
+        mut events: mpsc::Receiver<(usize, Event)>,
+    ) {
         let (mut new_orders, mut is_held, mut flush_at) = (Vec::new(), true, Instant::now());
         while is_held || self.tick_at.is_some() {
             let wake_at = if self.stirred.is_empty() { self.tick_at } else { Some(flush_at) };
@@ -198,7 +202,8 @@ fn choose_link(links: &[Option<Link>], id: usize, lane: &Lane, now: Instant) -> 
     let mut open = places.filter_map(|place| Some((place, links[place].as_ref()?)));
     let chosen = match &links[lane.link] {
         Some(current) if !lane.pipeline.is_drained() => {
-            let better = current.trouble(now).and_then(|since| open.find(|(_, link)| link.outlasts(since, now)));
+            let better =
+                current.trouble(now).and_then(|since| open.find(|(_, link)| link.outlasts(since, now)));
             better.or(Some((lane.link, current)))
         }
         _ => open.min_by_key(|(_, link)| (link.is_silent(now), link.trouble(now).is_some())),

@@ -88,7 +88,8 @@ fn decode(Answers { answers, connected }: Answers) -> Event {
             for run in reply.packed {
                 let mut rest = &run.outcomes[..];
                 for seq in (run.first..).take(run.count as usize) {
-                    let (outcome, tail) = postcard::take_from_bytes::<Outcome>(rest).map_err(|_| garbled())?;
+                    let (outcome, tail) =
+                        postcard::take_from_bytes::<Outcome>(rest).map_err(|_| garbled())?;
                     results.push((Seq(seq), outcome));
                     rest = tail;
                 }
@@ -116,7 +117,14 @@ pub struct Link {
 
 impl Link {
     pub fn new(sender: mpsc::Sender<Submissions>, now: Instant) -> Self {
-        Self { sender, outbox: Vec::new(), pinged_at: None, connected: true, changed_at: now, confirmed_at: now }
+        Self {
+            sender,
+            outbox: Vec::new(),
+            pinged_at: None,
+            connected: true,
+            changed_at: now,
+            confirmed_at: now,
+        }
     }
 
     pub fn hear(&mut self, connected: Option<bool>, now: Instant) {
@@ -153,7 +161,8 @@ impl Link {
             let mut bytes = 0;
             let fitting = self.outbox.iter().take_while(|submission| {
                 let has_room = bytes < REQUEST_BYTES_MAX;
-                bytes += ENVELOPE_BYTES + submission.request.as_ref().map_or(0, |request| request.packed.len());
+                bytes +=
+                    ENVELOPE_BYTES + submission.request.as_ref().map_or(0, |request| request.packed.len());
                 has_room
             });
             let count = fitting.count();

@@ -37,7 +37,10 @@ struct Numbered {
 
 enum State {
     /// `leads` says that all earlier numbers were known to be used when it was sent.
-    Sent { attempt: u64, leads: bool },
+    Sent {
+        attempt: u64,
+        leads: bool,
+    },
     Rejected(Failure),
     Applied,
 }

@@ -48,7 +48,9 @@ pub struct LogPage {
 
 macro_rules! call {
     ($client:expr, $hedge:expr, $method:ident, $message:expr) => {
-        $client.call($hedge, $message, |mut rpc: Rpc, request| async move { rpc.$method(request).await }).await
+        $client
+            .call($hedge, $message, |mut rpc: Rpc, request| async move { rpc.$method(request).await })
+            .await
     };
 }
 
@@ -59,9 +61,14 @@ impl Client {
     }
 
     /// Balances as of `min_seq` or later, or with `None` including all that anybody was acknowledged.
-    pub async fn query_at(&self, accounts: &[AccountId], min_seq: Option<Seq>) -> Result<rpc::QueryReply, Failure> {
+    pub async fn query_at(
+        &self,
+        accounts: &[AccountId],
+        min_seq: Option<Seq>,
+    ) -> Result<rpc::QueryReply, Failure> {
         let accounts = accounts.iter().map(|account| account.0).collect();
-        let reply = call!(self, HEDGE, query, rpc::QueryRequest { accounts, min_seq: min_seq.map(|seq| seq.0) })?;
+        let reply =
+            call!(self, HEDGE, query, rpc::QueryRequest { accounts, min_seq: min_seq.map(|seq| seq.0) })?;
         self.shared.seen.fetch_max(reply.seq, Ordering::Release);
         Ok(reply)
     }
@@ -77,10 +84,15 @@ impl Client {
         let reply = call!(self, HEDGE_SLOW, get_log, request)?;
         let decode = |entry: &rpc::LogEntry| {
             let outcome = Outcome { status: Status::from_name(&entry.status)?, amount: Amount(entry.amount) };
-            Some(Entry { seq: Seq(entry.seq), transaction: postcard::from_bytes(&entry.packed).ok()?, outcome })
+            Some(Entry {
+                seq: Seq(entry.seq),
+                transaction: postcard::from_bytes(&entry.packed).ok()?,
+                outcome,
+            })
         };
         let entries = reply.entries.iter().map(decode).collect::<Option<_>>();
-        let entries = entries.ok_or_else(|| Code::Malformed.because("the cluster is newer than this client"))?;
+        let entries =
+            entries.ok_or_else(|| Code::Malformed.because("the cluster is newer than this client"))?;
         Ok(LogPage { entries, next: Seq(reply.next) })
     }
 
@@ -106,7 +118,10 @@ impl Client {
 
     /// For the venue: every balance above 0, after exactly the returned number of transactions, which is at
     /// least `min_seq`. They are the cluster's own: an archive's checkpoint and the changes since.
-    pub async fn balances(&self, min_seq: Seq) -> Result<(Seq, BTreeMap<(AccountId, AssetId), Amount>), Failure> {
+    pub async fn balances(
+        &self,
+        min_seq: Seq,
+    ) -> Result<(Seq, BTreeMap<(AccountId, AssetId), Amount>), Failure> {
         let (mut balances, mut cursor) = (BTreeMap::new(), Bytes::new());
         loop {
             let page = call!(self, HEDGE_SLOW, get_state, rpc::StateRequest { cursor: cursor.clone() })?;
@@ -115,9 +130,12 @@ impl Client {
             }
             for write in Packed::<Write>::from_parts(page.count, page.writes).iter() {
                 match write {
-                    Write::Balance { account, asset, amount } => drop(balances.insert((account, asset), amount)),
+                    Write::Balance { account, asset, amount } => {
+                        drop(balances.insert((account, asset), amount))
+                    }
                     Write::Credit { first, count, asset, amount } => (0..count).for_each(|offset| {
-                        balances.entry((AccountId(first.0 + offset), asset)).or_insert(Amount(0)).0 += amount.0;
+                        balances.entry((AccountId(first.0 + offset), asset)).or_insert(Amount(0)).0 +=
+                            amount.0;
                     }),
                     _ => {}
                 }
@@ -199,7 +217,8 @@ impl Client {
                 Err(_) => {}
             }
         }
-        let unreachable = || Code::Unavailable.because(format_args!("no gateway answers at {}", urls.join(", ")));
+        let unreachable =
+            || Code::Unavailable.because(format_args!("no gateway answers at {}", urls.join(", ")));
         Err(refusal.unwrap_or_else(unreachable))
     }
 }

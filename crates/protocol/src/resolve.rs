@@ -53,6 +53,8 @@ pub enum Read {
     Stream(StreamId),
     /// Every change made to the keys that the cluster started with.
     Keys,
+    /// For each range of accounts (its first, and a count of at most 1,000): does this broker carry any?
+    Carries(BrokerId, Vec<(AccountId, u32)>),
 }
 
 /// An account with its balances above 0, sorted by asset.
@@ -73,6 +75,8 @@ pub enum Found {
     Stream(u64),
     /// The version, and each changed key's hash and broker; `None` if it is revoked.
     Keys(u64, Vec<(Hash, Option<BrokerId>)>),
+    /// In the order asked.
+    Carries(Vec<bool>),
 }
 
 /// How far a resolver has come.

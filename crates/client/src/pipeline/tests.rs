@@ -17,7 +17,10 @@ struct Attempt {
 
 /// Every transaction of a request carries the request's number.
 fn marked(request: u64) -> Transaction {
-    Transaction { by: BrokerId(0), operation: Operation::SetPrice { asset: AssetId(1), price: Price(request) } }
+    Transaction {
+        by: BrokerId(0),
+        operation: Operation::SetPrice { asset: AssetId(1), price: Price(request) },
+    }
 }
 
 fn serve(log: &mut Vec<Transaction>, attempt: &Attempt) -> Result<Results, Failure> {
