@@ -83,8 +83,8 @@ fn run(seed: u64, on_refusal: OnRefusal, patience: Duration) -> (Vec<Transaction
 #[test]
 fn results_name_the_right_transactions_and_a_refused_request_is_never_applied() {
     let (mut refused, mut unknown) = (0, 0);
-    for seed in 0..500 {
-        let (log, told) = run(seed, OnRefusal::Report, Duration::from_millis(100));
+    for (seed, patience_ms) in (0..500).flat_map(|seed| [(seed, 100), (seed, 15)]) {
+        let (log, told) = run(seed, OnRefusal::Report, Duration::from_millis(patience_ms));
         for (request, result) in told {
             let applied = (1..).zip(&log).filter(|(_, logged)| **logged == marked(request));
             let applied: Vec<_> = applied.map(|(seq, _)| Seq(seq)).collect();

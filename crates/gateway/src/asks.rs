@@ -1,0 +1,181 @@
+//! Questions to resolvers, archives and executors, hedged.
+//!
+//! A question goes to the node of its role that answered last, and soon after to the next, without waiting
+//! to learn whether the first is dead. The first answer counts.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use keelhaul_clearing::{AccountId, AssetId, Seq};
+use keelhaul_protocol::{
+    Io, Message, NodeId, Role, Shard, Time, Topology,
+    archive::{ArchiveMessage, Lookup},
+    log::LogIndex,
+    resolve::{Read, ResolveMessage},
+};
+
+use crate::StateCursor;
+
+/// Several times what a small answer takes.
+const HEDGE: Duration = Duration::from_millis(20);
+/// A page comes from a disk, and is dear to send twice.
+const HEDGE_PAGE: Duration = Duration::from_millis(150);
+/// The timers are looked through no more often than this.
+const GRAIN: Duration = Duration::from_millis(4);
+const ASKS_MAX: usize = 65_536;
+
+pub(crate) enum Question {
+    Read { read: Read, min_seq: Seq, min_index: LogIndex },
+    Lookup(Lookup),
+    Proof(AccountId, AssetId),
+    State(Option<StateCursor>),
+}
+
+impl Question {
+    fn role(&self) -> Role {
+        match self {
+            Self::Read { .. } => Role::Resolver,
+            Self::Lookup(_) | Self::State(_) => Role::Archive,
+            Self::Proof(..) => Role::Executor,
+        }
+    }
+
+    fn hedge(&self) -> Duration {
+        match self {
+            Self::Lookup(Lookup::History { .. }) | Self::Proof(..) => HEDGE_PAGE,
+            // Another archive may have another checkpoint, and then the reading starts over.
+            Self::State(_) => 4 * HEDGE_PAGE,
+            Self::Read { .. } | Self::Lookup(_) => HEDGE,
+        }
+    }
+
+    fn message(&self, id: u64) -> Message {
+        let shard = Shard::WHOLE;
+        Message::Archive(match *self {
+            Self::Read { ref read, min_seq, min_index } => {
+                return Message::Resolve(ResolveMessage::Read { id, min_seq, min_index, read: read.clone() });
+            }
+            Self::Lookup(ref lookup) => ArchiveMessage::Lookup { id, lookup: lookup.clone() },
+            Self::Proof(account, asset) => ArchiveMessage::WantProof { id, account, asset },
+            Self::State(None) => ArchiveMessage::WantCheckpoint { shard, index: None, page: 0 },
+            Self::State(Some(StateCursor::Checkpoint { index, page })) => {
+                ArchiveMessage::WantCheckpoint { shard, index: Some(index), page }
+            }
+            Self::State(Some(StateCursor::Deltas(after))) => ArchiveMessage::WantDeltas { shard, after },
+        })
+    }
+}
+
+struct Ask<Purpose> {
+    question: Question,
+    purpose: Purpose,
+    deadline: Time,
+    again_at: Time,
+    /// The index of the node that was asked first.
+    start: u16,
+    tries: usize,
+    /// The archives that no longer have the answer.
+    lacking: BTreeSet<NodeId>,
+}
+
+pub(crate) struct Asks<Purpose> {
+    open: BTreeMap<u64, Ask<Purpose>>,
+    /// Random at first, so that an answer to an earlier life of this gateway matches nothing.
+    last_id: Option<u64>,
+    answered_last: BTreeMap<Role, u16>,
+    due: Time,
+}
+
+impl<Purpose> Default for Asks<Purpose> {
+    fn default() -> Self {
+        Self { open: BTreeMap::new(), last_id: None, answered_last: BTreeMap::new(), due: Time::MAX }
+    }
+}
+
+impl<Purpose> Ask<Purpose> {
+    fn send(&mut self, id: u64, topology: &Topology, io: &mut dyn Io) {
+        let nodes = topology.of(self.question.role());
+        let count = nodes.clone().count().max(1);
+        // Which executors hold an account is their own affair, so all are asked.
+        let at_once = if self.question.role() == Role::Executor { count } else { 1 };
+        for node in nodes.cycle().skip((usize::from(self.start) + self.tries) % count).take(at_once) {
+            io.send(node, self.question.message(id));
+        }
+        self.tries += at_once;
+        self.again_at = io.now() + self.question.hedge() * (1 << (self.tries / count).min(4));
+    }
+}
+
+impl<Purpose> Asks<Purpose> {
+    pub fn is_full(&self) -> bool {
+        self.open.len() >= ASKS_MAX
+    }
+
+    pub fn ask(
+        &mut self,
+        question: Question,
+        purpose: Purpose,
+        deadline: Time,
+        topology: &Topology,
+        io: &mut dyn Io,
+    ) {
+        let id = self.last_id.unwrap_or_else(|| io.random()).wrapping_add(1);
+        self.last_id = Some(id);
+        let start = *self.answered_last.entry(question.role()).or_insert(id as u16);
+        let lacking = BTreeSet::new();
+        let mut ask = Ask { question, purpose, deadline, again_at: Time::ZERO, start, tries: 0, lacking };
+        ask.send(id, topology, io);
+        self.due = self.due.min(ask.again_at).min(deadline);
+        self.open.insert(id, ask);
+    }
+
+    /// Closes a question that `from` has answered.
+    pub fn close(&mut self, id: u64, from: NodeId) -> Option<Purpose> {
+        let ask = self.open.remove(&id)?;
+        self.answered_last.insert(from.role, from.index);
+        Some(ask.purpose)
+    }
+
+    /// Notes that an archive lacks the answer, and says whether to believe that all do. One that was rebuilt
+    /// lacks what the others still have, so it takes a majority, after the rest have had their chance.
+    pub fn is_lacking(&mut self, id: u64, from: NodeId, topology: &Topology, io: &mut dyn Io) -> bool {
+        let Some(ask) = self.open.get_mut(&id) else { return false };
+        let archives = topology.of(Role::Archive).count();
+        let is_news = ask.lacking.insert(from);
+        let is_believed =
+            ask.lacking.len() == archives || (ask.lacking.len() > archives / 2 && ask.tries > 2 * archives);
+        if is_news && !is_believed {
+            ask.send(id, topology, io);
+        }
+        is_believed
+    }
+
+    /// The open questions about the state, whose answers carry no id.
+    pub fn state_cursors(&self) -> Vec<(u64, Option<StateCursor>)> {
+        let cursor = |(&id, ask): (&u64, &Ask<Purpose>)| match ask.question {
+            Question::State(cursor) => Some((id, cursor)),
+            _ => None,
+        };
+        self.open.iter().filter_map(cursor).collect()
+    }
+
+    /// Asks again where that is due. Gives back what has run out of time, and says when to be called next.
+    pub fn advance(&mut self, topology: &Topology, io: &mut dyn Io) -> (Vec<Purpose>, Time) {
+        let now = io.now();
+        if now < self.due {
+            return (Vec::new(), self.due);
+        }
+        let expired =
+            self.open.extract_if(.., |_, ask| ask.deadline <= now).map(|(_, ask)| ask.purpose).collect();
+        self.due = Time::MAX;
+        for (&id, ask) in &mut self.open {
+            if ask.again_at <= now {
+                ask.send(id, topology, io);
+            }
+            self.due = self.due.min(ask.again_at.min(ask.deadline).max(now + GRAIN));
+        }
+        (expired, self.due)
+    }
+}

@@ -1,0 +1,96 @@
+//! What can be asked of a gateway, and what it answers.
+
+use bytes::Bytes;
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, Transaction, Write};
+use keelhaul_protocol::{
+    Hash,
+    archive::{Looked, Lookup},
+    log::{LogIndex, StreamId},
+    resolve::{Found, Read},
+    settle::BatchNumber,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Overview;
+
+/// Each transaction's sequence number and result.
+pub type Results = Vec<(Seq, Outcome)>;
+
+/// A broker's transactions, to be sequenced all or none.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// Whose key was shown.
+    pub broker: BrokerId,
+    /// The stream, and the first transaction's number in it.
+    pub stream: Option<(StreamId, u64)>,
+    /// The transactions.
+    pub transactions: Packed<Transaction>,
+}
+
+/// A request to a gateway. Each gets the [`Reply`] that its comment names.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum Call {
+    /// `Results`.
+    Submit(Submission),
+    /// Gives the key with this hash to a broker, or revokes it: `Reached`.
+    SetKey(Hash, Option<BrokerId>),
+    /// `Reached`, with a sequence number that covers all that was acknowledged before.
+    Barrier,
+    /// `Found`. Without `min_seq` it comes after a barrier.
+    Read { read: Read, min_seq: Option<Seq> },
+    /// `Looked`.
+    Lookup(Lookup),
+    /// `Path`.
+    Prove(AccountId, AssetId),
+    /// `State`: the page at this cursor, or the first.
+    State(Option<StateCursor>),
+    /// `Overview`, at once.
+    Overview,
+    /// `Connected`, at once.
+    Ping,
+}
+
+/// What came of a [`Call`].
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// The acknowledgement.
+    Results(Results),
+    /// The last sequence number given out when the call passed through the log.
+    Reached(Seq),
+    /// What a resolver read, after exactly this many transactions.
+    Found(Seq, Found),
+    /// What an archive looked up.
+    Looked(Looked),
+    /// The encoded path from a balance to its partition's root in this batch.
+    Path(BatchNumber, Bytes),
+    /// A page of the state.
+    State(StatePage),
+    /// What the gateway has heard of the cluster.
+    Overview(Box<Overview>),
+    /// Whether a submission would go out now.
+    Connected(bool),
+}
+
+/// A place in the reading of the whole state: an archive's checkpoint, and then the changes since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum StateCursor {
+    /// A page of the checkpoint that was taken at `index`.
+    Checkpoint { index: LogIndex, page: u32 },
+    /// The changes after this entry.
+    Deltas(LogIndex),
+}
+
+/// A piece of the state.
+#[derive(Clone, Debug, Default)]
+pub struct StatePage {
+    /// Whether all earlier pages are void.
+    pub restart: bool,
+    /// To be applied after those of the earlier pages.
+    pub writes: Packed<Write>,
+    /// If given, the pages so far make the state after exactly this many transactions.
+    pub seq: Option<Seq>,
+    /// Where to go on.
+    pub next: Option<StateCursor>,
+}

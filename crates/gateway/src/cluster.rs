@@ -1,0 +1,213 @@
+//! What a gateway has heard of the rest of the cluster. It never asks: the others keep it told.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{
+    NodeId, Report, Role, Time, Topology,
+    archive::Holding,
+    log::LogIndex,
+    resolve::Progress,
+    settle::{BatchNumber, Settled},
+};
+
+/// Almost three of the leader's heartbeats.
+const LEADER_SILENCE_MAX: Duration = Duration::from_millis(70);
+/// Almost three of a resolver's.
+const RESOLVER_SILENCE_MAX: Duration = Duration::from_millis(140);
+/// Three reports.
+const NODE_SILENCE_MAX: Duration = Duration::from_millis(1_500);
+/// An ordinary failover is over well within this time. Anything longer is an outage.
+const FAILOVER_MAX: Duration = Duration::from_millis(1_200);
+/// The brake releases when the backlog is down to this share of its budget, so that it does not flutter.
+const RELEASE_PERCENT: u64 = 90;
+
+/// The cluster, as one gateway sees it.
+#[derive(Clone, Debug)]
+pub struct Overview {
+    /// Every node.
+    pub nodes: Vec<NodeView>,
+    /// Whether the gateway is in touch with a leader and a resolver.
+    pub is_connected: bool,
+    /// The furthest that a resolver has come.
+    pub progress: Progress,
+    /// The latest view of the base ledger.
+    pub settled: Settled,
+    /// The last batch whose root is known.
+    pub rooted: BatchNumber,
+    /// The size of what is not yet published.
+    pub backlog_bytes: u64,
+    /// The size past which new transactions are refused.
+    pub backlog_budget_bytes: u64,
+}
+
+/// One node, as a gateway sees it.
+#[derive(Clone, Debug)]
+pub struct NodeView {
+    /// Its name.
+    pub id: NodeId,
+    /// Whether it has reported lately.
+    pub is_up: bool,
+    /// Its last report. One that is down is neither ready nor a leader.
+    pub report: Report,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Leader {
+    pub id: NodeId,
+    pub committed: LogIndex,
+    term: u64,
+    heard_at: Time,
+}
+
+pub(crate) struct Cluster {
+    pub topology: Topology,
+    pub leader: Option<Leader>,
+    pub progress: Progress,
+    resolver_heard_at: Option<Time>,
+    /// Nothing is sent until a resolver has finished this entry.
+    catch_up_to: Option<LogIndex>,
+    connected_at: Time,
+    settled: Settled,
+    holdings: BTreeMap<NodeId, (Holding, Time)>,
+    reports: BTreeMap<NodeId, (Report, Time)>,
+    backlog_bytes: u64,
+    backlog_budget_bytes: u64,
+    pub is_braked: bool,
+}
+
+impl Cluster {
+    pub fn new(topology: &Topology, backlog_budget_bytes: u64) -> Self {
+        Self {
+            topology: topology.clone(),
+            leader: None,
+            progress: Progress::default(),
+            resolver_heard_at: None,
+            catch_up_to: None,
+            connected_at: Time::ZERO,
+            settled: Settled::default(),
+            holdings: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            backlog_bytes: 0,
+            backlog_budget_bytes,
+            is_braked: false,
+        }
+    }
+
+    /// True if this leader is a new one.
+    pub fn hear_leader(&mut self, id: NodeId, term: u64, committed: LogIndex, now: Time) -> bool {
+        let known = self.leader;
+        if known.is_some_and(|known| term < known.term && now < known.heard_at + FAILOVER_MAX) {
+            return false;
+        }
+        let committed = known.map_or(committed, |known| known.committed.max(committed));
+        self.leader = Some(Leader { id, committed, term, heard_at: now });
+        self.catch_up_to.get_or_insert(committed);
+        if self.is_connected(now) {
+            self.connected_at = now;
+        }
+        known.is_none_or(|known| known.term != term)
+    }
+
+    pub fn hear_resolver(&mut self, now: Time) {
+        self.resolver_heard_at = Some(now);
+    }
+
+    pub fn hear_progress(&mut self, progress: Progress, now: Time) {
+        self.hear_resolver(now);
+        let sequenced = progress.sequenced.max(self.progress.sequenced);
+        let executed = progress.executed.max(self.progress.executed);
+        if progress.index >= self.progress.index {
+            self.progress = progress;
+        }
+        (self.progress.sequenced, self.progress.executed) = (sequenced, executed);
+    }
+
+    /// An answer may tell of this before any resolver's progress does.
+    pub fn note_executed(&mut self, seq: Seq) {
+        self.progress.executed = self.progress.executed.max(seq);
+    }
+
+    pub fn hear_settled(&mut self, settled: Settled) {
+        if settled.revision >= self.settled.revision {
+            self.settled = settled;
+        }
+    }
+
+    /// The backlog is what the archive that has come furthest says it is.
+    pub fn hear_holding(&mut self, from: NodeId, holding: Holding, now: Time) {
+        self.holdings.insert(from, (holding, now));
+        let fresh = self.holdings.values().filter(|(_, heard_at)| now < *heard_at + NODE_SILENCE_MAX);
+        let furthest = fresh.max_by_key(|(holding, heard_at)| (holding.stored.seq, *heard_at));
+        self.backlog_bytes = furthest.map_or(0, |(holding, _)| holding.backlog_bytes);
+        let percent = if self.is_braked { RELEASE_PERCENT } else { 100 };
+        self.is_braked = self.backlog_bytes > self.backlog_budget_bytes.saturating_mul(percent) / 100;
+    }
+
+    pub fn hear_report(&mut self, from: NodeId, report: Report, now: Time) {
+        self.reports.insert(from, (report, now));
+    }
+
+    pub fn committed(&self) -> LogIndex {
+        self.leader.map_or(LogIndex(0), |leader| leader.committed)
+    }
+
+    /// Sends nothing more until the resolvers have worked off what is in the log now.
+    pub fn await_resolvers(&mut self) {
+        self.catch_up_to = Some(self.committed());
+    }
+
+    fn live_leader(&self, now: Time, silence_max: Duration) -> Option<NodeId> {
+        self.leader.filter(|leader| now <= leader.heard_at + silence_max).map(|leader| leader.id)
+    }
+
+    /// Whether a bundle proposed now can be expected to get its answer.
+    pub fn is_connected(&self, now: Time) -> bool {
+        self.live_leader(now, LEADER_SILENCE_MAX).is_some()
+            && self.resolver_heard_at.is_some_and(|heard_at| now <= heard_at + RESOLVER_SILENCE_MAX)
+            && self.catch_up_to.is_some_and(|index| self.progress.index >= index)
+    }
+
+    /// What is missing, if it has been missing for longer than a failover takes.
+    pub fn outage(&self, now: Time) -> Option<&'static str> {
+        if self.is_connected(now) || now < self.connected_at + FAILOVER_MAX {
+            None
+        } else if self.live_leader(now, FAILOVER_MAX / 2).is_none() {
+            Some("this gateway reaches no majority of the sequencers")
+        } else {
+            Some("this gateway reaches no resolver that has caught up")
+        }
+    }
+
+    /// Whether a resolver may yet answer a read.
+    pub fn has_resolver(&self, now: Time) -> bool {
+        now < self.resolver_heard_at.unwrap_or_default() + FAILOVER_MAX
+    }
+
+    /// Whether a leader has been heard, or would have been by now if there were one.
+    pub fn has_listened(&self, now: Time) -> bool {
+        self.leader.is_some() || now > FAILOVER_MAX / 2
+    }
+
+    pub fn overview(&self, now: Time) -> Overview {
+        let leader = self.live_leader(now, FAILOVER_MAX / 2);
+        let view = |&id: &NodeId| {
+            let (mut report, heard_at) = self.reports.get(&id).cloned().unwrap_or_default();
+            let has_reported = self.reports.contains_key(&id) && now < heard_at + NODE_SILENCE_MAX;
+            let is_up = has_reported || leader == Some(id);
+            report.ready &= is_up;
+            report.leader =
+                if id.role == Role::Sequencer { leader == Some(id) } else { report.leader && is_up };
+            NodeView { id, is_up, report }
+        };
+        Overview {
+            nodes: self.topology.nodes.iter().map(view).collect(),
+            is_connected: self.is_connected(now),
+            progress: self.progress.clone(),
+            settled: self.settled.clone(),
+            rooted: self.holdings.values().map(|(holding, _)| holding.rooted).max().unwrap_or_default(),
+            backlog_bytes: self.backlog_bytes,
+            backlog_budget_bytes: self.backlog_budget_bytes,
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! API keys, known only by their hashes: those that the cluster began with, and the changes in the log.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use keelhaul_clearing::BrokerId;
+use keelhaul_protocol::Hash;
+
+/// Each key in force, by its hash.
+pub type Keyring = BTreeMap<Hash, BrokerId>;
+
+/// What is stored of a key. Keys are long and random, so a fast hash is enough.
+pub fn key_hash(key: &str) -> Hash {
+    blake3::hash(key.as_bytes()).into()
+}
+
+pub(crate) struct Keys {
+    first: Keyring,
+    /// The version and the keys, once a resolver has told of the changes.
+    current: Option<(u64, Arc<Keyring>)>,
+    pub is_asking: bool,
+}
+
+impl Keys {
+    pub fn new(first: impl IntoIterator<Item = (Hash, BrokerId)>) -> Self {
+        Self { first: first.into_iter().collect(), current: None, is_asking: false }
+    }
+
+    pub fn ring(&self) -> Option<&Arc<Keyring>> {
+        self.current.as_ref().map(|(_, ring)| ring)
+    }
+
+    pub fn version(&self) -> u64 {
+        self.current.as_ref().map_or(0, |&(version, _)| version)
+    }
+
+    pub fn is_older_than(&self, version: u64) -> bool {
+        self.current.is_none() || self.version() < version
+    }
+
+    pub fn learn(&mut self, version: u64, changes: &[(Hash, Option<BrokerId>)]) {
+        if !self.is_older_than(version) {
+            return;
+        }
+        let mut ring = self.first.clone();
+        for &(hash, broker) in changes {
+            match broker {
+                Some(broker) => ring.insert(hash, broker),
+                None => ring.remove(&hash),
+            };
+        }
+        self.current = Some((version, Arc::new(ring)));
+    }
+}

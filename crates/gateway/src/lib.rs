@@ -1,0 +1,200 @@
+//! The gateway's logic: what stands between a broker's request and the log.
+//!
+//! A gateway keeps nothing that matters. Its one duty is to tell the truth about each request, and it does
+//! so by one rule: **it refuses only what it has never sent**. What it has sent ends in the log's own
+//! answer, or in `outcome_unknown`.
+//!
+//! Callers hand in a [`Call`] with a ticket of their choosing, and collect the ticket again from
+//! [`Gateway::take_replies`] within 4.5 s. Calls arrive authenticated and checked for form.
+
+mod admission;
+mod asks;
+mod call;
+mod cluster;
+mod keys;
+mod line;
+mod reads;
+mod writes;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub use call::{Call, Reply, Results, StateCursor, StatePage, Submission};
+pub use cluster::{NodeView, Overview};
+use keelhaul_clearing::BrokerId;
+use keelhaul_protocol::{
+    Fatal, Hash, Io, Message, Node, NodeId, Report, Time, Topology,
+    api::{Code, Failure},
+    archive::ArchiveMessage,
+    log::LogMessage,
+    resolve::ResolveMessage,
+};
+pub use keys::{Keyring, key_hash};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    admission::Admission,
+    asks::{Asks, Question},
+    cluster::Cluster,
+    keys::Keys,
+    line::{Job, Line, Task},
+    reads::Purpose,
+};
+
+/// Every call is answered within this time, which leaves some of the promised 5 s for the network.
+const PATIENCE: Duration = Duration::from_millis(4_400);
+
+/// What an operator may tune.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// New transactions are refused while more than this waits to be published.
+    pub backlog_budget_bytes: u64,
+    /// Under overload, the queue is held to about this wait.
+    pub queue_delay_ms: u64,
+    /// A busy gateway proposes one bundle in this time.
+    pub bundle_period_us: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { backlog_budget_bytes: 3 << 30, queue_delay_ms: 90, bundle_period_us: 2_000 }
+    }
+}
+
+/// A gateway whose callers mark their calls with a `Ticket`.
+pub struct Gateway<Ticket = u64> {
+    cluster: Cluster,
+    admission: Admission,
+    line: Line<Ticket>,
+    asks: Asks<Purpose<Ticket>>,
+    keys: Keys,
+    replies: Vec<(Ticket, Result<Reply, Failure>)>,
+    failures: BTreeMap<Code, u64>,
+    confirmed: u64,
+    recalls: u64,
+    is_ready: bool,
+}
+
+impl<Ticket> Gateway<Ticket> {
+    /// A gateway that knows the cluster's first keys by their [`key_hash`].
+    pub fn new(
+        id: NodeId,
+        topology: &Topology,
+        settings: Settings,
+        keys: impl IntoIterator<Item = (Hash, BrokerId)>,
+    ) -> Self {
+        Self {
+            cluster: Cluster::new(topology, settings.backlog_budget_bytes),
+            admission: Admission::new(Duration::from_millis(settings.queue_delay_ms)),
+            line: Line::new(id, Duration::from_micros(settings.bundle_period_us)),
+            asks: Asks::default(),
+            keys: Keys::new(keys),
+            replies: Vec::new(),
+            failures: BTreeMap::new(),
+            confirmed: 0,
+            recalls: 0,
+            is_ready: false,
+        }
+    }
+
+    /// Takes in a call. [`Node::advance`] must follow.
+    pub fn call(&mut self, ticket: Ticket, call: Call, io: &mut dyn Io) {
+        let now = io.now();
+        let task = match call {
+            Call::Submit(submission) => Task::Submit { submission, recalled: Results::new() },
+            Call::SetKey(hash, broker) => Task::SetKey(hash, broker),
+            Call::Barrier => Task::Barrier(None),
+            Call::Read { read, min_seq: None } => Task::Barrier(Some(read)),
+            Call::Read { read, min_seq: Some(min_seq) } => return self.read(ticket, read, min_seq, io),
+            Call::Lookup(lookup) => return self.ask_for(ticket, Question::Lookup(lookup), io),
+            Call::Prove(account, asset) => return self.ask_for(ticket, Question::Proof(account, asset), io),
+            Call::State(cursor) => return self.ask_for(ticket, Question::State(cursor), io),
+            Call::Overview => {
+                return self.reply(ticket, Reply::Overview(Box::new(self.cluster.overview(now))));
+            }
+            Call::Ping => return self.reply(ticket, Reply::Connected(self.is_connected(now))),
+        };
+        self.admit(Job { ticket, task, arrived_at: now }, io);
+    }
+
+    /// The calls that have ended since this was last asked.
+    pub fn take_replies(&mut self) -> Vec<(Ticket, Result<Reply, Failure>)> {
+        std::mem::take(&mut self.replies)
+    }
+
+    /// The keys in force, once this gateway has learnt which of the first ones were revoked.
+    pub fn keyring(&self) -> Option<&Arc<Keyring>> {
+        self.keys.ring()
+    }
+
+    fn is_connected(&self, now: Time) -> bool {
+        self.cluster.is_connected(now) && self.keys.ring().is_some()
+    }
+
+    fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        self.replies.push((ticket, Ok(reply)));
+    }
+
+    fn fail(&mut self, ticket: Ticket, failure: Failure) {
+        *self.failures.entry(failure.code).or_default() += 1;
+        self.replies.push((ticket, Err(failure)));
+    }
+}
+
+impl<Ticket> Node for Gateway<Ticket> {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        let now = io.now();
+        match message {
+            Message::Log(LogMessage::Leading { term, committed }) => {
+                let is_new = self.cluster.hear_leader(from, term, committed, now);
+                if is_new {
+                    self.line.follow(from, io);
+                }
+            }
+            Message::Log(LogMessage::Committed { channel, number }) => {
+                if let Some(delay) = self.line.commit(channel, number, now) {
+                    self.admission.note_commit(delay);
+                }
+            }
+            Message::Resolve(ResolveMessage::Answers(answers)) => {
+                self.cluster.hear_resolver(now);
+                answers.iter().for_each(|answer| self.take_answer(answer, io));
+            }
+            Message::Resolve(ResolveMessage::Progress(progress)) => self.cluster.hear_progress(progress, now),
+            Message::Resolve(ResolveMessage::Found { id, seq, found }) => {
+                self.take_found(from, id, seq, found, io)
+            }
+            Message::Archive(ArchiveMessage::Holding(holding)) => {
+                self.cluster.hear_holding(from, holding, now)
+            }
+            Message::Archive(message) => self.take_archive_message(from, message, io),
+            Message::Settled(settled) => self.cluster.hear_settled(settled),
+            Message::Report(report) => self.cluster.hear_report(from, report, now),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        self.is_ready = self.is_connected(io.now());
+        self.refresh_keys(io);
+        let line_due = self.advance_line(io);
+        Ok(line_due.min(self.advance_asks(io)))
+    }
+
+    fn reconfigure(&mut self, topology: &Topology) {
+        self.cluster.topology = topology.clone();
+    }
+
+    fn report(&self) -> Report {
+        let mut report = Report { ready: self.is_ready, ..Report::default() }.with([
+            ("transactions_confirmed_total", self.confirmed),
+            ("recalls_total", self.recalls),
+            ("keys_version", self.keys.version()),
+        ]);
+        let failed =
+            self.failures.iter().map(|(code, &count)| (format!("failed_{}_total", code.name()), count));
+        report.metrics.extend(failed);
+        report.with(self.line.metrics()).with(self.admission.metrics())
+    }
+}

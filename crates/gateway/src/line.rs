@@ -1,0 +1,252 @@
+//! The gateway's line into the log: numbered bundles, sent again until they are answered.
+//!
+//! The log counts a channel's bundles once each and in order, so sending one again is always harmless, and
+//! a change of leader costs only time. `Committed` is a hint that saves resending; only an answer is proof.
+
+use std::{collections::VecDeque, time::Duration};
+
+use keelhaul_clearing::BrokerId;
+use keelhaul_protocol::{
+    Hash, Io, Message, NodeId, Role, Time,
+    api::REQUEST_TRANSACTIONS_MAX,
+    log::{Bundle, Channel, Command, LogIndex, LogMessage, Request},
+    resolve::{Read, ResolveMessage},
+};
+
+use crate::{Results, Submission, cluster::Cluster};
+
+/// A bundle is closed at this size, so that no entry holds up the log for long.
+const BUNDLE_BYTES: usize = 512 << 10;
+/// Many times what a commit or an answer takes. It doubles with each try in vain.
+const RETRY: Duration = Duration::from_millis(80);
+const RETRY_DOUBLINGS_MAX: u32 = 3;
+
+/// A call that must pass through the log.
+pub(crate) struct Job<Ticket> {
+    pub ticket: Ticket,
+    pub task: Task,
+    pub arrived_at: Time,
+}
+
+pub(crate) enum Task {
+    /// `recalled` holds the results of the request's first transactions, if those were applied before.
+    Submit {
+        submission: Submission,
+        recalled: Results,
+    },
+    SetKey(Hash, Option<BrokerId>),
+    /// It adds no request to its bundle. The read, if any, follows the bundle's answer.
+    Barrier(Option<Read>),
+}
+
+impl Task {
+    fn request(&self) -> Option<Request> {
+        match self {
+            Self::Submit { submission: Submission { stream, transactions, .. }, .. } => {
+                Some(Request::Submit { stream: stream.clone(), transactions: transactions.clone() })
+            }
+            Self::SetKey(hash, broker) => Some(Request::SetKey(*hash, *broker)),
+            Self::Barrier(_) => None,
+        }
+    }
+}
+
+struct Sent<Ticket> {
+    number: u64,
+    /// Empty once it is answered.
+    jobs: Vec<Job<Ticket>>,
+    sent_at: Time,
+}
+
+/// Fires when something has gone for too long without progress, and less often each time.
+#[derive(Default)]
+struct Timer {
+    due: Time,
+    firings: u32,
+}
+
+impl Timer {
+    fn restart(&mut self, now: Time) {
+        *self = Self { due: now + RETRY, firings: 0 };
+    }
+
+    fn fires(&mut self, now: Time) -> bool {
+        let is_due = now >= self.due;
+        if is_due {
+            self.firings += 1;
+            self.due = now + RETRY * (1 << self.firings.min(RETRY_DOUBLINGS_MAX));
+        }
+        is_due
+    }
+}
+
+pub(crate) struct Line<Ticket> {
+    gateway: NodeId,
+    period: Duration,
+    channel: Option<Channel>,
+    pub unsent: VecDeque<Job<Ticket>>,
+    /// Consecutive bundles, from the first that is unanswered.
+    sent: VecDeque<Sent<Ticket>>,
+    next_number: u64,
+    first_uncommitted: u64,
+    bundle_at: Time,
+    commit_timer: Timer,
+    answer_timer: Timer,
+    /// How far the log had come when answers were last asked for again.
+    repeated_at: LogIndex,
+    bundles: u64,
+    resends: u64,
+}
+
+impl<Ticket> Line<Ticket> {
+    pub fn new(gateway: NodeId, period: Duration) -> Self {
+        Self {
+            gateway,
+            period,
+            channel: None,
+            unsent: VecDeque::new(),
+            sent: VecDeque::new(),
+            next_number: 0,
+            first_uncommitted: 0,
+            bundle_at: Time::ZERO,
+            commit_timer: Timer::default(),
+            answer_timer: Timer::default(),
+            repeated_at: LogIndex(0),
+            bundles: 0,
+            resends: 0,
+        }
+    }
+
+    /// Bundles and proposes what is unsent, or says when it will.
+    pub fn propose(&mut self, leader: NodeId, committed: LogIndex, io: &mut dyn Io) -> Option<Time> {
+        let now = io.now();
+        if now < self.bundle_at {
+            return (!self.unsent.is_empty()).then_some(self.bundle_at);
+        }
+        while !self.unsent.is_empty() {
+            let open = || Channel { gateway: self.gateway, nonce: io.random(), opened: committed };
+            let channel = *self.channel.get_or_insert_with(open);
+            if self.sent.is_empty() {
+                self.answer_timer.restart(now);
+            }
+            if self.first_uncommitted == self.next_number {
+                self.commit_timer.restart(now);
+            }
+            let sent = Sent { number: self.next_number, jobs: self.take_bundle(), sent_at: now };
+            send(channel, &sent, leader, io);
+            self.sent.push_back(sent);
+            self.next_number += 1;
+            self.bundles += 1;
+            self.bundle_at = now + self.period;
+        }
+        None
+    }
+
+    fn take_bundle(&mut self) -> Vec<Job<Ticket>> {
+        let (mut count, mut bytes) = (0, 0);
+        let fitting = self.unsent.iter().take_while(|job| {
+            let has_room = count < REQUEST_TRANSACTIONS_MAX && bytes < BUNDLE_BYTES;
+            if let Task::Submit { submission, .. } = &job.task {
+                count += submission.transactions.len();
+                bytes += submission.transactions.bytes().len();
+            }
+            has_room
+        });
+        let fitting = fitting.count();
+        self.unsent.drain(..fitting).collect()
+    }
+
+    /// Proposes again every bundle that is not known to be committed.
+    fn resend(&mut self, leader: NodeId, io: &mut dyn Io) {
+        let Some(channel) = self.channel else { return };
+        for sent in self.sent.iter().skip_while(|sent| sent.number < self.first_uncommitted) {
+            send(channel, sent, leader, io);
+            self.resends += 1;
+        }
+    }
+
+    /// Starts afresh with a new leader.
+    pub fn follow(&mut self, leader: NodeId, io: &mut dyn Io) {
+        self.commit_timer.restart(io.now());
+        self.answer_timer.restart(io.now());
+        self.resend(leader, io);
+    }
+
+    /// Notes a commit, and says how long it took. One that is out of turn did not count.
+    pub fn commit(&mut self, channel: Channel, number: u64, now: Time) -> Option<Duration> {
+        let sent_at = self.find(channel, number)?.sent_at;
+        if number != self.first_uncommitted {
+            return None;
+        }
+        self.first_uncommitted += 1;
+        self.commit_timer.restart(now);
+        Some(now - sent_at)
+    }
+
+    fn find(&mut self, channel: Channel, number: u64) -> Option<&mut Sent<Ticket>> {
+        let place = number.checked_sub(self.sent.front()?.number)?;
+        self.sent.get_mut(place as usize).filter(|_| self.channel == Some(channel))
+    }
+
+    /// The jobs of a bundle that was answered, unless they were taken before.
+    pub fn take_answered(&mut self, channel: Channel, number: u64, now: Time) -> Vec<Job<Ticket>> {
+        let Some(sent) = self.find(channel, number) else { return Vec::new() };
+        let jobs = std::mem::take(&mut sent.jobs);
+        if self.first_uncommitted <= number {
+            self.first_uncommitted = number + 1;
+            self.commit_timer.restart(now);
+        }
+        while self.sent.pop_front_if(|sent| sent.jobs.is_empty()).is_some() {
+            self.answer_timer.restart(now);
+        }
+        jobs
+    }
+
+    /// Repeats whatever is overdue, and says when to look again.
+    pub fn retry(&mut self, cluster: &Cluster, io: &mut dyn Io) -> Option<Time> {
+        let (channel, leader, from) = (self.channel?, cluster.leader?, self.sent.front()?.number);
+        let now = io.now();
+        if self.answer_timer.fires(now) && from < self.first_uncommitted {
+            for resolver in cluster.topology.of(Role::Resolver) {
+                io.send(resolver, Message::Resolve(ResolveMessage::Repeat { channel, from }));
+            }
+            // A resolver has passed the place where the bundle should be. It was committed out of turn.
+            if self.answer_timer.firings > 1 && cluster.progress.index >= self.repeated_at {
+                self.first_uncommitted = from;
+                self.commit_timer.due = now;
+            }
+            self.repeated_at = leader.committed;
+        }
+        if self.first_uncommitted == self.next_number {
+            return Some(self.answer_timer.due);
+        }
+        if self.commit_timer.fires(now) {
+            self.resend(leader.id, io);
+        }
+        Some(self.answer_timer.due.min(self.commit_timer.due))
+    }
+
+    /// When the longest-waiting job in flight arrived.
+    pub fn oldest_arrival(&self) -> Option<Time> {
+        self.sent.front()?.jobs.first().map(|job| job.arrived_at)
+    }
+
+    /// Leaves the channel, and gives back all its jobs. Their bundles may still be committed.
+    pub fn abandon(&mut self) -> Vec<Job<Ticket>> {
+        (self.channel, self.next_number, self.first_uncommitted) = (None, 0, 0);
+        self.sent.drain(..).flat_map(|sent| sent.jobs).collect()
+    }
+
+    pub fn metrics(&self) -> [(&'static str, u64); 2] {
+        [("bundles_total", self.bundles), ("bundles_resent_total", self.resends)]
+    }
+}
+
+fn send<Ticket>(channel: Channel, sent: &Sent<Ticket>, leader: NodeId, io: &mut dyn Io) {
+    if sent.jobs.is_empty() {
+        return;
+    }
+    let requests = sent.jobs.iter().filter_map(|job| job.task.request()).collect();
+    let bundle = Bundle { channel, number: sent.number, requests };
+    io.send(leader, Message::Log(LogMessage::Propose(Command::Bundle(bundle))));
+}
