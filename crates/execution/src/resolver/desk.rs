@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Seq, View};
 use keelhaul_protocol::{
     Io, NodeId, Time,
     log::{Channel, LogIndex},
@@ -120,5 +120,9 @@ fn find(read: &Read, pipeline: &Pipeline) -> Found {
         Read::Accounts(accounts) => Found::Accounts(accounts.iter().map(holdings).collect()),
         Read::Stream(stream) => Found::Stream(pipeline.registry.stream_next(stream)),
         Read::Keys => Found::Keys(pipeline.registry.keys_version(), pipeline.registry.keys()),
+        Read::Carries(broker, ranges) => {
+            let is_carried = |id| pipeline.state.account(id).is_some_and(|account| account.broker == *broker);
+            Found::Carries(ranges.iter().map(|&(first, count)| first.range(count).any(is_carried)).collect())
+        }
     }
 }
