@@ -225,7 +225,7 @@ impl Log {
     fn load(&mut self, index: u64) -> io::Result<()> {
         let first = self.segment_of(index).expect("an entry that is not pruned is in a file");
         let segment = self.inspect(first)?;
-        self.loaded.retain(|other| other.first != first);
+        self.loaded.retain(|other| other.first != segment.first);
         self.loaded.push_front(segment);
         self.loaded.truncate(LOADED_SEGMENTS_MAX);
         Ok(())
@@ -238,8 +238,11 @@ impl Log {
             self.segments.range(first.index + 1..).next().map_or(self.last_index + 1, |(&next, _)| next);
         segment.slots.truncate(end.saturating_sub(first.index) as usize);
         // Beyond a lost header nothing can be found, so what is missing there is mended one by one.
-        let wanted = first.index.max(self.head.pruned.index + 1)..end.min(segment.end_index() + 1);
-        for index in wanted {
+        let start = first.index.max(self.head.pruned.index + 1);
+        if segment.end_index() < start && start < end {
+            return self.replace_segment(Position { index: start, ..first });
+        }
+        for index in start..end.min(segment.end_index() + 1) {
             match segment.slot(index).and_then(|slot| Some((slot.payload.as_ref()?, slot.worn))) {
                 Some((payload, true)) => segment.rewrite(&mut *self.disk, index, payload)?,
                 Some((_, false)) => {}
@@ -247,6 +250,17 @@ impl Log {
             }
         }
         Ok(segment)
+    }
+
+    /// Starts a file afresh after the pruned point, as no peer may have the entry whose header was lost.
+    fn replace_segment(&mut self, first: Position) -> io::Result<Segment> {
+        self.disk.write(&segment::name(first), 0, &[])?;
+        self.disk.sync(&segment::name(first))?;
+        self.segments.insert(first.index, first.term);
+        // If this is the last file, its length is not known until it is mended. Append to another.
+        self.last_segment_bytes = u64::MAX;
+        self.prune(first.index - 1)?;
+        self.inspect(first)
     }
 
     /// Appends entries of one term, with one write and one sync.

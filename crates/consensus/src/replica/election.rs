@@ -57,7 +57,7 @@ impl Replica {
                     self.stand_after(self.timers.timeout());
                 }
             }
-            MessageType::MsgRequestPreVote if granted => self.make_way(),
+            MessageType::MsgRequestPreVote if granted => self.make_way(from),
             _ if term != self.raft.term || term == self.election.resigned_term => {}
             MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot => {
                 self.follow(from)
@@ -115,9 +115,9 @@ impl Replica {
         self.stand_after(self.timers.timeout());
     }
 
-    /// Gives a rival that has our pre-vote the time to win.
-    fn make_way(&mut self) {
-        if self.raft.state == StateRole::PreCandidate {
+    /// Gives a rival that has our pre-vote the time to win. Of two that stand at once, the lower goes on.
+    fn make_way(&mut self, rival: Peer) {
+        if self.raft.state == StateRole::PreCandidate && rival < self.raft.id {
             self.raft.become_follower(self.raft.term, INVALID_ID);
         }
         let planned = self.election.stand_at;

@@ -1,5 +1,6 @@
 //! Damage on a disk is found, never served, and repaired from peers.
 
+use keelhaul_protocol::log::LogIndex;
 use keelhaul_storage::Disk;
 use rand::Rng;
 
@@ -50,6 +51,19 @@ fn a_stretch_of_lost_headers_is_refilled() {
     cluster.start(0);
     cluster.settle();
     assert!(cluster.metric(0, "log_repairs_total") > 0);
+}
+
+#[test]
+fn a_header_lost_among_pruned_entries_does_not_hide_those_after_it() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.load_for(200);
+    cluster.all().for_each(|index| cluster.prune(index, LogIndex(30)));
+    let name = &segments(&cluster, 0)[0];
+    cluster.disks[0].write(name, 0, &[0; 100]).unwrap();
+    cluster.until("the rest of its file was fetched", |cluster| cluster.metric(0, "log_repairs_total") > 0);
+    cluster.load_for(100);
+    cluster.start(0);
+    cluster.settle();
 }
 
 #[test]

@@ -118,6 +118,15 @@ fn no_storm_loses_or_changes_a_committed_entry_and_the_log_always_comes_back() {
 }
 
 #[test]
+fn storms_that_once_failed_pass() {
+    let header_lost_among_pruned_entries = 4406;
+    let rivals_making_way_for_each_other = 6744;
+    for seed in [header_lost_among_pruned_entries, rivals_making_way_for_each_other] {
+        Storm::new(seed).run();
+    }
+}
+
+#[test]
 fn a_seed_replays_its_storm() {
     assert_eq!(Storm::new(1).run().world.fingerprint(), Storm::new(1).run().world.fingerprint());
 }
