@@ -89,11 +89,6 @@ impl Batches {
         self.total_bytes.saturating_sub(self.published_bytes)
     }
 
-    /// The whole file of headers.
-    pub fn headers(&self) -> Extent {
-        Extent::whole(ArchiveFile::Headers, self.rooted().0 * SLOT_BYTES)
-    }
-
     /// Takes in the next entry of the log.
     pub fn take(&mut self, entry: &Entry, sealed: bool) {
         for submission in entry.submissions() {
@@ -224,6 +219,11 @@ impl Batches {
         self.published_bytes = batch.map_or(0, |batch| batch.total_bytes);
         Ok(())
     }
+}
+
+/// The file of headers, as far as a batch.
+pub(crate) fn headers_through(last: BatchNumber) -> Extent {
+    slots(BatchNumber(1), last.0)
 }
 
 fn slots(first: BatchNumber, count: u64) -> Extent {

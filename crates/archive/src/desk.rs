@@ -18,7 +18,7 @@ use keelhaul_protocol::{
 use crate::{
     Archive,
     files::{self, Extent, Fault},
-    repair, send,
+    mend, send,
 };
 
 const HOLD: Duration = Duration::from_secs(1);
@@ -164,7 +164,7 @@ impl Archive {
     ) -> Answer<ArchiveMessage> {
         let checkpoints = &mut self.store.checkpoints;
         let asked = checkpoints.all().find(|manifest| Some(manifest.position.index) == index);
-        if asked.is_none() && self.repair.is_copying() {
+        if asked.is_none() && self.repair.is_transferring() {
             return Ok(None);
         }
         let (manifest, page) = asked.map_or((&checkpoints.newest, 0), |manifest| (manifest, page));
@@ -187,7 +187,7 @@ impl Archive {
         let Some(extent) = extent.filter(|extent| offset < extent.end) else {
             return Ok((superseded && extent.is_none()).then(Bytes::new));
         };
-        let bytes = self.files.intact(Extent { offset, ..extent }, repair::STEP_BYTES)?;
+        let bytes = self.files.intact(Extent { offset, ..extent }, mend::STEP_BYTES)?;
         if bytes.is_empty() { Err(Fault::Damaged(file)) } else { Ok(Some(bytes.into())) }
     }
 

@@ -5,7 +5,8 @@
 //! headers (`batches`), and answers for the past (`desk`, `history`) until that may go (`retention`).
 //!
 //! Archives do not vote or agree on anything. Their files are pure functions of the log, alike to the
-//! byte, so one that lacks something stays silent about it and copies it from another (`repair`).
+//! byte, so one that lacks something stays silent about it and copies it from another (`repair`, `mend`,
+//! `transfer`).
 
 mod batches;
 mod checkpoint;
@@ -15,6 +16,7 @@ mod desk;
 mod files;
 mod history;
 mod intake;
+mod mend;
 mod peers;
 mod repair;
 mod retention;
@@ -22,12 +24,13 @@ mod segment;
 mod settings;
 mod split;
 mod store;
+mod transfer;
 
 use std::{io, time::Duration};
 
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    archive::{ArchiveFile, ArchiveMessage, Holding, Looked},
+    archive::{ArchiveMessage, Holding, Looked},
     log::LogMessage,
     settle::Settled,
 };
@@ -132,10 +135,10 @@ impl Archive {
             ArchiveMessage::Holding(holding) => self.peers.hear(from, holding, io.now()),
             ArchiveMessage::Manifest(bytes) => {
                 let turn = self.peers.others.iter().position(|&peer| peer == from).unwrap_or(0);
-                self.repair.receive_manifest(&self.store, &bytes, turn);
+                self.repair.receive_manifest(&self.store, &mut self.files, &bytes, turn)?;
             }
             ArchiveMessage::Records { file, bytes, .. } if bytes.is_empty() => {
-                self.give_up(file, from, io)?
+                self.repair.receive_gone(&mut self.store, &mut self.files, (from, file), io)?
             }
             ArchiveMessage::Records { file, offset, bytes } => {
                 self.repair.receive_records(&mut self.files, file, offset, &bytes)?;
@@ -147,22 +150,6 @@ impl Archive {
             | ArchiveMessage::WantManifest { .. }
             | ArchiveMessage::Lookup { .. } => self.desk.take(from, message, io.now()),
             _ => {}
-        }
-        Ok(())
-    }
-
-    /// Does as a peer did, which has let go of a file that this archive lacks.
-    fn give_up(&mut self, file: ArchiveFile, peer: NodeId, io: &mut dyn Io) -> Result<(), Fatal> {
-        match file {
-            _ if !self.repair.lacks(file) => {}
-            ArchiveFile::State(index) | ArchiveFile::Writes(index) => {
-                self.repair.want_checkpoint(peer, index, io)
-            }
-            ArchiveFile::History(index) if index >= self.store.checkpoints.newest.position.index => {
-                self.repair.want_checkpoint(peer, index, io);
-            }
-            ArchiveFile::History(index) => self.store.prune_through(&mut self.files, index)?,
-            ArchiveFile::Headers => {}
         }
         Ok(())
     }
@@ -206,7 +193,7 @@ impl Archive {
 
     /// Does a step towards the next checkpoint, and says whether another can follow at once.
     fn compact(&mut self, now: Time) -> Result<bool, Fatal> {
-        if self.repair.is_copying() {
+        if self.repair.is_transferring() {
             self.compaction = None;
         } else if self.compaction.is_none() {
             self.compaction = Compaction::begin_if_due(&mut self.store);
@@ -225,8 +212,9 @@ impl Archive {
     }
 
     /// Starts over from a peer's checkpoint, once all of it is here.
-    fn adopt_copy(&mut self, now: Time) -> Result<(), Fatal> {
-        if self.repair.complete_copy(&mut self.files)? {
+    fn adopt_transfer(&mut self, now: Time) -> Result<(), Fatal> {
+        if let Some(transfer) = self.repair.take_transfer() {
+            transfer.complete(&mut self.files)?;
             self.compaction = None;
             self.store = Store::open(&mut self.files, self.store.settings, now)?;
             self.repair.survey(&self.store, &mut self.files)?;
@@ -246,7 +234,7 @@ impl Node for Archive {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = io.now();
-        self.adopt_copy(now)?;
+        self.adopt_transfer(now)?;
         self.store.batches.finish_rooted(&mut self.files)?;
         self.chase_roots(io);
         let serving = self.serve(io)?;
@@ -268,7 +256,7 @@ impl Node for Archive {
     fn report(&self) -> Report {
         let (holding, checkpoint) = (self.holding(), &self.store.checkpoints.newest);
         let behind = self.peers.any(|peer| peer.stored.batch.0 > holding.stored.batch.0 + READY_LAG_BATCHES);
-        Report { ready: !behind && !self.repair.is_copying(), ..Report::default() }.with([
+        Report { ready: !behind && !self.repair.is_transferring(), ..Report::default() }.with([
             ("stored_index", holding.stored.index.0),
             ("stored_seq", holding.stored.seq.0),
             ("durable_index", holding.durable.0),

@@ -1,11 +1,8 @@
-//! Finding damage, and putting it right from peers.
+//! Finding damage, and having it put right from peers.
 //!
-//! There is one tool, the *mend*: walk along a file, step over each intact record, and fetch the others
-//! from a peer's identical copy. So three copies that are damaged in different places all recover. A file
-//! that is missing is mended from nothing, which is how an empty disk is filled. When what is needed is
-//! gone from the peers too, a later checkpoint of theirs is mended from nothing, and replaces it.
-//!
-//! Damage is found by any read, and by the *scrub*, which slowly reads everything, over and over.
+//! Damage is found by any read, and by the *scrub*, which slowly reads everything, over and over. Each
+//! damaged file gets a [`Mend`]. When what is needed is gone from the peers too, a [`Transfer`] brings a
+//! later checkpoint of theirs.
 
 use std::{collections::VecDeque, io, time::Duration};
 
@@ -18,69 +15,26 @@ use keelhaul_protocol::{
 use crate::{
     checkpoint::Manifest,
     files::{self, Extent, Files},
-    peers, send,
+    mend::{Mend, STEP_BYTES},
+    send,
     store::{FLOOR, Store},
+    transfer::Transfer,
 };
 
-/// How much of a file is checked in one step, or sent in one message.
-pub(crate) const STEP_BYTES: u64 = 1 << 20;
-/// How long a peer has to answer before the next is asked.
-const PATIENCE: Duration = Duration::from_millis(150);
-/// A copy of a checkpoint is given up after this many requests in a row go unanswered.
-const COPY_ATTEMPTS_MAX: usize = 20;
+/// After this many stalled transfers the history may be lost, and the archive goes on without waiting for it.
+const STALLS_MAX: usize = 3;
 /// With [`STEP_BYTES`], this reads 10 MiB a second.
 const SCRUB_PERIOD: Duration = Duration::from_millis(100);
 /// The rest between two scrubs, which keeps a small archive quiet.
 const SCRUB_REST: Duration = Duration::from_secs(5);
 
-struct Mend {
-    /// What is not known to be intact yet.
-    rest: Extent,
-    /// Until when an answer is awaited.
-    waiting_until: Option<Time>,
-    /// Picks the peer.
-    turn: usize,
-    /// Requests in a row that went unanswered.
-    failures: usize,
-}
-
-impl Mend {
-    fn new(rest: Extent, turn: usize) -> Self {
-        Self { rest, waiting_until: None, turn, failures: 0 }
-    }
-
-    /// Checks a little more, or asks for it. Says when to step again.
-    fn step(&mut self, files: &mut Files, peers: &[NodeId], io: &mut dyn Io) -> io::Result<Time> {
-        let now = io.now();
-        match self.waiting_until {
-            Some(until) if now < until => return Ok(until),
-            Some(_) => (self.turn, self.failures) = (self.turn + 1, self.failures + 1),
-            None => {}
-        }
-        let intact_bytes = files.intact(self.rest, STEP_BYTES)?.len() as u64;
-        self.rest.offset += intact_bytes;
-        self.waiting_until = (intact_bytes == 0 && !self.rest.is_empty()).then_some(now + PATIENCE);
-        if let Some(peer) = peers::in_turn(peers, self.turn).filter(|_| self.waiting_until.is_some()) {
-            send(io, peer, ArchiveMessage::WantRecords { file: self.rest.file, offset: self.rest.offset });
-        }
-        Ok(self.waiting_until.unwrap_or(now))
-    }
-
-    fn patch(&mut self, files: &mut Files, bytes: &[u8]) -> io::Result<()> {
-        files.write(self.rest.file, self.rest.offset, bytes)?;
-        files.sync(self.rest.file)?;
-        self.rest.offset += bytes.len() as u64;
-        (self.waiting_until, self.failures) = (None, 0);
-        Ok(())
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Repair {
     /// At most one for each file. The first is being worked on.
     mends: VecDeque<Mend>,
-    /// A peer's checkpoint on its way here. It goes before all mends.
-    copy: Option<(Manifest, Mend)>,
+    /// It goes before all mends.
+    transfer: Option<Transfer>,
+    stalls: usize,
     /// A manifest is welcome if it is later than this entry.
     wanted_beyond: Option<LogIndex>,
     unscrubbed: VecDeque<Extent>,
@@ -111,8 +65,8 @@ impl Repair {
         self.mends.len()
     }
 
-    pub fn is_copying(&self) -> bool {
-        self.copy.is_some()
+    pub fn is_transferring(&self) -> bool {
+        self.transfer.is_some()
     }
 
     /// Has a file mended, ahead of those that nobody has missed yet.
@@ -126,22 +80,51 @@ impl Repair {
 
     /// Asks a peer that no longer has what follows an entry for the checkpoint that covers it.
     pub fn want_checkpoint(&mut self, peer: NodeId, beyond: LogIndex, io: &mut dyn Io) {
-        if self.copy.is_none() {
+        if self.transfer.is_none() {
             self.wanted_beyond = Some(beyond);
             send(io, peer, ArchiveMessage::WantManifest { beyond });
         }
     }
 
-    /// Begins to copy a peer's checkpoint, if one is wanted.
-    pub fn receive_manifest(&mut self, store: &Store, bytes: &[u8], peer_turn: usize) {
-        let Ok(manifest) = postcard::from_bytes::<Manifest>(bytes) else { return };
-        let index = manifest.position.index;
-        let own = store.checkpoints.newest.position.index;
+    /// Begins a transfer, if one is wanted.
+    pub fn receive_manifest(
+        &mut self,
+        store: &Store,
+        files: &mut Files,
+        bytes: &[u8],
+        peer_turn: usize,
+    ) -> io::Result<()> {
+        let Ok(manifest) = postcard::from_bytes::<Manifest>(bytes) else { return Ok(()) };
+        let (index, own) = (manifest.position.index, store.checkpoints.newest.position.index);
         if self.wanted_beyond.take_if(|beyond| index > own.max(*beyond)).is_some() {
-            tracing::info!(index = index.0, "copying a peer's checkpoint");
-            let mend = Mend::new(manifest.state(), peer_turn);
-            self.copy = Some((manifest, mend));
+            tracing::info!(index = index.0, "fetching a peer's checkpoint");
+            self.transfer = Some(Transfer::new(manifest, self.stalls < STALLS_MAX, peer_turn, files)?);
         }
+        Ok(())
+    }
+
+    /// Does as a peer did, which has let go of a file.
+    pub fn receive_gone(
+        &mut self,
+        store: &mut Store,
+        files: &mut Files,
+        (peer, file): (NodeId, ArchiveFile),
+        io: &mut dyn Io,
+    ) -> io::Result<()> {
+        if let Some(transfer) = self.transfer.take_if(|transfer| !transfer.survives_without(file)) {
+            transfer.abandon(files)?;
+        }
+        match file {
+            _ if !self.lacks(file) => {}
+            ArchiveFile::History(index) if index < store.checkpoints.newest.position.index => {
+                store.prune_through(files, index)?;
+            }
+            ArchiveFile::State(index) | ArchiveFile::Writes(index) | ArchiveFile::History(index) => {
+                self.want_checkpoint(peer, index, io);
+            }
+            ArchiveFile::Headers => {}
+        }
+        Ok(())
     }
 
     pub fn receive_records(
@@ -151,7 +134,8 @@ impl Repair {
         offset: u64,
         bytes: &[u8],
     ) -> io::Result<()> {
-        let mut mends = self.copy.iter_mut().map(|(_, mend)| mend).chain(&mut self.mends);
+        let mut mends =
+            self.transfer.iter_mut().flat_map(|transfer| &mut transfer.mends).chain(&mut self.mends);
         if let Some(mend) = mends.find(|mend| (mend.rest.file, mend.rest.offset) == (file, offset)) {
             self.fetched_bytes += bytes.len() as u64;
             mend.patch(files, bytes)?;
@@ -159,17 +143,12 @@ impl Repair {
         Ok(())
     }
 
-    /// Ends a copy that has all its records by making it this archive's checkpoint. True if it did.
-    pub fn complete_copy(&mut self, files: &mut Files) -> io::Result<bool> {
-        let Some((manifest, mend)) = self.copy.take_if(|(_, mend)| mend.rest.is_empty()) else {
-            return Ok(false);
-        };
-        files.sync(mend.rest.file)?;
-        files.save(&manifest.name(), &manifest)?;
-        Ok(true)
+    /// Hands over a transfer of which everything has come.
+    pub fn take_transfer(&mut self) -> Option<Transfer> {
+        self.transfer.take_if(|transfer| transfer.mends.is_empty())
     }
 
-    /// Does a step of copying, mending or scrubbing, and says when to do the next.
+    /// Does a step of transferring, mending or scrubbing, and says when to do the next.
     pub fn step(
         &mut self,
         store: &Store,
@@ -177,11 +156,12 @@ impl Repair {
         peers: &[NodeId],
         io: &mut dyn Io,
     ) -> io::Result<Time> {
-        if let Some((_, mend)) = self.copy.take_if(|(_, mend)| mend.failures >= COPY_ATTEMPTS_MAX) {
-            files.disk.remove(&files::name(mend.rest.file))?;
+        if let Some(transfer) = self.transfer.take_if(|transfer| transfer.has_stalled()) {
+            self.stalls += 1;
+            transfer.abandon(files)?;
         }
-        if let Some((_, mend)) = &mut self.copy {
-            return mend.step(files, peers, io);
+        if let Some(transfer) = &mut self.transfer {
+            return transfer.step(files, peers, io);
         }
         let scrub_due = self.scrub(store, files, io.now())?;
         let Some(mend) = self.mends.front_mut() else { return Ok(scrub_due) };

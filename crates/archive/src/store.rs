@@ -16,7 +16,7 @@ use keelhaul_registry::{Admitted, Registry};
 
 use crate::{
     Settings,
-    batches::Batches,
+    batches::{self, Batches},
     checkpoint::{Checkpoints, Manifest},
     files::{self, Extent, Files},
     segment::{Change, Entry, Segment, Tail},
@@ -124,7 +124,10 @@ impl Store {
         let writes = self.segments().filter(move |segment| segment.start.index >= writes_floor);
         let states = self.checkpoints.all().map(Manifest::state);
         let history = self.segments().rev().map(Segment::history);
-        states.chain(writes.map(|segment| segment.changes(0))).chain([self.batches.headers()]).chain(history)
+        states
+            .chain(writes.map(|segment| segment.changes(0)))
+            .chain([batches::headers_through(self.batches.rooted())])
+            .chain(history)
     }
 
     /// The whole of a file, if it should be on the disk.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use keelhaul_archive::Settings;
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_protocol::{Role, settle::Settled};
-use keelhaul_simulator::Weather;
-use keelhaul_storage::Disk;
+use keelhaul_simulator::{Fate, Weather};
+use keelhaul_storage::{Disk, DiskImage};
 use rand::Rng;
 
 use crate::{
@@ -16,6 +16,8 @@ use crate::{
 
 /// Long enough for the scrub to come round.
 const SCRUB: Duration = Duration::from_secs(6);
+/// Seeds that have found bugs.
+const ONCE_FAILED: [u64; 2] = [837, 1003];
 
 fn contents(rig: &Rig, index: usize, prefix: &str) -> Vec<(String, Vec<u8>)> {
     let mut disk = rig.disks[index].clone();
@@ -43,15 +45,17 @@ fn an_empty_disk_is_filled_from_peers_and_releases_nothing_until_then() {
     rig.disks[0].wipe();
     rig.start(archive(0));
     rig.world.set_filter(|_, _, message| match format!("{message:?}") {
-        text if text.contains("WantRecords { file: History") => keelhaul_simulator::Fate::Drop,
-        _ => keelhaul_simulator::Fate::Pass,
+        text if text.contains("WantRecords { file: History") => Fate::Drop,
+        _ => Fate::Pass,
     });
     rig.world.run_for(Duration::from_secs(2));
+    assert_eq!(rig.metric(0, "stored_index"), 0, "it waits a while for the history");
+    rig.world.run_for(Duration::from_secs(10));
     rig.post(&Settled { finalized: rig.position().seq, ..Settled::default() });
     assert_eq!(rig.metric(0, "stored_index"), 800);
     assert_eq!((rig.read_history(0, Seq(1), 1), rig.recall(0, 0, 1, 1), rig.released(0)), (None, None, None));
 
-    rig.world.set_filter(|_, _, _| keelhaul_simulator::Fate::Pass);
+    rig.world.set_filter(|_, _, _| Fate::Pass);
     rig.settle();
     rig.examine(0).unwrap();
     assert!(contents(&rig, 0, "history") == contents(&rig, 1, "history"));
@@ -94,7 +98,7 @@ fn a_failed_fsync_or_a_full_disk_stops_the_archive() {
 }
 
 /// Only archive 0 loses its whole disk, since no design survives the loss of every copy.
-fn strike(rig: &mut Rig, old: &keelhaul_storage::DiskImage) {
+fn strike(rig: &mut Rig, old: &DiskImage) {
     let (victim, seed) = (rig.world.rng().random_range(0..3), rig.world.rng().random());
     let disk = rig.disks[usize::from(victim)].clone();
     match rig.world.rng().random_range(0..8) {
@@ -133,10 +137,12 @@ fn question(rig: &mut Rig) {
     }
 }
 
-/// `KEELHAUL_SEEDS=1000` runs more.
+/// `ARCHIVE_SEEDS=500..900` runs others.
 #[test]
 fn random_faults_cost_time_but_never_an_answer() {
-    for seed in 0..std::env::var("KEELHAUL_SEEDS").map_or(25, |seeds| seeds.parse().unwrap()) {
+    let seeds = std::env::var("ARCHIVE_SEEDS").unwrap_or("0..25".to_owned());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(ONCE_FAILED) {
         println!("seed {seed}");
         let mut rig = Rig::new(seed, 1000, Settings { compaction_bytes: 8 << 10, ..Settings::small() });
         rig.world.set_weather(Weather::ROUGH);
