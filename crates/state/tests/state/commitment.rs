@@ -1,0 +1,205 @@
+//! Slots, roots and proofs under arbitrary writes: sparse ids, and accounts that grow wide and shrink again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keelhaul_clearing::{
+    Account, AccountId, Amount, AssetId, BrokerId, Date, PARTITIONS, RuleId, Shard, View, Write,
+};
+use keelhaul_rules::Module;
+use keelhaul_state::{BalanceProof, Commitment, Hash, Serial, State, state_root};
+use proptest::{prelude::*, sample::Index};
+
+/// Neighbours in one family, one page, one partition and one shard, and ids far apart.
+const ACCOUNTS: [u32; 10] = [0, 1, 2, 5, 16, 48, 4097, 1 << 22, 1 << 31, u32::MAX];
+
+fn account() -> impl Strategy<Value = AccountId> {
+    prop_oneof![Just(1), prop::sample::select(&ACCOUNTS[..])].prop_map(AccountId)
+}
+
+fn asset() -> impl Strategy<Value = AssetId> {
+    prop_oneof![2 => 0..6u32, 12 => 0..150u32, 1 => (0..32).prop_map(|bits| u32::MAX >> bits)]
+        .prop_map(AssetId)
+}
+
+/// The writes of one batch. Some batches mostly fill balances, and others mostly empty them.
+fn batch() -> impl Strategy<Value = Vec<Write>> {
+    let write = |filling_percent| {
+        let amount =
+            (0..100u64).prop_map(move |roll| Amount(if roll < filling_percent { roll + 1 } else { 0 }));
+        prop_oneof![
+            40 => (account(), asset(), amount).prop_map(|(account, asset, amount)| Write::Balance { account, asset, amount }),
+            2 => asset().prop_map(|asset| Write::Credit { first: AccountId(0), count: 3, asset, amount: Amount(1) }),
+            1 => (account(), any::<bool>()).prop_map(|(first, frozen)| open(first, frozen)),
+            2 => (account(), (0..3u16).prop_map(BrokerId), any::<bool>())
+                .prop_map(|(account, broker, allowed)| Write::Authority { account, broker, allowed }),
+            1 => (1..200u32, any::<u8>()).prop_map(|(rule, byte)| install(rule, byte)),
+        ]
+    };
+    let sized = move |filling_percent, most| prop::collection::vec(write(filling_percent), 0..most);
+    prop_oneof![sized(95, 600), sized(5, 600), sized(50, 4)]
+}
+
+fn batches() -> impl Strategy<Value = Vec<Vec<Write>>> {
+    prop::collection::vec(batch(), 1..10)
+}
+
+fn open(first: AccountId, frozen: bool) -> Write {
+    Write::Accounts { first, count: 1, record: Account { frozen, ..Account::default() } }
+}
+
+fn install(rule: u32, byte: u8) -> Write {
+    Write::Rule { rule: RuleId(rule), module: Box::new(Module(vec![byte].into())) }
+}
+
+/// The state divided into shards, each with its commitment.
+struct Shards(Vec<(State, Commitment)>);
+
+impl Shards {
+    fn new(count: u16) -> Self {
+        let shards = (0..count).map(|index| Shard { index, count });
+        let mut shards = Self(shards.map(|shard| (State::genesis(shard), Commitment::new(shard))).collect());
+        shards.apply(&ACCOUNTS.map(|account| open(AccountId(account), false)));
+        shards
+    }
+
+    fn apply(&mut self, writes: &[Write]) {
+        for (state, commitment) in &mut self.0 {
+            writes.iter().for_each(|write| state.apply(write));
+            writes.iter().for_each(|write| commitment.touch(write));
+        }
+    }
+
+    /// Gives every shard one slice of work, and says whether all have finished.
+    fn update(&mut self, budget: usize) -> bool {
+        self.0.iter_mut().fold(true, |done, (state, commitment)| commitment.update(state, budget) & done)
+    }
+
+    fn roots(&mut self, budget: usize) -> (Vec<Hash>, Hash) {
+        while !self.update(budget) {}
+        let mut partitions = vec![Hash::default(); PARTITIONS.into()];
+        for (state, commitment) in &self.0 {
+            for (partition, root) in state.shard().partitions().zip(commitment.partition_roots()) {
+                partitions[usize::from(partition)] = root;
+            }
+        }
+        (partitions, self.0[0].1.catalog_root())
+    }
+
+    fn root(&mut self, budget: usize) -> Hash {
+        let (partitions, catalog) = self.roots(budget);
+        state_root(&partitions, &catalog)
+    }
+
+    fn prove(&mut self, account: AccountId, asset: AssetId) -> BalanceProof {
+        let (partitions, catalog) = self.roots(usize::MAX);
+        let (state, commitment) = &self.0[usize::from(Shard::of(account, self.0.len() as u16).index)];
+        BalanceProof::new(commitment.prove(state, account, asset), &partitions, catalog)
+    }
+}
+
+/// The balances above 0 that writes leave, worked out in the plainest way.
+fn model(batches: &[Vec<Write>]) -> BTreeMap<(AccountId, AssetId), Amount> {
+    let mut balances = BTreeMap::new();
+    for write in batches.iter().flatten() {
+        match *write {
+            Write::Balance { account, asset, amount } => drop(balances.insert((account, asset), amount)),
+            Write::Credit { first, count, asset, amount } => {
+                first
+                    .range(count)
+                    .for_each(|account| balances.entry((account, asset)).or_default().0 += amount.0);
+            }
+            _ => {}
+        }
+    }
+    balances.retain(|_, amount| amount.0 > 0);
+    balances
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(96))]
+
+    #[test]
+    fn slots_hold_what_a_plain_map_would(batches in batches()) {
+        let mut whole = Shards::new(1);
+        whole.apply(&batches.concat());
+        let (state, expected) = (&whole.0[0].0, model(&batches));
+        prop_assert!(state.balances().map(|(account, asset, amount)| ((account, asset), amount)).eq(expected.clone()));
+        for key in ACCOUNTS.into_iter().flat_map(|account| (0..150).map(move |asset| (AccountId(account), AssetId(asset)))) {
+            prop_assert_eq!(state.balance(key.0, key.1), expected.get(&key).copied().unwrap_or_default());
+        }
+    }
+
+    #[test]
+    fn the_incremental_root_of_any_shards_equals_one_from_scratch(batches in batches(), count in 1..6u16, budget in 1..5usize) {
+        let (mut shards, mut whole) = (Shards::new(count), Shards::new(1));
+        for batch in &batches {
+            // The second half is written while the first is only partly hashed.
+            let (early, late) = batch.split_at(batch.len() / 2);
+            shards.apply(early);
+            shards.update(budget);
+            shards.apply(late);
+            whole.apply(batch);
+            prop_assert_eq!(shards.root(budget), Serial::resume(whole.0[0].0.clone()).root());
+        }
+    }
+
+    #[test]
+    fn any_balance_is_proved_also_if_0_or_of_no_account(batches in batches(), assets in prop::collection::vec(asset(), 3)) {
+        let (mut shards, expected) = (Shards::new(3), model(&batches));
+        let root = batches.iter().fold(Hash::default(), |_, batch| {
+            shards.apply(batch);
+            shards.root(usize::MAX)
+        });
+        for account in ACCOUNTS.into_iter().chain([3, 6, 32, 1 << 30]).map(AccountId) {
+            for &asset in &assets {
+                let proof = shards.prove(account, asset);
+                prop_assert_eq!(proof.verify(&root), Some(expected.get(&(account, asset)).copied().unwrap_or_default()));
+                prop_assert_eq!((proof.account(), proof.asset()), (account, asset));
+                prop_assert_eq!(proof.is_open(), ACCOUNTS.contains(&account.0));
+            }
+        }
+    }
+
+    /// A change to the ids may give another true proof, as one bucket shows several balances. No other passes.
+    #[test]
+    fn a_changed_proof_is_rejected(batch in batch(), account in account(), asset in asset(), place: Index) {
+        let mut whole = Shards::new(1);
+        whole.apply(&batch);
+        let (root, proof) = (whole.root(usize::MAX), whole.prove(account, asset));
+        let bytes = postcard::to_stdvec(&proof).unwrap();
+        let places = (0..12).chain((place.index(7)..bytes.len()).step_by(7));
+        for (place, bit) in places.zip((place.index(8)..).map(|count| count % 8)) {
+            let mut bytes = bytes.clone();
+            bytes[place] ^= 1 << bit;
+            let Ok(changed) = postcard::from_bytes::<BalanceProof>(&bytes) else { continue };
+            if changed.verify(&root).is_some() {
+                prop_assert_eq!(&changed, &whole.prove(changed.account(), changed.asset()));
+            }
+        }
+    }
+}
+
+#[test]
+fn every_kind_of_write_changes_the_root() {
+    let (account, asset) = (AccountId(1), AssetId(0));
+    let record = Account { frozen: true, class: 1, broker: BrokerId(0) };
+    let writes = [
+        open(AccountId(3), false),
+        open(account, true),
+        Write::Accounts { first: account, count: 1, record },
+        Write::Accounts { first: account, count: 1, record: Account { broker: BrokerId(1), ..record } },
+        Write::Authority { account, broker: BrokerId(0), allowed: true },
+        Write::Authority { account, broker: BrokerId(1), allowed: true },
+        Write::Balance { account, asset, amount: Amount(1) },
+        Write::Credit { first: account, count: 1, asset, amount: Amount(1) },
+        Write::Date(Date(1)),
+        install(1, 0),
+        install(1, 1),
+    ];
+    let mut whole = Shards::new(1);
+    let mut seen = BTreeSet::from([whole.root(1)]);
+    for write in writes {
+        whole.apply(std::slice::from_ref(&write));
+        assert!(seen.insert(whole.root(1)), "{write:?}");
+    }
+}
