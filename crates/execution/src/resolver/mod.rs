@@ -51,11 +51,18 @@ pub struct Settings {
     pub chunk_cost_min: u64,
     /// Its size when they are all busy.
     pub chunk_cost_max: u64,
+    /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind.
+    pub shelf_bytes: usize,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { speculation_cost_min: 2_000, chunk_cost_min: 10_000_000, chunk_cost_max: 90_000_000 }
+        Self {
+            speculation_cost_min: 2_000,
+            chunk_cost_min: 10_000_000,
+            chunk_cost_max: 90_000_000,
+            shelf_bytes: 32 << 20,
+        }
     }
 }
 
@@ -63,6 +70,7 @@ impl Default for Settings {
 pub struct Resolver {
     id: NodeId,
     topology: Topology,
+    settings: Settings,
     readiness: Readiness,
     rhythm: Rhythm,
     follower: Follower,
@@ -82,6 +90,7 @@ impl Resolver {
         Self {
             id,
             topology: topology.clone(),
+            settings,
             readiness: Readiness::Loading(Loader::new(Shard::WHOLE, archives)),
             rhythm: Rhythm::new(),
             follower: Follower::new(Rotation::new(topology, Role::Sequencer, 0)),

@@ -11,8 +11,6 @@ use keelhaul_protocol::{
     log::{Command, LogIndex, Request},
 };
 
-/// Kept even when safe, for a reader that is a moment behind.
-const KEPT_BYTES: usize = 32 << 20;
 /// With this much that no archive has safe, the resolver stops and gateways come to refuse.
 const FULL_BYTES: usize = 256 << 20;
 const REPLY_BYTES_MAX: usize = 1 << 20;
@@ -65,9 +63,9 @@ impl Shelf {
     }
 
     /// Drops what is safe on the archives that can be heard: on all of them, or on one if room is short.
-    pub fn trim(&mut self, durable: impl Iterator<Item = LogIndex>) {
+    pub fn trim(&mut self, durable: impl Iterator<Item = LogIndex>, kept_bytes: usize) {
         let safe = if self.bytes > FULL_BYTES / 2 { durable.max() } else { durable.min() };
-        while self.bytes > KEPT_BYTES
+        while self.bytes > kept_bytes
             && let Some((block, bytes)) = self.blocks.pop_front_if(|(block, _)| Some(block.index) <= safe)
         {
             self.after = block.index;

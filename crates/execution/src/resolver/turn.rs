@@ -97,7 +97,8 @@ impl Resolver {
     fn beat(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.dispatcher.roster.review(now);
-        self.shelf.trim(self.copier.archives(now).map(|(_, holding)| holding.durable));
+        self.shelf
+            .trim(self.copier.archives(now).map(|(_, holding)| holding.durable), self.settings.shelf_bytes);
         self.review_readiness(now);
         if let Some(term) = self.duty.term() {
             self.dispatcher.roster.rehome_orphans(io);

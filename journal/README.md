@@ -1,0 +1,38 @@
+# The journal
+
+One file for each key decision: the problem, how we knew, what we tried, the numbers, the wrong guesses, the choice.
+
+## The main job
+
+A broker submits transfers and trades, and gets each one's durable, final result.
+
+**The target.** At the market close, 80,000 transactions a second over 3,000,000 accounts, the slowest 1% wait at most
+50 ms, and nobody waits over 200 ms, also while a machine fails. After that comes the highest rate at which the wait
+stays within 200 ms. [docs/performance.md](../docs/performance.md) lists every target with what was measured.
+
+## What we took from Block-STM
+
+Block-STM (Gelashvili and others, 2022) runs an ordered block on many threads of one machine.
+
+- **Taken: a preset order is a help.** There is one right answer, the serial one, so work may be repeated or thrown
+  away freely and checked against a serial oracle.
+- **Taken: multi-version reads.** A transaction reads the newest version written below its own number.
+- **Taken: validate the read set, and re-run only what failed.**
+- **Taken, from Aptos's later aggregators and deferred objects: a hot counter is a delta with a bound,** not a read and
+  a write. Our legs are guarded deltas, and `holds` is a predicate that survives any change that leaves its answer alone.
+- **Left: the collaborative scheduler and its ESTIMATE marks.** They assume that waiting for a neighbour costs a cache
+  miss. Here it costs 2 ms, so a chain of 500 would take a second. We repair a stale read in one place, in order.
+- **Left: blocks as barriers.** The log streams through, and nothing waits for the slowest member of a block.
+
+## What we took from optimistic rollups
+
+From the OP Stack's derivation specification and batcher, and Arbitrum Nitro's batch poster and inbox:
+
+- **Taken: state is a pure function of posted data.** There is no genesis file, so the base ledger alone rebuilds everything.
+- **Taken: stages.** Their unsafe, safe and finalized heads are our `executed`, `published` and `final`.
+- **Taken: a poster that remembers nothing,** and works out its next step from the chain.
+- **Taken: an append names what it follows,** so a repeat or a deposed poster is rejected by the ledger itself.
+- **Taken: one byte stream cut into frames,** since a batch may be larger than an entry.
+- **Changed: roots go ahead of data.** A rollup posts data first and roots later. Our traffic outruns the ledger more than
+  tenfold at the peak, so headers jump the queue and bind the venue at once.
+- **Left: interactive fraud proofs.** A referee that re-executes is enough where the referee is not a contract.
