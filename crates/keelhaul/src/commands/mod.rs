@@ -4,7 +4,9 @@ mod init;
 mod node;
 mod reap;
 mod replay;
+mod rule;
 mod up;
+mod workload;
 
 use std::process::ExitCode;
 
@@ -15,6 +17,8 @@ use crate::conclude;
 pub enum Command {
     Up(up::Args),
     Replay(replay::Args),
+    Workload(Box<workload::Args>),
+    Rule(rule::Args),
     Init(init::Args),
     Node(node::Args),
     Reap(reap::Args),
@@ -26,6 +30,8 @@ impl Command {
         match self {
             Self::Up(args) => conclude(up::run(args)),
             Self::Replay(args) => conclude(replay::run(args)),
+            Self::Workload(args) => conclude(workload::run(*args)),
+            Self::Rule(args) => conclude(rule::run(args)),
             Self::Init(args) => conclude(init::run(args)),
             Self::Node(args) => conclude(node::run(args)),
             Self::Reap(args) => conclude(reap::run(args)),

@@ -74,7 +74,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     if let Some(id) = args.install {
         let operation = Operation::InstallRule { rule: RuleId(id), module: Box::new(Module(wasm.into())) };
-        return Ok(files::write_transaction(&mut io::stdout(), &Transaction { by: BrokerId::VENUE, operation })?);
+        return Ok(files::write_transaction(
+            &mut io::stdout(),
+            &Transaction { by: BrokerId::VENUE, operation },
+        )?);
     }
     println!("a valid rule of {} bytes", wasm.len());
     call(&wasm, &args)
