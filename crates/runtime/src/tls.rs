@@ -24,9 +24,10 @@ pub struct Tls {
 
 impl Tls {
     /// Reads three PEM texts, and checks that they belong together and to the node `id`.
+    /// The first may name several authorities.
     pub fn new(id: NodeId, authority: &str, certificate: &str, key: &str) -> io::Result<Self> {
         let mut roots = RootCertStore::empty();
-        roots.add(decode(authority, "the authority's certificate")?).map_err(invalid)?;
+        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(authority.as_bytes()).flatten());
         let roots = Arc::new(roots);
         let certificate: CertificateDer = decode(certificate, "the certificate")?;
         let key: PrivateKeyDer = decode(key, "the key")?;

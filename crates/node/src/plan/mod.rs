@@ -5,6 +5,8 @@
 
 mod authority;
 mod machines;
+#[cfg(test)]
+mod tests;
 mod tuning;
 
 use std::{

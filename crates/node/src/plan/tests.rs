@@ -1,0 +1,128 @@
+//! `init`, and the files that it writes.
+
+use std::fs;
+
+use tempfile::TempDir;
+
+use super::*;
+
+const MACHINES: &str = "
+    seq[1-3].example.com  sequencer   # with their own disks
+    exec[08-11]           executor
+    10.0.0.[1-2]          poster, resolver, gateway
+    fd00::7               archive*3 ledger
+";
+
+fn try_init(dir: &TempDir, machines: &str, settings: &[&str]) -> Result<Plan, String> {
+    let list = dir.path().join("machines.txt");
+    fs::write(&list, machines).unwrap();
+    let tuning = Tuning { settings: settings.iter().map(|&text| text.into()).collect(), ..Tuning::default() };
+    init(&list, dir.path(), 7400, &tuning).map_err(|error| format!("{error:#}"))
+}
+
+fn read(plan: &Plan, name: &str) -> Config {
+    Config::read(&plan.config_path(name.parse().unwrap())).unwrap()
+}
+
+fn address(config: &Config, name: &str) -> String {
+    config.nodes[&name.parse().unwrap()].clone()
+}
+
+#[test]
+fn a_list_of_machines_becomes_a_file_for_each_node() {
+    let dir = TempDir::new().unwrap();
+    let plan = try_init(&dir, MACHINES, &["sequencer.election_ms=500"]).unwrap();
+    let config = read(&plan, "sequencer-2");
+    assert_eq!((config.nodes.len(), config.shards), (17, 2));
+    assert_eq!(address(&config, "executor-1"), "exec09:7401");
+    assert_eq!(address(&config, "archive-2"), "[fd00::7]:7405");
+    assert_eq!(config.settings["election_ms"].as_integer(), Some(500));
+    assert!(config.tls.is_some());
+
+    let manifest = Manifest::read(&plan.manifest_path()).unwrap();
+    assert_eq!(manifest.gateways, ["https://10.0.0.1:7400", "https://10.0.0.2:7400"]);
+    assert_eq!(manifest.keys.len(), 201);
+}
+
+#[test]
+fn no_node_is_given_an_api_key_or_the_authoritys_key() {
+    let dir = TempDir::new().unwrap();
+    let plan = try_init(&dir, MACHINES, &[]).unwrap();
+    for &id in plan.members.keys() {
+        let text = fs::read_to_string(plan.config_path(id)).unwrap();
+        assert!(plan.keys.values().chain([&plan.authority.key]).all(|secret| !text.contains(secret)));
+    }
+    assert_eq!(read(&plan, "gateway-0").key_hashes.len(), 201);
+}
+
+#[test]
+fn a_changed_list_keeps_the_secrets_and_the_names_of_those_that_stay() {
+    let dir = TempDir::new().unwrap();
+    let before = try_init(&dir, MACHINES, &[]).unwrap();
+    let old = read(&before, "executor-3");
+    let changed = MACHINES.replace("exec[08-11]", "exec[09-11]").replace("seq[1-3]", "seq[2-4]");
+    let after = try_init(&dir, &changed, &[]).unwrap();
+
+    let new = read(&after, "executor-3");
+    assert!(Config { nodes: old.nodes.clone(), ..new.clone() } == old);
+    assert_eq!(after.keys, before.keys);
+    assert_eq!(address(&new, "sequencer-0"), "seq4.example.com:7401");
+    assert_eq!(address(&new, "sequencer-1"), address(&old, "sequencer-1"));
+    assert!(!after.config_path("executor-0".parse().unwrap()).exists());
+}
+
+#[test]
+fn a_wrong_list_is_explained_and_changes_nothing() {
+    let dir = TempDir::new().unwrap();
+    let path = try_init(&dir, MACHINES, &[]).unwrap().config_path("gateway-0".parse().unwrap());
+    let written = fs::read(&path).unwrap();
+    for (right, wrong, explanation) in [
+        ("executor", "exector", "line 3: `exector` is not a role"),
+        ("executor", "", "line 3: `exec[08-11]` needs at least one role"),
+        ("executor", "executor*999", "over 1024 nodes"),
+        ("[08-11]", "[11-08]", "write the range"),
+        ("fd00::7", "big:80", "not a host name"),
+        ("resolver,", "", "at least one resolver"),
+        ("[1-3]", "[1-5]", "has 3 sequencers, not 5"),
+        ("[08-11]", "08", "shard 1 of 2 has no executor"),
+    ] {
+        let error = try_init(&dir, &MACHINES.replace(right, wrong), &[]).err().unwrap();
+        assert!(error.contains(explanation), "{error}");
+    }
+    for (setting, explanation) in [
+        ("sequencer.electon_ms=5", "electon_ms"),
+        ("sequencer.election_ms=soon", "election_ms"),
+        ("poster.speed=9", "no setting `speed`"),
+        ("speed=9", "role.key=value"),
+    ] {
+        let error = try_init(&dir, MACHINES, &[setting]).err().unwrap();
+        assert!(error.contains(explanation), "{error}");
+    }
+    assert_eq!(fs::read(&path).unwrap(), written);
+}
+
+#[test]
+fn a_wrong_configuration_is_explained_without_quoting_a_secret() {
+    let dir = TempDir::new().unwrap();
+    let plan = try_init(&dir, MACHINES, &[]).unwrap();
+    let config = read(&plan, "executor-0");
+    let text = |config: Config| toml::to_string(&config).unwrap();
+    let good = text(config.clone());
+    for (wrong, explanation) in [
+        (good.replace("secret = \"", "secret = "), "line 5"),
+        (good.replace("shards", "shard"), "unknown field `shard`"),
+        (good.replace("secret = \"", "secret = \"00"), "64 hexadecimal digits"),
+        (good.replace("exec09:7401", "exec09"), "not host:port"),
+        (good.replace("exec09", "exec10"), "both have the address"),
+        (good.replace("name = \"executor-0", "name = \"executor-9"), "not listed"),
+        (text(Config { tls: None, ..config.clone() }), "[tls] is required"),
+        (text(Config { tls: read(&plan, "executor-1").tls, ..config.clone() }), "not executor-0's"),
+        (
+            good.replace(&plan.authority.certificate, &Credential::authority().unwrap().certificate),
+            "[tls] cannot be used",
+        ),
+    ] {
+        let error = format!("{:#}", Config::parse(&wrong).err().unwrap());
+        assert!(error.contains(explanation) && !error.contains(&plan.secret), "{error}");
+    }
+}
