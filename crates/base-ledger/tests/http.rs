@@ -34,7 +34,9 @@ async fn start(slot: Duration) -> Vec<String> {
         });
         let public = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(format!("http://{}", public.local_addr().unwrap()));
-        tokio::spawn(axum::serve(public, http::router(handle, TOKEN)).into_future());
+        tokio::spawn(
+            axum::serve(public, http::router(handle, blake3::hash(TOKEN.as_bytes()).into())).into_future(),
+        );
     }
     urls
 }

@@ -39,8 +39,8 @@ struct Server {
 type Shared = State<Arc<Server>>;
 type Answered = Result<Response, Failure>;
 
-/// The public API of one replica. Whoever shows `token` speaks as the venue.
-pub fn router(ledger: Handle<Ledger>, token: &str) -> Router {
+/// The public API of one replica. Whoever shows the token with this BLAKE3 hash speaks as the venue.
+pub fn router(ledger: Handle<Ledger>, token_hash: keelhaul_protocol::Hash) -> Router {
     let public_turns = Semaphore::new(PUBLIC_REQUESTS_MAX);
     Router::new()
         .route(HEAD_PATH, get(head))
@@ -49,7 +49,7 @@ pub fn router(ledger: Handle<Ledger>, token: &str) -> Router {
         .route(APPEND_PATH, post(append))
         .route(REWRITE_PATH, post(rewrite))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
-        .with_state(Arc::new(Server { ledger, token: blake3::hash(token.as_bytes()), public_turns }))
+        .with_state(Arc::new(Server { ledger, token: token_hash.into(), public_turns }))
 }
 
 async fn head(server: Shared) -> Answered {

@@ -172,7 +172,12 @@ impl Plan {
                 certificate: credential.certificate.clone(),
                 key: credential.key.clone(),
             }),
-            key_hashes: self.keys.iter().filter(|_| id.role == Role::Gateway).map(hashed).collect(),
+            key_hashes: self
+                .keys
+                .iter()
+                .filter(|&(&broker, _)| checks_key(id.role, BrokerId(broker)))
+                .map(hashed)
+                .collect(),
         }
     }
 
@@ -220,6 +225,11 @@ impl Plan {
         }
         write_private(&self.manifest_path(), &serde_json::to_string_pretty(manifest)?)
     }
+}
+
+/// Gateways know every broker, and the base ledger knows only the venue.
+fn checks_key(role: Role, broker: BrokerId) -> bool {
+    role == Role::Gateway || (role == Role::Ledger && broker == BrokerId::VENUE)
 }
 
 /// How many of these nodes have a role.
