@@ -12,8 +12,9 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use keelhaul_protocol::ledger::{
-    Answer, Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite,
+use keelhaul_protocol::{
+    Hash,
+    ledger::{Answer, Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite},
 };
 use keelhaul_runtime::Handle;
 use serde::Serialize;
@@ -40,7 +41,7 @@ type Shared = State<Arc<Server>>;
 type Answered = Result<Response, Failure>;
 
 /// The public API of one replica. Whoever shows the token with this BLAKE3 hash speaks as the venue.
-pub fn router(ledger: Handle<Ledger>, token_hash: keelhaul_protocol::Hash) -> Router {
+pub fn router(ledger: Handle<Ledger>, token_hash: Hash) -> Router {
     let public_turns = Semaphore::new(PUBLIC_REQUESTS_MAX);
     Router::new()
         .route(HEAD_PATH, get(head))
