@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, time::Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use clap::Parser;
 use keelhaul_clearing::{Movement, Operation, Packed, Transaction};
 use keelhaul_codec::{Decoder, Encoder};
@@ -39,20 +39,24 @@ struct Args {
 
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
-    let params = Params::named(&args.workload, args.accounts, args.seed).context("no such workload")?;
-    let workload = Workload::new(params);
+    let workload = Workload::new(Params::named(&args.workload, args.accounts, args.seed));
     let mut stream: Vec<_> = workload.setup().filter(|_| !args.cold).collect();
     let mut traffic: Vec<_> = workload.traffic().take(args.txs).collect();
     gather(&mut traffic, args.gather, args.seed);
     stream.append(&mut traffic);
 
-    let show = |name: &str, bytes: usize| println!("{name:<14}{:>7.3} bytes a transaction", bytes as f64 / args.txs as f64);
+    let show = |name: &str, bytes: usize| {
+        println!("{name:<14}{:>7.3} bytes a transaction", bytes as f64 / args.txs as f64)
+    };
     show("codec", codec(&stream)?);
     if args.zstd {
         let rows: Packed<Transaction> = stream.iter().collect();
         show("canonical", rows.bytes().len());
         show("zstd, rows", zstd(rows.bytes())?);
-        show("zstd, columns", columns(&stream)?.values().map(|column| zstd(column)).sum::<anyhow::Result<_>>()?);
+        show(
+            "zstd, columns",
+            columns(&stream)?.values().map(|column| zstd(column)).sum::<anyhow::Result<_>>()?,
+        );
     }
     Ok(())
 }
@@ -61,7 +65,9 @@ fn gather(traffic: &mut [Transaction], stretch: usize, seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     for transactions in traffic.chunks_mut(stretch) {
         let mut runs = BTreeMap::<_, Vec<_>>::new();
-        transactions.iter().for_each(|transaction| runs.entry(transaction.by).or_default().push(transaction.clone()));
+        transactions
+            .iter()
+            .for_each(|transaction| runs.entry(transaction.by).or_default().push(transaction.clone()));
         let mut runs: Vec<_> = runs.into_values().collect();
         runs.shuffle(&mut rng);
         transactions.clone_from_slice(&runs.concat());
@@ -76,7 +82,8 @@ fn codec(stream: &[Transaction]) -> anyhow::Result<usize> {
     for (block, original) in blocks.iter().zip(stream.chunks(BLOCK_TRANSACTIONS)) {
         ensure!(decoder.decode(block)? == original, "a block came back changed");
     }
-    let [encoded, decoded] = [encoding, start.elapsed() - encoding].map(|time| stream.len() as f64 / time.as_secs_f64());
+    let [encoded, decoded] =
+        [encoding, start.elapsed() - encoding].map(|time| stream.len() as f64 / time.as_secs_f64());
     println!("encodes {encoded:.0}/s, decodes {decoded:.0}/s");
     Ok(blocks.iter().map(Vec::len).sum())
 }
@@ -98,7 +105,10 @@ fn columns(stream: &[Transaction]) -> anyhow::Result<BTreeMap<(&'static str, usi
         }
         for (shape, values) in transaction.movements().iter().map(fields) {
             for (name, value) in values {
-                postcard::to_io(&value, columns.entry((name, if name == "amount" { shape.into() } else { 0 })).or_default())?;
+                postcard::to_io(
+                    &value,
+                    columns.entry((name, if name == "amount" { shape.into() } else { 0 })).or_default(),
+                )?;
             }
         }
     }
@@ -114,5 +124,8 @@ fn fields(movement: &Movement) -> (u8, Vec<(&'static str, u64)>) {
         Movement::Redeem { units, .. } => (4, units, None),
     };
     let accounts = movement.accounts().map(|account| ("account", account.0.into()));
-    (shape, accounts.chain([("asset", movement.asset().0.into()), ("amount", amount.0)]).chain(price).collect())
+    (
+        shape,
+        accounts.chain([("asset", movement.asset().0.into()), ("amount", amount.0)]).chain(price).collect(),
+    )
 }
