@@ -100,16 +100,16 @@ impl Archive {
             self.intake.roots_due = now + ROOTS_PATIENCE;
         }
         let Some(from) = awaited else { return };
-        match peers::in_turn(&ahead, self.intake.peer_turn) {
-            Some(peer) if now >= self.intake.headers_due => {
-                self.intake.peer_turn += 1;
-                self.intake.headers_due = now + HEADERS_PATIENCE;
-                let lookup = Lookup::Headers { from, limit: HEADERS_MAX };
-                send(io, peer, ArchiveMessage::Lookup { id: from.0, lookup });
-            }
-            Some(_) => {}
-            None => self.want_roots(from, io),
+        if let Some(peer) =
+            peers::in_turn(&ahead, self.intake.peer_turn).filter(|_| now >= self.intake.headers_due)
+        {
+            self.intake.peer_turn += 1;
+            self.intake.headers_due = now + HEADERS_PATIENCE;
+            let lookup = Lookup::Headers { from, limit: HEADERS_MAX };
+            send(io, peer, ArchiveMessage::Lookup { id: from.0, lookup });
         }
+        // Even a peer that is ahead may have nothing but a damaged copy.
+        self.want_roots(from, io);
     }
 
     /// Asks all executors for their roots, unless they were asked lately.

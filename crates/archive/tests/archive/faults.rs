@@ -17,7 +17,7 @@ use crate::{
 /// Long enough for the scrub to come round.
 const SCRUB: Duration = Duration::from_secs(6);
 /// Seeds that have found bugs.
-const ONCE_FAILED: [u64; 2] = [837, 1003];
+const ONCE_FAILED: [u64; 5] = [576, 837, 1003, 1941, 2167];
 
 fn contents(rig: &Rig, index: usize, prefix: &str) -> Vec<(String, Vec<u8>)> {
     let mut disk = rig.disks[index].clone();
