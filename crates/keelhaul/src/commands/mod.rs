@@ -2,6 +2,7 @@
 
 mod init;
 mod node;
+mod one_core;
 mod reap;
 mod replay;
 mod rule;
@@ -22,6 +23,7 @@ pub enum Command {
     Init(init::Args),
     Node(node::Args),
     Reap(reap::Args),
+    OneCore(one_core::Args),
 }
 
 impl Command {
@@ -35,6 +37,7 @@ impl Command {
             Self::Init(args) => conclude(init::run(args)),
             Self::Node(args) => conclude(node::run(args)),
             Self::Reap(args) => conclude(reap::run(args)),
+            Self::OneCore(args) => conclude(one_core::run(args)),
         }
     }
 }

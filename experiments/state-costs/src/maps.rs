@@ -1,0 +1,79 @@
+//! The layout that lost: one hash map of accounts, and one of balances.
+
+use keelhaul_clearing::{
+    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, RuleId, View, Write,
+};
+use keelhaul_rules::Module;
+use keelhaul_state::Catalog;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+#[derive(Default)]
+pub struct Maps {
+    catalog: Catalog,
+    accounts: FxHashMap<AccountId, Account>,
+    authorities: FxHashSet<(AccountId, BrokerId)>,
+    balances: FxHashMap<(AccountId, AssetId), Amount>,
+}
+
+impl Maps {
+    fn credit(&mut self, account: AccountId, asset: AssetId, amount: Amount) {
+        self.balances.entry((account, asset)).or_default().0 += amount.0;
+    }
+}
+
+impl View for Maps {
+    fn date(&self) -> Date {
+        self.catalog.date()
+    }
+
+    fn asset(&self, asset: AssetId) -> Option<&Asset> {
+        self.catalog.asset(asset)
+    }
+
+    fn rule(&self, rule: RuleId) -> Option<&Module> {
+        self.catalog.rule(rule)
+    }
+
+    fn account(&self, account: AccountId) -> Option<Account> {
+        self.accounts.get(&account).copied()
+    }
+
+    fn has_authority(&self, account: AccountId, broker: BrokerId) -> bool {
+        self.authorities.contains(&(account, broker))
+    }
+
+    fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
+        self.balances.get(&(account, asset)).copied().unwrap_or_default()
+    }
+
+    fn try_leg(&mut self, leg: Leg) -> bool {
+        let funds = self.balances.get_mut(&(leg.from, leg.asset)).filter(|funds| **funds >= leg.amount);
+        let Some(funds) = funds else { return false };
+        funds.0 -= leg.amount.0;
+        self.credit(leg.to, leg.asset, leg.amount);
+        true
+    }
+
+    fn undo_leg(&mut self, leg: Leg) {
+        self.try_leg(Leg { from: leg.to, to: leg.from, ..leg });
+    }
+
+    fn write(&mut self, write: Write) {
+        match write {
+            Write::Balance { account, asset, amount } => drop(self.balances.insert((account, asset), amount)),
+            Write::Credit { first, count, asset, amount } => {
+                first.range(count).for_each(|account| self.credit(account, asset, amount));
+            }
+            Write::Accounts { first, count, record } => {
+                self.accounts.extend(first.range(count).map(|account| (account, record)));
+            }
+            Write::Authority { account, broker, allowed: true } => {
+                self.authorities.extend([(account, broker)])
+            }
+            Write::Authority { account, broker, allowed: false } => {
+                self.authorities.remove(&(account, broker));
+            }
+            write => self.catalog.apply(&write),
+        }
+    }
+}
