@@ -1,0 +1,125 @@
+//! Re-execution, one transaction at a time.
+
+use keelhaul_clearing::{Outcome, Packer, Seq, Transaction};
+use keelhaul_protocol::{Hash, ledger, settle::Header};
+use keelhaul_settlement::Boundary;
+use keelhaul_state::Serial;
+
+use crate::{
+    Fault, Flaw,
+    reader::{Place, Reader},
+};
+
+/// Outcomes are hashed this many at a time, as the hash is slow on single ones.
+const OUTCOMES_PER_UPDATE: u64 = 1024;
+
+/// A transaction from the ledger, and the result that re-execution gave it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Executed {
+    /// Its place in the sequence.
+    pub seq: Seq,
+    /// The transaction.
+    pub transaction: Transaction,
+    /// Its result.
+    pub outcome: Outcome,
+    /// Whether it ends a batch, which has then been found to hold.
+    pub ends_batch: bool,
+}
+
+/// What is left of the frame being executed.
+struct Open {
+    header: Header,
+    next: Seq,
+    transactions: std::vec::IntoIter<Transaction>,
+}
+
+pub(crate) struct Auditor {
+    pub reader: Reader,
+    pub serial: Serial,
+    /// The last batch that holds, and its root.
+    pub verified: Boundary,
+    pub root: Hash,
+    open: Option<Open>,
+    outcomes: Packer<Outcome>,
+    hasher: blake3::Hasher,
+}
+
+impl Auditor {
+    pub fn genesis() -> Self {
+        Self::resume(Place::genesis(), Serial::new(), Boundary::default())
+    }
+
+    /// Goes on after a batch whose state `serial` holds, reading from the start of that batch's segment.
+    pub fn resume(bookmark: Place, mut serial: Serial, verified: Boundary) -> Self {
+        Self {
+            reader: Reader::new(bookmark),
+            root: serial.root(),
+            serial,
+            verified,
+            open: None,
+            outcomes: Packer::default(),
+            hasher: blake3::Hasher::new(),
+        }
+    }
+
+    /// The first fault among the entries taken so far.
+    pub fn fault(&self) -> Option<Fault> {
+        self.reader.place.fault
+    }
+
+    /// Whether an entry is the one that comes next.
+    pub fn follows(&self, entry: &ledger::Entry) -> bool {
+        let link = self.reader.place.link;
+        (entry.height, entry.parent) == (link.height.next(), link.hash)
+    }
+
+    /// Executes a transaction. `None` if it takes another entry, or the reader has stopped.
+    pub fn step(&mut self) -> Option<Executed> {
+        let (header, seq, transaction) = self.next_transaction()?;
+        let checked = self.execute(&header, seq, transaction);
+        checked
+            .inspect_err(|&flaw| {
+                self.open = None;
+                self.reader.place.blame(header.number, flaw);
+            })
+            .ok()
+    }
+
+    fn next_transaction(&mut self) -> Option<(Header, Seq, Transaction)> {
+        loop {
+            if let Some(open) = &mut self.open
+                && let Some(transaction) = open.transactions.next()
+            {
+                let seq = open.next;
+                open.next.0 += 1;
+                return Some((open.header, seq, transaction));
+            }
+            let piece = self.reader.next_piece()?;
+            self.open = (piece.header.number > self.verified.batch).then(|| Open {
+                header: piece.header,
+                next: piece.first,
+                transactions: piece.transactions.into_iter(),
+            });
+        }
+    }
+
+    fn execute(&mut self, header: &Header, seq: Seq, transaction: Transaction) -> Result<Executed, Flaw> {
+        transaction.check().map_err(|_| Flaw::Malformed(seq))?;
+        let outcome = self.serial.execute(&transaction);
+        self.outcomes.push(&outcome);
+        let ends_batch = seq == header.last;
+        if ends_batch || seq.0.is_multiple_of(OUTCOMES_PER_UPDATE) {
+            self.hasher.update(self.outcomes.take().bytes());
+        }
+        if ends_batch {
+            if self.serial.root() != header.root {
+                return Err(Flaw::Root);
+            }
+            if std::mem::take(&mut self.hasher).finalize() != header.results_hash {
+                return Err(Flaw::Results);
+            }
+            (self.verified, self.root) = (Boundary::after(header), header.root);
+        }
+        Ok(Executed { seq, transaction, outcome, ends_batch })
+    }
+}

@@ -1,0 +1,58 @@
+//! The ways in which a chain can be wrong, and in which a check can fail to happen.
+
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{ledger::Height, settle::BatchNumber};
+use serde::{Deserialize, Serialize};
+
+/// Why an audit did not pass.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The ledger proves the venue wrong.
+    #[error(transparent)]
+    Wrong(#[from] Fault),
+    /// Nothing is proven either way.
+    #[error("could not check: {0}")]
+    Unchecked(String),
+}
+
+/// The first batch that does not hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("batch {} is wrong: {flaw}", batch.0)]
+pub struct Fault {
+    /// The batch.
+    pub batch: BatchNumber,
+    /// What is wrong with it.
+    pub flaw: Flaw,
+}
+
+/// What can be wrong with a batch. Each message is its documentation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Flaw {
+    #[error("the venue's entry at height {} is unreadable", .0.0)]
+    UnreadableEntry(Height),
+    #[error("the entry at height {} misstates what the ledger holds", .0.0)]
+    FalseMark(Height),
+    #[error("there is a gap: batch {} stands in its place", .0.0)]
+    Gap(BatchNumber),
+    #[error("there is a duplicate: batch {} is posted again in its place", .0.0)]
+    Duplicate(BatchNumber),
+    #[error("its sequence numbers do not follow those of the batch before")]
+    Range,
+    #[error("it is not linked to the header before it")]
+    Parent,
+    #[error("it does not start from the state root before it")]
+    PreviousRoot,
+    #[error("its body comes before its header")]
+    Unanchored,
+    #[error("its body cannot be decoded")]
+    Undecodable,
+    #[error("its transactions are not those that its header commits to")]
+    Transactions,
+    #[error("transaction {0} is malformed")]
+    Malformed(Seq),
+    #[error("re-execution gives other results")]
+    Results,
+    #[error("re-execution gives another state root")]
+    Root,
+}

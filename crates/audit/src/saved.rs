@@ -1,0 +1,49 @@
+//! The file that an audit resumes from: the state after a batch, and a bookmark in the ledger.
+//!
+//! The codec's model is not saved. It is rebuilt by decoding from the start of the segment, which is much
+//! quicker than executing.
+
+use std::{fs, io, io::Write as _, path::Path};
+
+use keelhaul_clearing::{PARTITIONS, Packed, Shard, Write};
+use keelhaul_settlement::Boundary;
+use keelhaul_state::{Serial, State};
+
+use crate::{Error, auditor::Auditor, reader::Place};
+
+/// What follows the file's checksum.
+type Contents = (Place, Boundary, Packed<Write>);
+
+/// The checksum is keyed by this, so a file of another version reads as damaged.
+const FORMAT: &str = "keelhaul audit state 1";
+
+pub(crate) fn store(auditor: &Auditor, path: &Path) -> Result<(), Error> {
+    let state = auditor.serial.state();
+    let accounts = (0..PARTITIONS).flat_map(|partition| state.partition_writes(partition));
+    let writes = state.catalog_writes().chain(accounts).collect();
+    let contents: Contents = (auditor.reader.bookmark.clone(), auditor.verified, writes);
+    let bytes = postcard::to_stdvec(&contents).expect("encoding into memory cannot fail");
+    replace(path, &bytes).map_err(|error| Error::Unchecked(format!("cannot write {}: {error}", path.display())))
+}
+
+fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    let mut file = fs::File::create(&draft)?;
+    file.write_all(&blake3::derive_key(FORMAT, contents))?;
+    file.write_all(contents)?;
+    file.sync_all()?;
+    fs::rename(draft, path)
+}
+
+pub(crate) fn load(path: &Path) -> Result<Auditor, Error> {
+    let name = path.display();
+    let bytes = fs::read(path).map_err(|error| Error::Unchecked(format!("cannot read {name}: {error}")))?;
+    let (bookmark, verified, writes) = bytes
+        .split_first_chunk()
+        .filter(|(checksum, contents)| **checksum == blake3::derive_key(FORMAT, contents))
+        .and_then(|(_, contents)| postcard::from_bytes::<Contents>(contents).ok())
+        .ok_or_else(|| Error::Unchecked(format!("{name} is damaged: remove it to audit from the start")))?;
+    let mut state = State::genesis(Shard::WHOLE);
+    writes.iter().for_each(|write| state.apply(&write));
+    Ok(Auditor::resume(bookmark, Serial::from(state), verified))
+}

@@ -1,0 +1,124 @@
+//! Where an audit reads the ledger, and what can be looked up there without re-executing.
+
+use keelhaul_base_ledger::{Chain, http::Client};
+use keelhaul_protocol::{
+    ledger::{self, Answer, Author, Head, Height, PAGE_NOTES_MAX, Reply, Request},
+    settle::{BatchNumber, Header},
+};
+use keelhaul_settlement::{Entry, Mark, Notice, Verdict};
+use tokio::runtime::Runtime;
+
+use crate::Error;
+
+/// A header, and where the ledger has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Anchored {
+    /// The header.
+    pub header: Header,
+    /// The entry that holds it.
+    pub height: Height,
+    /// Whether that entry is deeper than any rewrite.
+    pub is_final: bool,
+}
+
+/// A base ledger, as the public sees it. Calls block.
+pub trait Source {
+    /// Asks one thing.
+    fn ask(&mut self, request: Request) -> Result<Answer, Error>;
+
+    /// The end of the chain.
+    fn head(&mut self) -> Result<Head, Error> {
+        Ok(self.ask(Request::Head)?.head)
+    }
+
+    /// Up to `limit` included entries from `from` on, and the head that they were read under.
+    fn entries(&mut self, from: Height, limit: u32) -> Result<(Head, Vec<ledger::Entry>), Error> {
+        match self.ask(Request::Entries { from, limit, pending: false })? {
+            Answer { head, reply: Reply::Entries(entries) } => Ok((head, entries)),
+            _ => Err(Error::Unchecked("the ledger did not answer with entries".into())),
+        }
+    }
+
+    /// What the venue claims to have settled by a height. Only an audit shows that it is so.
+    fn mark_at(&mut self, height: Height) -> Result<Mark, Error> {
+        Ok(venue_entry_by(self, height)?.map_or_else(Mark::default, |(_, entry, _)| entry.mark))
+    }
+
+    /// A batch's header, if it is anchored. The marks allow a binary search.
+    fn anchored_header(&mut self, batch: BatchNumber) -> Result<Option<Anchored>, Error> {
+        let (mut low, mut high) = (1, self.head()?.included().height.0);
+        // The top comes first, as the newest batches are the ones most asked for.
+        let mut probe = high;
+        while low <= high {
+            match venue_entry_by(self, Height(probe))? {
+                Some((height, entry, is_final)) if entry.mark.anchored.batch >= batch => {
+                    if let Some(&header) = entry.headers.iter().find(|header| header.number == batch) {
+                        return Ok(Some(Anchored { header, height, is_final }));
+                    }
+                    high = height.0 - 1;
+                }
+                _ => low = probe + 1,
+            }
+            probe = low.midpoint(high);
+        }
+        Ok(None)
+    }
+
+    /// The referee's verdict on a batch, if it is among the notes from number `from` on.
+    fn verdict(&mut self, batch: BatchNumber, mut from: u64) -> Result<Option<Verdict>, Error> {
+        while let Reply::Notes(notes) = self.ask(Request::Notes { from, limit: PAGE_NOTES_MAX })?.reply
+            && !notes.is_empty()
+        {
+            for notice in notes.iter().filter_map(Notice::read) {
+                if let Notice::Verdict(verdict) = notice
+                    && verdict.batch == batch
+                {
+                    return Ok(Some(verdict));
+                }
+            }
+            from += notes.len() as u64;
+        }
+        Ok(None)
+    }
+}
+
+/// The venue's last readable entry at or before a height, its own height, and whether it is final.
+fn venue_entry_by(
+    source: &mut (impl Source + ?Sized),
+    top: Height,
+) -> Result<Option<(Height, Entry, bool)>, Error> {
+    for height in (1..=top.0).rev().map(Height) {
+        let (head, entries) = source.entries(height, 1)?;
+        let ours = entries.first().filter(|entry| entry.author == Author::Venue);
+        if let Some(entry) = ours.and_then(|entry| Entry::decode(&entry.payload).ok()) {
+            return Ok(Some((height, entry, height <= head.finalized.height)));
+        }
+    }
+    Ok(None)
+}
+
+impl Source for Chain {
+    fn ask(&mut self, request: Request) -> Result<Answer, Error> {
+        Ok(self.serve(Author::Public, request))
+    }
+}
+
+/// A ledger reached over HTTP. It has a runtime of its own, so async code must use it from another thread.
+pub struct Remote {
+    runtime: Runtime,
+    client: Client,
+}
+
+impl Remote {
+    /// Reads through a client.
+    pub fn new(client: Client) -> Result<Self, Error> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        Ok(Self { runtime: runtime.map_err(|error| Error::Unchecked(error.to_string()))?, client })
+    }
+}
+
+impl Source for Remote {
+    fn ask(&mut self, request: Request) -> Result<Answer, Error> {
+        self.runtime.block_on(self.client.ask(request)).map_err(|error| Error::Unchecked(error.to_string()))
+    }
+}
