@@ -1,0 +1,180 @@
+//! Whatever befalls the posters, the final chain is the venue's history: no gap, duplicate or fork.
+
+use std::{cell::Cell, iter::repeat, rc::Rc, time::Duration};
+
+use keelhaul_audit::Source;
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Transaction};
+use keelhaul_protocol::{
+    Message, Role,
+    archive::{ArchiveMessage, Looked, Lookup},
+    ledger::{ENTRY_BYTES_MAX, LedgerMessage, Reply, Request, Rewrite},
+};
+use keelhaul_simulator::{Fate, Weather};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    assert_settles,
+    stage::{History, SLOT, Stage, StandIn, node},
+    traffic,
+};
+
+/// Transactions that no codec can bring under 20 bytes, so that few of them make a backlog.
+fn bulky_traffic(count: usize) -> Vec<Transaction> {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let transfer = |_| {
+        let (from, asset) = (rng.random(), AssetId(rng.random()));
+        let (to, amount) = (AccountId(from ^ rng.random_range(1..=u32::MAX)), rng.random_range(1..1 << 63));
+        let movement = Movement::Transfer { from: AccountId(from), to, asset, amount: Amount(amount) };
+        Transaction { by: BrokerId(rng.random()), operation: Operation::Move(movement) }
+    };
+    (0..count).map(transfer).collect()
+}
+
+/// Whether a message moves posting on, as polls that find nothing do not.
+fn is_step(message: &Message) -> bool {
+    match message {
+        Message::Ledger(LedgerMessage::Ask { request, .. }) => *request != Request::Head,
+        Message::Ledger(LedgerMessage::Answer { answer, .. }) => answer.reply != Reply::Head,
+        Message::Archive(ArchiveMessage::Lookup { lookup, .. }) => matches!(lookup, Lookup::History { .. }),
+        Message::Archive(ArchiveMessage::Looked { looked, .. }) => {
+            !matches!(looked, Looked::Headers(headers) if headers.is_empty())
+        }
+        _ => false,
+    }
+}
+
+/// Kills a lone poster just after each message of one whole slot, which it begins by recovering.
+fn kill_at_every_step(rewrite: Option<Rewrite>) {
+    let history = Rc::new(History::new(traffic(1, 1500), repeat(50)));
+    for fatal_step in 1.. {
+        let mut stage = Stage::new(fatal_step, history.clone());
+        stage.start_poster(0);
+        stage.run_for(SLOT * 4);
+        let steps = Rc::new(Cell::new(0));
+        let counted = steps.clone();
+        stage.world.set_filter(move |from, _, message| {
+            if counted.get() >= fatal_step && from.role == Role::Poster {
+                return Fate::Drop;
+            }
+            counted.set(counted.get() + u64::from(is_step(message)));
+            Fate::Pass
+        });
+        stage.start_poster(0);
+        if !stage.run_until(SLOT, |_| steps.get() >= fatal_step) {
+            return assert!(fatal_step > 20, "a slot has only {fatal_step} steps");
+        }
+        stage.world.set_filter(|_, _, _| Fate::Pass);
+        stage.start_poster(0);
+        if let Some(rewrite) = rewrite {
+            assert_eq!(stage.chain().rewrite(rewrite), Ok(rewrite.depth));
+        }
+        assert_settles(&mut stage, &format!("killed at step {fatal_step}"));
+    }
+}
+
+#[test]
+fn a_poster_is_killed_at_every_step() {
+    kill_at_every_step(None);
+}
+
+#[test]
+fn a_poster_is_killed_at_every_step_and_one_entry_is_dropped() {
+    kill_at_every_step(Some(Rewrite { depth: 1, replace: false }));
+}
+
+#[test]
+fn a_poster_is_killed_at_every_step_and_two_entries_are_dropped() {
+    kill_at_every_step(Some(Rewrite { depth: 2, replace: false }));
+}
+
+#[test]
+fn a_poster_is_killed_at_every_step_and_one_entry_is_replaced() {
+    kill_at_every_step(Some(Rewrite { depth: 1, replace: true }));
+}
+
+#[test]
+fn a_poster_is_killed_at_every_step_and_two_entries_are_replaced() {
+    kill_at_every_step(Some(Rewrite { depth: 2, replace: true }));
+}
+
+fn strike(stage: &mut Stage) {
+    let rng = stage.world.rng();
+    let (kind, index, replace) = (rng.random_range(0..8), rng.random_range(0..2), rng.random());
+    let poster = node(Role::Poster, index);
+    match kind {
+        0 => stage.world.kill(poster),
+        1 | 2 => stage.start_poster(index),
+        3 => stage.world.set_paused(poster, replace),
+        4 => drop(stage.chain().rewrite(Rewrite { depth: 1 + index as u8, replace })),
+        // Appends land, and their replies are lost.
+        5 => stage.topology.of(Role::Ledger).for_each(|ledger| stage.world.cut(ledger, poster)),
+        6 => stage.world.cut(poster, node(Role::Archive, index)),
+        _ => stage.world.heal(),
+    }
+}
+
+#[test]
+fn two_posters_share_a_backlog_through_crashes_pauses_outages_and_rewrites() {
+    let sizes = [1, 30_000, 7, 1024, 2048].into_iter().chain(repeat(1500));
+    let history = Rc::new(History::new(bulky_traffic(80_000), sizes));
+    for seed in 0..8 {
+        let mut stage = Stage::new(seed, history.clone());
+        stage.segment_bytes = Some(400_000);
+        stage.world.set_weather(Weather::ROUGH);
+        (0..2).for_each(|index| stage.start_poster(index));
+        for _ in 0..40 {
+            let gap = SLOT.mul_f64(stage.world.rng().random());
+            stage.run_for(gap);
+            strike(&mut stage);
+        }
+        stage.world.heal();
+        stage.world.set_paused(node(Role::Poster, 0), false);
+        stage.start_poster(1);
+        assert_settles(&mut stage, &format!("seed {seed}"));
+        assert!(stage.shared.borrow().settled.released.0 > 0, "segments ended and history was pruned");
+    }
+}
+
+#[test]
+fn under_backlog_every_slot_is_full_and_headers_still_go_first() {
+    let history = Rc::new(History::new(bulky_traffic(150_000), repeat(5000)));
+    let mut stage = Stage::new(1, history.clone());
+    stage.world.set_weather(Weather::ROUGH);
+    stage.world.kill(node(Role::Ledger, 0));
+    stage.world.kill(node(Role::Archive, 1));
+    (0..2).for_each(|index| stage.start_poster(index));
+    stage.run_for(SLOT * 3);
+    stage.world.kill(node(Role::Poster, 0));
+    assert_settles(&mut stage, "backlog");
+
+    let entries: Vec<_> = stage.chain().final_entries().cloned().collect();
+    assert!(entries.len() >= 12);
+    assert!(entries.windows(2).all(|pair| pair[1].slot == pair[0].slot + 1), "a slot went unused");
+    assert!(entries.iter().rev().skip(1).all(|entry| entry.payload.len() * 100 > ENTRY_BYTES_MAX * 99));
+    for header in &history.headers {
+        let height = stage.chain().anchored_header(header.number).unwrap().unwrap().height;
+        let sealed = stage.topology.batch_period() * header.number.0 as u32;
+        let delay = SLOT * entries[height.0 as usize - 1].slot as u32 - sealed;
+        assert!(delay <= Duration::from_secs(30), "batch {} took {delay:?}", header.number.0);
+    }
+}
+
+#[test]
+fn transactions_that_an_archive_has_damaged_never_reach_the_ledger() {
+    let history = History::new(traffic(2, 6000), repeat(3000));
+    let mut damaged = history.clone();
+    damaged.transactions[5] = bulky_traffic(1).remove(0);
+    let mut stage = Stage::new(1, Rc::new(history));
+    let mut archives: Vec<_> = stage.topology.of(Role::Archive).collect();
+    let sound = archives.pop().unwrap();
+    stage.world.set_paused(sound, true);
+    for id in archives {
+        stage.world.start(id, StandIn { shared: stage.shared.clone(), history: Rc::new(damaged.clone()) });
+    }
+    stage.start_poster(0);
+    stage.run_for(SLOT);
+    assert!(stage.world.report(node(Role::Poster, 0)).unwrap().metric("body_mismatches_total") > 0);
+    stage.world.set_paused(sound, false);
+    assert_settles(&mut stage, "two archives of three are damaged");
+}

@@ -1,0 +1,84 @@
+//! Archives and ledger replicas reduced to what a poster sees of them.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use keelhaul_base_ledger::Chain;
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time,
+    archive::{ArchiveMessage, Looked, Lookup, Run},
+    ledger::{Author, LedgerMessage},
+    settle::Settled,
+};
+
+use super::History;
+
+/// What all the stand-ins see.
+#[derive(Default)]
+pub struct Shared {
+    pub chain: Chain,
+    pub slot_left: Duration,
+    /// How many batches have been sealed.
+    pub sealed: usize,
+    /// The newest word from the posters. History is pruned as soon as they release it.
+    pub settled: Settled,
+}
+
+/// An archive or a replica of the ledger.
+pub struct StandIn {
+    pub shared: Rc<RefCell<Shared>>,
+    pub history: Rc<History>,
+}
+
+impl StandIn {
+    fn look_up(&self, lookup: &Lookup) -> Looked {
+        let Shared { sealed, ref settled, .. } = *self.shared.borrow();
+        match *lookup {
+            Lookup::Headers { from, limit } => {
+                let headers = self.history.headers[..sealed].iter().skip(from.0 as usize - 1);
+                Looked::Headers(headers.take(limit as usize).copied().collect())
+            }
+            Lookup::History { from, .. } if from <= settled.released => {
+                Looked::Pruned(Seq(settled.released.0 + 1))
+            }
+            Lookup::History { from, limit, .. } => {
+                let transactions = self.history.transactions[from.0 as usize - 1..].iter();
+                let transactions = transactions.take(limit as usize).collect();
+                Looked::History(Run { first: from, transactions, ..Run::default() })
+            }
+            _ => panic!("a poster has no use for {lookup:?}"),
+        }
+    }
+}
+
+impl Node for StandIn {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            Message::Archive(ArchiveMessage::Lookup { id, lookup }) => {
+                io.send(from, Message::Archive(ArchiveMessage::Looked { id, looked: self.look_up(&lookup) }));
+            }
+            Message::Ledger(LedgerMessage::Ask { id, request }) => {
+                let author = if from.role == Role::Poster { Author::Venue } else { Author::Referee };
+                let mut shared = self.shared.borrow_mut();
+                let mut answer = shared.chain.serve(author, request);
+                answer.head.slot_left_ms = shared.slot_left.as_millis() as u64;
+                io.send(from, Message::Ledger(LedgerMessage::Answer { id, answer }));
+            }
+            Message::Settled(settled) if settled.revision >= self.shared.borrow().settled.revision => {
+                let known = &mut self.shared.borrow_mut().settled;
+                assert!(settled.finalized >= known.finalized, "what is final stays final");
+                *known = settled;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        Ok(io.now() + Duration::from_secs(3600))
+    }
+
+    fn report(&self) -> Report {
+        Report::default()
+    }
+}
