@@ -92,6 +92,7 @@ impl Auditor {
             {
                 let seq = open.next;
                 open.next.0 += 1;
+                self.serial.state().prefetch_ahead(open.transactions.as_slice());
                 return Some((open.header, seq, transaction));
             }
             let piece = self.reader.next_piece()?;

@@ -5,7 +5,7 @@
 
 use std::{fs, io, io::Write as _, path::Path};
 
-use keelhaul_clearing::{PARTITIONS, Packed, Shard, Write};
+use keelhaul_clearing::{Packed, Shard, Write};
 use keelhaul_settlement::Boundary;
 use keelhaul_state::{Serial, State};
 
@@ -18,9 +18,7 @@ type Contents = (Place, Boundary, Packed<Write>);
 const FORMAT: &str = "keelhaul audit state 1";
 
 pub(crate) fn store(auditor: &Auditor, path: &Path) -> Result<(), Error> {
-    let state = auditor.serial.state();
-    let accounts = (0..PARTITIONS).flat_map(|partition| state.partition_writes(partition));
-    let writes = state.catalog_writes().chain(accounts).collect();
+    let writes = auditor.serial.state().writes().collect();
     let contents: Contents = (auditor.reader.bookmark.clone(), auditor.verified, writes);
     let bytes = postcard::to_stdvec(&contents).expect("encoding into memory cannot fail");
     replace(path, &bytes).map_err(|error| Error::Unchecked(format!("cannot write {}: {error}", path.display())))
@@ -45,5 +43,5 @@ pub(crate) fn load(path: &Path) -> Result<Auditor, Error> {
         .ok_or_else(|| Error::Unchecked(format!("{name} is damaged: remove it to audit from the start")))?;
     let mut state = State::genesis(Shard::WHOLE);
     writes.iter().for_each(|write| state.apply(&write));
-    Ok(Auditor::resume(bookmark, Serial::from(state), verified))
+    Ok(Auditor::resume(bookmark, Serial::resume(state), verified))
 }

@@ -1,5 +1,6 @@
 //! Where an audit reads the ledger, and what can be looked up there without re-executing.
 
+use bytes::Bytes;
 use keelhaul_base_ledger::{Chain, http::Client};
 use keelhaul_protocol::{
     ledger::{self, Answer, Author, Head, Height, PAGE_NOTES_MAX, Reply, Request},
@@ -64,8 +65,9 @@ pub trait Source {
         Ok(None)
     }
 
-    /// The referee's verdict on a batch, if it is among the notes from number `from` on.
-    fn verdict(&mut self, batch: BatchNumber, mut from: u64) -> Result<Option<Verdict>, Error> {
+    /// The referee's verdict on a batch, if there is one.
+    fn verdict(&mut self, batch: BatchNumber) -> Result<Option<Verdict>, Error> {
+        let mut from = 1;
         while let Reply::Notes(notes) = self.ask(Request::Notes { from, limit: PAGE_NOTES_MAX })?.reply
             && !notes.is_empty()
         {
@@ -113,12 +115,21 @@ impl Remote {
     /// Reads through a client.
     pub fn new(client: Client) -> Result<Self, Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        Ok(Self { runtime: runtime.map_err(|error| Error::Unchecked(error.to_string()))?, client })
+        Ok(Self { runtime: runtime.map_err(unchecked)?, client })
+    }
+
+    /// Posts a note, with the proof of work that a busy board asks for.
+    pub fn post(&mut self, body: Bytes) -> Result<Answer, Error> {
+        self.runtime.block_on(self.client.post(body)).map_err(unchecked)
     }
 }
 
 impl Source for Remote {
     fn ask(&mut self, request: Request) -> Result<Answer, Error> {
-        self.runtime.block_on(self.client.ask(request)).map_err(|error| Error::Unchecked(error.to_string()))
+        self.runtime.block_on(self.client.ask(request)).map_err(unchecked)
     }
+}
+
+fn unchecked(error: impl ToString) -> Error {
+    Error::Unchecked(error.to_string())
 }

@@ -97,7 +97,7 @@ fn with_third_batch_restated(forge: impl FnOnce(&mut [Transaction])) -> Vec<Entr
 fn challenge(stage: &mut Stage, batch: u64) -> Verdict {
     let batch = BatchNumber(batch);
     stage.chain().post(Author::Public, Notice::Challenge(batch).encode(), 0).unwrap();
-    let verdict = |stage: &Stage| stage.chain().verdict(batch, 1).unwrap();
+    let verdict = |stage: &Stage| stage.chain().verdict(batch).unwrap();
     assert!(stage.run_until(SLOT * 20, |stage| verdict(stage).is_some()), "no verdict came");
     verdict(stage).unwrap()
 }

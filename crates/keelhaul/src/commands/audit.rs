@@ -1,0 +1,123 @@
+//! `keelhaul audit`.
+
+use std::{
+    path::PathBuf,
+    process::ExitCode,
+    thread,
+    time::{Duration, Instant},
+};
+
+use keelhaul_audit::{Audit, Error, Fault, Remote, Summary};
+use serde_json::json;
+
+use crate::ledger::{LedgerArgs, POLL};
+
+/// Saving writes the whole state, so a long audit does it no more often than this.
+const SAVE_PERIOD: Duration = Duration::from_secs(60);
+
+/// Re-execute the final chain from the base ledger alone
+///
+/// Exits with 0 if all holds, 1 if a batch is wrong, and 2 if it could not check.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    ledger: LedgerArgs,
+    /// Keep checking as entries become final, through rewrites and outages
+    #[arg(long)]
+    follow: bool,
+    /// Check this batch, and those that it builds on, and stop
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    batch: Option<u64>,
+    /// Resume from this file if it exists, and keep it up to date
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// Print JSON: one line, or with --follow one for each advance
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    Ok(check(&args).unwrap_or_else(|error| {
+        eprintln!("keelhaul: {error:#}");
+        ExitCode::from(2)
+    }))
+}
+
+fn check(args: &Args) -> anyhow::Result<ExitCode> {
+    let mut ledger = Remote::new(args.ledger.client()?)?;
+    let mut audit = match &args.state {
+        Some(path) if path.exists() => Audit::resume(&mut ledger, path)?,
+        _ => Audit::start(&mut ledger)?,
+    };
+    let (mut saved, mut shown) = (Instant::now(), None);
+    loop {
+        let outcome = catch_up(&mut audit, args, &mut saved);
+        let summary = audit.summary();
+        match outcome {
+            Err(Error::Wrong(fault)) => {
+                show(&summary, Some(fault), args.json);
+                return Ok(ExitCode::FAILURE);
+            }
+            Err(error) if args.follow => eprintln!("keelhaul: {error}; trying again"),
+            Err(error) => return Err(error.into()),
+            Ok(()) => {
+                let has_ended = args.batch.map_or(!args.follow, |batch| summary.batches >= batch);
+                let final_batches = summary.batches;
+                anyhow::ensure!(has_ended || args.follow, "that batch is not final: only {final_batches} are");
+                if shown.replace(summary.clone()).is_none_or(|shown| shown != summary) {
+                    show(&summary, None, args.json);
+                }
+                if has_ended {
+                    return Ok(ExitCode::SUCCESS);
+                }
+            }
+        }
+        thread::sleep(POLL);
+        if let Err(error) = audit.refresh() {
+            eprintln!("keelhaul: {error}; trying again");
+        }
+    }
+}
+
+/// Executes up to the end of the final chain or the batch asked for, and saves on the way.
+fn catch_up(audit: &mut Audit, args: &Args, saved: &mut Instant) -> Result<(), Error> {
+    let has_reached = |audit: &Audit| args.batch.is_some_and(|batch| audit.summary().batches >= batch);
+    let mut is_done = has_reached(audit);
+    while !is_done && let Some(executed) = audit.step()? {
+        if executed.ends_batch {
+            is_done = has_reached(audit);
+            let is_last = is_done || (audit.has_caught_up() && !args.follow);
+            let is_due = saved.elapsed() >= SAVE_PERIOD;
+            if let Some(path) = args.state.as_ref().filter(|_| is_last || is_due) {
+                audit.save(path)?;
+                *saved = Instant::now();
+            }
+        }
+    }
+    Ok(())
+}
+
+fn show(summary: &Summary, fault: Option<Fault>, as_json: bool) {
+    if as_json {
+        let mut line = json!(summary);
+        line["ok"] = json!(fault.is_none());
+        if let Some(fault) = fault {
+            line["wrong_batch"] = json!(fault.batch);
+            line["reason"] = json!(fault.flaw.to_string());
+        }
+        println!("{line}");
+    } else {
+        let Summary { batches, transactions, bytes, root, .. } = summary;
+        println!("{batches} batches hold: {transactions} transactions, {bytes} ledger bytes, state root {root}");
+        let (more, pending) = (
+            summary.anchored_batches.saturating_sub(*batches),
+            summary.anchored_transactions.saturating_sub(*transactions),
+        );
+        if more > 0 {
+            println!("{more} more batches, of {pending} transactions, are anchored and not yet checked");
+        }
+    }
+    if let Some(fault) = fault {
+        eprintln!("keelhaul: {fault}; put it on record with `keelhaul challenge --batch {}`", fault.batch.0);
+    }
+}

@@ -1,0 +1,68 @@
+//! `keelhaul verify`.
+
+use std::{fs, path::PathBuf, thread};
+
+use anyhow::{Context, ensure};
+use keelhaul_audit::{Anchored, Remote, Source};
+use keelhaul_clearing::{AccountId, AssetId};
+use keelhaul_protocol::settle::BatchNumber;
+use keelhaul_state::BalanceProof;
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{LedgerArgs, POLL};
+
+/// Check a proof from `keelhaul prove` against the state root on the base ledger
+#[derive(clap::Args)]
+pub struct Args {
+    /// The proof's file
+    file: PathBuf,
+    #[command(flatten)]
+    ledger: LedgerArgs,
+    /// Wait until the batch's header is deeper than any rewrite
+    #[arg(long = "final")]
+    until_final: bool,
+}
+
+/// A proof's file: what an account held after a batch, and the path from that to the batch's state root.
+#[derive(Serialize, Deserialize)]
+pub struct Claim {
+    pub account: AccountId,
+    pub asset: AssetId,
+    /// In decimal.
+    pub amount: String,
+    pub batch: BatchNumber,
+    /// The proof's canonical encoding, in hex.
+    pub proof: String,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let name = args.file.display();
+    let text = fs::read(&args.file).with_context(|| format!("cannot read {name}"))?;
+    let claim: Claim = serde_json::from_slice(&text).with_context(|| format!("{name} is not a proof"))?;
+    let mut ledger = Remote::new(args.ledger.client()?)?;
+    let is_anchored = ledger.anchored_header(claim.batch)?.is_some();
+    ensure!(is_anchored, "batch {} is not anchored on this ledger", claim.batch.0);
+    claim.check(&mut ledger, args.until_final)
+}
+
+impl Claim {
+    /// Waits for the batch's header on the ledger, checks the proof against it, and prints what is proven.
+    pub fn check(&self, ledger: &mut Remote, until_final: bool) -> anyhow::Result<()> {
+        let Self { account, asset, amount, batch: BatchNumber(batch), .. } = self;
+        let proof = hex::decode(&self.proof).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        let proof: BalanceProof = proof.context("the proof is damaged")?;
+        ensure!((proof.account(), proof.asset()) == (*account, *asset), "the proof is of another balance");
+        let Anchored { header, height, is_final } = loop {
+            match ledger.anchored_header(self.batch)? {
+                Some(anchored) if anchored.is_final || !until_final => break anchored,
+                _ => thread::sleep(POLL),
+            }
+        };
+        let proven = proof.verify(&header.root).context("the proof does not lead to the anchored root")?;
+        ensure!(proven.to_string() == *amount, "the proof shows {proven}, not {amount}");
+        println!("Proven: account {account} held {amount} of asset {asset} after transaction {}.", header.last);
+        let depth = if is_final { "final" } else { "not yet final" };
+        println!("Batch {batch} has root {} in ledger entry {} ({depth}).", hex::encode(header.root), height.0);
+        Ok(())
+    }
+}
