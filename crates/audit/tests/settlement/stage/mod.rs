@@ -2,6 +2,7 @@
 
 mod history;
 mod stand_ins;
+mod usage;
 
 use std::{
     cell::{RefCell, RefMut},
