@@ -35,14 +35,15 @@ struct Args {
 
 fn main() {
     let args = Args::parse();
-    let params = Params::named(&args.workload, args.accounts, args.seed).expect("the workload is known");
+    let params = Params::named(&args.workload, args.accounts, args.seed);
     let workload = Workload::new(params);
     let transactions = workload.setup().chain(workload.traffic().take(args.txs)).collect();
     let mut stage = Stage::new(args.seed, Rc::new(History::new(transactions, repeat(2 * args.rate))));
     stage.segment_bytes = args.segment_bytes;
     (0..2).for_each(|index| stage.start_poster(index));
     let total = stage.history.transactions.len() as u64;
-    let is_nearly_done = |stage: &Stage| stage.shared.borrow().settled.anchored.0 == total && encoded(stage) == total;
+    let is_nearly_done =
+        |stage: &Stage| stage.shared.borrow().settled.anchored.0 == total && encoded(stage) == total;
     assert!(stage.run_until(SLOT * 100_000, is_nearly_done));
     let restart_began = Instant::now();
     stage.start_poster(0);
@@ -68,7 +69,10 @@ fn main() {
     println!("emptiest entry      {:.2}% full, the last aside", usage.fullness_min * 100.0);
     println!("slowest anchoring   {:.1?} after the seal", usage.anchoring_max);
     println!("poster's restart    {restart:.1?} of real time, at the end of the run");
-    println!("audit               {audit_time:.1?}, {:.1} times the fill rate", fill_time.div_duration_f64(audit_time));
+    println!(
+        "audit               {audit_time:.1?}, {:.1} times the fill rate",
+        fill_time.div_duration_f64(audit_time)
+    );
 }
 
 fn encoded(stage: &Stage) -> u64 {

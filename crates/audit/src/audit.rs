@@ -72,7 +72,8 @@ impl<'a> Audit<'a> {
             self.goal = head.finalized.height;
         }
         let is_settled = head.included().height <= self.goal;
-        self.included = if is_settled { self.finalized } else { self.source.mark_at(head.included().height)? };
+        self.included =
+            if is_settled { self.finalized } else { self.source.mark_at(head.included().height)? };
         Ok(())
     }
 
@@ -99,7 +100,8 @@ impl<'a> Audit<'a> {
             self.page.extend(entries.into_iter().take_while(|entry| entry.height <= head.finalized.height));
         }
         let entry = self.page.pop_front().filter(|entry| self.auditor.follows(entry));
-        entry.ok_or_else(|| Error::Unchecked(format!("the ledger did not serve its final entry {}", height.0)))
+        entry
+            .ok_or_else(|| Error::Unchecked(format!("the ledger did not serve its final entry {}", height.0)))
     }
 
     /// Whether every batch whose body was final at the last refresh has been found to hold.

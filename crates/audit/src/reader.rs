@@ -91,7 +91,9 @@ impl Place {
             return Err(Flaw::Gap(header.number));
         } else if header.number < expected {
             return Err(Flaw::Duplicate(header.number));
-        } else if header.first.0.checked_sub(1) != Some(self.mark.anchored.seq.0) || header.last < header.first {
+        } else if header.first.0.checked_sub(1) != Some(self.mark.anchored.seq.0)
+            || header.last < header.first
+        {
             return Err(Flaw::Range);
         } else if header.parent != self.mark.header_hash {
             return Err(Flaw::Parent);

@@ -53,7 +53,8 @@ impl Referee {
         match reply {
             Reply::Notes(notes) => notes.iter().for_each(|note| self.read_note(note)),
             Reply::Entries(entries) if entries.first().is_some_and(|first| self.wants(first)) => {
-                self.page.extend(entries.into_iter().take_while(|entry| entry.height <= head.finalized.height));
+                self.page
+                    .extend(entries.into_iter().take_while(|entry| entry.height <= head.finalized.height));
             }
             _ => {}
         }
@@ -91,13 +92,15 @@ impl Referee {
 
     fn has_unread_entries(&self) -> bool {
         let reader = &self.auditor.reader;
-        let is_behind = self.head.as_ref().is_some_and(|head| head.finalized.height > reader.place.link.height);
+        let is_behind =
+            self.head.as_ref().is_some_and(|head| head.finalized.height > reader.place.link.height);
         is_behind && !reader.is_stopped()
     }
 
     /// Re-executes a slice, if a challenge calls for it. Says whether there is more at hand.
     fn execute(&mut self) -> bool {
-        if self.has_unread_notes() || self.open.last().is_none_or(|&last| last <= self.auditor.verified.batch) {
+        if self.has_unread_notes() || self.open.last().is_none_or(|&last| last <= self.auditor.verified.batch)
+        {
             return false;
         }
         for _ in 0..TRANSACTIONS_PER_SLICE {

@@ -21,7 +21,8 @@ pub(crate) fn store(auditor: &Auditor, path: &Path) -> Result<(), Error> {
     let writes = auditor.serial.state().writes().collect();
     let contents: Contents = (auditor.reader.bookmark.clone(), auditor.verified, writes);
     let bytes = postcard::to_stdvec(&contents).expect("encoding into memory cannot fail");
-    replace(path, &bytes).map_err(|error| Error::Unchecked(format!("cannot write {}: {error}", path.display())))
+    replace(path, &bytes)
+        .map_err(|error| Error::Unchecked(format!("cannot write {}: {error}", path.display())))
 }
 
 fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {

@@ -33,7 +33,8 @@ impl LedgerArgs {
             (self.ledger.clone(), None)
         };
         if let Some(path) = &self.ledger_ca {
-            authority = Some(fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?);
+            authority =
+                Some(fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?);
         }
         Ok(authority.as_deref().into_iter().try_fold(Client::new(urls), Client::with_authority)?)
     }

@@ -1,6 +1,7 @@
 //! The `keelhaul` program. Each command is one file in [`commands`], and the work is done in other crates.
 
 mod commands;
+mod ledger;
 
 use std::process::{ExitCode, Termination};
 

@@ -113,16 +113,18 @@ fn strike(stage: &mut Stage) {
     }
 }
 
+/// A seed takes seconds, nearly all in the codec. `SETTLEMENT_SEEDS=100` runs more.
 #[test]
 fn two_posters_share_a_backlog_through_crashes_pauses_outages_and_rewrites() {
-    let sizes = [1, 30_000, 7, 1024, 2048].into_iter().chain(repeat(1500));
-    let history = Rc::new(History::new(bulky_traffic(80_000), sizes));
-    for seed in 0..8 {
+    let sizes = [1, 14_000, 7, 1024, 2048].into_iter().chain(repeat(500));
+    let history = Rc::new(History::new(bulky_traffic(36_000), sizes));
+    let seeds = std::env::var("SETTLEMENT_SEEDS").map_or(2, |count| count.parse().unwrap());
+    for seed in 0..seeds {
         let mut stage = Stage::new(seed, history.clone());
-        stage.segment_bytes = Some(400_000);
+        stage.segment_bytes = Some(200_000);
         stage.world.set_weather(Weather::ROUGH);
         (0..2).for_each(|index| stage.start_poster(index));
-        for _ in 0..40 {
+        for _ in 0..30 {
             let gap = SLOT.mul_f64(stage.world.rng().random());
             stage.run_for(gap);
             strike(&mut stage);

@@ -38,7 +38,7 @@ fn entries(headers: &[Header], bodies: &[&[Transaction]]) -> Vec<Entry> {
         fed += body.len() as u64;
         let transactions_hash = blake3::hash(body.iter().collect::<Packed<Transaction>>().bytes()).into();
         let truthful = Header { last: Seq(fed), transactions_hash, ..*header };
-        body.iter().for_each(|transaction| drop(stream.push(&truthful, transaction.clone()).unwrap()));
+        body.iter().for_each(|transaction| _ = stream.push(&truthful, transaction.clone()).unwrap());
         // A forger links each header to the last, however that was altered.
         let entry = compose(&mark, &[Header { parent: mark.header_hash, ..*header }], &stream).unwrap();
         mark = entry.mark;
@@ -58,7 +58,7 @@ fn chain_of(payloads: impl IntoIterator<Item = Bytes>) -> Chain {
         chain.append(Append { height: tip.height.next(), parent: tip.hash, payload }).unwrap();
         chain.tick();
     }
-    chain.pass_slots(4);
+    (0..4).for_each(|_| chain.tick());
     chain
 }
 
@@ -159,7 +159,8 @@ fn a_bad_header_does_not_hide_an_earlier_batch_whose_body_comes_later() {
     let mut history = honest();
     history.headers[0].results_hash[0] ^= 1;
     let first = entries_of(&history).remove(0);
-    let anchoring = Mark { anchored: first.mark.anchored, header_hash: first.mark.header_hash, ..Mark::default() };
+    let anchoring =
+        Mark { anchored: first.mark.anchored, header_hash: first.mark.header_hash, ..Mark::default() };
     let header_only = Entry { mark: anchoring, body: Bytes::new(), ..first.clone() };
     let body_only = Entry { headers: Vec::new(), ..first };
     let mut chain = chain_of([&header_only, &header_only, &body_only].map(Entry::encode));

@@ -27,7 +27,8 @@ fn traffic(seed: u64, count: usize) -> Vec<Transaction> {
 fn assert_settles(stage: &mut stage::Stage, case: &str) {
     assert!(stage.run_until_final(), "{case}: not everything became final");
     let history = stage.history.clone();
-    let (summary, transactions) = audit(&mut *stage.chain()).unwrap_or_else(|error| panic!("{case}: {error}"));
+    let (summary, transactions) =
+        audit(&mut *stage.chain()).unwrap_or_else(|error| panic!("{case}: {error}"));
     assert!(transactions == history.transactions, "{case}: the ledger holds other transactions");
     assert_eq!(summary.batches, history.headers.len() as u64, "{case}");
     assert_eq!(summary.root, hex::encode(history.headers.last().unwrap().root), "{case}");

@@ -63,7 +63,10 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
             Ok(()) => {
                 let has_ended = args.batch.map_or(!args.follow, |batch| summary.batches >= batch);
                 let final_batches = summary.batches;
-                anyhow::ensure!(has_ended || args.follow, "that batch is not final: only {final_batches} are");
+                anyhow::ensure!(
+                    has_ended || args.follow,
+                    "that batch is not final: only {final_batches} are"
+                );
                 if shown.replace(summary.clone()).is_none_or(|shown| shown != summary) {
                     show(&summary, None, args.json);
                 }
@@ -108,7 +111,9 @@ fn show(summary: &Summary, fault: Option<Fault>, as_json: bool) {
         println!("{line}");
     } else {
         let Summary { batches, transactions, bytes, root, .. } = summary;
-        println!("{batches} batches hold: {transactions} transactions, {bytes} ledger bytes, state root {root}");
+        println!(
+            "{batches} batches hold: {transactions} transactions, {bytes} ledger bytes, state root {root}"
+        );
         let (more, pending) = (
             summary.anchored_batches.saturating_sub(*batches),
             summary.anchored_transactions.saturating_sub(*transactions),

@@ -49,7 +49,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     if args.json {
         let (upheld, reason) = (verdict.wrong.is_some(), verdict.reason);
-        println!("{}", json!({"batch": batch, "upheld": upheld, "wrong_batch": verdict.wrong, "reason": reason}));
+        println!(
+            "{}",
+            json!({"batch": batch, "upheld": upheld, "wrong_batch": verdict.wrong, "reason": reason})
+        );
     } else {
         println!("{}: {}", if verdict.wrong.is_some() { "Upheld" } else { "Rejected" }, verdict.reason);
     }

@@ -7,6 +7,9 @@ mod reap;
 mod replay;
 mod rule;
 mod up;
+mod verify;
+mod challenge;
+mod audit;
 mod workload;
 
 use std::process::ExitCode;
@@ -20,6 +23,9 @@ pub enum Command {
     Replay(replay::Args),
     Workload(Box<workload::Args>),
     Rule(rule::Args),
+    Audit(audit::Args),
+    Challenge(challenge::Args),
+    Verify(verify::Args),
     Init(init::Args),
     Node(node::Args),
     Reap(reap::Args),
@@ -34,6 +40,9 @@ impl Command {
             Self::Replay(args) => conclude(replay::run(args)),
             Self::Workload(args) => conclude(workload::run(*args)),
             Self::Rule(args) => conclude(rule::run(args)),
+            Self::Audit(args) => conclude(audit::run(args)),
+            Self::Challenge(args) => conclude(challenge::run(args)),
+            Self::Verify(args) => conclude(verify::run(args)),
             Self::Init(args) => conclude(init::run(args)),
             Self::Node(args) => conclude(node::run(args)),
             Self::Reap(args) => conclude(reap::run(args)),

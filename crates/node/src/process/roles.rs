@@ -2,6 +2,7 @@
 
 use anyhow::Context;
 use axum::Router;
+use keelhaul_audit::Referee;
 use keelhaul_archive::Archive;
 use keelhaul_base_ledger::Ledger;
 use keelhaul_clearing::BrokerId;
@@ -52,6 +53,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             process.host(move || Ledger::new(id, &topology, settings, disk), api)
         }
         Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),
+        Role::Referee => process.host(move || Ok(Referee::new(id, &topology)), no_api),
         _ => {
             process.data.disk()?;
             process.host(move || Ok(Idle), no_api)
