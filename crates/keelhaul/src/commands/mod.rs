@@ -1,15 +1,16 @@
 //! The commands. Each module has an `Args`, whose comment is the command's help, and a `run`.
 
+mod audit;
+mod challenge;
 mod init;
 mod node;
 mod one_core;
+mod prove;
 mod reap;
 mod replay;
 mod rule;
 mod up;
 mod verify;
-mod challenge;
-mod audit;
 mod workload;
 
 use std::process::ExitCode;
@@ -26,6 +27,7 @@ pub enum Command {
     Audit(audit::Args),
     Challenge(challenge::Args),
     Verify(verify::Args),
+    Prove(prove::Args),
     Init(init::Args),
     Node(node::Args),
     Reap(reap::Args),
@@ -43,6 +45,7 @@ impl Command {
             Self::Audit(args) => conclude(audit::run(args)),
             Self::Challenge(args) => conclude(challenge::run(args)),
             Self::Verify(args) => conclude(verify::run(args)),
+            Self::Prove(args) => conclude(prove::run(args)),
             Self::Init(args) => conclude(init::run(args)),
             Self::Node(args) => conclude(node::run(args)),
             Self::Reap(args) => conclude(reap::run(args)),

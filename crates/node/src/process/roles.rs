@@ -2,8 +2,8 @@
 
 use anyhow::Context;
 use axum::Router;
-use keelhaul_audit::Referee;
 use keelhaul_archive::Archive;
+use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
 use keelhaul_clearing::BrokerId;
 use keelhaul_execution::{Executor, Resolver};

@@ -1,0 +1,54 @@
+//! `keelhaul prove`.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::Context;
+use keelhaul_audit::Remote;
+use keelhaul_clearing::{AccountId, AssetId};
+use keelhaul_client::{Client, Options};
+use keelhaul_manifest::Manifest;
+use keelhaul_protocol::settle::BatchNumber;
+
+use super::verify::Claim;
+use crate::ledger::LedgerArgs;
+
+/// Fetch a proof of a balance, wait for its batch to be anchored, and check it against the base ledger
+#[derive(clap::Args)]
+pub struct Args {
+    /// The account
+    #[arg(long)]
+    account: u32,
+    /// The asset
+    #[arg(long)]
+    asset: u32,
+    /// Keep the proof in this file, for anyone to check with `keelhaul verify`
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Wait until the batch's header is deeper than any rewrite
+    #[arg(long = "final")]
+    until_final: bool,
+    /// The API key of the broker that carries the account [default: the venue's]
+    #[arg(long, env = "KEELHAUL_KEY", hide_env_values = true)]
+    key: Option<String>,
+    #[command(flatten)]
+    ledger: LedgerArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (account, asset) = (AccountId(args.account), AssetId(args.asset));
+    let mut options = Options::of(&Manifest::read(&args.ledger.cluster)?);
+    options.key = args.key.unwrap_or(options.key);
+    let fetch = async { Client::new(options)?.proof(account, asset).await };
+    let reply = tokio::runtime::Runtime::new()?.block_on(fetch)?;
+    // Of the gateway's header only the number is used. The root comes from the ledger.
+    let batch = BatchNumber(reply.batch.context("the gateway's proof names no batch")?.number);
+    let claim =
+        Claim { account, asset, amount: reply.amount.to_string(), batch, proof: hex::encode(reply.proof) };
+    eprintln!("Waiting for batch {} on the base ledger.", batch.0);
+    claim.check(&mut Remote::new(args.ledger.client()?)?, args.until_final)?;
+    if let Some(path) = args.out {
+        let text = serde_json::to_string_pretty(&claim)? + "\n";
+        fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(())
+}
