@@ -7,6 +7,8 @@ mod election;
 mod persist;
 mod recover;
 mod repair;
+#[cfg(test)]
+mod tests;
 
 use std::{
     cell::{Ref, RefMut},
