@@ -11,7 +11,7 @@
 //!
 //! It copies a peer's log up to the target, and only then joins.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
     log::Position,
@@ -31,8 +31,11 @@ pub struct Recovery {
     /// Our log is known to match the source's up to this index.
     pub copied: u64,
     source: Peer,
+    source_answered: bool,
+    /// Who last sent a marker.
+    leader: Peer,
     pub survey: Every,
-    pub copy: Every,
+    copy: Every,
 }
 
 impl Recovery {
@@ -40,6 +43,7 @@ impl Recovery {
     pub fn hear(&mut self, from: Peer, round: u64, standing: Standing, peer_count: usize) {
         self.logs.insert(from, standing.last);
         if let Some(marker) = standing.marker {
+            self.leader = from;
             self.aim_at(marker);
         }
         if round == self.round {
@@ -55,17 +59,25 @@ impl Recovery {
         self.target.is_some_and(|target| last >= target)
     }
 
-    /// The next peer in turn whose log reaches the target.
-    pub fn next_source(&mut self) -> Option<Peer> {
-        let target = self.target?;
+    /// Whom to ask for entries now, if anyone. A source that answers is kept, unless it is the leader,
+    /// which has commits to attend to. One that is silent for `patience` gives way to the next.
+    pub fn source_to_ask(&mut self, now: Duration, patience: Duration) -> Option<Peer> {
+        let target = self.target.filter(|_| now >= self.copy.due())?;
+        let keep = std::mem::take(&mut self.source_answered) && self.source != self.leader;
         let mut sources = self.logs.iter().filter(|&(_, &last)| last >= target).map(|(&peer, _)| peer);
-        self.source = sources.clone().find(|&peer| peer > self.source).or_else(|| sources.next())?;
-        Some(self.source)
+        let lowest = self.source + Peer::from(!keep);
+        self.source = sources.clone().find(|&peer| peer >= lowest).or_else(|| sources.next())?;
+        self.copy.is_due(now, patience).then_some(self.source)
     }
 
-    /// Whether this peer was the last to be asked for entries.
-    pub fn is_source(&self, peer: Peer) -> bool {
-        self.source == peer
+    /// Notes that a peer's excerpt, which followed `previous`, left the logs matching up to `copied`.
+    pub fn note_copy(&mut self, from: Peer, previous: u64, copied: u64) {
+        let asked_for = from == self.source && copied != previous && copied != self.copied;
+        self.copied = copied;
+        if asked_for {
+            self.source_answered = true;
+            self.copy.hasten();
+        }
     }
 
     fn end_round(&mut self) {

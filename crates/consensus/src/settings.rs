@@ -12,6 +12,8 @@ pub struct Settings {
     pub heartbeat_ms: u64,
     /// The silence after which a leader is given up. At least four heartbeats are always allowed.
     pub election_ms: u64,
+    /// The least time between two batches of entries.
+    pub batch_gap_us: u64,
     /// The size at which a file of the log is ended. Old entries are read a whole file at a time.
     pub segment_bytes: u64,
     /// How much of the end of the log stays in memory.
@@ -27,6 +29,7 @@ impl Default for Settings {
         Self {
             heartbeat_ms: 20,
             election_ms: 100,
+            batch_gap_us: 2000,
             segment_bytes: 4 << 20,
             recent_bytes_max: 64 << 20,
             uncommitted_bytes_max: 16 << 20,

@@ -273,7 +273,7 @@ impl Log {
             self.last_segment_bytes = 0;
             start
         });
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(run.iter().map(|entry| segment::size(&entry.payload)).sum());
         for entry in run {
             segment::append(&mut bytes, entry.position.index, committed, &entry.payload);
             self.recent.push(entry.payload.clone());

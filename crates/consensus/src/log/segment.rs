@@ -24,6 +24,11 @@ pub fn first_of(name: &str) -> Option<Position> {
     Some(Position { term: term.parse().ok()?, index: index.parse().ok()? })
 }
 
+/// What an entry takes in a file.
+pub fn size(payload: &[u8]) -> usize {
+    HEADER_BYTES + payload.len()
+}
+
 /// Appends an entry, noting how much of the log is known to be committed.
 pub fn append(buffer: &mut Vec<u8>, index: u64, committed: u64, payload: &[u8]) {
     let checksum = crc32fast::hash(payload).into();

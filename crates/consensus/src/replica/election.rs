@@ -132,8 +132,6 @@ impl Replica {
             self.election.followers = self.peers.iter().map(|&peer| (peer, unknown)).collect();
             self.election.last_leader = self.raft.id;
         } else if led || self.raft.state == StateRole::Candidate {
-            self.uncommitted.clear();
-            self.uncommitted_bytes = 0;
             self.stand_after(self.timers.timeout());
         }
     }

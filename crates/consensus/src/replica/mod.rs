@@ -5,25 +5,23 @@
 
 mod election;
 mod persist;
+mod proposals;
 mod recover;
 mod repair;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    cell::{Ref, RefMut},
-    collections::VecDeque,
-};
+use std::cell::{Ref, RefMut};
 
 use bytes::Bytes;
 use keelhaul_protocol::{Fatal, Io, NodeId, Report, Time, Topology, log::LogIndex};
 use keelhaul_storage::Disk;
-use raft::{Raft, StateRole, eraftpb};
+use raft::{Raft, StateRole};
 
-use self::{election::Election, persist::Outbox, recover::Witness, repair::Repair};
+use self::{election::Election, persist::Outbox, proposals::Proposals, recover::Witness, repair::Repair};
 use crate::{
     Settings,
-    log::{Log, weight},
+    log::Log,
     recovery::Recovery,
     store::Store,
     timers::Timers,
@@ -32,7 +30,7 @@ use crate::{
 
 /// The entries in one message, unless a single one is larger. Copying this much takes well under 1 ms.
 const MESSAGE_BYTES_MAX: usize = 512 << 10;
-/// Appends on their way to one follower. At a few thousand a second, it covers tens of milliseconds.
+/// Appends on their way to one follower. At one batch every 2 ms, it covers the time of an election.
 const APPENDS_IN_FLIGHT_MAX: usize = 64;
 
 /// One copy of a replicated log. Its peers are the other nodes of its role.
@@ -53,9 +51,7 @@ pub struct Replica {
     outbox: Outbox,
     witness: Witness,
     repair: Repair,
-    /// The index and weight of this leader's proposals that are not committed, and the weights' sum.
-    uncommitted: VecDeque<(u64, usize)>,
-    uncommitted_bytes: usize,
+    proposals: Proposals,
 }
 
 impl Replica {
@@ -93,8 +89,7 @@ impl Replica {
             outbox: Outbox::default(),
             witness: Witness::default(),
             repair: Repair::default(),
-            uncommitted: VecDeque::new(),
-            uncommitted_bytes: 0,
+            proposals: Proposals::default(),
         })
     }
 
@@ -128,6 +123,7 @@ impl Replica {
     /// Writes, syncs and sends all that is due, and says when to be called again.
     pub fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let life = self.begin_turn(io);
+        self.append_batch();
         let durable = self.persist(io)?;
         self.send_held(&durable, life, io);
         self.answer_recovering_peers(&durable, life, io)?;
@@ -135,25 +131,11 @@ impl Replica {
         let due =
             if self.recovery.is_some() { self.recover(&durable, io) } else { self.keep_time(&durable, io) };
         self.raft.store().end_turn()?;
-        Ok(if self.has_unsaved_work() { io.now() } else { self.timers.clock_at(due) })
-    }
-
-    /// Appends an entry, unless this replica does not lead or too much is waiting. The entry is lost if
-    /// another is committed at its index, so believe only [`read`](Self::read).
-    pub fn propose(&mut self, payload: Bytes) -> Option<LogIndex> {
-        while let Some((_, bytes)) =
-            self.uncommitted.pop_front_if(|entry| entry.0 <= self.raft.raft_log.committed)
-        {
-            self.uncommitted_bytes -= bytes;
-        }
-        if !self.is_leader() || self.uncommitted_bytes >= self.settings.uncommitted_bytes_max {
-            return None;
-        }
-        let bytes = weight(&payload);
-        let index = self.append(payload);
-        self.uncommitted.push_back((index, bytes));
-        self.uncommitted_bytes += bytes;
-        Some(LogIndex(index))
+        Ok(if self.has_unsaved_work() {
+            io.now()
+        } else {
+            self.timers.clock_at(due.min(self.proposals.due()))
+        })
     }
 
     /// The last entry that is known to be committed and is on this disk.
@@ -217,14 +199,6 @@ impl Replica {
 
     fn is_leader(&self) -> bool {
         self.raft.state == StateRole::Leader
-    }
-
-    /// Appends as the leader. Followers are sent the whole burst at once, when it is persisted.
-    fn append(&mut self, data: Bytes) -> u64 {
-        let appended = self.raft.append_entry(&mut [eraftpb::Entry { data, ..eraftpb::Entry::default() }]);
-        assert!(appended, "the library was given no limit of its own");
-        self.outbox.has_proposals = true;
-        self.raft.raft_log.last_index()
     }
 
     fn log(&self) -> Ref<'_, Log> {

@@ -3,7 +3,7 @@
 //! A leader's appends promise nothing, so they leave first and travel while it syncs. Votes and
 //! acknowledgements are promises. Sending one takes a [`Durable`], which only [`Replica::persist`] makes.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_protocol::{Fatal, Io};
 use raft::eraftpb::{Message, MessageType};
@@ -23,7 +23,6 @@ pub struct Durable(());
 
 #[derive(Debug, Default)]
 pub struct Outbox {
-    pub has_proposals: bool,
     /// Messages that wait for the fsync of this turn.
     held: Vec<Message>,
     sync_times: [Duration; SYNC_SAMPLES],
@@ -60,9 +59,6 @@ impl Outbox {
 impl Replica {
     /// Sends what may go early, then makes the ballot and all new entries durable.
     pub(super) fn persist(&mut self, io: &mut dyn Io) -> Result<Durable, Fatal> {
-        if std::mem::take(&mut self.outbox.has_proposals) && self.is_leader() {
-            self.raft.bcast_append();
-        }
         self.send_early(io);
         if self.has_unsaved_state() {
             io.flush();
@@ -98,9 +94,16 @@ impl Replica {
     }
 
     fn send_early(&mut self, io: &mut dyn Io) {
+        // Followers that keep up are all sent the same append, which is encoded once.
+        let mut encoded = BTreeMap::new();
         for message in std::mem::take(&mut self.raft.msgs) {
             match message.msg_type {
-                MessageType::MsgAppend | MessageType::MsgHeartbeat => self.send_raft(&message, io),
+                MessageType::MsgAppend => {
+                    let identity = (message.term, message.index, message.entries.len(), message.commit);
+                    let letter = encoded.entry(identity).or_insert_with(|| self.letter_of(&message).encode());
+                    io.send(self.node_of(message.to), letter.clone());
+                }
+                MessageType::MsgHeartbeat => self.send_raft(&message, io),
                 MessageType::MsgSnapshot => {
                     self.send_raft(&message, io);
                     // Expect no report on it. If it is lost, the next probe leads to another.
@@ -132,6 +135,10 @@ impl Replica {
     }
 
     fn send_raft(&self, message: &Message, io: &mut dyn Io) {
-        self.send(message.to, &Letter::Raft(RaftMessage::pack(message), self.outbox.sync_time()), io);
+        self.send(message.to, &self.letter_of(message), io);
+    }
+
+    fn letter_of(&self, message: &Message) -> Letter {
+        Letter::Raft(RaftMessage::pack(message), self.outbox.sync_time())
     }
 }

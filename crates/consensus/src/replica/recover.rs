@@ -36,11 +36,7 @@ impl Replica {
         let survey = Survey { life, round: recovery.round };
         let ask = recovery.survey.is_due(now, self.timers.heartbeat);
         let due = recovery.survey.due();
-        if !caught_up
-            && now >= recovery.copy.due()
-            && let Some(source) = recovery.next_source()
-        {
-            recovery.copy.is_due(now, self.timers.timeout());
+        if !caught_up && let Some(source) = recovery.source_to_ask(now, self.timers.timeout()) {
             let after = recovery.copied.max(committed);
             self.send(source, &Letter::WantExcerpt(after), io);
         }
@@ -78,10 +74,8 @@ impl Replica {
         }
         let entries: Vec<_> = entries.into_iter().map(Into::into).collect();
         let matched = self.raft.raft_log.maybe_append(previous.index, previous.term, committed, &entries);
-        let Some(recovery) = &mut self.recovery else { return };
-        recovery.copied = matched.map_or(0, |(_, last_copied)| last_copied);
-        if recovery.is_source(from) && recovery.copied != previous.index {
-            recovery.copy.hasten();
+        if let Some(recovery) = &mut self.recovery {
+            recovery.note_copy(from, previous.index, matched.map_or(0, |(_, last_copied)| last_copied));
         }
     }
 
@@ -94,7 +88,7 @@ impl Replica {
     pub(super) fn hear_survey(&mut self, from: Peer, survey: Survey) {
         self.witness.surveys.insert(from, survey);
         if self.is_leader() && self.marker(from, survey.life).is_none() {
-            let marker = Position { term: self.raft.term, index: self.append(Bytes::new()) };
+            let marker = Position { term: self.raft.term, index: self.enqueue(Bytes::new()) };
             self.witness.markers.insert(from, (survey.life, marker));
         }
     }
