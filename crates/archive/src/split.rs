@@ -1,39 +1,34 @@
-//! Dealing writes out to shards, once for all of them and without encoding anything again.
+//! Dealing writes out to shards, once for all of them. At the top rate this is most of an archive's work.
 
-use keelhaul_clearing::{AccountId, Packed, Packer, Shard, Write};
-use rustc_hash::FxHashSet;
+use keelhaul_clearing::{AccountId, Amount, AssetId, Packed, Packer, Shard, Write};
 
 use crate::segment::Change;
+
+/// Balances set lately are looked up in a table of this many places, which stays in the cache. Two that
+/// share a place only miss a saving.
+const RECENT_BITS: u32 = 11;
+/// The first byte of an encoded [`Write::Balance`].
+const BALANCE_TAG: u8 = 0;
 
 /// Writes, divided. Each list keeps the log's order, and no list depends on another.
 pub(crate) struct Split {
     pub catalog: Packed<Write>,
-    /// A range of accounts is listed whole under every shard that it touches.
     pub shards: Vec<Packed<Write>>,
 }
 
 impl Split {
-    /// Divides the writes of consecutive blocks among `count` shards.
+    /// Divides the writes of consecutive blocks among `count` shards. Most balances that a later one
+    /// replaces are left out, so a hot account costs one write.
     pub fn new(changes: &[Change], count: u16) -> Self {
-        let mut catalog = Packer::default();
-        let mut shards: Vec<Packer<Write>> = (0..count).map(|_| Packer::default()).collect();
-        let shard_of = |account| usize::from(Shard::of(account, count).index);
-        for (write, encoded) in lasting(changes).into_iter().rev() {
-            match write {
-                Write::Balance { account, .. } | Write::Authority { account, .. } => {
-                    shards[shard_of(account)].push_encoded(encoded);
-                }
-                Write::Credit { first, count, .. } | Write::Accounts { first, count, .. } => {
-                    let mut touched = vec![false; shards.len()];
-                    (0..count).for_each(|step| touched[shard_of(AccountId(first.0 + step))] = true);
-                    for (shard, _) in shards.iter_mut().zip(touched).filter(|&(_, touched)| touched) {
-                        shard.push_encoded(encoded);
-                    }
-                }
-                Write::Asset { .. } | Write::Rule { .. } | Write::Date(_) => catalog.push_encoded(encoded),
+        let mut dealer = Dealer::new(count);
+        for change in changes {
+            let mut rest = &change.writes.bytes()[..];
+            while !rest.is_empty() {
+                rest = dealer.deal_first(rest).expect("a packed list holds whole items");
             }
         }
-        Self { catalog: catalog.take(), shards: shards.iter_mut().map(Packer::take).collect() }
+        dealer.deal_balances();
+        Self { catalog: dealer.catalog.take(), shards: dealer.shards.iter_mut().map(Packer::take).collect() }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -41,27 +36,92 @@ impl Split {
     }
 }
 
-/// The writes with their encodings, newest first, less each balance that a later one replaces.
-fn lasting(changes: &[Change]) -> Vec<(Write, &[u8])> {
-    let mut writes = Vec::with_capacity(changes.iter().map(|change| change.writes.len()).sum());
-    for change in changes {
-        let mut rest = &change.writes.bytes()[..];
-        while !rest.is_empty() {
-            let (write, tail) = postcard::take_from_bytes(rest).expect("a packed list holds whole items");
-            writes.push((write, &rest[..rest.len() - tail.len()]));
-            rest = tail;
+struct Dealer<'a> {
+    catalog: Packer<Write>,
+    shards: Vec<Packer<Write>>,
+    /// Balances that are held back in case a later one replaces them, still encoded.
+    balances: Vec<(AccountId, AssetId, &'a [u8])>,
+    /// Guesses of where in `balances` an account's asset is, by their hash.
+    recent: Vec<u32>,
+}
+
+impl<'a> Dealer<'a> {
+    fn new(count: u16) -> Self {
+        let shards = (0..count).map(|_| Packer::default()).collect();
+        Self { catalog: Packer::default(), shards, balances: Vec::new(), recent: vec![0; 1 << RECENT_BITS] }
+    }
+
+    /// Deals the first of some encoded writes, and gives the others.
+    fn deal_first(&mut self, bytes: &'a [u8]) -> postcard::Result<&'a [u8]> {
+        // Nearly all are balances, whose fields are much quicker to read than a whole `Write`.
+        if let [BALANCE_TAG, fields @ ..] = bytes {
+            let ((account, asset, _), rest) = postcard::take_from_bytes::<(_, _, Amount)>(fields)?;
+            self.hold(account, asset, &bytes[..bytes.len() - rest.len()]);
+            return Ok(rest);
+        }
+        let (write, rest) = postcard::take_from_bytes(bytes)?;
+        match write {
+            Write::Balance { .. } => unreachable!("a balance begins with its tag"),
+            Write::Authority { account, .. } => self.shard(account).push(&write),
+            Write::Credit { first, count, asset, amount } => {
+                self.deal_balances();
+                self.deal_range(first, count, |first, count| Write::Credit { first, count, asset, amount });
+            }
+            Write::Accounts { first, count, record } => {
+                self.deal_range(first, count, |first, count| Write::Accounts { first, count, record });
+            }
+            Write::Asset { .. } | Write::Rule { .. } | Write::Date(_) => self.catalog.push(&write),
+        }
+        Ok(rest)
+    }
+
+    fn hold(&mut self, account: AccountId, asset: AssetId, encoded: &'a [u8]) {
+        let key = u64::from(asset.0) << 32 | u64::from(account.0);
+        let place =
+            &mut self.recent[(key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - RECENT_BITS)) as usize];
+        match self.balances.get_mut(*place as usize) {
+            Some(held) if (held.0, held.1) == (account, asset) => held.2 = encoded,
+            _ => {
+                *place = self.balances.len() as u32;
+                self.balances.push((account, asset, encoded));
+            }
         }
     }
-    writes.reverse();
-    let mut replaced = FxHashSet::with_capacity_and_hasher(writes.len(), Default::default());
-    writes.retain(|(write, _)| match *write {
-        Write::Balance { account, asset, .. } => replaced.insert((account, asset)),
-        // A credit must land on the true balance, or it could overflow.
-        Write::Credit { .. } => {
-            replaced.clear();
-            true
+
+    /// Only a credit must wait for the balances before it. No other write depends on them.
+    fn deal_balances(&mut self) {
+        for (account, _, encoded) in std::mem::take(&mut self.balances) {
+            self.shard(account).push_encoded(encoded);
         }
-        _ => true,
-    });
-    writes
+    }
+
+    /// Cuts a range wherever it passes from one shard to another.
+    fn deal_range(&mut self, first: AccountId, count: u32, write: impl Fn(AccountId, u32) -> Write) {
+        let (shards, accounts) = (self.shards.len() as u16, Vec::from_iter(first.range(count)));
+        for run in accounts.chunk_by(|&one, &next| Shard::of(one, shards).contains(next)) {
+            self.shard(run[0]).push(&write(run[0], run.len() as u32));
+        }
+    }
+
+    fn shard(&mut self, account: AccountId) -> &mut Packer<Write> {
+        let index = Shard::of(account, self.shards.len() as u16).index;
+        &mut self.shards[usize::from(index)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hot_balance_is_sent_once_between_credits() {
+        let (account, asset) = (AccountId(17), AssetId(1));
+        let balance = |amount| Write::Balance { account, asset, amount: Amount(amount) };
+        let credit =
+            |first, count| Write::Credit { first: AccountId(first), count, asset, amount: Amount(9) };
+        let writes = [balance(1), balance(2), credit(10, 10), balance(3), balance(4)].iter().collect();
+        let split = Split::new(&[Change { end: Default::default(), sealed: false, writes }], 2);
+        let shards: Vec<Vec<_>> = split.shards.iter().map(|writes| writes.iter().collect()).collect();
+        assert_eq!(shards, [vec![credit(10, 6)], vec![balance(2), credit(16, 4), balance(4)]]);
+    }
 }
