@@ -23,7 +23,7 @@ const FIELDS: [(&str, &str); 6] = [
     (OPTIONAL, r#"#[serde(skip_serializing_if = "Option::is_none")]"#),
     ("LogEntry.tx", r#"#[serde(serialize_with = "crate::json::raw")] #[schema(value_type = Transaction)]"#),
     (
-        "InstallRule.wasm ProofReply.proof PackedResults.outcomes StateRequest.cursor StateReply.writes
+        "InstallRule.wasm PackedResults.outcomes StateRequest.cursor StateReply.writes
          StateReply.cursor",
         r#"#[serde(serialize_with = "crate::json::base64")] #[schema(value_type = String, format = Byte)]"#,
     ),

@@ -62,7 +62,7 @@ pub fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Order> {
     let (order_sender, orders) = mpsc::unbounded_channel();
     let (event_sender, events) = mpsc::channel(QUEUE_EVENTS_MAX);
     for (link, rpc) in shared.gateways.iter().enumerate() {
-        tokio::spawn(link::maintain(link, rpc.clone(), event_sender.clone()));
+        tokio::spawn(link::maintain(link, rpc.clone(), shared.options.key.clone(), event_sender.clone()));
     }
     let links = shared.gateways.iter().map(|_| None).collect();
     let (lanes, stirred, attempts) = Default::default();
@@ -141,6 +141,10 @@ impl Driver {
                     lane.pipeline.answer(attempt.first, id, result, now);
                 }
             }
+            Event::Refused(failure) if self.links.iter().all(Option::is_none) => {
+                self.lanes.values_mut().for_each(|lane| lane.pipeline.fail_all(&failure));
+            }
+            Event::Refused(_) => {}
             Event::Closed => {
                 self.links[link] = None;
                 for (&id, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.link == link) {

@@ -7,13 +7,12 @@
 use std::time::{Duration, Instant};
 
 use keelhaul_clearing::{Outcome, Seq};
-use keelhaul_protocol::api::REQUEST_BYTES_MAX;
 use keelhaul_rpc::{
-    Answers, MESSAGE_BYTES_MAX, Submission, Submissions, answer, keelhaul_client::KeelhaulClient,
+    Answers, MESSAGE_BYTES_MAX, Submission, Submissions, answer, failure_of, keelhaul_client::KeelhaulClient,
 };
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::{Request, transport::{Certificate, Channel, ClientTlsConfig, Endpoint}};
 
 use crate::{Code, Failure, Results};
 
@@ -27,6 +26,8 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
 const WINDOW_BYTES: u32 = 16 << 20;
 const QUEUE_MESSAGES_MAX: usize = 64;
+/// A message is closed at this size.
+const MESSAGE_BYTES: usize = 256 << 10;
 /// What a submission takes besides its transactions, at most.
 const ENVELOPE_BYTES: usize = 256;
 
@@ -37,6 +38,8 @@ pub enum Event {
     Opened(mpsc::Sender<Submissions>),
     Heard { answers: Vec<(u64, Result<Results, Failure>)>, connected: Option<bool> },
     Closed,
+    /// The gateway does not know the client's key.
+    Refused(Failure),
 }
 
 /// A connection that is made when first used, and again whenever it breaks.
@@ -56,20 +59,37 @@ pub fn dial(url: &str, ca: Option<&str>) -> Result<Rpc, Failure> {
     Ok(Rpc::new(endpoint.connect_lazy()).max_decoding_message_size(MESSAGE_BYTES_MAX))
 }
 
+/// A request that shows a key.
+pub fn signed<Message>(message: Message, key: &str) -> Request<Message> {
+    let mut request = Request::new(message);
+    // What cannot go in a header is no key, and the gateway will say so.
+    if let Ok(bearer) = format!("Bearer {key}").parse() {
+        request.metadata_mut().insert("authorization", bearer);
+    }
+    request
+}
+
 /// Keeps a session open to gateway number `link`, until the driver is gone.
-pub async fn maintain(link: usize, mut rpc: Rpc, events: mpsc::Sender<(usize, Event)>) {
+pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Sender<(usize, Event)>) {
+    let tell = async |event| drop(events.send((link, event)).await);
     let sessions = async {
         loop {
             let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
             drop(sender.try_send(Submissions { submissions: Vec::new(), ping: true }));
-            if let Ok(response) = rpc.session(ReceiverStream::new(queue)).await {
-                let (mut messages, mut sender) = (response.into_inner(), Some(sender));
-                while let Ok(Some(answers)) = messages.message().await {
-                    for event in sender.take().map(Event::Opened).into_iter().chain([decode(answers)]) {
-                        drop(events.send((link, event)).await);
+            match rpc.session(signed(ReceiverStream::new(queue), &key)).await {
+                Ok(response) => {
+                    let mut messages = response.into_inner();
+                    tell(Event::Opened(sender)).await;
+                    while let Ok(Some(answers)) = messages.message().await {
+                        tell(decode(answers)).await;
+                    }
+                    tell(Event::Closed).await;
+                }
+                Err(status) => {
+                    if let Some(failure) = failure_of(&status).filter(|failure| !failure.code.is_passing()) {
+                        tell(Event::Refused(failure)).await;
                     }
                 }
-                drop(events.send((link, Event::Closed)).await);
             }
             tokio::time::sleep(REDIAL_PAUSE).await;
         }
@@ -160,7 +180,7 @@ impl Link {
             let Ok(permit) = self.sender.try_reserve() else { return };
             let mut bytes = 0;
             let fitting = self.outbox.iter().take_while(|submission| {
-                let has_room = bytes < REQUEST_BYTES_MAX;
+                let has_room = bytes < MESSAGE_BYTES;
                 bytes +=
                     ENVELOPE_BYTES + submission.request.as_ref().map_or(0, |request| request.packed.len());
                 has_room

@@ -221,7 +221,8 @@ impl Pipeline {
         }
     }
 
-    fn fail_all(&mut self, failure: &Failure) {
+    /// Fails every request, and all that are yet to come.
+    pub fn fail_all(&mut self, failure: &Failure) {
         for mut entry in self.numbered.drain(..) {
             let is_certain = matches!(entry.state, State::Rejected(_)) && !entry.in_doubt;
             entry.request.finish(Err(if is_certain { failure.clone() } else { unknown(failure) }));

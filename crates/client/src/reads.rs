@@ -16,7 +16,7 @@ use keelhaul_rpc as rpc;
 use tokio::time::timeout;
 use tonic::{Request, Response};
 
-use crate::{Client, Code, Failure, OnRefusal, link::Rpc};
+use crate::{Client, Code, Failure, OnRefusal, link::{Rpc, signed}};
 
 /// A small read takes a few milliseconds.
 const HEDGE: Duration = Duration::from_millis(80);
@@ -131,7 +131,7 @@ impl Client {
             for write in Packed::<Write>::from_parts(page.count, page.writes).iter() {
                 match write {
                     Write::Balance { account, asset, amount } => {
-                        drop(balances.insert((account, asset), amount))
+                        balances.insert((account, asset), amount);
                     }
                     Write::Credit { first, count, asset, amount } => (0..count).for_each(|offset| {
                         balances.entry((AccountId(first.0 + offset), asset)).or_insert(Amount(0)).0 +=
@@ -170,11 +170,8 @@ impl Client {
         method: impl Fn(Rpc, Request<Message>) -> Call,
     ) -> Result<Reply, Failure> {
         let options = &self.shared.options;
-        let bearer: tonic::metadata::AsciiMetadataValue =
-            format!("Bearer {}", self.key).parse().map_err(|_| Code::Unauthenticated.because("not a key"))?;
         let ask = |gateway: usize| {
-            let mut request = Request::new(message.clone());
-            request.metadata_mut().insert("authorization", bearer.clone());
+            let request = signed(message.clone(), &self.key);
             let call = timeout(CALL_TIMEOUT, method(self.shared.gateways[gateway].clone(), request));
             async move {
                 let result = call.await.map_err(|_| None);

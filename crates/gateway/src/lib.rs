@@ -101,6 +101,9 @@ impl<Ticket> Gateway<Ticket> {
     pub fn call(&mut self, ticket: Ticket, call: Call, io: &mut dyn Io) {
         let now = io.now();
         let task = match call {
+            Call::Submit(submission) if submission.transactions.is_empty() => {
+                return self.reply(ticket, Reply::Results(Results::new()));
+            }
             Call::Submit(submission) => Task::Submit { submission, recalled: Results::new() },
             Call::SetKey(hash, broker) => Task::SetKey(hash, broker),
             Call::Barrier => Task::Barrier(None),

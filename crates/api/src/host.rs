@@ -1,0 +1,75 @@
+//! The gateway on its own thread, and the way back from there to those who wait.
+
+use std::sync::Arc;
+
+use keelhaul_gateway::{Call, Gateway, Keyring, Reply};
+use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, Topology, api::Failure};
+use rustc_hash::FxHashMap;
+use tokio::sync::{oneshot, watch};
+
+use crate::session::{Outlet, Slip};
+
+/// The keys in force, for other threads. There are none until the gateway has learnt of revocations.
+pub type KeyWatch = watch::Receiver<Option<Arc<Keyring>>>;
+
+/// Where a reply goes.
+pub enum Ticket {
+    Call(oneshot::Sender<Result<Reply, Failure>>),
+    Session(Outlet, Slip),
+}
+
+/// A [`Gateway`] whose callers are tokio tasks.
+pub struct Host {
+    gateway: Gateway<Ticket>,
+    keys: watch::Sender<Option<Arc<Keyring>>>,
+}
+
+impl Host {
+    /// Wraps a gateway. [`crate::router`] needs the watch.
+    pub fn new(gateway: Gateway<Ticket>) -> (Self, KeyWatch) {
+        let (keys, watch) = watch::channel(None);
+        (Self { gateway, keys }, watch)
+    }
+
+    pub(crate) fn call(&mut self, ticket: Ticket, call: Call, io: &mut dyn Io) {
+        self.gateway.call(ticket, call, io);
+    }
+
+    /// A session gets all its replies together, so that they share a packet.
+    fn hand_out_replies(&mut self) {
+        let mut sessions = FxHashMap::default();
+        for (ticket, reply) in self.gateway.take_replies() {
+            match ticket {
+                Ticket::Call(sender) => drop(sender.send(reply)),
+                Ticket::Session(outlet, slip) => {
+                    sessions.entry(Arc::as_ptr(&outlet)).or_insert((outlet, Vec::new())).1.push((slip, reply));
+                }
+            }
+        }
+        sessions.into_values().for_each(|(outlet, replies)| drop(outlet.send(replies)));
+    }
+}
+
+impl Node for Host {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        self.gateway.receive(from, message, io)
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let due = self.gateway.advance(io)?;
+        let keyring = self.gateway.keyring();
+        if self.keys.borrow().as_ref().map(Arc::as_ptr) != keyring.map(Arc::as_ptr) {
+            self.keys.send_replace(keyring.cloned());
+        }
+        self.hand_out_replies();
+        Ok(due)
+    }
+
+    fn reconfigure(&mut self, topology: &Topology) {
+        self.gateway.reconfigure(topology);
+    }
+
+    fn report(&self) -> Report {
+        self.gateway.report()
+    }
+}

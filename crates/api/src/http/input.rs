@@ -1,0 +1,118 @@
+//! Reading requests. Whatever is wrong with one, the answer is an error in the API's own form.
+
+use std::fmt;
+
+use axum::{
+    body::Bytes,
+    extract::{FromRequest, FromRequestParts, Path, Query, Request},
+    http::{StatusCode, request::Parts},
+};
+use keelhaul_clearing::json::Draft;
+use keelhaul_protocol::api::{Code, REQUEST_TRANSACTIONS_MAX};
+use serde::{
+    Deserialize, Deserializer,
+    de::{self, DeserializeOwned, IgnoredAny, SeqAccess, Visitor},
+};
+
+use super::Refusal;
+
+/// A body in JSON, whatever its content type says.
+pub struct Body<T>(pub T);
+/// The query string.
+pub struct Parameters<T>(pub T);
+/// The last part of the path.
+pub struct Name<T>(pub T);
+
+fn malformed(problem: impl fmt::Display) -> Refusal {
+    Refusal(Code::Malformed.because(problem))
+}
+
+impl<T: DeserializeOwned, State: Send + Sync> FromRequest<State> for Body<T> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &State) -> Result<Self, Refusal> {
+        let bytes = Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
+            StatusCode::PAYLOAD_TOO_LARGE => Refusal(Code::TooLarge.because("a body holds at most 32 MiB")),
+            _ => malformed(rejection.body_text()),
+        })?;
+        let text = str::from_utf8(&bytes).map_err(|error| malformed(format_args!("the body is not UTF-8: {error}")))?;
+        // Serde would also take the fields as an array.
+        if !text.trim_start().starts_with('{') {
+            return Err(malformed("the body must be a JSON object"));
+        }
+        serde_json::from_str(text).map(Self).map_err(malformed)
+    }
+}
+
+impl<T: DeserializeOwned, State: Send + Sync> FromRequestParts<State> for Parameters<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &State) -> Result<Self, Refusal> {
+        Query::try_from_uri(&parts.uri).map(|query| Self(query.0)).map_err(|fault| malformed(fault.body_text()))
+    }
+}
+
+impl<T: DeserializeOwned + Send, State: Send + Sync> FromRequestParts<State> for Name<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &State) -> Result<Self, Refusal> {
+        let path = Path::from_request_parts(parts, state).await;
+        path.map(|path| Self(path.0)).map_err(|fault| malformed(fault.body_text()))
+    }
+}
+
+/// A whole number, as a JSON number or a string of digits.
+pub struct Whole<T>(pub T);
+
+impl<'de, T: TryFrom<u64>> Deserialize<'de> for Whole<T> {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        let number = json.deserialize_any(WholeVisitor)?;
+        T::try_from(number).map(Self).map_err(|_| de::Error::custom(format_args!("{number} is out of range")))
+    }
+}
+
+struct WholeVisitor;
+
+impl Visitor<'_> for WholeVisitor {
+    type Value = u64;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a whole number")
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Result<u64, E> {
+        Ok(number)
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<u64, E> {
+        let number = text.parse().ok().filter(|_| !text.starts_with('+'));
+        number.ok_or_else(|| E::invalid_value(de::Unexpected::Other("this string"), &self))
+    }
+}
+
+/// A request's transactions. Only one more is kept than it may hold.
+pub struct Drafts(pub Vec<Draft>);
+
+impl<'de> Deserialize<'de> for Drafts {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        json.deserialize_seq(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Drafts {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("field `txs` to be a list of transactions")
+    }
+
+    fn visit_seq<List: SeqAccess<'de>>(mut self, mut list: List) -> Result<Self, List::Error> {
+        while self.0.len() <= REQUEST_TRANSACTIONS_MAX {
+            let in_place = |error| de::Error::custom(format_args!("txs[{}]: {error}", self.0.len()));
+            let Some(draft) = list.next_element().map_err(in_place)? else { return Ok(self) };
+            self.0.push(draft);
+        }
+        while list.next_element::<IgnoredAny>()?.is_some() {}
+        Ok(self)
+    }
+}

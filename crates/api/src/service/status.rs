@@ -1,0 +1,102 @@
+//! How far everything has come: the stages, the nodes and the batches.
+
+use std::time::Duration;
+
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_gateway::{Call, NodeView};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    archive::{Looked, Lookup},
+    settle::{BatchNumber, Header, Settled},
+};
+use keelhaul_rpc as rpc;
+use tokio::time::timeout;
+
+use super::{Service, mismatch};
+
+/// Longer than a failover, after which a gateway refuses barriers by itself.
+const BARRIER_WAIT_MAX: Duration = Duration::from_millis(1_500);
+/// The status is most wanted when nodes are down, so it does not wait long for an archive.
+const HEADER_WAIT_MAX: Duration = Duration::from_millis(300);
+
+impl Service {
+    /// The last executed transaction, which covers all that were acknowledged before this call. Without a
+    /// majority nothing new is acknowledged, and the resolvers' own word has to do.
+    pub(super) async fn executed(&self) -> Result<Seq, Failure> {
+        _ = timeout(BARRIER_WAIT_MAX, self.call(Call::Barrier)).await;
+        Ok(self.overview().await?.progress.executed)
+    }
+
+    pub async fn status(&self, broker: BrokerId, _: rpc::StatusRequest) -> Result<rpc::StatusReply, Failure> {
+        self.executed().await?;
+        let overview = self.overview().await?;
+        let (progress, settled) = (&overview.progress, &overview.settled);
+        let header = timeout(HEADER_WAIT_MAX, self.header(overview.rooted)).await.ok().and_then(Result::ok);
+        // The stages are heard of from different nodes. A later one proves all that come before it.
+        let published = settled.published.max(settled.finalized);
+        let anchored = settled.anchored.max(published);
+        let executed = progress.executed.max(anchored);
+        let hottest = progress.hottest.iter().filter(|_| broker == BrokerId::VENUE);
+        Ok(rpc::StatusReply {
+            nodes: overview.nodes.into_iter().map(describe_node).collect(),
+            sequenced: progress.sequenced.max(executed).0,
+            executed: executed.0,
+            anchored: anchored.0,
+            published: published.0,
+            r#final: settled.finalized.0,
+            backlog_bytes: overview.backlog_bytes,
+            backlog_budget_bytes: overview.backlog_budget_bytes,
+            backlog_seconds: (executed.0 - published.0).checked_div(settled.drain_rate),
+            rewrites: settled.rewrites,
+            halted: progress.halted.map(|batch| batch.0),
+            batch: header.flatten().map(|header| describe(&header, settled)),
+            hottest: hottest.map(|&(account, share)| rpc::HotAccount { account: account.0, share_bps: share.into() }).collect(),
+        })
+    }
+
+    pub async fn batch(&self, _: BrokerId, request: rpc::BatchRequest) -> Result<rpc::Batch, Failure> {
+        let not_found = || Code::NotFound.because(format_args!("there is no batch {} yet", request.number));
+        let header = self.header(BatchNumber(request.number)).await?.ok_or_else(not_found)?;
+        Ok(describe(&header, &self.overview().await?.settled))
+    }
+
+    pub(super) async fn header(&self, number: BatchNumber) -> Result<Option<Header>, Failure> {
+        if number.0 == 0 {
+            return Ok(None);
+        }
+        let Looked::Headers(headers) = self.look_up(Lookup::Headers { from: number, limit: 1 }).await? else { mismatch() };
+        Ok(headers.into_iter().find(|header| header.number == number))
+    }
+}
+
+/// The stage of a transaction that is executed.
+pub fn stage(seq: Seq, settled: &Settled) -> &'static str {
+    let stages = [(settled.finalized, "final"), (settled.published, "published"), (settled.anchored, "anchored")];
+    stages.into_iter().find(|&(last, _)| seq <= last).map_or("executed", |(_, name)| name)
+}
+
+pub fn describe(header: &Header, settled: &Settled) -> rpc::Batch {
+    rpc::Batch {
+        number: header.number.0,
+        first: header.first.0,
+        last: header.last.0,
+        hash: hex::encode(header.hash()),
+        parent: hex::encode(header.parent),
+        previous_root: hex::encode(header.previous_root),
+        root: hex::encode(header.root),
+        transactions_hash: hex::encode(header.transactions_hash),
+        results_hash: hex::encode(header.results_hash),
+        stage: stage(header.last, settled).to_owned(),
+    }
+}
+
+fn describe_node(NodeView { id, is_up, report }: NodeView) -> rpc::NodeStatus {
+    rpc::NodeStatus {
+        name: id.to_string(),
+        role: id.role.to_string(),
+        up: is_up,
+        leader: report.leader,
+        ready: report.ready,
+        metrics: report.metrics.into_iter().collect(),
+    }
+}
