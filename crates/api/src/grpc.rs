@@ -27,7 +27,8 @@ pub fn routes(service: Service) -> Router {
 
 /// Both versions, as tools differ in which they speak.
 pub fn reflection() -> Router {
-    let builder = || tonic_reflection::server::Builder::configure().register_encoded_file_descriptor_set(DESCRIPTORS);
+    let builder =
+        || tonic_reflection::server::Builder::configure().register_encoded_file_descriptor_set(DESCRIPTORS);
     let current = builder().build_v1().expect("the descriptors were generated");
     let older = builder().build_v1alpha().expect("the descriptors were generated");
     Router::new().route_service(&path_of(&current), current).route_service(&path_of(&older), older)
@@ -44,7 +45,11 @@ fn caller<Message>(request: &Request<Message>) -> &Caller {
 }
 
 impl Service {
-    async fn submit_message(&self, broker: BrokerId, request: rpc::SubmitRequest) -> Result<rpc::SubmitReply, Failure> {
+    async fn submit_message(
+        &self,
+        broker: BrokerId,
+        request: rpc::SubmitRequest,
+    ) -> Result<rpc::SubmitReply, Failure> {
         let packed = !request.packed.is_empty();
         self.submit(submit::check_message(broker, request)?, packed).await
     }

@@ -42,7 +42,11 @@ impl Host {
             match ticket {
                 Ticket::Call(sender) => drop(sender.send(reply)),
                 Ticket::Session(outlet, slip) => {
-                    sessions.entry(Arc::as_ptr(&outlet)).or_insert((outlet, Vec::new())).1.push((slip, reply));
+                    sessions
+                        .entry(Arc::as_ptr(&outlet))
+                        .or_insert((outlet, Vec::new()))
+                        .1
+                        .push((slip, reply));
                 }
             }
         }

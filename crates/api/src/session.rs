@@ -45,9 +45,14 @@ struct Session {
 }
 
 /// Serves a session, until the client has stopped sending and has all its answers.
-pub fn open(service: Service, caller: Caller, mut messages: Streaming<Submissions>) -> impl Stream<Item = Result<Answers, Status>> {
+pub fn open(
+    service: Service,
+    caller: Caller,
+    mut messages: Streaming<Submissions>,
+) -> impl Stream<Item = Result<Answers, Status>> {
     let (outlet, replies) = mpsc::unbounded_channel();
-    let session = Session { service, caller, outlet: Arc::new(outlet), credit: Arc::new(Semaphore::new(CREDIT)) };
+    let session =
+        Session { service, caller, outlet: Arc::new(outlet), credit: Arc::new(Semaphore::new(CREDIT)) };
     tokio::spawn(async move {
         while let Ok(Some(message)) = messages.message().await {
             session.take(message).await;
@@ -72,11 +77,14 @@ impl Session {
             let packed = !request.packed.is_empty();
             // The key is checked every time, as it may be revoked while the session lasts.
             let key = if key.is_empty() { self.caller.key } else { key_hash(&key) };
-            let checked = self.service.authenticate(&key).and_then(|broker| submit::check_message(broker, request));
+            let checked =
+                self.service.authenticate(&key).and_then(|broker| submit::check_message(broker, request));
             let count = checked.as_ref().map_or(0, |submission| submission.transactions.len());
             let slip = self.slip(id, packed, count, &mut calls).await;
             match checked {
-                Ok(submission) => calls.push((Ticket::Session(self.outlet.clone(), slip), Call::Submit(submission))),
+                Ok(submission) => {
+                    calls.push((Ticket::Session(self.outlet.clone(), slip), Call::Submit(submission)))
+                }
                 Err(failure) => drop(self.outlet.send(vec![(slip, Err(failure))])),
             }
         }

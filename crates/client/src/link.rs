@@ -12,7 +12,10 @@ use keelhaul_rpc::{
 };
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Request, transport::{Certificate, Channel, ClientTlsConfig, Endpoint}};
+use tonic::{
+    Request,
+    transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
+};
 
 use crate::{Code, Failure, Results};
 
@@ -36,7 +39,10 @@ pub type Rpc = KeelhaulClient<Channel>;
 /// What a link's task tells the driver.
 pub enum Event {
     Opened(mpsc::Sender<Submissions>),
-    Heard { answers: Vec<(u64, Result<Results, Failure>)>, connected: Option<bool> },
+    Heard {
+        answers: Vec<(u64, Result<Results, Failure>)>,
+        connected: Option<bool>,
+    },
     Closed,
     /// The gateway does not know the client's key.
     Refused(Failure),

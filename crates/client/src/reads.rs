@@ -16,7 +16,10 @@ use keelhaul_rpc as rpc;
 use tokio::time::timeout;
 use tonic::{Request, Response};
 
-use crate::{Client, Code, Failure, OnRefusal, link::{Rpc, signed}};
+use crate::{
+    Client, Code, Failure, OnRefusal,
+    link::{Rpc, signed},
+};
 
 /// A small read takes a few milliseconds.
 const HEDGE: Duration = Duration::from_millis(80);

@@ -1,7 +1,9 @@
 //! The `keelhaul` program. Each command is one file in [`commands`], and the work is done in other crates.
 
+mod cluster;
 mod commands;
 mod ledger;
+mod output;
 
 use std::process::{ExitCode, Termination};
 

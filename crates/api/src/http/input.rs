@@ -31,11 +31,15 @@ impl<T: DeserializeOwned, State: Send + Sync> FromRequest<State> for Body<T> {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, state: &State) -> Result<Self, Refusal> {
-        let bytes = Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
-            StatusCode::PAYLOAD_TOO_LARGE => Refusal(Code::TooLarge.because("a body holds at most 32 MiB")),
-            _ => malformed(rejection.body_text()),
-        })?;
-        let text = str::from_utf8(&bytes).map_err(|error| malformed(format_args!("the body is not UTF-8: {error}")))?;
+        let bytes =
+            Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
+                StatusCode::PAYLOAD_TOO_LARGE => {
+                    Refusal(Code::TooLarge.because("a body holds at most 32 MiB"))
+                }
+                _ => malformed(rejection.body_text()),
+            })?;
+        let text = str::from_utf8(&bytes)
+            .map_err(|error| malformed(format_args!("the body is not UTF-8: {error}")))?;
         // Serde would also take the fields as an array.
         if !text.trim_start().starts_with('{') {
             return Err(malformed("the body must be a JSON object"));
@@ -48,7 +52,9 @@ impl<T: DeserializeOwned, State: Send + Sync> FromRequestParts<State> for Parame
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, _: &State) -> Result<Self, Refusal> {
-        Query::try_from_uri(&parts.uri).map(|query| Self(query.0)).map_err(|fault| malformed(fault.body_text()))
+        Query::try_from_uri(&parts.uri)
+            .map(|query| Self(query.0))
+            .map_err(|fault| malformed(fault.body_text()))
     }
 }
 

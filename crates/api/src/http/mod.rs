@@ -142,7 +142,11 @@ struct LogParameters {
 
 /// What the caller submitted, and what names its accounts.
 #[utoipa::path(get, path = "/v1/log", params(LogParameters), responses((status = OK, body = rpc::LogReply)))]
-async fn log(service: Called, caller: By, Parameters(page): Parameters<LogParameters>) -> Answer<rpc::LogReply> {
+async fn log(
+    service: Called,
+    caller: By,
+    Parameters(page): Parameters<LogParameters>,
+) -> Answer<rpc::LogReply> {
     let request = rpc::LogRequest { from: page.from.unwrap_or(1), limit: page.limit, packed: false };
     answer(service.log(caller.broker, request).await)
 }
@@ -169,7 +173,11 @@ struct ProofParameters {
 
 /// A proof of one balance against the latest batch's state root.
 #[utoipa::path(get, path = "/v1/proof", params(ProofParameters), responses((status = OK, body = rpc::ProofReply)))]
-async fn proof(service: Called, caller: By, Parameters(balance): Parameters<ProofParameters>) -> Answer<rpc::ProofReply> {
+async fn proof(
+    service: Called,
+    caller: By,
+    Parameters(balance): Parameters<ProofParameters>,
+) -> Answer<rpc::ProofReply> {
     let request = rpc::ProofRequest { account: balance.account, asset: balance.asset };
     answer(service.proof(caller.broker, request).await)
 }
@@ -200,7 +208,9 @@ async fn revoke_key(service: Called, caller: By, Name(id): Name<String>) -> Answ
 
 async fn metrics(service: Called) -> Result<impl IntoResponse, Refusal> {
     let nodes = service.overview().await.map_err(Refusal)?.nodes;
-    Ok(prometheus_page(nodes.into_iter().map(|node| (node.id, node.report.with([("up", node.is_up.into())])))))
+    Ok(prometheus_page(
+        nodes.into_iter().map(|node| (node.id, node.report.with([("up", node.is_up.into())]))),
+    ))
 }
 
 #[derive(OpenApi)]
@@ -221,7 +231,8 @@ impl utoipa::Modify for Common {
         let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
         description.components.get_or_insert_default().add_security_scheme("key", bearer);
         let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("ErrorBody"))).build();
-        let error = ResponseBuilder::new().description("An error").content("application/json", content).build();
+        let error =
+            ResponseBuilder::new().description("An error").content("application/json", content).build();
         for path in description.paths.paths.values_mut() {
             for operation in [&mut path.get, &mut path.post, &mut path.delete].into_iter().flatten() {
                 operation.responses.responses.insert("default".to_owned(), error.clone().into());

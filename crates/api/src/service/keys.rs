@@ -22,14 +22,19 @@ const SPREAD_POLL: Duration = Duration::from_millis(20);
 impl Service {
     pub async fn add_key(&self, caller: BrokerId, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
         require_venue(caller)?;
-        let broker = u16::try_from(request.broker).map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
+        let broker = u16::try_from(request.broker)
+            .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
         let key = hex::encode(rand::random::<[u8; 24]>());
         let hash = key_hash(&key);
         self.set_key(hash, Some(BrokerId(broker))).await?;
         Ok(rpc::Key { key: Some(key), ..describe(&hash, BrokerId(broker)) })
     }
 
-    pub async fn revoke_key(&self, caller: BrokerId, request: rpc::RevokeKeyRequest) -> Result<rpc::Key, Failure> {
+    pub async fn revoke_key(
+        &self,
+        caller: BrokerId,
+        request: rpc::RevokeKeyRequest,
+    ) -> Result<rpc::Key, Failure> {
         require_venue(caller)?;
         let keyring = self.keyring().await?;
         let found = Hash::from_hex(&request.id).ok().and_then(|hash| keyring.get_key_value(&hash));
@@ -41,9 +46,14 @@ impl Service {
         Ok(describe(&hash, broker))
     }
 
-    pub async fn list_keys(&self, caller: BrokerId, _: rpc::ListKeysRequest) -> Result<rpc::ListKeysReply, Failure> {
+    pub async fn list_keys(
+        &self,
+        caller: BrokerId,
+        _: rpc::ListKeysRequest,
+    ) -> Result<rpc::ListKeysReply, Failure> {
         require_venue(caller)?;
-        let mut keys: Vec<_> = self.keyring().await?.iter().map(|(hash, &broker)| describe(hash, broker)).collect();
+        let mut keys: Vec<_> =
+            self.keyring().await?.iter().map(|(hash, &broker)| describe(hash, broker)).collect();
         keys.sort_by_key(|key| key.broker);
         Ok(rpc::ListKeysReply { keys })
     }

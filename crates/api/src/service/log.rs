@@ -48,7 +48,11 @@ impl Service {
         Ok(reply)
     }
 
-    pub async fn transaction(&self, broker: BrokerId, request: rpc::TransactionRequest) -> Result<rpc::TransactionReply, Failure> {
+    pub async fn transaction(
+        &self,
+        broker: BrokerId,
+        request: rpc::TransactionRequest,
+    ) -> Result<rpc::TransactionReply, Failure> {
         let seq = Seq(request.seq);
         let not_found = || Code::NotFound.because(format_args!("this broker has no transaction {seq}"));
         if seq == Seq(0) || seq > self.executed().await? {
@@ -66,7 +70,12 @@ impl Service {
     }
 
     /// Up to `count` executed transactions, each with its result and whether the broker may see it.
-    async fn run(&self, broker: BrokerId, from: Seq, count: u64) -> Result<Vec<(Transaction, Outcome, bool)>, Failure> {
+    async fn run(
+        &self,
+        broker: BrokerId,
+        from: Seq,
+        count: u64,
+    ) -> Result<Vec<(Transaction, Outcome, bool)>, Failure> {
         let last = Seq(from.0 + count - 1);
         let lookup = Lookup::History { from, limit: count as u32, min_seq: last };
         let Looked::History(run) = self.look_up(lookup).await? else { mismatch() };
@@ -97,14 +106,21 @@ impl Service {
 /// The accounts that a transaction names, as ranges: the first, and how many.
 fn named_ranges(transaction: &Transaction) -> impl Iterator<Item = (AccountId, u32)> {
     let named = match transaction.operation {
-        Operation::OpenAccounts { first, count, .. } | Operation::Issue { first, count, .. } => Some((first, count)),
+        Operation::OpenAccounts { first, count, .. } | Operation::Issue { first, count, .. } => {
+            Some((first, count))
+        }
         Operation::SetAuthority { account, .. }
         | Operation::Retire { account, .. }
         | Operation::SetFrozen { account, .. } => Some((account, 1)),
         Operation::ListAsset { ref listing, .. } => listing.security.map(|security| (security.issuer, 1)),
         _ => None,
     };
-    transaction.movements().iter().flat_map(|movement| movement.accounts()).map(|account| (account, 1)).chain(named)
+    transaction
+        .movements()
+        .iter()
+        .flat_map(|movement| movement.accounts())
+        .map(|account| (account, 1))
+        .chain(named)
 }
 
 fn entry(seq: Seq, transaction: &Transaction, outcome: Outcome, packed: bool) -> rpc::LogEntry {

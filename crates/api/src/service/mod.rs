@@ -45,7 +45,8 @@ impl Service {
 
     pub fn authenticate(&self, key: &Hash) -> Result<BrokerId, Failure> {
         let keys = self.keys.borrow();
-        let keys = keys.as_ref().ok_or_else(|| Code::Unavailable.because("this gateway reaches no resolver"))?;
+        let keys =
+            keys.as_ref().ok_or_else(|| Code::Unavailable.because("this gateway reaches no resolver"))?;
         keys.get(key).copied().ok_or_else(|| Code::Unauthenticated.because("this key is unknown or revoked"))
     }
 
@@ -90,7 +91,9 @@ fn mismatch() -> ! {
 }
 
 fn require_venue(broker: BrokerId) -> Result<(), Failure> {
-    (broker == BrokerId::VENUE).then_some(()).ok_or_else(|| Code::Forbidden.because("only the venue may do this"))
+    (broker == BrokerId::VENUE)
+        .then_some(())
+        .ok_or_else(|| Code::Forbidden.because("only the venue may do this"))
 }
 
 /// A stream's name means nothing outside its broker, so nobody can name another's.

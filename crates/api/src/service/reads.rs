@@ -21,7 +21,11 @@ fn not_carried(account: u32) -> Failure {
 }
 
 impl Service {
-    pub async fn query(&self, broker: BrokerId, request: rpc::QueryRequest) -> Result<rpc::QueryReply, Failure> {
+    pub async fn query(
+        &self,
+        broker: BrokerId,
+        request: rpc::QueryRequest,
+    ) -> Result<rpc::QueryReply, Failure> {
         if request.accounts.len() > QUERY_ACCOUNTS_MAX {
             return Err(Code::TooLarge.because("field `accounts` holds at most 10,000"));
         }
@@ -33,29 +37,46 @@ impl Service {
             return Err(Code::Malformed.because("field `accounts` repeats itself"));
         }
         let read = Read::Accounts(request.accounts.iter().copied().map(AccountId).collect());
-        let (seq, Found::Accounts(found)) = self.read(read, request.min_seq.map(Seq)).await? else { mismatch() };
+        let (seq, Found::Accounts(found)) = self.read(read, request.min_seq.map(Seq)).await? else {
+            mismatch()
+        };
         let show = |(account, holdings): (u32, Option<Holdings>)| {
-            if broker != BrokerId::VENUE && holdings.as_ref().is_none_or(|held| held.record.broker != broker) {
+            if broker != BrokerId::VENUE && holdings.as_ref().is_none_or(|held| held.record.broker != broker)
+            {
                 return Err(not_carried(account));
             }
             let balances = holdings.into_iter().flat_map(|held| held.balances);
-            Ok(rpc::AccountBalances { account, balances: balances.map(|(asset, amount)| (asset.0, amount.0)).collect() })
+            Ok(rpc::AccountBalances {
+                account,
+                balances: balances.map(|(asset, amount)| (asset.0, amount.0)).collect(),
+            })
         };
         let accounts = request.accounts.into_iter().zip(found).map(show).collect::<Result<_, _>>()?;
         Ok(rpc::QueryReply { seq: seq.0, accounts })
     }
 
-    pub async fn stream(&self, broker: BrokerId, request: rpc::StreamRequest) -> Result<rpc::StreamReply, Failure> {
+    pub async fn stream(
+        &self,
+        broker: BrokerId,
+        request: rpc::StreamRequest,
+    ) -> Result<rpc::StreamReply, Failure> {
         let read = Read::Stream(stream_id(broker, request.name)?);
         let (_, Found::Stream(next)) = self.read(read, None).await? else { mismatch() };
         Ok(rpc::StreamReply { next })
     }
 
-    pub async fn proof(&self, broker: BrokerId, request: rpc::ProofRequest) -> Result<rpc::ProofReply, Failure> {
+    pub async fn proof(
+        &self,
+        broker: BrokerId,
+        request: rpc::ProofRequest,
+    ) -> Result<rpc::ProofReply, Failure> {
         let rpc::ProofRequest { account, asset } = request;
         let executed = self.overview().await?.progress.executed;
         self.query(broker, rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0) }).await?;
-        let Reply::Path(batch, path) = self.call(Call::Prove(AccountId(account), AssetId(asset))).await? else { mismatch() };
+        let Reply::Path(batch, path) = self.call(Call::Prove(AccountId(account), AssetId(asset))).await?
+        else {
+            mismatch()
+        };
         if batch.0 == 0 {
             return Err(Code::Unavailable.because("no batch has been sealed yet"));
         }
@@ -64,7 +85,9 @@ impl Service {
         let path = postcard::from_bytes(&path).expect("executors encode whole paths");
         let proof = BalanceProof::new(path, &roots.partitions, roots.catalog);
         let header = header.ok_or_else(|| Code::Unavailable.because("the batch has no header yet"))?;
-        let amount = proof.verify(&header.root).ok_or_else(|| Code::Unavailable.because("an executor gave a false proof"))?;
+        let amount = proof
+            .verify(&header.root)
+            .ok_or_else(|| Code::Unavailable.because("an executor gave a false proof"))?;
         Ok(rpc::ProofReply {
             account,
             asset,
@@ -75,7 +98,11 @@ impl Service {
         })
     }
 
-    pub async fn state(&self, broker: BrokerId, request: rpc::StateRequest) -> Result<rpc::StateReply, Failure> {
+    pub async fn state(
+        &self,
+        broker: BrokerId,
+        request: rpc::StateRequest,
+    ) -> Result<rpc::StateReply, Failure> {
         require_venue(broker)?;
         let cursor = (!request.cursor.is_empty()).then(|| postcard::from_bytes(&request.cursor)).transpose();
         let cursor = cursor.map_err(|_| Code::Malformed.because("field `cursor` is not from a reply"))?;

@@ -47,10 +47,13 @@ impl Service {
             backlog_bytes: overview.backlog_bytes,
             backlog_budget_bytes: overview.backlog_budget_bytes,
             backlog_seconds: (executed.0 - published.0).checked_div(settled.drain_rate),
+            broker: broker.0.into(),
             rewrites: settled.rewrites,
             halted: progress.halted.map(|batch| batch.0),
             batch: header.flatten().map(|header| describe(&header, settled)),
-            hottest: hottest.map(|&(account, share)| rpc::HotAccount { account: account.0, share_bps: share.into() }).collect(),
+            hottest: hottest
+                .map(|&(account, share)| rpc::HotAccount { account: account.0, share_bps: share.into() })
+                .collect(),
         })
     }
 
@@ -64,14 +67,17 @@ impl Service {
         if number.0 == 0 {
             return Ok(None);
         }
-        let Looked::Headers(headers) = self.look_up(Lookup::Headers { from: number, limit: 1 }).await? else { mismatch() };
+        let Looked::Headers(headers) = self.look_up(Lookup::Headers { from: number, limit: 1 }).await? else {
+            mismatch()
+        };
         Ok(headers.into_iter().find(|header| header.number == number))
     }
 }
 
 /// The stage of a transaction that is executed.
 pub fn stage(seq: Seq, settled: &Settled) -> &'static str {
-    let stages = [(settled.finalized, "final"), (settled.published, "published"), (settled.anchored, "anchored")];
+    let stages =
+        [(settled.finalized, "final"), (settled.published, "published"), (settled.anchored, "anchored")];
     stages.into_iter().find(|&(last, _)| seq <= last).map_or("executed", |(_, name)| name)
 }
 

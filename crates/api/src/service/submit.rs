@@ -26,9 +26,11 @@ pub fn check(
     }
     let mut packer = Packer::default();
     for (index, transaction) in transactions.enumerate() {
-        let transaction = transaction.map_err(|fault| Code::Malformed.because(format!("txs[{index}]: {fault}")))?;
+        let transaction =
+            transaction.map_err(|fault| Code::Malformed.because(format!("txs[{index}]: {fault}")))?;
         if transaction.by != broker && broker != BrokerId::VENUE {
-            let message = format!("txs[{index}]: field `by` may name another broker only with the venue's key");
+            let message =
+                format!("txs[{index}]: field `by` may name another broker only with the venue's key");
             return Err(Code::Forbidden.because(message));
         } else if index == REQUEST_TRANSACTIONS_MAX {
             return Err(too_large());
@@ -59,7 +61,8 @@ pub fn check_message(broker: BrokerId, request: SubmitRequest) -> Result<Submiss
 fn unpack(mut bytes: &[u8]) -> impl Iterator<Item = Result<Transaction, Malformed>> {
     std::iter::from_fn(move || {
         (!bytes.is_empty()).then(|| {
-            let unreadable = |error| Malformed { field: None, problem: format!("cannot be decoded: {error}") };
+            let unreadable =
+                |error| Malformed { field: None, problem: format!("cannot be decoded: {error}") };
             let (transaction, rest) = postcard::take_from_bytes::<Transaction>(bytes).map_err(unreadable)?;
             bytes = rest;
             transaction.check().map(|()| transaction)
@@ -73,7 +76,11 @@ pub fn acknowledge(results: &Results, packed: bool) -> SubmitReply {
         let runs = results.chunk_by(|before, after| before.0.0 + 1 == after.0.0).map(|run| {
             let mut outcomes = Packer::default();
             run.iter().for_each(|(_, outcome)| outcomes.push(outcome));
-            PackedResults { first: run[0].0.0, count: run.len() as u32, outcomes: outcomes.take().bytes().clone() }
+            PackedResults {
+                first: run[0].0.0,
+                count: run.len() as u32,
+                outcomes: outcomes.take().bytes().clone(),
+            }
         });
         return SubmitReply { packed: runs.collect(), ..SubmitReply::default() };
     }

@@ -1,14 +1,21 @@
 //! The commands. Each module has an `Args`, whose comment is the command's help, and a `run`.
 
 mod audit;
+mod balance;
 mod challenge;
+mod export;
 mod init;
+mod keys;
 mod node;
 mod one_core;
 mod prove;
 mod reap;
 mod replay;
 mod rule;
+mod status;
+mod submit;
+mod trade;
+mod transfer;
 mod up;
 mod verify;
 mod workload;
@@ -21,6 +28,13 @@ use crate::conclude;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Up(up::Args),
+    Submit(submit::Args),
+    Export(export::Args),
+    Status(status::Args),
+    Transfer(transfer::Args),
+    Trade(trade::Args),
+    Balance(balance::Args),
+    Keys(keys::Args),
     Replay(replay::Args),
     Workload(Box<workload::Args>),
     Rule(rule::Args),
@@ -39,6 +53,13 @@ impl Command {
     pub fn run(self) -> ExitCode {
         match self {
             Self::Up(args) => conclude(up::run(args)),
+            Self::Submit(args) => conclude(submit::run(args)),
+            Self::Export(args) => conclude(export::run(args)),
+            Self::Status(args) => conclude(status::run(args)),
+            Self::Transfer(args) => conclude(transfer::run(args)),
+            Self::Trade(args) => conclude(trade::run(args)),
+            Self::Balance(args) => conclude(balance::run(args)),
+            Self::Keys(args) => conclude(keys::run(args)),
             Self::Replay(args) => conclude(replay::run(args)),
             Self::Workload(args) => conclude(workload::run(*args)),
             Self::Rule(args) => conclude(rule::run(args)),

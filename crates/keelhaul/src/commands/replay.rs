@@ -2,17 +2,18 @@
 
 use std::{
     fs::File,
-    io::{BufReader, BufWriter, Write},
-    path::{Path, PathBuf},
+    io::{BufReader, Write},
+    path::PathBuf,
 };
 
 use anyhow::Context;
 use keelhaul_clearing::{Seq, Transaction, files};
 use keelhaul_state::Serial;
 
+use crate::output::{BUFFER_BYTES, Output};
+
 /// Transactions parsed before any is executed, so that their accounts can be fetched ahead.
 const CHUNK_TRANSACTIONS: usize = 1024;
-const BUFFER_BYTES: usize = 1 << 18;
 
 /// Execute a transactions file one at a time on one thread, and print the state root
 #[derive(clap::Args)]
@@ -54,27 +55,4 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         })?;
     }
     Ok(writeln!(std::io::stdout(), "{}", hex::encode(serial.root()))?)
-}
-
-/// A file whose errors name it.
-struct Output<'a> {
-    path: &'a Path,
-    writer: BufWriter<File>,
-}
-
-impl<'a> Output<'a> {
-    fn create(path: &'a Path) -> anyhow::Result<Self> {
-        let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file) })
-    }
-
-    fn write_all<T>(
-        &mut self,
-        mut lines: impl Iterator<Item = T>,
-        write: impl Fn(&mut BufWriter<File>, T) -> std::io::Result<()>,
-    ) -> anyhow::Result<()> {
-        let written =
-            lines.try_for_each(|line| write(&mut self.writer, line)).and_then(|()| self.writer.flush());
-        written.with_context(|| format!("cannot write {}", self.path.display()))
-    }
 }

@@ -1,6 +1,6 @@
 //! `/health` and `/metrics`. Both ask the role's own thread, so a node that is stuck does not look well.
 
-use std::{fmt::Write, time::Duration};
+use std::time::Duration;
 
 use axum::{Json, Router, extract::State, http::StatusCode, response::IntoResponse, routing::get};
 use keelhaul_protocol::{Node, NodeId, Report, Role};
@@ -27,14 +27,5 @@ async fn health<N>(State((id, handle)): State<(NodeId, Handle<N>)>) -> impl Into
 }
 
 async fn metrics<N>(State((id, handle)): State<(NodeId, Handle<N>)>) -> impl IntoResponse {
-    let report = report(&handle).await;
-    let flags = [("ready", report.ready.into()), ("leader", report.leader.into())];
-    let mut page = String::new();
-    for (name, value) in report.with(flags).metrics {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        let labels = format!(r#"node="{id}",role="{}""#, id.role);
-        writeln!(page, "# TYPE keelhaul_{name} {kind}\nkeelhaul_{name}{{{labels}}} {value}")
-            .expect("writing into memory cannot fail");
-    }
-    ([("content-type", "text/plain; version=0.0.4")], page)
+    keelhaul_api::prometheus_page([(id, report(&handle).await)])
 }

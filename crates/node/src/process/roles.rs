@@ -2,11 +2,13 @@
 
 use anyhow::Context;
 use axum::Router;
+use keelhaul_api::Host;
 use keelhaul_archive::Archive;
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
 use keelhaul_clearing::BrokerId;
 use keelhaul_execution::{Executor, Resolver};
+use keelhaul_gateway::Gateway;
 use keelhaul_protocol::{Hash, Role};
 use keelhaul_runtime::Handle;
 use keelhaul_sequencer::Sequencer;
@@ -22,6 +24,7 @@ struct NoSettings {}
 /// Checks the settings against what the node's role takes.
 pub fn check_settings(config: &Config) -> anyhow::Result<()> {
     match config.name.role {
+        Role::Gateway => config.settings::<keelhaul_gateway::Settings>().map(drop),
         Role::Sequencer => config.settings::<keelhaul_sequencer::Settings>().map(drop),
         Role::Resolver => config.settings::<keelhaul_execution::Settings>().map(drop),
         Role::Archive => config.settings::<keelhaul_archive::Settings>().map(drop),
@@ -34,6 +37,10 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let Process { config, data, .. } = process;
     let (id, topology) = (config.name, config.topology());
     match id.role {
+        Role::Gateway => {
+            let (host, keys) = Host::new(Gateway::new(id, &topology, config.settings()?, config.keys()?));
+            process.host(move || Ok(host), |handle| keelhaul_api::router(handle, keys))
+        }
         Role::Sequencer => {
             let (settings, disk) = (config.settings()?, data.disk()?);
             process.host(move || Sequencer::new(id, &topology, settings, disk), no_api)

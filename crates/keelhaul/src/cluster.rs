@@ -1,0 +1,72 @@
+//! How the commands that talk to a cluster find it, and as whom they act.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, ensure};
+use keelhaul_clearing::{BrokerId, Movement, Operation, Status, Transaction};
+use keelhaul_client::{Client, OnRefusal, Options, rpc::StatusReply};
+use keelhaul_manifest::{DEFAULT_PATH, Manifest};
+
+/// A cluster that does not answer the first call in this time is taken to be down.
+const FIRST_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct ClusterArgs {
+    /// The cluster's file
+    #[arg(long, global = true, value_name = "FILE", default_value = DEFAULT_PATH)]
+    cluster: PathBuf,
+    /// Act with this API key, not as the venue
+    #[arg(long, global = true, env = "KEELHAUL_KEY", hide_env_values = true)]
+    key: Option<String>,
+    /// Act as this broker, with its key from the cluster's file
+    #[arg(long = "as", global = true, value_name = "BROKER")]
+    acting_as: Option<u16>,
+    /// Ride out faults and refusals for this long
+    #[arg(long, global = true, value_name = "SECONDS", default_value_t = 120)]
+    patience: u32,
+}
+
+impl ClusterArgs {
+    pub fn manifest(&self) -> anyhow::Result<Manifest> {
+        Ok(Manifest::read(&self.cluster)?)
+    }
+
+    /// Runs `work` with a client, and the status that showed the cluster to be there.
+    pub fn run(
+        &self,
+        work: impl AsyncFnOnce(Client, StatusReply) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let manifest = self.manifest()?;
+        let broker = self.acting_as.unwrap_or(BrokerId::VENUE.0);
+        let key = self.key.as_ref().filter(|_| self.acting_as.is_none()).or(manifest.keys.get(&broker));
+        let key = key.with_context(|| {
+            format!("{} has no key of broker {broker}: give --key", self.cluster.display())
+        })?;
+        let client = |patience| {
+            Client::new(Options {
+                key: key.clone(),
+                patience,
+                on_refusal: OnRefusal::Retry,
+                ..Options::of(&manifest)
+            })
+        };
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
+            let status = client(FIRST_PATIENCE)?.status().await?;
+            work(client(Duration::from_secs(self.patience.into()))?, status).await
+        })
+    }
+
+    /// Submits one movement and prints its result. Any status but `ok` is a failure.
+    pub fn submit_one(&self, movement: Movement) -> anyhow::Result<()> {
+        self.run(async |client, status| {
+            let transaction =
+                Transaction { by: BrokerId(status.broker.try_into()?), operation: Operation::Move(movement) };
+            transaction.check()?;
+            for (seq, outcome) in client.new_stream().submit([transaction].into_iter().collect()).await? {
+                ensure!(outcome.status == Status::Ok, "transaction {seq} failed: {}", outcome.status.name());
+                println!("Transaction {seq}: ok, amount {}", outcome.amount);
+            }
+            Ok(())
+        })
+    }
+}
