@@ -24,7 +24,7 @@ pub struct Life(pub u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Letter {
-    /// A message of Raft, and how long the sender's fsyncs take.
+    /// A message of Raft, and the slowest of the sender's last few fsyncs.
     Raft(RaftMessage, Duration),
     /// From the leader of this term: elect another without waiting.
     Resign(u64),

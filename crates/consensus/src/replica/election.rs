@@ -18,7 +18,7 @@ use crate::{
     wire::{Letter, Life, Peer},
 };
 
-/// A leader resigns if a majority's fsyncs are this many times faster than its own.
+/// A leader resigns if a majority's slowest recent fsyncs are this many times faster than its own fastest.
 const SLOW_DISK_FACTOR: u32 = 4;
 
 #[derive(Debug, Default)]
@@ -137,7 +137,7 @@ impl Replica {
     }
 
     fn should_resign(&self) -> bool {
-        let (timers, own) = (&self.timers, self.outbox.sync_time());
+        let (timers, own) = (&self.timers, self.outbox.fastest_recent_sync());
         let heard = self.election.followers.values().filter(|(at, _)| timers.now() < *at + timers.timeout());
         let faster = heard.clone().filter(|(_, theirs)| *theirs < own / SLOW_DISK_FACTOR);
         let replicas = self.peers.len() + 1;

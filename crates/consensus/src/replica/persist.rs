@@ -31,9 +31,12 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    /// The best of the last few syncs.
-    pub fn sync_time(&self) -> Duration {
+    pub fn fastest_recent_sync(&self) -> Duration {
         self.sync_times.into_iter().min().unwrap_or_default()
+    }
+
+    fn slowest_recent_sync(&self) -> Duration {
+        self.sync_times.into_iter().max().unwrap_or_default()
     }
 
     fn note_sync(&mut self, took: Duration) {
@@ -139,6 +142,6 @@ impl Replica {
     }
 
     fn letter_of(&self, message: &Message) -> Letter {
-        Letter::Raft(RaftMessage::pack(message), self.outbox.sync_time())
+        Letter::Raft(RaftMessage::pack(message), self.outbox.slowest_recent_sync())
     }
 }

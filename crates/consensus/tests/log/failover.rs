@@ -65,6 +65,17 @@ fn a_leader_with_a_slow_disk_is_replaced() {
 }
 
 #[test]
+fn a_leader_stays_when_every_disk_slows_down_alike() {
+    let mut cluster = Cluster::new(5, 0);
+    cluster.all().for_each(|index| slow_down_disk(&mut cluster, index, 15));
+    for _ in 0..20 {
+        cluster.propose();
+        cluster.world.run_for(Duration::from_millis(100));
+    }
+    assert_eq!(cluster.elections(), 1);
+}
+
+#[test]
 fn losing_the_leader_and_its_successor_costs_one_election() {
     let mut cluster = Cluster::new(5, 0);
     for index in cluster.ranks::<2>() {
