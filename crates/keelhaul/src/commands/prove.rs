@@ -40,10 +40,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     options.key = args.key.unwrap_or(options.key);
     let fetch = async { Client::new(options)?.proof(account, asset).await };
     let reply = tokio::runtime::Runtime::new()?.block_on(fetch)?;
-    // Of the gateway's header only the number is used. The root comes from the ledger.
-    let batch = BatchNumber(reply.batch.context("the gateway's proof names no batch")?.number);
-    let claim =
-        Claim { account, asset, amount: reply.amount.to_string(), batch, proof: hex::encode(reply.proof) };
+    // The gateway's header is not used. The root comes from the ledger.
+    let batch = BatchNumber(reply.batch);
+    let claim = Claim { account, asset, amount: reply.amount.to_string(), batch, proof: reply.proof };
     eprintln!("Waiting for batch {} on the base ledger.", batch.0);
     claim.check(&mut Remote::new(args.ledger.client()?)?, args.until_final)?;
     if let Some(path) = args.out {
