@@ -41,7 +41,18 @@ impl Workload {
 
     /// The transactions that open, list and fund everything. All succeed on an empty venue.
     pub fn setup(&self) -> impl Iterator<Item = Transaction> + use<> {
-        setup::transactions(&self.0).into_iter()
+        let rule = rules::of(self.0.params.name).map(|_| setup::rule(&self.0));
+        self.funding().into_iter().chain(rule.into_iter().flatten())
+    }
+
+    /// The set-up without its rule. It is the same for every workload but `flat`.
+    pub fn funding(&self) -> Vec<Transaction> {
+        setup::funding(&self.0)
+    }
+
+    /// Gives a funded venue this workload's rule and first marks, whatever ran on it before.
+    pub fn reset(&self) -> Vec<Transaction> {
+        [setup::rule(&self.0), setup::first_marks(&self.0)].concat()
     }
 
     /// All the traffic, without end.

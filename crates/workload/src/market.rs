@@ -69,6 +69,10 @@ impl Market {
         }
     }
 
+    pub fn bonds(&self) -> impl Iterator<Item = (AssetId, &Security)> {
+        (FIRST_SECURITY..).map(AssetId).zip(&self.securities[..self.params.bonds() as usize])
+    }
+
     pub fn carrier(&self, account: AccountId) -> BrokerId {
         let share =
             u64::from(account.0 - 1) * u64::from(self.params.brokers()) / u64::from(self.params.accounts);

@@ -1,5 +1,6 @@
 //! The rules that workloads install, assembled from the sources in rules/.
 
+use keelhaul_clearing::RuleId;
 use keelhaul_rules::Module;
 
 use crate::{
@@ -13,13 +14,13 @@ pub(crate) fn assemble(text: &str) -> Box<Module> {
     Box::new(Module(wat::parse_str(text).expect("the rules in rules/ assemble").into()))
 }
 
-/// The rule that a workload puts on every bond.
-pub(crate) fn of(name: Name) -> Option<Box<Module>> {
+/// The rule that a workload puts on every bond. Each has its own id, so that one venue can hold them all.
+pub(crate) fn of(name: Name) -> Option<(RuleId, Box<Module>)> {
     Some(match name {
         Name::Plain | Name::Chain => return None,
-        Name::Close | Name::Heavy | Name::Flat => assemble(STRESS_CHARGE),
-        Name::Storm => assemble(&storm(&format!("(i64.const {CASH})"))),
-        Name::StormGroups => assemble(&storm("(local.get $asset)")),
+        Name::Close | Name::Heavy | Name::Flat => (RuleId(1), assemble(STRESS_CHARGE)),
+        Name::Storm => (RuleId(2), assemble(&storm(&format!("(i64.const {CASH})")))),
+        Name::StormGroups => (RuleId(3), assemble(&storm("(local.get $asset)"))),
     })
 }
 

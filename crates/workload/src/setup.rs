@@ -12,11 +12,9 @@ use crate::{
 
 /// The class of the market maker and the issuer. Clients are class 0.
 const HOUSE_CLASS: u8 = 2;
-const RULE: RuleId = RuleId(1);
 
-pub(crate) fn transactions(market: &Market) -> Vec<Transaction> {
-    let operations =
-        [vec![Operation::SetDate { date: TODAY }], accounts(market), assets(market), rule(market)];
+pub(crate) fn funding(market: &Market) -> Vec<Transaction> {
+    let operations = [vec![Operation::SetDate { date: TODAY }], accounts(market), assets(market)];
     let mut transactions: Vec<_> = operations.into_iter().flatten().map(by_venue).collect();
     transactions.extend((1..=market.params.brokers()).map(|broker| Transaction {
         by: market.carrier(MARKET_MAKER),
@@ -24,6 +22,19 @@ pub(crate) fn transactions(market: &Market) -> Vec<Transaction> {
     }));
     transactions.extend(clients_holdings(market).map(by_venue));
     transactions
+}
+
+/// Installs the workload's rule and puts it on every bond. With no rule, it takes off whatever is there.
+pub(crate) fn rule(market: &Market) -> Vec<Transaction> {
+    let (rule, module) = rules::of(market.params.name).unzip();
+    let install = rule.zip(module).map(|(rule, module)| Operation::InstallRule { rule, module });
+    let (rule, param) = rule.map_or((RuleId(0), Amount(0)), |rule| (rule, Amount(market.params.param())));
+    let set = market.bonds().map(|(asset, _)| Operation::SetRule { asset, rule, param });
+    install.into_iter().chain(set).map(by_venue).collect()
+}
+
+pub(crate) fn first_marks(market: &Market) -> Vec<Transaction> {
+    market.bonds().map(|(asset, bond)| by_venue(Operation::SetPrice { asset, price: bond.price })).collect()
 }
 
 pub(crate) fn by_venue(operation: Operation) -> Transaction {
@@ -67,14 +78,6 @@ fn assets(market: &Market) -> Vec<Operation> {
         }
     }
     operations
-}
-
-fn rule(market: &Market) -> Vec<Operation> {
-    let Some(module) = rules::of(market.params.name) else { return Vec::new() };
-    let param = Amount(market.params.param());
-    let bonds = (FIRST_SECURITY..).take(market.params.bonds() as usize);
-    let set = bonds.map(|bond| Operation::SetRule { asset: AssetId(bond), rule: RULE, param });
-    [Operation::InstallRule { rule: RULE, module }].into_iter().chain(set).collect()
 }
 
 fn clients_holdings(market: &Market) -> impl Iterator<Item = Operation> {

@@ -1,0 +1,40 @@
+//! Open-loop load through the public client, measured and checked. docs/benchmarking.md is the guide.
+//!
+//! A [`Schedule`] fixes when every transaction is *due*, whatever the cluster does, and each wait counts from
+//! then. So a slow cluster, or a slow load, shows as long waits and never as less load.
+//!
+//! A *trial* offers one schedule. Each of its *lanes* is a thread with a client, and a stream for every broker.
+//! What came back is kept in a [`Record`], which can be merged with those of other machines, summed up in a
+//! [`Report`], and held against the log by [`check`].
+
+mod check;
+mod lane;
+mod record;
+mod report;
+mod schedule;
+mod search;
+mod setup;
+mod source;
+mod trial;
+
+pub use check::{Checked, check};
+pub use record::Record;
+pub use report::{Report, Summary};
+pub use schedule::Schedule;
+pub use search::highest_rate;
+pub use setup::{Prepared, prepare};
+pub use source::Source;
+pub use trial::Trial;
+
+use keelhaul_client::{Client, OnRefusal, Options};
+use keelhaul_manifest::Manifest;
+
+/// Does untimed work as the venue, with a client that waits out refusals.
+fn as_venue<T>(manifest: &Manifest, work: impl AsyncFnOnce(&Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
+    /// Long enough for a cluster that is busy opening millions of accounts.
+    const PATIENCE: std::time::Duration = std::time::Duration::from_secs(30);
+    // The worker keeps connections alive while the calling thread computes.
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let options = Options { on_refusal: OnRefusal::Retry, patience: PATIENCE, ..Options::of(manifest) };
+    runtime.block_on(async { work(&Client::new(options)?).await })
+}

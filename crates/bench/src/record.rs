@@ -1,0 +1,177 @@
+//! What became of the load, in a form that loses nothing when lanes and machines are added together.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use hdrhistogram::Histogram;
+use keelhaul_clearing::{Outcome, Packed, Seq, Status, Transaction};
+use keelhaul_client::{Code, Failure};
+use serde::{Deserialize, Serialize};
+
+use crate::Schedule;
+
+/// The longest wait that is good enough.
+pub(crate) const IN_TIME: Duration = Duration::from_millis(200);
+
+/// All that a trial saw.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Record {
+    pub(crate) schedule: Schedule,
+    pub(crate) traffic_seed: u64,
+    /// Transactions, by the second in which they were due.
+    pub(crate) seconds: Vec<Tally>,
+    pub(crate) reads: Tally,
+    /// How many transactions missed, by the error's code.
+    pub(crate) misses: BTreeMap<String, u64>,
+    /// The longest that the load itself took to send a transaction that was due.
+    pub(crate) send_delay_max: Duration,
+    /// How much the cluster had executed at the start.
+    pub(crate) executed_before: Seq,
+    pub(crate) executions_per_transaction: Option<f64>,
+    /// Kept only if the trial is to be checked.
+    pub(crate) receipts: Vec<Receipt>,
+}
+
+/// What became of some transactions or reads.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub confirmed: Waits,
+    pub refused: Waits,
+    pub unknown: u64,
+    pub in_time: u64,
+    /// Those confirmed with a status other than `ok`.
+    pub not_ok: u64,
+}
+
+/// Proof of what one request was told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub first: Seq,
+    pub count: u32,
+    digest: u64,
+}
+
+impl Receipt {
+    pub fn new(transactions: &Packed<Transaction>, results: &[(Seq, Outcome)]) -> Self {
+        let results_packed: Packed<(Seq, Outcome)> = results.iter().collect();
+        let hash = blake3::Hasher::new().update(transactions.bytes()).update(results_packed.bytes()).finalize();
+        Self {
+            first: results.first().map_or(Seq(0), |&(seq, _)| seq),
+            count: transactions.len() as u32,
+            digest: u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")),
+        }
+    }
+}
+
+impl Record {
+    /// Adds the record of another part of the same load.
+    pub fn merge(&mut self, other: Self) {
+        self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Tally::default);
+        self.seconds.iter_mut().zip(&other.seconds).for_each(|(second, other)| second.add(other));
+        self.reads.add(&other.reads);
+        for (code, count) in other.misses {
+            *self.misses.entry(code).or_default() += count;
+        }
+        self.send_delay_max = self.send_delay_max.max(other.send_delay_max);
+        self.receipts.extend(other.receipts);
+    }
+
+    /// Takes over the receipts of an earlier trial, so that one check covers both.
+    pub fn adopt_receipts(&mut self, earlier: &mut Self) {
+        self.receipts.append(&mut earlier.receipts);
+        self.executed_before = self.executed_before.min(earlier.executed_before);
+    }
+
+    /// Whether the two were made on the same schedule and traffic.
+    pub fn is_of_same_load(&self, other: &Self) -> bool {
+        (&self.schedule, self.traffic_seed) == (&other.schedule, other.traffic_seed)
+    }
+
+    /// Counts the answer, at time `now`, to a request whose transactions were due at these times.
+    pub(crate) fn answer(&mut self, due: &[Duration], now: Duration, answer: Result<&[(Seq, Outcome)], &Failure>) {
+        for (index, &due) in due.iter().enumerate() {
+            let second = due.as_secs() as usize;
+            if self.seconds.len() <= second {
+                self.seconds.resize_with(second + 1, Tally::default);
+            }
+            let status = answer.map(|results| results.get(index).map(|(_, outcome)| outcome.status));
+            self.seconds[second].count(now.saturating_sub(due), answer.err());
+            self.seconds[second].not_ok += u64::from(status.is_ok_and(|status| status != Some(Status::Ok)));
+        }
+        if let Err(failure) = answer {
+            *self.misses.entry(failure.code.name().to_owned()).or_default() += due.len() as u64;
+        }
+    }
+}
+
+impl Tally {
+    pub fn count(&mut self, wait: Duration, failure: Option<&Failure>) {
+        match failure.map(|failure| failure.code) {
+            None => {
+                self.confirmed.record(wait, 1);
+                self.in_time += u64::from(wait <= IN_TIME);
+            }
+            // A request that was applied, but whose results are gone, was not refused.
+            Some(Code::OutcomeUnknown | Code::AlreadyApplied) => self.unknown += 1,
+            Some(_) => self.refused.record(wait, 1),
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.confirmed.add(&other.confirmed);
+        self.refused.add(&other.refused);
+        self.unknown += other.unknown;
+        self.in_time += other.in_time;
+        self.not_ok += other.not_ok;
+    }
+
+    pub fn sum<'a>(tallies: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut sum = Self::default();
+        tallies.into_iter().for_each(|tally| sum.add(tally));
+        sum
+    }
+}
+
+/// A distribution of waits, in microseconds. Each reads back less than 1% too long, and never too short.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub(crate) struct Waits(Histogram<u64>);
+
+impl Default for Waits {
+    fn default() -> Self {
+        Self(Histogram::new(2).expect("two significant figures are supported"))
+    }
+}
+
+impl Waits {
+    pub fn record(&mut self, wait: Duration, count: u64) {
+        if count > 0 {
+            self.0.record_n(wait.as_micros().min(u32::MAX.into()) as u64, count).expect("the histogram grows");
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram grows");
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
+    pub fn quantile_ms(&self, quantile: f64) -> f64 {
+        self.0.value_at_quantile(quantile) as f64 / 1000.0
+    }
+}
+
+impl From<Waits> for Vec<(u64, u64)> {
+    fn from(waits: Waits) -> Self {
+        waits.0.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Waits {
+    fn from(buckets: Vec<(u64, u64)>) -> Self {
+        let mut waits = Self::default();
+        buckets.into_iter().for_each(|(wait_us, count)| waits.record(Duration::from_micros(wait_us), count));
+        waits
+    }
+}

@@ -1,0 +1,62 @@
+//! Where the load's transactions come from.
+
+use keelhaul_clearing::{AccountId, BrokerId, Transaction};
+use keelhaul_workload::{Lane, Workload};
+
+/// Set-up, and the traffic that is timed.
+pub enum Source {
+    /// Generated as it is sent.
+    Workload(Workload),
+    /// Read from a file.
+    File {
+        /// All before the first transaction that moves assets.
+        setup: Vec<Transaction>,
+        /// The rest.
+        traffic: Vec<Transaction>,
+        /// Whether to start the traffic over at its end, rather than stop.
+        repeats: bool,
+    },
+}
+
+impl Source {
+    /// Splits a file's transactions into set-up and traffic.
+    pub fn file(mut transactions: Vec<Transaction>, repeats: bool) -> anyhow::Result<Self> {
+        let Some(setup_count) = transactions.iter().position(|each| !each.movements().is_empty()) else {
+            anyhow::bail!("the file has no transfer, sweep, trade, subscription, redemption or group to time");
+        };
+        let setup = transactions.drain(..setup_count).collect();
+        Ok(Self::File { setup, traffic: transactions, repeats })
+    }
+
+    pub(crate) fn lane(&self, lane: Lane, seed: u64) -> Box<dyn Iterator<Item = Transaction> + '_> {
+        match self {
+            Self::Workload(workload) => Box::new(workload.lane(lane, seed)),
+            Self::File { traffic, repeats, .. } => {
+                let places = (lane.index as usize..).step_by(lane.count as usize);
+                let places = places.take_while(|&place| *repeats || place < traffic.len());
+                Box::new(places.map(|place| traffic[place % traffic.len()].clone()))
+            }
+        }
+    }
+
+    /// A broker that may read the account.
+    pub(crate) fn reader(&self, account: AccountId) -> BrokerId {
+        match self {
+            Self::Workload(workload) => workload.carrier(account),
+            Self::File { .. } => BrokerId::VENUE,
+        }
+    }
+}
+
+#[test]
+fn a_files_traffic_begins_at_its_first_movement_and_is_dealt_to_the_lanes() {
+    let workload = Workload::new(keelhaul_workload::Params::named("close", 100, 1));
+    let traffic: Vec<_> = workload.traffic().take(5).collect();
+    let second_lane = |repeats| {
+        let source = Source::file(workload.setup().chain(traffic.clone()).collect(), repeats).unwrap();
+        source.lane(Lane { index: 1, count: 2 }, 0).take(4).collect::<Vec<_>>()
+    };
+    assert_eq!(second_lane(false), [1, 3].map(|place| traffic[place].clone()));
+    assert_eq!(second_lane(true), [1, 3, 0, 2].map(|place| traffic[place].clone()));
+    assert!(Source::file(workload.setup().collect(), false).is_err());
+}

@@ -1,0 +1,125 @@
+//! Runs one schedule on several threads, and watches the cluster's counters meanwhile.
+
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::Context;
+use indicatif::ProgressBar;
+use keelhaul_clearing::Seq;
+use keelhaul_client::rpc::{NodeStatus, StatusReply};
+use keelhaul_manifest::Manifest;
+use keelhaul_workload::Lane;
+
+use crate::{
+    Record, Schedule, Source, Summary, as_venue,
+    lane::{self, Log},
+    record::Tally,
+};
+
+/// Nodes report twice a second, so after this long their counters are up to date.
+const REPORT_DELAY: Duration = Duration::from_millis(600);
+/// Time for the lanes to connect.
+const LEAD_IN: Duration = Duration::from_millis(300);
+const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
+
+/// One run of the load.
+pub struct Trial<'a> {
+    /// The cluster, with the brokers' keys.
+    pub manifest: &'a Manifest,
+    /// What to send.
+    pub source: &'a Source,
+    /// When to send it, for all parts together.
+    pub schedule: Schedule,
+    /// Seeds a workload's traffic.
+    pub traffic_seed: u64,
+    /// The part of the load that this process offers.
+    pub part: Lane,
+    /// How many threads each part has.
+    pub lanes: u32,
+    /// How often each thread sends what has come due.
+    pub tick: Duration,
+    /// Reads a second, for all parts together.
+    pub read_rate: u32,
+    /// Whether a read must cover everybody's acknowledged writes, and not just the reader's.
+    pub reads_latest: bool,
+    /// Whether to keep what [`check`](crate::check) needs.
+    pub keeps_receipts: bool,
+    /// When to begin, if other parts must begin at the same time.
+    pub start_at: Option<SystemTime>,
+}
+
+impl Trial<'_> {
+    /// Offers the load, and returns once all of it has been answered or given up on.
+    pub fn run(&self, progress: &ProgressBar) -> anyhow::Result<Record> {
+        let before = self.status()?;
+        let lead_in = self.start_at.map_or(Ok(LEAD_IN), |start_at| start_at.duration_since(SystemTime::now()));
+        let start = Instant::now() + lead_in.ok().context("the time to start passed during the set-up")?;
+        let logs: Vec<_> = (0..self.lanes).map(|_| Arc::new(Log { start, record: Default::default() })).collect();
+        self.run_lanes(&logs, progress)?;
+
+        // The figures are worth having even if the load has brought the cluster down.
+        let after = self.status().ok();
+        let mut record = Record {
+            schedule: self.schedule.clone(),
+            traffic_seed: self.traffic_seed,
+            executed_before: Seq(before.executed),
+            executions_per_transaction: after.and_then(|after| executions_per_transaction(&before, &after)),
+            ..Record::default()
+        };
+        logs.iter().for_each(|log| record.merge(std::mem::take(&mut log.record())));
+        Ok(record)
+    }
+
+    fn status(&self) -> anyhow::Result<StatusReply> {
+        thread::sleep(REPORT_DELAY);
+        as_venue(self.manifest, async |client| Ok(client.status().await?))
+    }
+
+    fn run_lanes(&self, logs: &[Arc<Log>], progress: &ProgressBar) -> anyhow::Result<()> {
+        thread::scope(|scope| {
+            let spawn = |(log, index): (&Arc<Log>, u32)| {
+                let lane = Lane { index: self.part.index * self.lanes + index, count: self.part.count * self.lanes };
+                let log = log.clone();
+                scope.spawn(move || {
+                    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                    runtime.block_on(lane::run(self, lane, log))
+                })
+            };
+            let threads: Vec<_> = logs.iter().zip(0..).map(spawn).collect();
+            progress.set_length(self.schedule.seconds());
+            while !threads.iter().all(|thread| thread.is_finished()) {
+                show(logs, progress);
+                thread::sleep(PROGRESS_PERIOD);
+            }
+            threads.into_iter().try_for_each(|thread| thread.join().expect("no lane panics"))
+        })
+    }
+}
+
+/// Shows the last whole second, as far as it has been answered.
+fn show(logs: &[Arc<Log>], progress: &ProgressBar) {
+    let elapsed_seconds = logs[0].start.elapsed().as_secs();
+    progress.set_position(elapsed_seconds);
+    let Some(second) = (elapsed_seconds as usize).checked_sub(1) else { return };
+    let tallies: Vec<_> = logs.iter().filter_map(|log| log.record().seconds.get(second).cloned()).collect();
+    let Summary { confirmed, refused, unknown, p99_ms, .. } = Summary::new(&Tally::sum(&tallies), 1);
+    progress.set_message(format!("{confirmed}/s confirmed, {}/s missed, p99 {p99_ms:.1} ms", refused + unknown));
+}
+
+/// The resolvers' own count. It includes any other traffic, and leaves out a resolver that is gone.
+fn executions_per_transaction(before: &StatusReply, after: &StatusReply) -> Option<f64> {
+    let growth = |metric: &str| -> u64 {
+        let value = |node: &NodeStatus| node.metrics.get(metric).copied().unwrap_or(0);
+        let growth = |node: &NodeStatus| {
+            let earlier = before.nodes.iter().find(|earlier| earlier.name == node.name).map_or(0, value);
+            // A node that restarted counts from 0 again.
+            value(node).checked_sub(earlier).unwrap_or(value(node))
+        };
+        after.nodes.iter().filter(|node| node.role == "resolver").map(growth).sum()
+    };
+    let transactions = growth("transactions_total");
+    (transactions > 0).then(|| growth("executions_total") as f64 / transactions as f64)
+}
