@@ -39,7 +39,10 @@ pub struct Checked {
 impl fmt::Display for Checked {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { transactions, acknowledged, root, .. } = self;
-        write!(out, "{acknowledged} answers and root {root} match serial execution of {transactions} transactions")
+        write!(
+            out,
+            "{acknowledged} answers and root {root} match serial execution of {transactions} transactions"
+        )
     }
 }
 
@@ -47,7 +50,8 @@ impl fmt::Display for Checked {
 pub fn check(manifest: &Manifest, record: &Record, progress: &ProgressBar) -> anyhow::Result<Checked> {
     let mut replay = Replay::new(record.receipts.clone());
     as_venue(manifest, async |client| {
-        let acknowledged = record.receipts.iter().map(|receipt| receipt.first.0 + u64::from(receipt.count) - 1);
+        let acknowledged =
+            record.receipts.iter().map(|receipt| receipt.first.0 + u64::from(receipt.count) - 1);
         let batch = batch_covering(client, acknowledged.max().unwrap_or(0)).await?;
         progress.set_length(batch.last);
         let fetch = |after: u64| {
@@ -105,9 +109,14 @@ impl Replay {
             ensure!(seq.0 == self.executed, "the log has {seq} where {} belongs", self.executed);
             transaction.check().with_context(|| format!("transaction {seq} is malformed"))?;
             let right = self.serial.execute(&transaction);
-            ensure!(outcome == right, "transaction {seq} has {outcome:?} in the log, and should have {right:?}");
+            ensure!(
+                outcome == right,
+                "transaction {seq} has {outcome:?} in the log, and should have {right:?}"
+            );
 
-            let Some(&receipt) = self.receipts.last().filter(|receipt| receipt.first <= seq) else { continue };
+            let Some(&receipt) = self.receipts.last().filter(|receipt| receipt.first <= seq) else {
+                continue;
+            };
             self.transactions.push(&transaction);
             self.results.push((seq, right));
             if self.results.len() == receipt.count as usize {
@@ -150,7 +159,8 @@ mod tests {
     /// A right run of 300 transactions, the last 100 in requests of 10, after `tamper` has had its way.
     fn check_after(tamper: impl FnOnce(&mut Run)) -> Result<u64, String> {
         let mut serial = Serial::new();
-        let entry = |(transaction, seq)| Entry { seq: Seq(seq), outcome: serial.execute(&transaction), transaction };
+        let entry =
+            |(transaction, seq)| Entry { seq: Seq(seq), outcome: serial.execute(&transaction), transaction };
         let log: Vec<_> = conflict::random(1, 300).into_iter().zip(1..).map(entry).collect();
         let receipts = log[200..].chunks(10).map(receipt).collect();
         let mut run = Run { log, receipts, root: hex::encode(serial.root()) };
@@ -180,8 +190,11 @@ mod tests {
 
     #[test]
     fn an_answer_that_the_log_does_not_bear_out_is_caught() {
-        let changes: [fn(&mut Entry); 3] =
-            [|entry| entry.outcome.amount.0 += 1, |entry| entry.transaction.by.0 += 1, |entry| entry.seq.0 += 1];
+        let changes: [fn(&mut Entry); 3] = [
+            |entry| entry.outcome.amount.0 += 1,
+            |entry| entry.transaction.by.0 += 1,
+            |entry| entry.seq.0 += 1,
+        ];
         for change in changes {
             assert_caught("not what the load was told", |run| {
                 let mut told = run.log[200..210].to_vec();

@@ -72,7 +72,8 @@ struct Sender<'a> {
 
 /// Offers one lane's share of the trial, and waits for every answer.
 pub(crate) async fn run(trial: &Trial<'_>, lane: Lane, log: Arc<Log>) -> anyhow::Result<()> {
-    let client = Client::new(Options { patience: PATIENCE, linger: Duration::ZERO, ..Options::of(trial.manifest) })?;
+    let client =
+        Client::new(Options { patience: PATIENCE, linger: Duration::ZERO, ..Options::of(trial.manifest) })?;
     let desk = |key: &str| {
         let client = client.with_key(key);
         Desk { stream: client.new_stream(), client, transactions: Packer::default(), due: Vec::new() }
@@ -108,7 +109,10 @@ impl Sender<'_> {
             }
             self.submit(oldest);
             // Reads are of accounts that were just dealt in. One is kept for ticks that have no transaction.
-            read_times.into_iter().zip(accounts.iter().cycle()).for_each(|(due, &account)| self.read(account, due));
+            read_times
+                .into_iter()
+                .zip(accounts.iter().cycle())
+                .for_each(|(due, &account)| self.read(account, due));
             accounts.drain(..accounts.len().saturating_sub(1));
 
             let caught_up = writes.next_due().is_none_or(|due| due > now);

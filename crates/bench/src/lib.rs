@@ -30,7 +30,10 @@ use keelhaul_client::{Client, OnRefusal, Options};
 use keelhaul_manifest::Manifest;
 
 /// Does untimed work as the venue, with a client that waits out refusals.
-fn as_venue<T>(manifest: &Manifest, work: impl AsyncFnOnce(&Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
+fn as_venue<T>(
+    manifest: &Manifest,
+    work: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     /// Long enough for a cluster that is busy opening millions of accounts.
     const PATIENCE: std::time::Duration = std::time::Duration::from_secs(30);
     // The worker keeps connections alive while the calling thread computes.

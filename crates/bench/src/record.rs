@@ -53,7 +53,8 @@ pub(crate) struct Receipt {
 impl Receipt {
     pub fn new(transactions: &Packed<Transaction>, results: &[(Seq, Outcome)]) -> Self {
         let results_packed: Packed<(Seq, Outcome)> = results.iter().collect();
-        let hash = blake3::Hasher::new().update(transactions.bytes()).update(results_packed.bytes()).finalize();
+        let hash =
+            blake3::Hasher::new().update(transactions.bytes()).update(results_packed.bytes()).finalize();
         Self {
             first: results.first().map_or(Seq(0), |&(seq, _)| seq),
             count: transactions.len() as u32,
@@ -87,7 +88,12 @@ impl Record {
     }
 
     /// Counts the answer, at time `now`, to a request whose transactions were due at these times.
-    pub(crate) fn answer(&mut self, due: &[Duration], now: Duration, answer: Result<&[(Seq, Outcome)], &Failure>) {
+    pub(crate) fn answer(
+        &mut self,
+        due: &[Duration],
+        now: Duration,
+        answer: Result<&[(Seq, Outcome)], &Failure>,
+    ) {
         for (index, &due) in due.iter().enumerate() {
             let second = due.as_secs() as usize;
             if self.seconds.len() <= second {
@@ -145,7 +151,9 @@ impl Default for Waits {
 impl Waits {
     pub fn record(&mut self, wait: Duration, count: u64) {
         if count > 0 {
-            self.0.record_n(wait.as_micros().min(u32::MAX.into()) as u64, count).expect("the histogram grows");
+            self.0
+                .record_n(wait.as_micros().min(u32::MAX.into()) as u64, count)
+                .expect("the histogram grows");
         }
     }
 

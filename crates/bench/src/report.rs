@@ -91,7 +91,11 @@ impl Report {
             traffic_seed: record.traffic_seed,
             check: None,
             reads: Summary::new(&record.reads, series.len()),
-            steps: record.seconds.chunks(record.schedule.step_seconds.max(1) as usize).map(of_seconds).collect(),
+            steps: record
+                .seconds
+                .chunks(record.schedule.step_seconds.max(1) as usize)
+                .map(of_seconds)
+                .collect(),
             series,
             trials: Vec::new(),
         }
@@ -101,7 +105,10 @@ impl Report {
 impl fmt::Display for Summary {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { offered_rate, confirmed, refused, unknown, p50_ms, p99_ms, max_ms, .. } = self;
-        write!(out, "{offered_rate:.0}/s offered: {confirmed} confirmed, {refused} refused, {unknown} unknown; ")?;
+        write!(
+            out,
+            "{offered_rate:.0}/s offered: {confirmed} confirmed, {refused} refused, {unknown} unknown; "
+        )?;
         write!(out, "p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, max {max_ms:.1} ms")
     }
 }
@@ -118,7 +125,10 @@ impl fmt::Display for Report {
         line("worst second", format_args!("p99 {:.1} ms", self.worst_second_p99_ms))?;
         if !self.misses.is_empty() {
             line("misses", format_args!("{:?}, each counted as a wait of {PATIENCE:?}", self.misses))?;
-            line("", format_args!("p99 {confirmed_p99_ms:.1} ms if confirmed, {refusal_p99_ms:.1} ms if refused"))?;
+            line(
+                "",
+                format_args!("p99 {confirmed_p99_ms:.1} ms if confirmed, {refusal_p99_ms:.1} ms if refused"),
+            )?;
         }
         if let Some(executions) = self.executions_per_tx {
             line("executions", format_args!("{executions:.3} a transaction"))?;
@@ -150,7 +160,10 @@ mod tests {
     fn a_wait_counts_from_the_due_time_and_in_the_second_that_it_was_due() {
         let report = Report::new(&record(0, Code::Overloaded));
         assert_eq!(report.series.iter().map(|second| second.p99_ms as u64).collect::<Vec<_>>(), [10, 150]);
-        assert_eq!((report.whole.rate, report.whole.p50_ms as u64, report.worst_second_p99_ms as u64), (100.0, 10, 150));
+        assert_eq!(
+            (report.whole.rate, report.whole.p50_ms as u64, report.worst_second_p99_ms as u64),
+            (100.0, 10, 150)
+        );
     }
 
     #[test]

@@ -32,11 +32,6 @@ impl Schedule {
         self.rates.len() as u64 * u64::from(self.step_seconds)
     }
 
-    /// How many transactions it has.
-    pub fn transactions(&self) -> u64 {
-        self.rates.iter().map(|&rate| u64::from(rate) * u64::from(self.step_seconds)).sum()
-    }
-
     /// Its highest rate.
     pub fn peak_rate(&self) -> u32 {
         self.rates.iter().copied().max().unwrap_or(0)
@@ -48,5 +43,5 @@ fn each_step_spaces_its_transactions_evenly() {
     let schedule = Schedule { rates: vec![1, 0, 2], step_seconds: 2 };
     let due_ms: Vec<_> = (0..).map_while(|place| schedule.due(place)).map(|due| due.as_millis()).collect();
     assert_eq!(due_ms, [0, 1000, 4000, 4500, 5000, 5500]);
-    assert_eq!((schedule.seconds(), schedule.transactions()), (6, 6));
+    assert_eq!(schedule.seconds(), 6);
 }

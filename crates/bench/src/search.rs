@@ -11,7 +11,10 @@ const PROBE_SECONDS: u32 = 3;
 const PRECISION: u32 = 20;
 
 /// `passes(rate, seconds)` runs a trial. If there is an answer, it is the rate of the last trial.
-pub fn highest_rate<E>(seconds: u32, mut passes: impl FnMut(u32, u32) -> Result<bool, E>) -> Result<Option<u32>, E> {
+pub fn highest_rate<E>(
+    seconds: u32,
+    mut passes: impl FnMut(u32, u32) -> Result<bool, E>,
+) -> Result<Option<u32>, E> {
     let (mut passed, mut failed, mut rate) = (0, None, FIRST_RATE);
     while rate >= RATE_MIN && rate - passed > passed / (2 * PRECISION) {
         if passes(rate, seconds.min(PROBE_SECONDS))? {

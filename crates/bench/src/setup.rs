@@ -44,7 +44,11 @@ pub fn prepare(manifest: &Manifest, source: &Source, progress: &ProgressBar) -> 
     .context("the set-up failed")
 }
 
-async fn submit_once(client: &Client, setup: &[Transaction], progress: &ProgressBar) -> anyhow::Result<usize> {
+async fn submit_once(
+    client: &Client,
+    setup: &[Transaction],
+    progress: &ProgressBar,
+) -> anyhow::Result<usize> {
     let contents: Packed<Transaction> = setup.iter().collect();
     let name = format!("setup-{}", &blake3::hash(contents.bytes()).to_hex()[..16]);
     let next = client.stream_next(&name).await?;
@@ -53,9 +57,14 @@ async fn submit_once(client: &Client, setup: &[Transaction], progress: &Progress
 }
 
 /// Returns how many were not `ok`.
-async fn submit(stream: &Stream, transactions: &[Transaction], progress: &ProgressBar) -> anyhow::Result<usize> {
+async fn submit(
+    stream: &Stream,
+    transactions: &[Transaction],
+    progress: &ProgressBar,
+) -> anyhow::Result<usize> {
     progress.inc_length(transactions.len() as u64);
-    let requests = transactions.chunks(REQUEST_TRANSACTIONS).map(|chunk| stream.submit(chunk.iter().collect()));
+    let requests =
+        transactions.chunks(REQUEST_TRANSACTIONS).map(|chunk| stream.submit(chunk.iter().collect()));
     let mut answers = stream::iter(requests).buffered(REQUESTS_IN_FLIGHT_MAX);
     let mut failed = 0;
     while let Some(answer) = answers.next().await {

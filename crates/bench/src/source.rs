@@ -22,7 +22,9 @@ impl Source {
     /// Splits a file's transactions into set-up and traffic.
     pub fn file(mut transactions: Vec<Transaction>, repeats: bool) -> anyhow::Result<Self> {
         let Some(setup_count) = transactions.iter().position(|each| !each.movements().is_empty()) else {
-            anyhow::bail!("the file has no transfer, sweep, trade, subscription, redemption or group to time");
+            anyhow::bail!(
+                "the file has no transfer, sweep, trade, subscription, redemption or group to time"
+            );
         };
         let setup = transactions.drain(..setup_count).collect();
         Ok(Self::File { setup, traffic: transactions, repeats })

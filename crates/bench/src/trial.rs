@@ -55,9 +55,11 @@ impl Trial<'_> {
     /// Offers the load, and returns once all of it has been answered or given up on.
     pub fn run(&self, progress: &ProgressBar) -> anyhow::Result<Record> {
         let before = self.status()?;
-        let lead_in = self.start_at.map_or(Ok(LEAD_IN), |start_at| start_at.duration_since(SystemTime::now()));
+        let lead_in =
+            self.start_at.map_or(Ok(LEAD_IN), |start_at| start_at.duration_since(SystemTime::now()));
         let start = Instant::now() + lead_in.ok().context("the time to start passed during the set-up")?;
-        let logs: Vec<_> = (0..self.lanes).map(|_| Arc::new(Log { start, record: Default::default() })).collect();
+        let logs: Vec<_> =
+            (0..self.lanes).map(|_| Arc::new(Log { start, record: Default::default() })).collect();
         self.run_lanes(&logs, progress)?;
 
         // The figures are worth having even if the load has brought the cluster down.
@@ -81,7 +83,8 @@ impl Trial<'_> {
     fn run_lanes(&self, logs: &[Arc<Log>], progress: &ProgressBar) -> anyhow::Result<()> {
         thread::scope(|scope| {
             let spawn = |(log, index): (&Arc<Log>, u32)| {
-                let lane = Lane { index: self.part.index * self.lanes + index, count: self.part.count * self.lanes };
+                let lane =
+                    Lane { index: self.part.index * self.lanes + index, count: self.part.count * self.lanes };
                 let log = log.clone();
                 scope.spawn(move || {
                     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -106,7 +109,8 @@ fn show(logs: &[Arc<Log>], progress: &ProgressBar) {
     let Some(second) = (elapsed_seconds as usize).checked_sub(1) else { return };
     let tallies: Vec<_> = logs.iter().filter_map(|log| log.record().seconds.get(second).cloned()).collect();
     let Summary { confirmed, refused, unknown, p99_ms, .. } = Summary::new(&Tally::sum(&tallies), 1);
-    progress.set_message(format!("{confirmed}/s confirmed, {}/s missed, p99 {p99_ms:.1} ms", refused + unknown));
+    progress
+        .set_message(format!("{confirmed}/s confirmed, {}/s missed, p99 {p99_ms:.1} ms", refused + unknown));
 }
 
 /// The resolvers' own count. It includes any other traffic, and leaves out a resolver that is gone.

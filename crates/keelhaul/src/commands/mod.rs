@@ -2,6 +2,7 @@
 
 mod audit;
 mod balance;
+mod bench;
 mod challenge;
 mod export;
 mod init;
@@ -42,6 +43,7 @@ pub enum Command {
     Challenge(challenge::Args),
     Verify(verify::Args),
     Prove(prove::Args),
+    Bench(Box<bench::Args>),
     Init(init::Args),
     Node(node::Args),
     Reap(reap::Args),
@@ -67,6 +69,7 @@ impl Command {
             Self::Challenge(args) => conclude(challenge::run(args)),
             Self::Verify(args) => conclude(verify::run(args)),
             Self::Prove(args) => conclude(prove::run(args)),
+            Self::Bench(args) => conclude(bench::run(*args)),
             Self::Init(args) => conclude(init::run(args)),
             Self::Node(args) => conclude(node::run(args)),
             Self::Reap(args) => conclude(reap::run(args)),

@@ -1,0 +1,211 @@
+//! `keelhaul bench`.
+
+use std::{
+    fs::{self, File},
+    io::{BufReader, Write},
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, ensure};
+use clap::{ArgGroup, value_parser};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use keelhaul_bench::{Prepared, Record, Report, Schedule, Source, Trial};
+use keelhaul_clearing::files;
+use keelhaul_manifest::{DEFAULT_PATH, Manifest};
+use keelhaul_workload::{Lane, Name, Params, Workload};
+
+/// What one thread offers with time to spare.
+const LANE_RATE: u32 = 400_000;
+/// A tick lasts a millisecond for each so many a second: high rates need full requests, and low ones short waits.
+const RATE_PER_TICK_MS: u32 = 100_000;
+
+/// Offers a cluster open-loop load, and reports how long each transaction waited from when it was due
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("source").required(true).args(["workload", "file", "merge"])))]
+#[command(group(ArgGroup::new("pace").required(true).args(["rate", "max", "merge"])))]
+pub struct Args {
+    /// The cluster's cluster.json
+    #[arg(long, value_name = "FILE", default_value = DEFAULT_PATH)]
+    cluster: PathBuf,
+    /// Generate this workload
+    #[arg(long, value_name = "NAME")]
+    workload: Option<Name>,
+    /// Send this transactions file. All before its first movement of assets is set-up, and is not timed
+    #[arg(long)]
+    file: Option<PathBuf>,
+    /// Transactions a second. Several, such as 40000,80000, are offered in turn
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(1..=100_000_000))]
+    rate: Vec<u32>,
+    /// Find the highest rate with p99 <= 200 ms
+    #[arg(long)]
+    max: bool,
+    /// How long each rate is offered
+    #[arg(long, required_unless_present = "merge", value_parser = value_parser!(u32).range(1..))]
+    seconds: Option<u32>,
+    /// Afterwards, execute the whole log one at a time, and compare every result and the state root
+    #[arg(long)]
+    check: bool,
+    /// Print JSON, with the figures of every second
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "The load")]
+    load: Load,
+    #[command(flatten, next_help_heading = "Load from several machines")]
+    split: Split,
+    #[command(flatten)]
+    params: Params,
+}
+
+#[derive(clap::Args)]
+struct Load {
+    /// Reads a second, alongside
+    #[arg(long, default_value_t = 2000)]
+    reads: u32,
+    /// Have each read cover all that anybody was acknowledged, and not just the reader's own writes
+    #[arg(long)]
+    read_latest: bool,
+    /// Seeds the traffic alone [default: --seed on an empty cluster, and a new one for each later run]
+    #[arg(long)]
+    traffic_seed: Option<u64>,
+    /// Threads [default: one for every 400,000 a second]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
+    lanes: Option<u32>,
+    /// How often a thread sends what has come due [default: 3, rising to 10 at 1,000,000 a second]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=1000))]
+    tick_ms: Option<u64>,
+}
+
+#[derive(clap::Args)]
+struct Split {
+    /// Offer only this part of the rate, such as 2/4
+    #[arg(long, value_name = "K/N", value_parser = parse_part, requires = "start_at", conflicts_with = "max")]
+    part: Option<Lane>,
+    /// Begin at this Unix time, which must leave time for the set-up
+    #[arg(long, value_name = "SECONDS", conflicts_with = "max")]
+    start_at: Option<u32>,
+    /// Save all that this run saw, for --merge
+    #[arg(long, value_name = "OUT")]
+    record: Option<PathBuf>,
+    /// Offer no load, but report on the records of all the parts together
+    #[arg(long, value_name = "RECORD", num_args = 1..)]
+    merge: Vec<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (record, trials) = match args.seconds.filter(|_| args.split.merge.is_empty()) {
+        Some(seconds) => offer(&args, seconds)?,
+        None => (merge(&args.split.merge)?, Vec::new()),
+    };
+    if let Some(path) = &args.split.record {
+        fs::write(path, serde_json::to_vec(&record)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let check = || keelhaul_bench::check(&Manifest::read(&args.cluster)?, &record, &bar("checking"));
+    let checked = args.check.then(check).transpose();
+
+    // The figures are printed even if the check fails.
+    let report = Report { check: checked.as_ref().ok().cloned().flatten(), trials, ..Report::new(&record) };
+    let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
+    std::io::stdout().write_all(text.as_bytes())?;
+    checked.map(drop)
+}
+
+/// The record of the trial that counts, and with `--max` a summary of every trial.
+fn offer(args: &Args, seconds: u32) -> anyhow::Result<(Record, Vec<keelhaul_bench::Summary>)> {
+    let (source, manifest) = (source(args)?, Manifest::read(&args.cluster)?);
+    let Prepared { executed_before, failed } =
+        keelhaul_bench::prepare(&manifest, &source, &bar("setting up"))?;
+    if failed > 0 && args.workload.is_some() {
+        eprintln!(
+            "warning: {failed} transactions of the set-up failed, as this cluster already holds another venue"
+        );
+    }
+    // All parts must draw the same traffic, and the start time is what they have in common.
+    let novelty = args.split.start_at.map_or(executed_before.0, u64::from);
+    let seed = args.load.traffic_seed.unwrap_or(args.params.seed.wrapping_add(novelty));
+    let run = |rates, step_seconds, seed| {
+        trial(args, &manifest, &source, Schedule { rates, step_seconds }, seed).run(&bar("offering"))
+    };
+    if !args.max {
+        return Ok((run(args.rate.clone(), seconds, seed)?, Vec::new()));
+    }
+
+    let (mut latest, mut trials) = (None::<Record>, Vec::new());
+    let found = keelhaul_bench::highest_rate(seconds, |rate, seconds| {
+        let mut record = run(vec![rate], seconds, seed.wrapping_add(trials.len() as u64))?;
+        let summary = Report::new(&record).whole;
+        eprintln!("{seconds} s at {summary}");
+        latest.iter_mut().for_each(|earlier| record.adopt_receipts(earlier));
+        latest = Some(record);
+        trials.push(summary.clone());
+        anyhow::Ok(summary.is_in_time())
+    })?;
+    Ok((found.and(latest).context("at no rate was p99 within 200 ms")?, trials))
+}
+
+fn trial<'a>(
+    args: &Args,
+    manifest: &'a Manifest,
+    source: &'a Source,
+    schedule: Schedule,
+    seed: u64,
+) -> Trial<'a> {
+    let Args { load, split, .. } = args;
+    let (part, rate) = (split.part.unwrap_or(Lane::WHOLE), schedule.peak_rate());
+    let tick_ms = load.tick_ms.unwrap_or((rate / RATE_PER_TICK_MS).clamp(3, 10).into());
+    Trial {
+        manifest,
+        source,
+        schedule,
+        traffic_seed: seed,
+        part,
+        lanes: load.lanes.unwrap_or(rate.div_ceil(LANE_RATE * part.count)),
+        tick: Duration::from_millis(tick_ms),
+        read_rate: load.reads,
+        reads_latest: load.read_latest,
+        keeps_receipts: args.check || split.record.is_some(),
+        start_at: split.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into())),
+    }
+}
+
+fn source(args: &Args) -> anyhow::Result<Source> {
+    let Some(path) = &args.file else {
+        let params = Params { name: args.workload.unwrap_or_default(), ..args.params.clone() };
+        params.check()?;
+        return Ok(Source::Workload(Workload::new(params)));
+    };
+    let name = path.display();
+    let file = File::open(path).with_context(|| format!("cannot open {name}"))?;
+    let transactions = files::read_transactions(BufReader::new(file)).collect::<Result<_, _>>();
+    Source::file(transactions.with_context(|| name.to_string())?, args.max)
+}
+
+fn merge(paths: &[PathBuf]) -> anyhow::Result<Record> {
+    let read = |path: &Path| {
+        let record =
+            fs::read(path).map_err(anyhow::Error::from).and_then(|json| Ok(serde_json::from_slice(&json)?));
+        record.with_context(|| format!("cannot read the record {}", path.display()))
+    };
+    let mut whole: Record = read(&paths[0])?;
+    for path in &paths[1..] {
+        let part = read(path)?;
+        ensure!(whole.is_of_same_load(&part), "{} is the record of another run", path.display());
+        whole.merge(part);
+    }
+    Ok(whole)
+}
+
+fn parse_part(text: &str) -> anyhow::Result<Lane> {
+    let (number, count) = text.split_once('/').context("it must be like 2/4")?;
+    let (number, count): (u8, u8) = (number.parse()?, count.parse()?);
+    ensure!((1..=count).contains(&number), "the parts are numbered from 1 to {count}");
+    Ok(Lane { index: u32::from(number) - 1, count: count.into() })
+}
+
+/// It is drawn only on a terminal.
+fn bar(doing: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template("{prefix:<11}{bar:24} {human_pos}/{human_len} {msg}");
+    let bar = ProgressBar::new(0).with_style(style.expect("the template is valid"));
+    bar.with_prefix(doing).with_finish(ProgressFinish::AndClear)
+}
