@@ -54,8 +54,11 @@ pub struct Config {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Certificates {
+    /// The certificate of the cluster's authority.
     pub authority: String,
+    /// This node's certificate.
     pub certificate: String,
+    /// Its private key.
     pub key: String,
 }
 

@@ -1,0 +1,90 @@
+//! Whoever is not part of the cluster can do it no harm.
+
+use std::{fs, io::Write, net::TcpStream};
+
+use keelhaul_node::{Config, Options};
+use rand::{RngCore, SeedableRng, rngs::SmallRng};
+use tempfile::TempDir;
+
+use crate::{
+    PATIENCE,
+    broker::{Broker, Connection},
+    node, start, until,
+};
+
+/// Each is followed by noise: nothing, a frame, a huge frame, TLS, HTTP/2, and HTTP/1.1 twice.
+const OPENINGS: [&[u8]; 7] = [
+    b"",
+    b"\x20\0\0\0",
+    b"\xff\xff\xff\x03",
+    b"\x16\x03\x01\x02\0\x01",
+    b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
+    b"GET /health HTTP/1.1\r\nhost: ",
+    b"POST /v1/transactions HTTP/1.1\r\nhost: a\r\ncontent-length: 99999999999\r\n\r\n",
+];
+
+fn feed_every_port_garbage(tls: bool) {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = start(&dir, Options { tls, ..Options::default() });
+    let manifest = cluster.manifest();
+    let (mut dice, mut left_open) = (SmallRng::seed_from_u64(1), Vec::new());
+    Broker::new(&manifest).trade_during(|traffic| {
+        for entry in &manifest.nodes {
+            for address in [&entry.address, entry.url.split_once("://").unwrap().1] {
+                for (opening, size) in OPENINGS.into_iter().flat_map(|opening| [(opening, 1), (opening, 100_000)]) {
+                    let mut noise = vec![0; size];
+                    dice.fill_bytes(&mut noise);
+                    let mut stranger = TcpStream::connect(address).unwrap();
+                    stranger.set_write_timeout(Some(PATIENCE)).unwrap();
+                    // The node may hang up before all is written.
+                    _ = stranger.write_all(&[opening, &noise].concat());
+                    left_open.extend((size == 1).then_some(stranger));
+                }
+            }
+            traffic.flows();
+        }
+    });
+    cluster.wait_until_ready(&cluster.nodes()).unwrap();
+    assert_eq!(cluster.ended(), []);
+    for id in cluster.nodes() {
+        let log = fs::read_to_string(cluster.log_path(id)).unwrap();
+        assert!(!log.contains("panicked") && !log.contains(&manifest.keys[&0]), "{log}");
+    }
+}
+
+#[test]
+fn garbage_on_every_port_does_not_disturb_traffic() {
+    feed_every_port_garbage(false);
+}
+
+#[test]
+fn garbage_on_every_port_does_not_disturb_traffic_under_tls() {
+    feed_every_port_garbage(true);
+}
+
+#[test]
+fn a_node_with_the_secret_but_another_clusters_certificate_is_refused() {
+    let (dir, other_dir) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    drop(start(&other_dir, Options { tls: true, ..Options::default() }));
+    let mut cluster = start(&dir, Options { tls: true, ..Options::default() });
+    let watcher = Connection::new(&cluster.manifest());
+    let is_up = || watcher.status().nodes.iter().any(|node| node.name == "executor-3" && node.up);
+    cluster.kill(node("executor-3")).unwrap();
+    until("the real executor is missed", || !is_up());
+
+    // The impostor trusts both authorities, so it is the cluster that must do the refusing.
+    let [path, other_path] = [&dir, &other_dir].map(|dir| dir.path().join("config/executor-3.toml"));
+    let [ours, mut theirs] = [&path, &other_path].map(|path| Config::read(path).unwrap().tls.unwrap());
+    theirs.authority += &ours.authority;
+    let forged = fs::read_to_string(&path).unwrap().replace(&ours.authority, &theirs.authority);
+    fs::write(&path, forged.replace(&ours.certificate, &theirs.certificate).replace(&ours.key, &theirs.key)).unwrap();
+    cluster.restart(node("executor-3")).unwrap();
+
+    Broker::new(&cluster.manifest()).trade_during(|_| {
+        for gateway in ["gateway-0", "gateway-1"] {
+            until("the impostor is turned away", || watcher.metric(gateway, "connections_refused_total") > 1);
+        }
+    });
+    assert!(!is_up());
+    assert_eq!(cluster.ended(), []);
+}
