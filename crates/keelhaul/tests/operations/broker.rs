@@ -42,7 +42,8 @@ pub struct Traffic {
 
 impl Connection {
     pub fn new(manifest: &Manifest) -> Self {
-        let threads = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let threads =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let options = Options { patience: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
         Self { client: threads.block_on(async { Client::new(options) }).unwrap(), threads }
     }
@@ -54,7 +55,12 @@ impl Connection {
     /// A metric, summed over the nodes whose names start so.
     pub fn metric(&self, nodes: &str, name: &str) -> u64 {
         let status = self.status();
-        status.nodes.iter().filter(|node| node.name.starts_with(nodes)).filter_map(|node| node.metrics.get(name)).sum()
+        status
+            .nodes
+            .iter()
+            .filter(|node| node.name.starts_with(nodes))
+            .filter_map(|node| node.metrics.get(name))
+            .sum()
     }
 }
 
@@ -92,7 +98,8 @@ impl Broker {
     fn submit(&mut self, stream: &keelhaul_client::Stream) {
         let transactions: Vec<_> = self.transactions.by_ref().take(REQUEST_SIZE).collect();
         let results = self.connection.threads.block_on(stream.submit(transactions.iter().collect())).unwrap();
-        let expected: Vec<_> = (self.last.0 + 1..).map(Seq).zip(self.serial.execute_all(&transactions)).collect();
+        let expected: Vec<_> =
+            (self.last.0 + 1..).map(Seq).zip(self.serial.execute_all(&transactions)).collect();
         assert_eq!(results, expected);
         self.last.0 += REQUEST_SIZE as u64;
     }
@@ -100,9 +107,16 @@ impl Broker {
     /// The balances must be right, and the right root must reach the base ledger.
     pub fn check_state(&mut self) {
         let Connection { client, threads } = &self.connection;
-        let expected: BTreeMap<_, _> =
-            self.serial.state().balances().map(|(account, asset, amount)| ((account, asset), amount)).collect();
-        assert!(threads.block_on(client.balances(self.last)).unwrap() == (self.last, expected), "balances differ");
+        let expected: BTreeMap<_, _> = self
+            .serial
+            .state()
+            .balances()
+            .map(|(account, asset, amount)| ((account, asset), amount))
+            .collect();
+        assert!(
+            threads.block_on(client.balances(self.last)).unwrap() == (self.last, expected),
+            "balances differ"
+        );
 
         until("the last batch is anchored", || self.connection.status().anchored == self.last.0);
         let mut batch = None;
@@ -110,7 +124,8 @@ impl Broker {
             batch = threads.block_on(client.transaction(self.last)).unwrap().batch;
             batch.is_some()
         });
-        let header = threads.block_on(client.batch(keelhaul_protocol::settle::BatchNumber(batch.unwrap()))).unwrap();
+        let header =
+            threads.block_on(client.batch(keelhaul_protocol::settle::BatchNumber(batch.unwrap()))).unwrap();
         assert_eq!(header.root, hex::encode(self.serial.root()));
     }
 }

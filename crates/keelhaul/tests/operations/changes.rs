@@ -33,7 +33,9 @@ fn a_new_executor_takes_over_from_one_that_is_removed() {
         cluster.wait_until_ready(&[newcomer]).unwrap();
         cluster.remove(node("executor-0")).unwrap();
         until("the newcomer does the work", || watcher.metric("executor-1", "speculated_total") > 0);
-        until("the old one is forgotten", || watcher.status().nodes.iter().all(|node| node.name != "executor-0"));
+        until("the old one is forgotten", || {
+            watcher.status().nodes.iter().all(|node| node.name != "executor-0")
+        });
     });
     assert_eq!(cluster.ended(), []);
 }
@@ -43,7 +45,8 @@ fn every_sequencer_and_archive_can_be_replaced_by_an_empty_one_elsewhere() {
     let dir = TempDir::new().unwrap();
     let mut cluster = start(&dir, Options::default());
     Broker::new(&cluster.manifest()).trade_during(|traffic| {
-        for id in cluster.nodes().into_iter().filter(|id| matches!(id.role, Role::Sequencer | Role::Archive)) {
+        for id in cluster.nodes().into_iter().filter(|id| matches!(id.role, Role::Sequencer | Role::Archive))
+        {
             cluster.replace(id).unwrap();
             cluster.wait_until_ready(&[id]).unwrap();
             traffic.flows();

@@ -21,7 +21,8 @@ const SLOT_MS: u64 = 600;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 fn start(dir: &TempDir, options: Options) -> LocalCluster {
-    LocalCluster::start(Path::new(PROGRAM), dir.path(), Options { slot_ms: Some(SLOT_MS), ..options }).unwrap()
+    LocalCluster::start(Path::new(PROGRAM), dir.path(), Options { slot_ms: Some(SLOT_MS), ..options })
+        .unwrap()
 }
 
 fn node(name: &str) -> NodeId {

@@ -31,7 +31,9 @@ fn feed_every_port_garbage(tls: bool) {
     Broker::new(&manifest).trade_during(|traffic| {
         for entry in &manifest.nodes {
             for address in [&entry.address, entry.url.split_once("://").unwrap().1] {
-                for (opening, size) in OPENINGS.into_iter().flat_map(|opening| [(opening, 1), (opening, 100_000)]) {
+                for (opening, size) in
+                    OPENINGS.into_iter().flat_map(|opening| [(opening, 1), (opening, 100_000)])
+                {
                     let mut noise = vec![0; size];
                     dice.fill_bytes(&mut noise);
                     let mut stranger = TcpStream::connect(address).unwrap();
@@ -77,7 +79,8 @@ fn a_node_with_the_secret_but_another_clusters_certificate_is_refused() {
     let [ours, mut theirs] = [&path, &other_path].map(|path| Config::read(path).unwrap().tls.unwrap());
     theirs.authority += &ours.authority;
     let forged = fs::read_to_string(&path).unwrap().replace(&ours.authority, &theirs.authority);
-    fs::write(&path, forged.replace(&ours.certificate, &theirs.certificate).replace(&ours.key, &theirs.key)).unwrap();
+    fs::write(&path, forged.replace(&ours.certificate, &theirs.certificate).replace(&ours.key, &theirs.key))
+        .unwrap();
     cluster.restart(node("executor-3")).unwrap();
 
     Broker::new(&cluster.manifest()).trade_during(|_| {
