@@ -18,7 +18,7 @@ pub trait Sink {
 impl Sink for Packer<Write> {
     #[inline]
     fn push(&mut self, write: &Write) {
-        Packer::push(self, write);
+        self.push_write(write);
     }
 
     fn retract(&mut self, write: &Write) {

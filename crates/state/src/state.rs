@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, PARTITIONS, RuleId, Shard, Transaction,
-    View, Write,
+    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, Movement, PARTITIONS, RuleId, Shard,
+    Transaction, View, Write,
 };
 use keelhaul_rules::Module;
 
@@ -83,15 +83,21 @@ impl State {
     /// Starts loading what later transactions need. Call it before each one, with those that follow it.
     #[inline]
     pub fn prefetch_ahead(&self, upcoming: &[Transaction]) {
-        let named = |distance: usize| {
-            let movements = upcoming.get(distance).map_or(&[][..], Transaction::movements);
-            movements.iter().flat_map(|movement| movement.accounts())
-        };
-        named(LOOKAHEAD_TRANSACTIONS).for_each(|account| self.prefetch(account));
-        // By half way the slot has arrived, and says where its spill is.
-        named(LOOKAHEAD_TRANSACTIONS / 2)
-            .filter_map(|account| self.slot(account))
-            .for_each(Slot::prefetch_spill);
+        let movements = |distance: usize| upcoming.get(distance).map_or(&[][..], Transaction::movements);
+        for movement in movements(LOOKAHEAD_TRANSACTIONS) {
+            parties(movement).into_iter().for_each(|account| self.prefetch(account));
+        }
+        // By half way a slot has arrived, and says where its spill is.
+        for movement in movements(LOOKAHEAD_TRANSACTIONS / 2) {
+            parties(movement).into_iter().for_each(|account| self.prefetch_spill(account));
+        }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_spill(&self, account: AccountId) {
+        if let Some(slot) = self.accounts.slot(account) {
+            slot.prefetch_spill();
+        }
     }
 
     /// An open account's record, and its balances above 0 in order of asset.
@@ -179,6 +185,16 @@ impl State {
         if !brokers.is_empty() {
             self.authorities.insert(account, brokers);
         }
+    }
+}
+
+/// The accounts that a movement names, as a pair even if there is one, which spares a branch.
+#[inline]
+fn parties(movement: &Movement) -> [AccountId; 2] {
+    match *movement {
+        Movement::Transfer { from, to, .. } | Movement::Sweep { from, to, .. } => [from, to],
+        Movement::Trade { buyer, seller, .. } => [buyer, seller],
+        Movement::Subscribe { account, .. } | Movement::Redeem { account, .. } => [account; 2],
     }
 }
 

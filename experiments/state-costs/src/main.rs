@@ -91,9 +91,10 @@ fn race<V: View, T>(
             (0..chunk.len()).for_each(|at| drop(black_box(step(&mut view, &chunk[at], &chunk[at + 1..]))))
         })
     };
-    let times: Vec<Duration> = (0..count.div_ceil(CHUNK_TRANSACTIONS)).map(|_| run_chunk()).collect();
-    let each = times.iter().sum::<Duration>() / (times.len() * CHUNK_TRANSACTIONS) as u32;
-    println!("{each:?} a transaction, slowest chunk {:.1?}, {}", times.iter().max().unwrap(), resident());
+    let mut times: Vec<Duration> = (0..count.div_ceil(CHUNK_TRANSACTIONS)).map(|_| run_chunk()).collect();
+    // The median chunk, as other work on the machine spoils the mean.
+    times.sort_unstable();
+    println!("{:?} a transaction, {}", times[times.len() / 2] / CHUNK_TRANSACTIONS as u32, resident());
 }
 
 fn transcribe(transactions: Vec<Transaction>) {

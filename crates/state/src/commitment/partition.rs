@@ -58,7 +58,9 @@ impl PartitionTree {
         let families = self.queue.split_off(self.queue.len().saturating_sub(*budget));
         *budget -= families.len();
         for stride in families.chunks(STRIDE_FAMILIES) {
-            stride.iter().for_each(|&family| self.prefetch(state, family));
+            let accounts = || stride.iter().flat_map(|&family| self.members(family));
+            accounts().for_each(|account| state.prefetch(account));
+            accounts().for_each(|account| state.prefetch_spill(account));
             changed
                 .extend(stride.iter().map(|&family| (family, self.hash_family(state, family, &mut hasher))));
         }
@@ -94,10 +96,6 @@ impl PartitionTree {
 
     fn members(&self, family: u32) -> [AccountId; 4] {
         [0, 1, 2, 3].map(|member| quad::account_at(self.number, family * 4 + member))
-    }
-
-    fn prefetch(&self, state: &State, family: u32) {
-        self.members(family).into_iter().for_each(|account| state.prefetch(account));
     }
 
     fn hash_family(&mut self, state: &State, family: u32, hasher: &mut LeafHasher) -> Hash {
