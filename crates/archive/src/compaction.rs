@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use keelhaul_clearing::{PARTITIONS, Packed, Packer, Shard, Write};
+use keelhaul_clearing::{AccountId, PARTITIONS, Packed, Packer, Shard, Write};
 use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex};
 use keelhaul_state::State;
 
@@ -31,6 +31,8 @@ struct Part {
     /// Its new writes that are yet to be applied.
     new: VecDeque<Packed<Write>>,
     state: Option<Box<State>>,
+    /// Its first account that is not in the new checkpoint yet.
+    unwritten: AccountId,
 }
 
 pub(crate) struct Compaction {
@@ -117,10 +119,11 @@ impl Compaction {
             part.apply(&writes);
         } else if !part.new.is_empty() {
             part.apply_new();
-        } else {
-            for writes in part.chunks() {
+        } else if part.state.is_some() {
+            for writes in part.next_chunks() {
                 self.write(files, partition, &writes)?;
             }
+        } else {
             self.parts.pop_front();
             self.parts_in_pass -= 1;
         }
@@ -173,7 +176,7 @@ impl Part {
         let mut chunks = base.chunks.iter().copied().peekable();
         [None].into_iter().chain(Shard::WHOLE.partitions().map(Some)).map(move |partition| {
             let old = std::iter::from_fn(|| chunks.next_if(|chunk| chunk.partition == partition)).collect();
-            Self { partition, old, new: VecDeque::new(), state: None }
+            Self { partition, old, new: VecDeque::new(), state: None, unwritten: AccountId(0) }
         })
     }
 
@@ -193,24 +196,36 @@ impl Part {
         }
     }
 
-    /// Its state, if it was loaded, as chunks.
-    fn chunks(&self) -> Vec<Packed<Write>> {
-        match (&self.state, self.partition) {
-            (None, _) => Vec::new(),
+    /// The next of its state, if that was loaded, as chunks. The state is dropped after the last.
+    fn next_chunks(&mut self) -> Vec<Packed<Write>> {
+        let (chunks, next) = match (&self.state, self.partition) {
+            (None, _) => (Vec::new(), None),
             (Some(state), None) => chunked(state.catalog_writes()),
-            (Some(state), Some(partition)) => chunked(state.partition_writes(partition)),
+            (Some(state), Some(partition)) => chunked(state.partition_writes_from(partition, self.unwritten)),
+        };
+        match next {
+            Some(account) => self.unwritten = account,
+            None => self.state = None,
         }
+        chunks
     }
 }
 
-fn chunked(writes: impl Iterator<Item = Write>) -> Vec<Packed<Write>> {
-    let (mut chunks, mut packer) = (Vec::new(), Packer::default());
+/// One chunk of writes, and the account to go on from. Only the catalog or a huge account makes several.
+fn chunked(writes: impl Iterator<Item = Write>) -> (Vec<Packed<Write>>, Option<AccountId>) {
+    let (mut chunks, mut packer, mut next) = (Vec::new(), Packer::default(), None);
     for write in writes {
-        if packer.size_bytes() >= CHUNK_BYTES {
+        if let Write::Accounts { first, .. } = write
+            && (packer.size_bytes() >= CHUNK_BYTES || !chunks.is_empty())
+        {
+            next = Some(first);
+            break;
+        }
+        if packer.size_bytes() >= 2 * CHUNK_BYTES {
             chunks.push(packer.take());
         }
         packer.push(&write);
     }
     chunks.push(packer.take());
-    chunks
+    (chunks, next)
 }

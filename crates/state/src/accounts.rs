@@ -46,10 +46,16 @@ impl Accounts {
         &mut round[page].get_or_insert_default()[slot]
     }
 
-    /// The open accounts of some partitions, in order of id.
-    pub fn open(&self, partitions: std::ops::Range<u16>) -> impl Iterator<Item = (AccountId, &Slot)> {
+    /// The open accounts of some partitions from `first` on, in order of id.
+    pub fn open(
+        &self,
+        partitions: std::ops::Range<u16>,
+        first: AccountId,
+    ) -> impl Iterator<Item = (AccountId, &Slot)> {
         let rounds =
             entries(&self.regions, 0).flat_map(|(number, region)| entries(region, number * REGION_ROUNDS));
+        let rounds =
+            rounds.skip_while(move |&(number, _)| number < first.0 as usize / PAGE_SLOTS / ROUND_PAGES);
         let (from, to) = (usize::from(partitions.start), usize::from(partitions.end));
         let pages =
             rounds.flat_map(move |(number, round)| entries(&round[from..to], number * ROUND_PAGES + from));
@@ -57,7 +63,7 @@ impl Accounts {
             .flat_map(|(number, page)| {
                 AccountId((number * PAGE_SLOTS) as u32).range(PAGE_SLOTS as u32).zip(page)
             })
-            .filter(|(_, slot)| slot.record.is_some())
+            .filter(move |(account, slot)| *account >= first && slot.record.is_some())
     }
 }
 

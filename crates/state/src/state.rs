@@ -113,7 +113,7 @@ impl State {
 
     /// Every balance above 0, in order of account and then of asset.
     pub fn balances(&self) -> impl Iterator<Item = (AccountId, AssetId, Amount)> {
-        self.accounts.open(0..PARTITIONS).flat_map(|(account, slot)| {
+        self.accounts.open(0..PARTITIONS, AccountId(0)).flat_map(|(account, slot)| {
             listed_balances(slot).into_iter().map(move |(asset, amount)| (account, asset, amount))
         })
     }
@@ -131,7 +131,12 @@ impl State {
 
     /// Writes that rebuild one partition from genesis.
     pub fn partition_writes(&self, partition: u16) -> impl Iterator<Item = Write> {
-        self.accounts.open(partition..partition + 1).flat_map(|(account, slot)| {
+        self.partition_writes_from(partition, AccountId(0))
+    }
+
+    /// The same for its accounts from `first` on. Each account's writes begin with its record.
+    pub fn partition_writes_from(&self, partition: u16, first: AccountId) -> impl Iterator<Item = Write> {
+        self.accounts.open(partition..partition + 1, first).flat_map(|(account, slot)| {
             let record = slot.record.map(|record| Write::Accounts { first: account, count: 1, record });
             let brokers = if slot.delegates { self.authorities(account) } else { &[] };
             let authorities =

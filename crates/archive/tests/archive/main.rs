@@ -8,7 +8,7 @@ mod script;
 use std::time::Duration;
 
 use keelhaul_archive::Settings;
-use keelhaul_clearing::{Packed, Seq, Shard, Transaction};
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard, Transaction, Write};
 use keelhaul_protocol::{
     Message, Role,
     archive::{ArchiveMessage, Looked, Lookup},
@@ -17,7 +17,10 @@ use keelhaul_protocol::{
 };
 use keelhaul_storage::Disk;
 
-use crate::rig::{ARCHIVES, Rig, SHARDS, archive, node};
+use crate::{
+    rig::{ARCHIVES, Rig, SHARDS, archive, node},
+    script::Script,
+};
 
 #[test]
 fn every_archive_answers_for_all_that_it_was_given() {
@@ -31,6 +34,23 @@ fn every_archive_answers_for_all_that_it_was_given() {
         }
         assert!(matches!(rig.look_up(0, Lookup::HeaderOf(Seq(u64::MAX))), Some(Looked::HeaderOf(None))));
     }
+}
+
+#[test]
+fn a_large_checkpoint_can_be_read_a_page_from_each_archive() {
+    // All in one partition, and one account with more balances than fit in a chunk.
+    let accounts = || (1..6000).map(|round| AccountId(round << 12));
+    let open = accounts().map(|first| Write::Accounts { first, count: 16, record: Account::default() });
+    let credit =
+        |first, count, asset| Write::Credit { first, count, asset: AssetId(asset), amount: Amount(1 << 40) };
+    let wide = accounts().map(|first| credit(first, 16, 0));
+    let deep = (0..50_000).map(|asset| credit(AccountId(1 << 20), 1, asset));
+    let mut rig =
+        Rig::playing(9, Script::new(9, 300, open.chain(wide).chain(deep).collect()), Settings::small());
+    rig.play_out();
+    rig.world.run_for(Duration::from_secs(2));
+    assert!(rig.metric(0, "checkpoint_bytes") > 2 << 20 && rig.metric(0, "checkpoints_total") > 1);
+    ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
 }
 
 #[test]

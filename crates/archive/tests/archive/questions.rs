@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_protocol::{
-    archive::{ArchiveMessage, Looked, Lookup, Position, Run},
+    archive::{ArchiveMessage, CheckpointPage, Looked, Lookup, Position, Run},
     log::LogIndex,
     settle::BatchNumber,
 };
@@ -56,20 +56,38 @@ impl Rig {
         Some(headers.len() as u64)
     }
 
-    /// Loads the newest checkpoint.
+    fn page(
+        &mut self,
+        archive: u16,
+        shard: Shard,
+        index: Option<LogIndex>,
+        number: u32,
+    ) -> Option<CheckpointPage> {
+        self.ask(
+            archive,
+            ArchiveMessage::WantCheckpoint { shard, index, page: number },
+            |answer| match answer {
+                ArchiveMessage::Checkpoint(of, page) if (of, page.page) == (shard, number) => Some(page),
+                _ => None,
+            },
+        )
+    }
+
+    /// Loads an archive's newest checkpoint, getting each further page from the next archive.
     pub fn load(&mut self, archive: u16, shard: Shard) -> Option<(State, Position)> {
-        let request = ArchiveMessage::WantCheckpoint { shard, index: None, page: 0 };
-        let page = self.ask(archive, request, |answer| match answer {
-            ArchiveMessage::Checkpoint(of, page) if of == shard => Some(page),
-            _ => None,
-        })?;
-        assert!(page.last, "the script's state is small");
+        let (mut state, mut page) = (State::genesis(shard), self.page(archive, shard, None, 0)?);
+        loop {
+            page.writes.iter().for_each(|write| state.apply(&write));
+            if page.last {
+                break;
+            }
+            let number = page.page + 1;
+            page = self.page((archive + number as u16) % 3, shard, Some(page.position.index), number)?;
+        }
         assert_eq!(page.position, self.script.positions[page.position.index.0 as usize]);
         if shard == Shard::WHOLE {
             assert_eq!(Registry::decode(&page.registry), Some(self.script.registry(page.position.index)));
         }
-        let mut state = State::genesis(shard);
-        page.writes.iter().for_each(|write| state.apply(&write));
         assert!(state.writes().eq(self.script.state(shard, page.position.index).writes()));
         Some((state, page.position))
     }

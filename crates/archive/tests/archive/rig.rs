@@ -3,7 +3,7 @@
 use std::{cell::Cell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use keelhaul_archive::{Archive, Settings};
-use keelhaul_clearing::Shard;
+use keelhaul_clearing::{Packed, Shard};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Position, ShardRoots},
@@ -127,12 +127,16 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(seed: u64, length: u64, settings: Settings) -> Self {
+        Self::playing(seed, Script::new(seed, length, Packed::default()), settings)
+    }
+
+    pub fn playing(seed: u64, script: Script, settings: Settings) -> Self {
         let counts =
             [(Role::Sequencer, 1), (Role::Resolver, 2), (Role::Executor, SHARDS), (Role::Archive, 3)];
         let nodes = counts.iter().flat_map(|&(role, count)| (0..count).map(move |index| node(role, index)));
         let mut rig = Self {
             world: World::new(seed),
-            script: Rc::new(Script::new(seed, length)),
+            script: Rc::new(script),
             stage: Rc::default(),
             disks: ARCHIVES.map(|_| SimulatedDisk::new()),
             lookups: 0,

@@ -38,8 +38,8 @@ pub fn stream(number: usize) -> StreamId {
 }
 
 impl Script {
-    /// It ends with a seal.
-    pub fn new(seed: u64, length: u64) -> Self {
+    /// It ends with a seal. Its first transaction makes the `extra` writes too.
+    pub fn new(seed: u64, length: u64, extra: Packed<Write>) -> Self {
         let (mut rng, mut registry) = (ChaCha8Rng::seed_from_u64(seed), Registry::default());
         let (mut state, mut commitment) = (State::genesis(Shard::WHOLE), Commitment::new(Shard::WHOLE));
         let mut script = Self { positions: vec![Position::default()], ..Self::default() };
@@ -55,9 +55,9 @@ impl Script {
             };
             let admitted = registry.admit(index, &command);
             bundles += u64::from(matches!(admitted, Admitted::Bundle(_)));
-            let opened = !script.history.is_empty();
+            let opening = script.history.is_empty().then_some(&extra);
             let outcomes = script.record(&command, &admitted);
-            let writes = if outcomes.is_empty() { Packed::default() } else { writes(opened, &mut rng) };
+            let writes = if outcomes.is_empty() { Packed::default() } else { writes(opening, &mut rng) };
             for write in writes.iter() {
                 state.apply(&write);
                 commitment.touch(&write);
@@ -143,7 +143,7 @@ impl Script {
     }
 }
 
-fn writes(opened: bool, rng: &mut ChaCha8Rng) -> Packed<Write> {
+fn writes(opening: Option<&Packed<Write>>, rng: &mut ChaCha8Rng) -> Packed<Write> {
     let open = Write::Accounts { first: AccountId(1), count: ACCOUNTS, record: Account::default() };
     let changes = (0..rng.random_range(0..20)).map(|_| {
         let reach = if rng.random() { 3 } else { ACCOUNTS - 100 };
@@ -156,5 +156,5 @@ fn writes(opened: bool, rng: &mut ChaCha8Rng) -> Packed<Write> {
             _ => Write::Balance { account, asset, amount },
         }
     });
-    (!opened).then_some(open).into_iter().chain(changes).collect()
+    opening.map(|extra| extra.iter().chain([open])).into_iter().flatten().chain(changes).collect()
 }
