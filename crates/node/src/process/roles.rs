@@ -29,7 +29,7 @@ pub fn check_settings(config: &Config) -> anyhow::Result<()> {
         Role::Resolver => config.settings::<keelhaul_execution::Settings>().map(drop),
         Role::Archive => config.settings::<keelhaul_archive::Settings>().map(drop),
         Role::Ledger => config.settings::<keelhaul_base_ledger::Settings>().map(drop),
-        _ => config.settings::<NoSettings>().map(drop),
+        Role::Executor | Role::Poster | Role::Referee => config.settings::<NoSettings>().map(drop),
     }
 }
 
@@ -61,10 +61,6 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),
         Role::Referee => process.host(move || Ok(Referee::new(id, &topology)), no_api),
-        _ => {
-            process.data.disk()?;
-            process.host(move || Ok(Idle), no_api)
-        }
     }
 }
 
@@ -75,23 +71,4 @@ fn venue_key_hash(config: &Config) -> anyhow::Result<Hash> {
 
 fn no_api<N>(_: Handle<N>) -> Router {
     Router::new()
-}
-
-/// Stands in for the roles that are not written yet.
-struct Idle;
-impl keelhaul_protocol::Node for Idle {
-    fn receive(
-        &mut self,
-        _: keelhaul_protocol::NodeId,
-        _: keelhaul_protocol::Message,
-        _: &mut dyn keelhaul_protocol::Io,
-    ) -> std::io::Result<()> {
-        Ok(())
-    }
-    fn advance(&mut self, _: &mut dyn keelhaul_protocol::Io) -> std::io::Result<keelhaul_protocol::Time> {
-        Ok(keelhaul_protocol::Time::MAX)
-    }
-    fn report(&self) -> keelhaul_protocol::Report {
-        keelhaul_protocol::Report { ready: true, ..Default::default() }
-    }
 }
