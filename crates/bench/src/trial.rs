@@ -55,9 +55,7 @@ impl Trial<'_> {
     /// Offers the load, and returns once all of it has been answered or given up on.
     pub fn run(&self, progress: &ProgressBar) -> anyhow::Result<Record> {
         let before = self.status()?;
-        let lead_in =
-            self.start_at.map_or(Ok(LEAD_IN), |start_at| start_at.duration_since(SystemTime::now()));
-        let start = Instant::now() + lead_in.ok().context("the time to start passed during the set-up")?;
+        let start = self.start()?;
         let logs: Vec<_> =
             (0..self.lanes).map(|_| Arc::new(Log { start, record: Default::default() })).collect();
         self.run_lanes(&logs, progress)?;
@@ -73,6 +71,16 @@ impl Trial<'_> {
         };
         logs.iter().for_each(|log| record.merge(std::mem::take(&mut log.record())));
         Ok(record)
+    }
+
+    /// A part that is late keeps to the agreed schedule, and its waits show it.
+    fn start(&self) -> anyhow::Result<Instant> {
+        match self.start_at.map_or(Ok(LEAD_IN), |start_at| start_at.duration_since(SystemTime::now())) {
+            Ok(lead_in) => Ok(Instant::now() + lead_in),
+            Err(late) => {
+                Instant::now().checked_sub(late.duration()).context("the time to start is long past")
+            }
+        }
     }
 
     fn status(&self) -> anyhow::Result<StatusReply> {
