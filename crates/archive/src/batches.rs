@@ -138,21 +138,22 @@ impl Batches {
 
     /// Finishes the drafts whose roots are all in.
     pub fn finish_rooted(&mut self, files: &mut Files) -> io::Result<()> {
+        let mut finished = Vec::new();
         while let Some(roots) = self.unrooted().and_then(|batch| self.roots(batch)) {
-            let batch = self.finish(keelhaul_state::state_root(&roots.partitions, &roots.catalog));
-            write_slot(files, &batch)?;
+            finished.push(self.finish(keelhaul_state::state_root(&roots.partitions, &roots.catalog)));
         }
-        Ok(())
+        save(files, &finished)
     }
 
     /// Finishes drafts with a peer's headers.
     pub fn adopt(&mut self, files: &mut Files, headers: &[Header]) -> io::Result<()> {
+        let mut finished = Vec::new();
         for header in headers {
             if self.unrooted() == Some(header.number) {
-                write_slot(files, &self.finish_as(header))?;
+                finished.push(self.finish_as(header));
             }
         }
-        Ok(())
+        save(files, &finished)
     }
 
     /// Finishes the drafts that an earlier life finished.
@@ -162,7 +163,7 @@ impl Batches {
         {
             self.finish_as(&batch.header);
         }
-        Ok(())
+        files.sync(ArchiveFile::Headers)
     }
 
     fn finish_as(&mut self, header: &Header) -> Batch {
@@ -231,11 +232,17 @@ fn slots(first: BatchNumber, count: u64) -> Extent {
     Extent { file: ArchiveFile::Headers, offset, end: offset + count * SLOT_BYTES }
 }
 
-fn write_slot(files: &mut Files, batch: &Batch) -> io::Result<()> {
-    let mut slot = Vec::new();
-    record::append_with(&mut slot, |slot| {
-        files::encode(slot, batch);
-        slot.resize(SLOT_BYTES as usize, 0);
-    });
-    files.write(ArchiveFile::Headers, slots(batch.header.number, 1).offset, &slot)
+/// Stores consecutive batches durably. A lost header can be made again, but perhaps only by executors that
+/// go back to a checkpoint.
+fn save(files: &mut Files, batches: &[Batch]) -> io::Result<()> {
+    let Some(first) = batches.first() else { return Ok(()) };
+    let mut bytes = Vec::new();
+    for (batch, count) in batches.iter().zip(1..) {
+        record::append_with(&mut bytes, |bytes| {
+            files::encode(bytes, batch);
+            bytes.resize(count * SLOT_BYTES as usize, 0);
+        });
+    }
+    files.write(ArchiveFile::Headers, slots(first.header.number, 1).offset, &bytes)?;
+    files.sync(ArchiveFile::Headers)
 }

@@ -165,7 +165,6 @@ impl Compaction {
             segments: before.cloned().collect(),
         };
         files.sync(self.file())?;
-        files.sync(ArchiveFile::Headers)?;
         files.save(&manifest.name(), &manifest)?;
         Ok(manifest)
     }

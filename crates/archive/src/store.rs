@@ -11,7 +11,6 @@ use keelhaul_protocol::{
     archive::{ArchiveFile, Block, Position},
     log::{Command, LogIndex},
     resolve::Disposition,
-    settle::BatchNumber,
 };
 use keelhaul_registry::{Admitted, Registry};
 
@@ -53,7 +52,6 @@ pub(crate) struct Store {
     /// The last block that is synced.
     pub durable: LogIndex,
     synced_bytes: u64,
-    synced_headers: BatchNumber,
     synced_at: Time,
 }
 
@@ -73,7 +71,6 @@ impl Store {
             tail: Tail::new(manifest.position),
             durable: manifest.position.index,
             synced_bytes: 0,
-            synced_headers: BatchNumber(0),
             synced_at: now,
             checkpoints: Checkpoints::new(manifest),
         };
@@ -175,20 +172,15 @@ impl Store {
         Ok(())
     }
 
-    /// When the newest blocks and headers are to be synced, if any are not yet.
+    /// When the newest blocks are to be synced, if any are not yet.
     pub fn sync_due(&self) -> Option<Time> {
         let unsynced_bytes = self.tail.segment.block_bytes() - self.synced_bytes;
         let wait = if unsynced_bytes < SYNC_BYTES { SYNC_PERIOD } else { Duration::ZERO };
-        (unsynced_bytes > 0 || self.synced_headers < self.batches.rooted()).then_some(self.synced_at + wait)
+        (unsynced_bytes > 0).then_some(self.synced_at + wait)
     }
 
     pub fn sync(&mut self, files: &mut Files, now: Time) -> io::Result<()> {
         self.tail.sync(files)?;
-        // A lost header can be made again, but perhaps only by executors that go back to a checkpoint.
-        if self.synced_headers < self.batches.rooted() {
-            files.sync(ArchiveFile::Headers)?;
-            self.synced_headers = self.batches.rooted();
-        }
         self.durable = self.position().index;
         (self.synced_bytes, self.synced_at) = (self.tail.segment.block_bytes(), now);
         Ok(())
