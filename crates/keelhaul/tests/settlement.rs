@@ -1,0 +1,188 @@
+//! Settlement on real processes: audits, proofs and challenges through the command line.
+
+use std::{
+    path::Path,
+    process::{Command, Output},
+    thread,
+    time::{Duration, Instant},
+};
+
+use keelhaul_audit::{Remote, Source};
+use keelhaul_base_ledger::http;
+use keelhaul_clearing::{AccountId, AssetId, Packed, Transaction};
+use keelhaul_client::{Client, Code, Failure, Results};
+use keelhaul_node::{LocalCluster, Options};
+use keelhaul_protocol::{
+    NodeId, Role,
+    ledger::{Append, Reply, Request, Rewrite},
+    settle::Header,
+};
+use keelhaul_settlement::{Segment, Stream, compose};
+use keelhaul_state::Serial;
+use keelhaul_workload::{Params, Workload};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul");
+/// Only a cluster that is stuck takes this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+struct Venue {
+    cluster: LocalCluster,
+    client: Client,
+    runtime: Runtime,
+    /// The ledger, with the venue's token.
+    ledger: Remote,
+    /// Executes all that is submitted, for comparison.
+    serial: Serial,
+    submitted: u64,
+    folder: tempfile::TempDir,
+}
+
+fn wait_for(what: &str, mut done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !done() {
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+impl Venue {
+    fn start(settings: &[&str]) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let settings = settings.iter().map(|&setting| setting.to_owned()).collect();
+        let options = Options { slot_ms: Some(200), settings, ..Options::default() };
+        let cluster = LocalCluster::start(Path::new(PROGRAM), &folder.path().join("venue"), options).unwrap();
+        let (manifest, runtime) = (cluster.manifest(), Runtime::new().unwrap());
+        let client =
+            runtime.block_on(async { Client::new(keelhaul_client::Options::of(&manifest)) }).unwrap();
+        let ledger =
+            Remote::new(http::Client::new(&manifest.ledgers).with_token(&manifest.keys[&0])).unwrap();
+        Self { cluster, client, runtime, ledger, serial: Serial::new(), submitted: 0, folder }
+    }
+
+    fn try_submit(&self, transactions: &[Transaction]) -> Result<Results, Failure> {
+        self.runtime.block_on(async { self.client.new_stream().submit(transactions.iter().collect()).await })
+    }
+
+    fn submit(&mut self, transactions: impl Iterator<Item = Transaction>) {
+        let transactions: Vec<_> = transactions.collect();
+        self.try_submit(&transactions).unwrap();
+        self.serial.execute_all(&transactions);
+        self.submitted += transactions.len() as u64;
+    }
+
+    fn wait_until_final(&self) {
+        let status = || self.runtime.block_on(self.client.status());
+        wait_for("finality", || status().is_ok_and(|status| status.r#final == self.submitted));
+    }
+
+    /// Runs a command in the test's folder, knowing the ledger's addresses and nothing else.
+    fn run(&self, arguments: &str) -> Output {
+        let ledgers = self.cluster.manifest().ledgers.join(",");
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(self.folder.path()).args(arguments.split(' ')).args(["--ledger", &ledgers]);
+        command.output().unwrap()
+    }
+
+    fn json(&self, arguments: &str, exit_code: i32) -> Value {
+        let output = self.run(&format!("{arguments} --json"));
+        assert_eq!(output.status.code(), Some(exit_code), "{arguments}: {output:?}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    fn assert_audit_holds(&mut self) {
+        self.wait_until_final();
+        let audit = self.json("audit --state audit.state", 0);
+        assert_eq!(audit["transactions"], self.submitted);
+        assert_eq!(audit["root"], hex::encode(self.serial.root()));
+    }
+
+    /// Appends, with the venue's token, a batch that is right in all but its state root.
+    fn forge_batch(&mut self, transaction: Transaction) -> u64 {
+        let tip = self.ledger.head().unwrap().tip();
+        let mark = self.ledger.mark_at(tip.height).unwrap();
+        let header = Header {
+            number: mark.anchored.next_batch(),
+            first: mark.anchored.next_seq(),
+            last: mark.anchored.next_seq(),
+            parent: mark.header_hash,
+            previous_root: self.serial.root(),
+            root: [6; 32],
+            transactions_hash: blake3::hash(Packed::<Transaction>::from_iter([&transaction]).bytes()).into(),
+            results_hash: blake3::hash(&postcard::to_stdvec(&self.serial.execute(&transaction)).unwrap())
+                .into(),
+        };
+        let mut stream = Stream::new(Segment { after: mark.published, start: mark.cursor });
+        stream.push(&header, transaction).unwrap();
+        let payload = compose(&mark, &[header], &stream).unwrap().encode();
+        self.ledger
+            .ask(Request::Append(Append { height: tip.height.next(), parent: tip.hash, payload }))
+            .unwrap();
+        wait_for("the forgery", || self.ledger.head().unwrap().finalized.height > tip.height);
+        header.number.0
+    }
+}
+
+fn workload() -> Workload {
+    Workload::new(Params::named("close", 2000, 1))
+}
+
+#[test]
+fn the_ledger_alone_proves_all_that_was_executed_through_kills_and_rewrites() {
+    let (mut venue, workload) = (Venue::start(&[]), workload());
+    let mut traffic = workload.traffic();
+    venue.submit(workload.setup());
+    for (round, role) in (0..).zip([Role::Poster, Role::Poster, Role::Ledger, Role::Archive]) {
+        let victim = NodeId { role, index: round % 2 };
+        venue.cluster.kill(victim).unwrap();
+        let rewrite = Request::Rewrite(Rewrite { depth: 1 + round as u8 % 2, replace: round < 2 });
+        wait_for("an entry to rewrite", || {
+            venue.submit(traffic.by_ref().take(200));
+            venue
+                .ledger
+                .ask(rewrite.clone())
+                .is_ok_and(|answer| matches!(answer.reply, Reply::Rewritten(1..)))
+        });
+        venue.cluster.restart(victim).unwrap();
+        venue.cluster.wait_until_ready(&[victim]).unwrap();
+    }
+    venue.assert_audit_holds();
+    venue.submit(traffic.take(1000));
+    venue.assert_audit_holds();
+    assert_eq!(venue.json("audit --batch 1", 0)["batches"], 1);
+    assert_eq!(venue.run("audit --batch 1000000").status.code(), Some(2));
+
+    let proving = venue.run("prove --account 1 --asset 1 --out proof.json --cluster venue/cluster.json");
+    assert!(proving.status.success(), "{proving:?}");
+    assert!(venue.run("verify proof.json --final").status.success());
+    let path = venue.folder.path().join("proof.json");
+    let mut claim: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let balance = venue.serial.prove(AccountId(1), AssetId(1)).verify(&venue.serial.root()).unwrap();
+    assert_eq!(claim["amount"], balance.to_string());
+    for (field, lie) in [("amount", json!("5")), ("account", json!(2)), ("batch", json!(1))] {
+        let truth = std::mem::replace(&mut claim[field], lie);
+        std::fs::write(&path, claim.to_string()).unwrap();
+        assert!(!venue.run("verify proof.json").status.success(), "a false {field} passed");
+        claim[field] = truth;
+    }
+}
+
+#[test]
+fn a_false_challenge_changes_nothing_and_an_upheld_one_halts_the_venue() {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    let mut traffic = workload.traffic();
+    venue.submit(workload.setup());
+    assert_eq!(venue.json("challenge --batch 1", 0)["upheld"], false);
+    venue.submit(traffic.by_ref().take(500));
+    venue.assert_audit_holds();
+
+    let forged = venue.forge_batch(traffic.next().unwrap());
+    let audit = venue.json("audit", 1);
+    assert_eq!(audit["wrong_batch"], forged);
+    assert_eq!(audit["reason"], "re-execution gives another state root");
+    assert_eq!(venue.json(&format!("challenge --batch {forged}"), 0)["upheld"], true);
+    wait_for("the halt", || {
+        venue.try_submit(&[traffic.next().unwrap()]).is_err_and(|failure| failure.code == Code::Halted)
+    });
+}
