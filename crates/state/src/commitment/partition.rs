@@ -16,14 +16,36 @@ use crate::State;
 
 /// Families hashed in one go. Their accounts are all fetched first, and must fit in the nearest cache.
 const STRIDE_FAMILIES: usize = 32;
+/// The room for stale families that is kept between batches. Loading a whole shard needs far more, once.
+const SPARE_FAMILIES: usize = 1024;
+/// Neighbouring nodes that are allocated together.
+const BLOCK_NODES: usize = 8;
+
+/// The children of each node of one level, by the node's place.
+///
+/// The nodes are kept in blocks outside the table, which may be more than half empty.
+#[derive(Clone, Debug, Default)]
+struct Level(FxHashMap<usize, Box<[Quad; BLOCK_NODES]>>);
+
+impl Level {
+    fn children(&self, node: u32) -> &Quad {
+        let node = node as usize;
+        self.0.get(&(node / BLOCK_NODES)).map_or(&[EMPTY; 4], |block| &block[node % BLOCK_NODES])
+    }
+
+    fn set_child(&mut self, place: u32, hash: Hash) {
+        let (node, child) = (place as usize / 4, place as usize % 4);
+        self.0.entry(node / BLOCK_NODES).or_default()[node % BLOCK_NODES][child] = hash;
+    }
+}
 
 /// The keys of its maps are places of open accounts, which only the venue chooses: they cannot be flooded.
 #[derive(Clone, Debug, Default)]
 pub(super) struct PartitionTree {
     number: u16,
     root: Hash,
-    /// From the families' parents up to the root: each node's children, by the node's place in its level.
-    levels: [FxHashMap<u32, Quad>; PARTITION_LEVELS - 1],
+    /// From the families' parents up to the root.
+    levels: [Level; PARTITION_LEVELS - 1],
     /// The hashes within accounts that have, or once had, more than a bucket of balances.
     wide: FxHashMap<AccountId, ListTree>,
     /// The places of the families touched since `queue` was last filled.
@@ -54,6 +76,7 @@ impl PartitionTree {
         if self.queue.is_empty() && !self.touched.is_empty() && *budget > 0 {
             self.queue.extend(self.touched.drain());
             self.queue.sort_unstable();
+            self.touched.shrink_to(SPARE_FAMILIES);
         }
         let families = self.queue.split_off(self.queue.len().saturating_sub(*budget));
         *budget -= families.len();
@@ -65,6 +88,9 @@ impl PartitionTree {
                 .extend(stride.iter().map(|&family| (family, self.hash_family(state, family, &mut hasher))));
         }
         self.propagate(changed);
+        if self.queue.is_empty() {
+            self.queue.shrink_to(SPARE_FAMILIES);
+        }
         self.is_fresh() || (*budget > 0 && self.update(state, budget))
     }
 
@@ -80,7 +106,7 @@ impl PartitionTree {
         let siblings = std::array::from_fn(|level| {
             let child = place >> (2 * level);
             let children = match level.checked_sub(1) {
-                Some(kept) => self.levels[kept].get(&(child / 4)).copied().unwrap_or_default(),
+                Some(kept) => *self.levels[kept].children(child / 4),
                 None => {
                     self.members(child / 4).map(|member| open(member).map_or(EMPTY, |leaf| leaf.hash(asset)))
                 }
@@ -111,13 +137,13 @@ impl PartitionTree {
             return;
         }
         for level in &mut self.levels {
-            let rehash_parent = |children: &[(u32, Hash)]| {
-                let parent = children[0].0 / 4;
-                let node = level.entry(parent).or_default();
-                children.iter().for_each(|&(place, hash)| node[place as usize % 4] = hash);
-                (parent, quad::hash_quad(node))
-            };
-            changed = changed.chunk_by(|left, right| left.0 / 4 == right.0 / 4).map(rehash_parent).collect();
+            // With no hashing between them, these stores wait for memory together.
+            changed.iter().for_each(|&(place, hash)| level.set_child(place, hash));
+            changed.dedup_by_key(|&mut (place, _)| place / 4);
+            for (place, hash) in &mut changed {
+                *place /= 4;
+                *hash = quad::hash_quad(level.children(*place));
+            }
         }
         self.root = changed[0].1;
     }
