@@ -1,4 +1,4 @@
-//! Corners of recovery that chance hardly ever reaches, played letter by letter to one replica of three.
+//! Corners that chance hardly ever reaches, played letter by letter to one replica of three.
 
 use std::time::Duration;
 
@@ -85,6 +85,12 @@ impl Script {
         script
     }
 
+    fn wait_until_it_stands(&mut self) {
+        while !self.sent(|message| message.msg_type == MessageType::MsgRequestPreVote) {
+            self.turn();
+        }
+    }
+
     fn sent(&self, wanted: impl Fn(&eraftpb::Message) -> bool) -> bool {
         self.mailbox.sent.iter().any(|letter| match letter {
             Letter::Raft(message, _) => {
@@ -120,9 +126,7 @@ fn no_vote_is_given_in_a_term_in_which_an_earlier_life_may_have_voted() {
 #[test]
 fn a_vote_for_an_earlier_life_is_not_counted() {
     let mut script = Script::after_census(SimulatedDisk::new());
-    while !script.sent(|message| message.msg_type == MessageType::MsgRequestPreVote) {
-        script.turn();
-    }
+    script.wait_until_it_stands();
     script.tell_raft(2, MessageType::MsgRequestPreVoteResponse, 6, LIFE);
     script.tell_raft(2, MessageType::MsgRequestVoteResponse, 6, Life(76));
     assert!(!script.replica.is_leader());
@@ -147,4 +151,13 @@ fn a_replica_with_a_torn_entry_joins_only_once_that_is_mended() {
     assert!(!script.replica.is_ready());
     script.tell(3, &Letter::Holding(position, Holding::Intact(entry.payload)));
     assert!(script.replica.is_ready());
+}
+
+#[test]
+fn of_two_that_stand_at_once_the_lower_goes_on() {
+    let mut script = Script::after_census(SimulatedDisk::new());
+    script.wait_until_it_stands();
+    script.tell_raft(2, MessageType::MsgRequestPreVote, 6, Life(1));
+    script.tell_raft(2, MessageType::MsgRequestPreVoteResponse, 6, LIFE);
+    assert!(script.sent(|message| message.msg_type == MessageType::MsgRequestVote));
 }

@@ -23,7 +23,7 @@ struct Storm {
 impl Storm {
     fn new(seed: u64) -> Self {
         let mut cluster = Cluster::new([3, 5][seed as usize % 2], seed);
-        cluster.world.set_weather(if seed % 3 == 0 { Weather::CALM } else { Weather::ROUGH });
+        cluster.world.set_weather(if seed.is_multiple_of(3) { Weather::CALM } else { Weather::ROUGH });
         let backups = cluster.disks.iter().map(|disk| disk.snapshot()).collect();
         Self { cluster, backups, forgetful: BTreeSet::new(), flaky: (seed % 5 < 2).then_some(0) }
     }

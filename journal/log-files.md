@@ -1,0 +1,26 @@
+# The log's files, and what a bad checksum means
+
+**Problem.** The log can grow to many GB while settlement lags, and neither memory nor restart time may grow
+with it. And a bad checksum near its end is either a torn write, which must be dropped, or a flipped bit in a
+committed entry, which must not be. Nothing on the disk tells which.
+
+**Layout.** A file holds about 4 MiB of entries of one term, and is named by its first index and that term.
+The listing is therefore the whole index: two numbers a file, and no index files to keep in step. Opening
+reads the listing and the last file. A 400 MB log opened in 20 to 29 ms on a busy shared machine
+(`commit_latency FOLDER 2000 10000 20`); larger ones were not measured. Old entries are read a file at a time,
+and at most one message of them goes to followers in a turn. A replica that is recovering copies from a
+follower where it can.
+
+**Damage.** The usual rule, that the log ends at the first bad checksum, loses committed entries as soon as
+each replica has one flipped bit in its last file. `damage_in_the_last_file_of_every_replica_at_once_loses_nothing`
+fails under that rule. Instead, as in protocol-aware recovery (Alagappan and others, 2018):
+
+- Each entry's header is stored twice, apart from its payload's checksum, at a cost of 88 bytes an entry. A
+  damaged payload leaves a *hole* whose index and term are known, and later entries stay readable.
+- A hole is never served. Any peer's entry of that index and term fills it.
+- The log is cut at a hole only if that is not known to be committed, and every peer says it has no such entry.
+- A committed entry that is damaged everywhere stops its readers, and shows in `log_damaged_entries`.
+- One file is read back every two seconds, so a gigabyte is checked in about nine minutes.
+
+**Limit.** If both copies of a header in the *last* file are lost, the log does end there at the next start.
+The replica then counts among the minority whose disks [may be old](restarting-without-trusting-the-disk.md).
