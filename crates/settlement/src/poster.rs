@@ -16,7 +16,7 @@ use keelhaul_protocol::{
 };
 
 use crate::{
-    Asker, Mark, compose,
+    Asker, Stream, compose,
     plan::{Plan, Situation, plan},
     supply::{Anchors, Bodies},
     watch::{Sight, Watch},
@@ -24,10 +24,6 @@ use crate::{
 
 /// How often `Settled` is repeated, and a halt proposed again.
 const REPEAT: Duration = Duration::from_millis(400);
-/// What a transaction is taken to cost until a segment has shown what it does.
-const ASSUMED_BYTES_PER_TRANSACTION: u64 = 6;
-/// How many transactions it takes to show that.
-const SAMPLE_TRANSACTIONS_MIN: u64 = 10_000;
 
 /// Posts headers and bodies, reports how far they have come, and halts the venue on an upheld challenge.
 #[derive(Debug)]
@@ -114,7 +110,8 @@ impl Poster {
     }
 
     fn announce(&mut self, io: &mut dyn Io) {
-        let settled = self.watch.sight.as_ref().map(|sight| settled(sight, self.topology.slot));
+        let settled =
+            self.watch.sight.as_ref().map(|sight| settled(sight, &self.bodies.stream, self.topology.slot));
         let is_due = io.now() >= self.next_repeat;
         if is_due {
             self.next_repeat = io.now() + REPEAT;
@@ -122,8 +119,8 @@ impl Poster {
                 self.tell(Role::Sequencer, &Message::Log(LogMessage::Propose(Command::Halt(batch))), io);
             }
         }
-        // A new revision alone is no news: every slot brings one.
-        let stages = |settled: &Settled| Settled { revision: 0, ..settled.clone() };
+        // These two change all the time, and can wait for the next repeat.
+        let stages = |settled: &Settled| Settled { revision: 0, drain_rate: 0, ..settled.clone() };
         let has_changed = settled.as_ref().map(stages) != self.settled.as_ref().map(stages);
         if let Some(message) = settled.clone().filter(|_| is_due || has_changed).map(Message::Settled) {
             self.tell(Role::Gateway, &message, io);
@@ -137,29 +134,17 @@ impl Poster {
     }
 }
 
-fn settled(sight: &Sight, slot: Duration) -> Settled {
+fn settled(sight: &Sight, stream: &Stream, slot: Duration) -> Settled {
     Settled {
         revision: sight.head.revision,
         anchored: sight.included.anchored.seq,
         published: sight.included.published.seq,
         finalized: sight.finalized.published.seq,
         released: sight.finalized.segment.after.seq,
-        drain_rate: drain_rate(&sight.included, slot),
+        drain_rate: (ENTRY_BYTES_MAX as f64 / slot.as_secs_f64() / stream.bytes_per_transaction()).ceil()
+            as u64,
         rewrites: sight.head.rewrites,
     }
-}
-
-/// Transactions a second in full entries, at what the current segment's have cost. The bytes of a batch
-/// that is half posted count against it, so it errs on the low side.
-fn drain_rate(mark: &Mark, slot: Duration) -> u64 {
-    let transactions = mark.published.seq.0.saturating_sub(mark.segment.after.seq.0);
-    let bytes = mark.cursor.offset.saturating_sub(mark.segment.start.offset);
-    let bytes_per_transaction = if transactions < SAMPLE_TRANSACTIONS_MIN {
-        ASSUMED_BYTES_PER_TRANSACTION as f64
-    } else {
-        bytes as f64 / transactions as f64
-    };
-    (ENTRY_BYTES_MAX as f64 / slot.as_secs_f64() / bytes_per_transaction).ceil() as u64
 }
 
 impl Node for Poster {

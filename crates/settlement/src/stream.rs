@@ -26,6 +26,9 @@ const SEGMENT_BATCHES: u64 = 1 << 16;
 /// The most that is held back of one batch: some 5,000,000 transactions. Past that its frames go out
 /// checked against their source, and only the last waits for the header's hash.
 const HELD_BYTES_MAX: u64 = 32 << 20;
+/// What a transaction is taken to cost in a young segment, and how many transactions that guess weighs.
+const PRIOR_BYTES_PER_TRANSACTION: u64 = 6;
+const PRIOR_TRANSACTIONS: u64 = 10_000;
 
 /// A batch cannot be posted. The stream is of no more use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -177,6 +180,14 @@ impl Stream {
         self.start = self.start.past(&self.bytes[..count]);
         self.bytes.drain(..count);
         while self.body_ends.pop_front_if(|end| end.offset <= offset).is_some() {}
+    }
+
+    /// An estimate from the complete batches of the current segment.
+    pub(crate) fn bytes_per_transaction(&self) -> f64 {
+        let bytes = self.done_offset - self.segment.start.offset;
+        let transactions = self.done.seq.0 - self.segment.after.seq.0;
+        (bytes + PRIOR_BYTES_PER_TRANSACTION * PRIOR_TRANSACTIONS) as f64
+            / (transactions + PRIOR_TRANSACTIONS) as f64
     }
 
     /// How many bytes the window holds.

@@ -146,12 +146,15 @@ fn under_backlog_every_slot_is_full_and_headers_still_go_first() {
     stage.world.kill(node(Role::Archive, 1));
     (0..2).for_each(|index| stage.start_poster(index));
     stage.run_for(SLOT * 3);
+    let drain_rate = stage.shared.borrow().settled.drain_rate;
     stage.world.kill(node(Role::Poster, 0));
     assert_settles(&mut stage, "backlog");
 
     let usage = stage.usage();
     assert!(usage.entries >= 12 && usage.slots_used >= 0.95 && usage.fullness_min >= 0.99, "{usage:?}");
     assert!(usage.anchoring_max <= Duration::from_secs(30), "{usage:?}");
+    let true_rate = stage.history.transactions.len() as u64 / (SLOT.as_secs() * usage.entries as u64);
+    assert!(drain_rate.abs_diff(true_rate) < true_rate / 2, "{drain_rate} was foretold, {true_rate} seen");
 }
 
 #[test]
