@@ -36,6 +36,11 @@ impl LedgerArgs {
             authority =
                 Some(fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?);
         }
-        Ok(authority.as_deref().into_iter().try_fold(Client::new(urls), Client::with_authority)?)
+        public_client(urls, authority.as_deref())
     }
+}
+
+/// A client of these replicas that trusts this authority, given in PEM.
+pub fn public_client(urls: Vec<String>, authority: Option<&str>) -> anyhow::Result<Client> {
+    Ok(authority.into_iter().try_fold(Client::new(urls), Client::with_authority)?)
 }

@@ -2,11 +2,16 @@
 
 use std::path::PathBuf;
 
-use keelhaul_clearing::{Seq, files};
-use keelhaul_client::{Client, Entry};
+use anyhow::{Context, ensure};
+use indicatif::ProgressBar;
+use keelhaul_audit::{Audit, Executed, Remote};
+use keelhaul_clearing::{BrokerId, Seq, files};
+use keelhaul_client::{Client, Code, Entry};
+use tokio::task::block_in_place;
 
 use crate::{
     cluster::ClusterArgs,
+    ledger::public_client,
     output::{Output, progress_bar},
 };
 
@@ -44,30 +49,66 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 files::write_balance(out, account, asset, amount)
             })?;
         } else {
-            export_history(&client, last, args.what, &mut output).await?;
+            let progress = progress_bar(Some(last.0));
+            History { args: &args, output: &mut output, progress, next: Seq(1), last }
+                .export(&client, status.broker)
+                .await?;
         }
         eprintln!("Wrote {}, up to transaction {last}.", args.out.display());
         Ok(())
     })
 }
 
-async fn export_history(
-    client: &Client,
+/// Writes the log or the results, from the cluster as far as it keeps them, and else from the base ledger.
+struct History<'a, 'b> {
+    args: &'a Args,
+    output: &'a mut Output<'b>,
+    progress: ProgressBar,
+    next: Seq,
     last: Seq,
-    what: What,
-    output: &mut Output<'_>,
-) -> anyhow::Result<()> {
-    let (progress, mut next) = (progress_bar(Some(last.0)), Seq(1));
-    while next <= last {
-        let page = client.log(next, PAGE_ENTRIES.min(last.0 - next.0 + 1)).await?;
-        let entries = page.entries.into_iter().take_while(|entry| entry.seq <= last);
-        output.write_all(entries, |out, Entry { seq, transaction, outcome }| match what {
+}
+
+impl History<'_, '_> {
+    async fn export(&mut self, client: &Client, broker: u32) -> anyhow::Result<()> {
+        while self.next <= self.last {
+            match client.log(self.next, PAGE_ENTRIES.min(self.last.0 - self.next.0 + 1)).await {
+                Ok(page) => self.write(page.entries, page.next)?,
+                Err(failure) if failure.code == Code::Pruned && broker == u32::from(BrokerId::VENUE.0) => {
+                    block_in_place(|| self.export_final())
+                        .context("cannot read pruned history from the ledger")?;
+                }
+                Err(failure) => return Err(failure.into()),
+            }
+        }
+        self.progress.finish_and_clear();
+        Ok(())
+    }
+
+    /// Nothing is pruned before it is final. Results are not on the ledger, so they come from re-execution.
+    fn export_final(&mut self) -> anyhow::Result<()> {
+        let manifest = self.args.cluster.manifest()?;
+        let mut ledger = Remote::new(public_client(manifest.ledgers, manifest.ca.as_deref())?)?;
+        let mut audit = Audit::start(&mut ledger)?;
+        let (wanted, mut batch) = (self.next, Vec::new());
+        while self.next <= self.last
+            && let Some(Executed { seq, transaction, outcome, ends_batch }) = audit.step()?
+        {
+            batch.extend((seq >= wanted).then_some(Entry { seq, transaction, outcome }));
+            if ends_batch && seq >= wanted {
+                self.write(std::mem::take(&mut batch), Seq(seq.0 + 1))?;
+            }
+        }
+        ensure!(self.next > wanted, "transaction {wanted} is not in its final chain");
+        Ok(())
+    }
+
+    fn write(&mut self, entries: Vec<Entry>, next: Seq) -> anyhow::Result<()> {
+        self.next = next;
+        self.progress.set_position(next.0 - 1);
+        let entries = entries.into_iter().take_while(|entry| entry.seq <= self.last);
+        self.output.write_all(entries, |out, Entry { seq, transaction, outcome }| match self.args.what {
             What::Log => files::write_transaction(out, &transaction),
             _ => files::write_result(out, seq, outcome),
-        })?;
-        next = page.next;
-        progress.set_position(next.0 - 1);
+        })
     }
-    progress.finish_and_clear();
-    Ok(())
 }

@@ -1,0 +1,106 @@
+//! What a request on a stream is told, case by case.
+
+use keelhaul_gateway::{Call, Gateway, Reply, Settings, key_hash};
+use keelhaul_protocol::{NodeId, Role, api::Code, log::Command, settle::BatchNumber};
+
+use crate::{Scene, gateway, ms, submission};
+
+type Told = Result<Vec<u64>, (Code, Option<u64>)>;
+
+fn scene() -> Scene {
+    Scene::new(1, 100_000, Settings { backlog_budget_bytes: 1_000, ..Settings::default() })
+}
+
+/// Submits to a gateway, and gives the sequence numbers.
+fn submit(scene: &mut Scene, index: u16, first: u64, marks: &[u64]) -> Told {
+    match scene.ask(index, submission(7, Some(first), marks.iter().copied())) {
+        Ok(Reply::Results(results)) => {
+            assert!(results.iter().map(|(_, outcome)| &outcome.amount.0).eq(marks));
+            Ok(results.iter().map(|(seq, _)| seq.0).collect())
+        }
+        Ok(other) => panic!("{other:?}"),
+        Err(failure) => Err((failure.code, failure.next)),
+    }
+}
+
+#[test]
+fn a_repeat_gets_its_first_results_and_anything_else_is_explained() {
+    let scene = &mut scene();
+    assert_eq!(submit(scene, 0, 1, &[10, 11]), Ok(vec![1, 2]));
+    scene.ask(0, submission(8, None, [99])).unwrap();
+    assert_eq!(submit(scene, 1, 1, &[10, 11]), Ok(vec![1, 2]));
+    assert_eq!(submit(scene, 1, 2, &[11, 12]), Ok(vec![2, 4]), "a new tail is added");
+    assert_eq!(submit(scene, 0, 2, &[11, 13, 14]), Err((Code::StreamConflict, Some(4))));
+    assert_eq!(submit(scene, 0, 5, &[15]), Err((Code::OutOfOrder, Some(4))));
+    assert_eq!(scene.model.borrow().marks, [10, 11, 99, 12]);
+}
+
+#[test]
+fn results_are_given_up_only_when_no_archive_has_them() {
+    let scene = &mut scene();
+    submit(scene, 0, 1, &[10]).unwrap();
+    for keeper in 0..3 {
+        scene.model.borrow_mut().forgetful = (0..3).filter(|&index| index != keeper).collect();
+        assert_eq!(submit(scene, 0, 1, &[10]), Ok(vec![1]));
+    }
+    scene.model.borrow_mut().forgetful = vec![0, 1, 2];
+    assert_eq!(submit(scene, 0, 1, &[10]), Err((Code::AlreadyApplied, Some(2))));
+}
+
+#[test]
+fn the_brake_holds_until_the_backlog_is_well_down_and_lets_repeats_through() {
+    let scene = &mut scene();
+    submit(scene, 0, 1, &[10]).unwrap();
+    let braked = Err((Code::SettlementBacklog, None));
+    for (backlog_bytes, expected) in [(1_001, braked.clone()), (950, braked), (850, Ok(vec![2]))] {
+        scene.model.borrow_mut().backlog_bytes = backlog_bytes;
+        scene.world.run_for(ms(200));
+        assert_eq!(submit(scene, 0, 1, &[10]), Ok(vec![1]));
+        assert_eq!(submit(scene, 0, 2, &[11]), expected);
+    }
+}
+
+#[test]
+fn a_halted_venue_takes_nothing_and_still_answers_repeats() {
+    let scene = &mut scene();
+    submit(scene, 0, 1, &[10]).unwrap();
+    scene.model.borrow_mut().append(&Command::Halt(BatchNumber(1)));
+    for _ in ["before the gateway has heard", "and after"] {
+        assert_eq!(submit(scene, 0, 2, &[11]), Err((Code::Halted, None)));
+        assert_eq!(submit(scene, 0, 1, &[10]), Ok(vec![1]));
+        scene.world.run_for(ms(200));
+    }
+}
+
+#[test]
+fn without_a_majority_what_was_sent_is_unknown_and_the_rest_is_refused() {
+    let scene = &mut scene();
+    submit(scene, 0, 1, &[10]).unwrap();
+    scene.model.borrow_mut().leader = None;
+    assert_eq!(submit(scene, 0, 2, &[11]), Err((Code::OutcomeUnknown, None)));
+    assert_eq!(submit(scene, 0, 2, &[11]), Err((Code::Unavailable, None)));
+    assert_eq!(submit(scene, 1, 1, &[10]), Ok(vec![1]));
+    scene.model.borrow_mut().leader = Some((2, 1));
+    scene.world.run_for(ms(100));
+    assert_eq!(submit(scene, 0, 2, &[11]), Ok(vec![2]));
+}
+
+#[test]
+fn a_restarted_gateway_knows_no_key_until_it_knows_the_revocations() {
+    let scene = &mut scene();
+    let knows_key = |scene: &Scene| {
+        let keyring = scene.world.node::<Gateway>(gateway(1)).unwrap().keyring();
+        keyring.map(|keyring| keyring.contains_key(&key_hash("first")))
+    };
+    assert_eq!(knows_key(scene), Some(true));
+    scene.ask(0, Call::SetKey(key_hash("first"), None)).unwrap();
+    scene.world.run_for(ms(100));
+    assert_eq!(knows_key(scene), Some(false));
+    scene.world.cut(NodeId { role: Role::Resolver, index: 0 }, gateway(1));
+    scene.start_gateway(1);
+    scene.world.run_for(ms(3_000));
+    assert_eq!(knows_key(scene), None);
+    scene.world.heal();
+    scene.world.run_for(ms(1_000));
+    assert_eq!(knows_key(scene), Some(false));
+}
