@@ -8,16 +8,19 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{Time, log::StreamId};
 
-use crate::Submission;
+use crate::{
+    Submission,
+    meter::{Meter, WINDOW},
+};
 
-/// Rates are measured over this time. A longer gap between answers is a stall.
-const WINDOW: Duration = Duration::from_millis(100);
 /// Delay must rise by `STRAIN_RISE` in this time, as it does when a fifth more is offered than is served.
 const STRAIN_PERIOD: Duration = Duration::from_millis(250);
 const STRAIN_RISE: Duration = Duration::from_millis(40);
+/// Delay tells of a flood too late. Slow answers are overload at once if the queue has grown by this much work.
+const SURGE: Duration = Duration::from_millis(240);
 /// A delay far over the target for this long is overload, rising or not.
 const CHRONIC_PERIOD: Duration = Duration::from_secs(2);
 /// Shedding ends when nothing has been refused for this long.
@@ -39,12 +42,13 @@ pub(crate) struct Admission {
     commit_delay: Duration,
     in_flight: u64,
     in_flight_bytes: u64,
-    /// Transactions answered in a second: lately, and at best lately.
-    rate: u64,
-    rate_peak: u64,
-    answered: u64,
-    answered_since: Time,
-    answered_at: Time,
+    /// What is answered here, and in the whole cluster. Without the second, a flood at another gateway would
+    /// look like a slow cluster, and this gateway's brokers like its cause.
+    own: Meter,
+    whole: Meter,
+    gateways: u64,
+    /// The last sequence number that `whole` has counted.
+    reached: Option<Seq>,
     /// What each broker has offered, halved every window.
     offered: BTreeMap<BrokerId, u64>,
     halved_at: Time,
@@ -53,17 +57,24 @@ pub(crate) struct Admission {
     /// When the present stretch of steady, slow answers began, and their delay then.
     strain: Option<(Time, Duration)>,
     chronic_since: Option<Time>,
+    /// The least that has been in flight since the last stall.
+    in_flight_min: u64,
     shed_until: Time,
     shed: u64,
 }
 
 impl Admission {
-    pub fn new(queue_delay: Duration) -> Self {
-        Self { queue_delay, ..Self::default() }
+    pub fn new(queue_delay: Duration, gateways: usize) -> Self {
+        Self { queue_delay, gateways: gateways.max(1) as u64, ..Self::default() }
     }
 
     fn target(&self) -> Duration {
         self.queue_delay + 2 * self.commit_delay
+    }
+
+    /// The highest rate that this gateway can be said to have a claim to.
+    fn rate_generous(&self) -> u64 {
+        self.own.generous().max(self.whole.generous() / self.gateways)
     }
 
     /// Whether to take a submission. If so, it must be released later.
@@ -87,8 +98,10 @@ impl Admission {
             }
             return false;
         }
-        if self.in_flight == 0 && self.answered == 0 {
-            self.answered_since = now;
+        if self.in_flight == 0 && now > self.own.counted_at + WINDOW {
+            self.own.skip_to(now);
+            self.whole.skip_to(now);
+            self.reached = None;
         }
         self.in_flight += count;
         self.in_flight_bytes += size_bytes(submission);
@@ -96,13 +109,13 @@ impl Admission {
     }
 
     fn has_room(&self, broker: BrokerId, count: u64, now: Time) -> bool {
-        let hard_limit = served(self.rate_peak, HARD_LIMIT_DELAY).max(HARD_LIMIT_MIN);
+        let hard_limit = served(self.own.peak, HARD_LIMIT_DELAY).max(HARD_LIMIT_MIN);
         // Halving leaves between one and two windows' worth on each broker's count.
-        let share = served(self.rate.max(1_000), WINDOW * 3 / 2) / self.offered.len() as u64;
+        let share = served(self.rate_generous().max(1_000), WINDOW * 3 / 2) / self.offered.len() as u64;
         let (limit, bytes_max) = if self.offered[&broker] <= share {
             (hard_limit + hard_limit / 4, IN_FLIGHT_BYTES_MAX)
         } else if now < self.shed_until {
-            (served(self.rate, self.target()), IN_FLIGHT_BYTES_MAX / 2)
+            (served(self.own.average, self.target()), IN_FLIGHT_BYTES_MAX / 2)
         } else {
             (hard_limit, IN_FLIGHT_BYTES_MAX / 2)
         };
@@ -132,38 +145,34 @@ impl Admission {
             delay.min(self.commit_delay + self.commit_delay / 256 + Duration::from_micros(20));
     }
 
-    /// Notes that `count` transactions were executed after this delay.
-    pub fn note_answer(&mut self, count: u64, delay: Duration, now: Time) {
-        self.measure_rate(count, now);
-        let is_steady = now <= std::mem::replace(&mut self.answered_at, now) + WINDOW;
-        let target = self.target();
-        if delay < target * 3 / 4 || !is_steady {
-            self.strain = None;
-        } else {
-            let (since, delay_then) = *self.strain.get_or_insert((now, delay));
-            if now >= since + STRAIN_PERIOD {
-                self.strain = Some((now, delay));
-                if delay >= delay_then + STRAIN_RISE && delay > target * 3 / 2 {
-                    self.start_shedding(now);
-                }
-            }
-        }
-        if delay < target * 3 / 2 || self.in_flight == 0 {
-            self.chronic_since = None;
-        } else if now >= *self.chronic_since.get_or_insert(now) + CHRONIC_PERIOD {
+    /// Notes that `count` transactions, which end at `seq`, were executed after this delay.
+    pub fn note_answer(&mut self, count: u64, seq: Seq, delay: Duration, now: Time) {
+        let is_steady = now <= self.own.counted_at + WINDOW;
+        let before = self.reached.unwrap_or(Seq(seq.0 - count));
+        self.reached = Some(seq.max(before));
+        self.own.count(count, now);
+        self.whole.count(seq.0.saturating_sub(before.0), now);
+        self.in_flight_min = if is_steady { self.in_flight_min.min(self.in_flight) } else { self.in_flight };
+        let is_strained = is_steady && delay >= self.target() * 3 / 4;
+        let growth = self.in_flight - self.in_flight_min;
+        let is_surging = is_strained && growth > served(self.rate_generous(), SURGE);
+        let (is_rising, is_chronic) = (self.is_rising(is_strained, delay, now), self.is_chronic(delay, now));
+        if is_surging || is_rising || is_chronic {
             self.start_shedding(now);
         }
     }
 
-    fn measure_rate(&mut self, count: u64, now: Time) {
-        self.answered += count;
-        let elapsed = now - self.answered_since;
-        if elapsed >= WINDOW {
-            let latest = self.answered * 1_000_000 / elapsed.as_micros() as u64;
-            self.rate = self.rate.midpoint(latest);
-            self.rate_peak = self.rate.max(self.rate_peak - self.rate_peak / 32);
-            (self.answered, self.answered_since) = (0, now);
-        }
+    fn is_rising(&mut self, is_strained: bool, delay: Duration, now: Time) -> bool {
+        let (since, delay_then) = self.strain.filter(|_| is_strained).unwrap_or((now, delay));
+        let is_over = now >= since + STRAIN_PERIOD;
+        self.strain = is_strained.then_some(if is_over { (now, delay) } else { (since, delay_then) });
+        is_over && delay >= delay_then + STRAIN_RISE && delay > self.target() * 3 / 2
+    }
+
+    fn is_chronic(&mut self, delay: Duration, now: Time) -> bool {
+        let is_slow = delay > self.target() * 3 / 2 && self.in_flight > 0;
+        self.chronic_since = is_slow.then(|| self.chronic_since.unwrap_or(now));
+        self.chronic_since.is_some_and(|since| now >= since + CHRONIC_PERIOD)
     }
 
     pub fn start_shedding(&mut self, now: Time) {

@@ -13,6 +13,7 @@ mod call;
 mod cluster;
 mod keys;
 mod line;
+mod meter;
 mod reads;
 mod writes;
 
@@ -22,7 +23,7 @@ pub use call::{Call, Reply, Results, StateCursor, StatePage, Submission};
 pub use cluster::{NodeView, Overview};
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
-    Fatal, Hash, Io, Message, Node, NodeId, Report, Time, Topology,
+    Fatal, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     api::{Code, Failure},
     archive::ArchiveMessage,
     log::LogMessage,
@@ -85,7 +86,10 @@ impl<Ticket> Gateway<Ticket> {
     ) -> Self {
         Self {
             cluster: Cluster::new(topology, settings.backlog_budget_bytes),
-            admission: Admission::new(Duration::from_millis(settings.queue_delay_ms)),
+            admission: Admission::new(
+                Duration::from_millis(settings.queue_delay_ms),
+                topology.of(Role::Gateway).count(),
+            ),
             line: Line::new(id, Duration::from_micros(settings.bundle_period_us)),
             asks: Asks::default(),
             keys: Keys::new(keys),

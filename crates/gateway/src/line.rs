@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
-    Hash, Io, Message, NodeId, Role, Time,
+    Hash, Io, NodeId, Role, Time,
     api::REQUEST_TRANSACTIONS_MAX,
     log::{Bundle, Channel, Command, LogIndex, LogMessage, Request},
     resolve::{Read, ResolveMessage},
@@ -20,6 +20,13 @@ const BUNDLE_BYTES: usize = 512 << 10;
 /// Many times what a commit or an answer takes. It doubles with each try in vain.
 const RETRY: Duration = Duration::from_millis(80);
 const RETRY_DOUBLINGS_MAX: u32 = 3;
+/// When a later bundle is committed, an earlier one was lost or overtaken, and is sent again this soon.
+const GAP_RETRY: Duration = Duration::from_millis(10);
+/// Bundles that are sent again share messages of about this size.
+const RESEND_BYTES: usize = 2 << 20;
+/// Jobs that were held through a failover go out this much of their arrivals at a time. Else one gateway's
+/// youngest would stand in the log before another's oldest.
+const CATCH_UP_STEP: Duration = Duration::from_millis(16);
 
 /// A call that must pass through the log.
 pub(crate) struct Job<Ticket> {
@@ -40,6 +47,16 @@ pub(crate) enum Task {
 }
 
 impl Task {
+    /// How many transactions it has, and their size.
+    fn size(&self) -> (usize, usize) {
+        match self {
+            Self::Submit { submission, .. } => {
+                (submission.transactions.len(), submission.transactions.bytes().len())
+            }
+            _ => (0, 0),
+        }
+    }
+
     fn request(&self) -> Option<Request> {
         match self {
             Self::Submit { submission: Submission { stream, transactions, .. }, .. } => {
@@ -56,6 +73,13 @@ struct Sent<Ticket> {
     /// Empty once it is answered.
     jobs: Vec<Job<Ticket>>,
     sent_at: Time,
+}
+
+impl<Ticket> Sent<Ticket> {
+    fn bundle(&self, channel: Channel) -> Bundle {
+        let requests = self.jobs.iter().filter_map(|job| job.task.request()).collect();
+        Bundle { channel, number: self.number, requests }
+    }
 }
 
 /// Fires when something has gone for too long without progress, and less often each time.
@@ -123,7 +147,8 @@ impl<Ticket> Line<Ticket> {
         if now < self.bundle_at {
             return (!self.unsent.is_empty()).then_some(self.bundle_at);
         }
-        while !self.unsent.is_empty() {
+        let horizon = self.unsent.front()?.arrived_at + CATCH_UP_STEP.max(4 * self.period);
+        while self.unsent.front().is_some_and(|job| job.arrived_at <= horizon) {
             let open = || Channel { gateway: self.gateway, nonce: io.random(), opened: committed };
             let channel = *self.channel.get_or_insert_with(open);
             if self.sent.is_empty() {
@@ -132,36 +157,45 @@ impl<Ticket> Line<Ticket> {
             if self.first_uncommitted == self.next_number {
                 self.commit_timer.restart(now);
             }
-            let sent = Sent { number: self.next_number, jobs: self.take_bundle(), sent_at: now };
-            send(channel, &sent, leader, io);
+            let sent = Sent { number: self.next_number, jobs: self.take_bundle(horizon), sent_at: now };
+            io.send(leader, LogMessage::Propose(Command::Bundle(sent.bundle(channel))).into());
             self.sent.push_back(sent);
             self.next_number += 1;
             self.bundles += 1;
-            self.bundle_at = now + self.period;
         }
-        None
+        self.bundle_at = now + self.period;
+        (!self.unsent.is_empty()).then_some(self.bundle_at)
     }
 
-    fn take_bundle(&mut self) -> Vec<Job<Ticket>> {
-        let (mut count, mut bytes) = (0, 0);
-        let fitting = self.unsent.iter().take_while(|job| {
-            let has_room = count < REQUEST_TRANSACTIONS_MAX && bytes < BUNDLE_BYTES;
-            if let Task::Submit { submission, .. } = &job.task {
-                count += submission.transactions.len();
-                bytes += submission.transactions.bytes().len();
-            }
-            has_room
-        });
-        let fitting = fitting.count();
-        self.unsent.drain(..fitting).collect()
+    fn take_bundle(&mut self, horizon: Time) -> Vec<Job<Ticket>> {
+        let (mut jobs, mut count, mut bytes) = (Vec::new(), 0, 0);
+        while count < REQUEST_TRANSACTIONS_MAX
+            && bytes < BUNDLE_BYTES
+            && let Some(job) = self.unsent.pop_front_if(|job| job.arrived_at <= horizon)
+        {
+            let size = job.task.size();
+            (count, bytes) = (count + size.0, bytes + size.1);
+            jobs.push(job);
+        }
+        jobs
     }
 
     /// Proposes again every bundle that is not known to be committed.
     fn resend(&mut self, leader: NodeId, io: &mut dyn Io) {
         let Some(channel) = self.channel else { return };
-        for sent in self.sent.iter().skip_while(|sent| sent.number < self.first_uncommitted) {
-            send(channel, sent, leader, io);
-            self.resends += 1;
+        let mut uncommitted = self
+            .sent
+            .iter()
+            .filter(|sent| sent.number >= self.first_uncommitted && !sent.jobs.is_empty())
+            .peekable();
+        while uncommitted.peek().is_some() {
+            let (mut bundles, mut bytes) = (Vec::new(), 0);
+            while let Some(sent) = uncommitted.next_if(|_| bytes < RESEND_BYTES) {
+                bytes += sent.jobs.iter().map(|job| job.task.size().1).sum::<usize>();
+                bundles.push(sent.bundle(channel));
+            }
+            self.resends += bundles.len() as u64;
+            io.send(leader, LogMessage::Repropose(bundles).into());
         }
     }
 
@@ -175,6 +209,9 @@ impl<Ticket> Line<Ticket> {
     /// Notes a commit, and says how long it took. One that is out of turn did not count.
     pub fn commit(&mut self, channel: Channel, number: u64, now: Time) -> Option<Duration> {
         let sent_at = self.find(channel, number)?.sent_at;
+        if number > self.first_uncommitted && self.commit_timer.firings == 0 {
+            self.commit_timer.due = self.commit_timer.due.min(now + GAP_RETRY);
+        }
         if number != self.first_uncommitted {
             return None;
         }
@@ -208,7 +245,7 @@ impl<Ticket> Line<Ticket> {
         let now = io.now();
         if self.answer_timer.fires(now) && from < self.first_uncommitted {
             for resolver in cluster.topology.of(Role::Resolver) {
-                io.send(resolver, Message::Resolve(ResolveMessage::Repeat { channel, from }));
+                io.send(resolver, ResolveMessage::Repeat { channel, from }.into());
             }
             // A resolver has passed the place where the bundle should be. It was committed out of turn.
             if self.answer_timer.firings > 1 && cluster.progress.index >= self.repeated_at {
@@ -240,13 +277,4 @@ impl<Ticket> Line<Ticket> {
     pub fn metrics(&self) -> [(&'static str, u64); 2] {
         [("bundles_total", self.bundles), ("bundles_resent_total", self.resends)]
     }
-}
-
-fn send<Ticket>(channel: Channel, sent: &Sent<Ticket>, leader: NodeId, io: &mut dyn Io) {
-    if sent.jobs.is_empty() {
-        return;
-    }
-    let requests = sent.jobs.iter().filter_map(|job| job.task.request()).collect();
-    let bundle = Bundle { channel, number: sent.number, requests };
-    io.send(leader, Message::Log(LogMessage::Propose(Command::Bundle(bundle))));
 }

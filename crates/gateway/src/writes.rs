@@ -133,7 +133,7 @@ impl<Ticket> Gateway<Ticket> {
         }
         if !answer.outcomes.is_empty() {
             self.confirmed += answer.outcomes.len() as u64;
-            self.admission.note_answer(answer.outcomes.len() as u64, now - arrived_at, now);
+            self.admission.note_answer(answer.outcomes.len() as u64, answer.seq, now - arrived_at, now);
         }
     }
 

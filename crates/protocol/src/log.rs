@@ -117,4 +117,6 @@ pub enum LogMessage {
     /// From an archive, each second: entries up to here are in my durable checkpoint, and their
     /// transactions are final. Sequencers prune what a majority of the archives has released.
     Release(LogIndex),
+    /// As `Propose`, for bundles that are sent again. In one message they cannot pass each other.
+    Repropose(Vec<Bundle>),
 }

@@ -93,6 +93,9 @@ impl Node for Sequencer {
         match message {
             Message::Consensus(bytes) => self.replica.receive(from, &bytes, io)?,
             Message::Log(LogMessage::Propose(command)) => self.propose(&command, io.now()),
+            Message::Log(LogMessage::Repropose(bundles)) => {
+                bundles.into_iter().for_each(|bundle| self.propose(&Command::Bundle(bundle), io.now()));
+            }
             Message::Log(LogMessage::Follow { have, limit, rewind })
                 if self.topology.nodes.contains(&from) =>
             {

@@ -124,6 +124,11 @@ impl Node for Part {
                 model.append(command);
                 Message::Log(LogMessage::Committed { channel: bundle.channel, number: bundle.number })
             }
+            Message::Log(LogMessage::Repropose(bundles)) => {
+                drop(model);
+                let propose = |bundle| LogMessage::Propose(Command::Bundle(bundle)).into();
+                return bundles.into_iter().try_for_each(|bundle| self.receive(from, propose(bundle), io));
+            }
             Message::Resolve(ResolveMessage::Repeat { channel, from }) => {
                 let wanted =
                     model.answered.iter().filter(|answer| answer.channel == channel && answer.number >= from);
