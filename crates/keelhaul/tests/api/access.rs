@@ -1,0 +1,82 @@
+//! A broker cannot move, read or learn of what is not its own.
+
+use keelhaul_clearing::{Seq, json::parse};
+use keelhaul_client::{Client, Code, OnRefusal, Options};
+use reqwest::Method;
+use serde_json::json;
+
+use crate::{Caller, PATIENCE, Refused, Venue, assert_refused, transfer, until};
+
+#[tokio::test]
+async fn every_forbidden_access_is_refused() {
+    let mut venue = Venue::funded().await;
+    let (one, two) = (venue.broker(1, 0), venue.broker(2, 1));
+    two.submit("desk", 1, json!([transfer(20, 21, 5), transfer(20, 10, 5)])).await.unwrap();
+    a_broker_sees_only_its_own(&one).await;
+    a_broker_acts_only_as_itself(&one).await;
+    grpc_is_guarded_too(&venue).await;
+    a_revoked_key_stays_revoked(&mut venue).await;
+}
+
+async fn a_broker_sees_only_its_own(one: &Caller) {
+    let log = one.get("/v1/log").await.unwrap();
+    let seqs: Vec<_> = log["entries"].as_array().unwrap().iter().map(|entry| &entry["seq"]).collect();
+    assert_eq!(seqs, ["1", "4", "6"]);
+    assert_refused(one.get("/v1/transactions/5").await, 404, "not_found");
+    assert_refused(one.get("/v1/proof?account=20&asset=1").await, 403, "forbidden");
+    let refusal = async |account: u32| {
+        let error =
+            assert_refused(one.post("/v1/query", json!({"accounts": [10, account]})).await, 403, "forbidden");
+        error.to_string().replace(&account.to_string(), "N")
+    };
+    assert_eq!(refusal(20).await, refusal(777).await, "another's account looks like none");
+    assert_eq!(one.get("/v1/status").await.unwrap()["hottest"], json!([]));
+}
+
+async fn a_broker_acts_only_as_itself(one: &Caller) {
+    let mut forged = transfer(20, 10, 5);
+    forged["by"] = json!(2);
+    assert_refused(one.submit("desk", 1, json!([forged])).await, 403, "forbidden");
+    assert_eq!(one.get("/v1/streams/desk").await.unwrap()["next"], 1, "the other's stream is another");
+    let taken = one.submit("desk", 1, json!([transfer(20, 10, 5)])).await.unwrap();
+    assert_eq!(taken["results"][0]["status"], "not_permitted");
+    assert_refused(one.get("/v1/keys").await, 403, "forbidden");
+    assert_refused(one.post("/v1/keys", json!({"broker": 0})).await, 403, "forbidden");
+    assert_refused(one.call(Method::DELETE, "/v1/keys/00", String::new()).await, 403, "forbidden");
+    let stranger = Caller { url: one.url.clone(), key: "guess".to_owned() };
+    assert_refused(stranger.get("/v1/status").await, 401, "unauthenticated");
+}
+
+async fn grpc_is_guarded_too(venue: &Venue) {
+    let options =
+        Options { patience: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
+    let client = Client::new(options.clone()).unwrap();
+    let as_venue = parse(transfer(20, 10, 5).to_string().as_bytes(), Some(Default::default())).unwrap();
+    let submit = async |client: Client| client.new_stream().submit([&as_venue].into_iter().collect()).await;
+    let broker = client.with_key(&venue.manifest.keys[&1]);
+    assert_eq!(broker.balances(Seq(0)).await.unwrap_err().code, Code::Forbidden);
+    assert_eq!(submit(broker).await.unwrap_err().code, Code::Forbidden);
+    assert_eq!(submit(client.with_key("guess")).await.unwrap_err().code, Code::Unauthenticated);
+    let stranger = Client::new(Options { key: "guess".to_owned(), ..options }).unwrap();
+    assert_eq!(submit(stranger).await.unwrap_err().code, Code::Unauthenticated);
+}
+
+async fn a_revoked_key_stays_revoked(venue: &mut Venue) {
+    let (operator, old) = (venue.broker(0, 0), venue.broker(1, 1));
+    let keys = operator.get("/v1/keys").await.unwrap();
+    let revoke = async |place: usize| {
+        let path = format!("/v1/keys/{}", keys["keys"][place]["id"].as_str().unwrap());
+        operator.call(Method::DELETE, &path, String::new()).await
+    };
+    assert_refused(revoke(0).await, 403, "forbidden");
+    let added = operator.post("/v1/keys", json!({"broker": 1})).await.unwrap();
+    let new = Caller { url: old.url.clone(), key: added["key"].as_str().unwrap().to_owned() };
+    revoke(1).await.unwrap();
+    until(async || matches!(old.get("/v1/status").await, Err(Refused(401, ..))).then_some(())).await;
+
+    let gateway = "gateway-1".parse().unwrap();
+    venue.cluster.restart(gateway).unwrap();
+    until(async || reqwest::get(format!("{}/health", old.url)).await.ok()).await;
+    assert_refused(old.get("/v1/status").await, 401, "unauthenticated");
+    new.post("/v1/query", json!({"accounts": [10]})).await.unwrap();
+}

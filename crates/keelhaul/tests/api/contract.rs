@@ -1,0 +1,93 @@
+//! The shapes and the errors that docs/api.md promises.
+
+use keelhaul_client::rpc::{self, keelhaul_client::KeelhaulClient, transaction::Operation};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::{Caller, Venue, assert_refused, transfer, until};
+
+#[tokio::test]
+async fn the_api_keeps_to_its_description() {
+    let venue = Venue::funded().await;
+    let (here, there) = (venue.broker(1, 0), venue.broker(1, 1));
+    streams_apply_each_number_once(&here, &there).await;
+    bad_requests_are_explained_and_add_nothing(&here).await;
+    typed_grpc_means_the_same_as_json(&there).await;
+    a_transaction_becomes_final_and_its_balance_provable(&here).await;
+    every_reference_in_the_description_resolves(&here).await;
+}
+
+async fn streams_apply_each_number_once(here: &Caller, there: &Caller) {
+    let txs = json!([transfer(10, 20, 500), transfer(10, 20, 501)]);
+    let results = json!({"results": [
+        {"seq": "5", "status": "ok", "amount": "500"},
+        {"seq": "6", "status": "insufficient_funds", "amount": "0"},
+    ]});
+    assert_eq!(here.submit("desk", 1, txs.clone()).await.unwrap(), results);
+    assert_eq!(there.submit("desk", 1, txs.clone()).await.unwrap(), results);
+    assert_eq!(assert_refused(there.submit("desk", 2, txs.clone()).await, 409, "stream_conflict")["next"], 3);
+    assert_eq!(assert_refused(there.submit("desk", 4, txs).await, 409, "out_of_order")["next"], 3);
+    assert_eq!(there.get("/v1/streams/desk").await.unwrap(), json!({"next": 3}));
+    for query in [json!({"accounts": [10]}), json!({"accounts": ["10"], "min_seq": "6"})] {
+        let balances = json!({"seq": "6", "accounts": [{"account": 10, "balances": {"1": "500"}}]});
+        assert_eq!(there.post("/v1/query", query).await.unwrap(), balances);
+    }
+    let tx = json!({"op": "transfer", "by": 1, "from": 10, "to": 20, "asset": 1, "amount": "500"});
+    let entries = json!([{"seq": "5", "tx": tx, "status": "ok", "amount": "500"}]);
+    assert_eq!(there.get("/v1/log?from=5&limit=1").await.unwrap()["entries"], entries);
+}
+
+async fn bad_requests_are_explained_and_add_nothing(caller: &Caller) {
+    let good = transfer(10, 11, 1);
+    let error =
+        assert_refused(caller.submit("bad", 1, json!([good, transfer(10, 11, 0)])).await, 400, "malformed");
+    assert!(error["message"].as_str().unwrap().starts_with("txs[1]: field `amount`"), "{error}");
+    assert_refused(caller.submit("bad", 0, json!([good])).await, 400, "malformed");
+    assert_refused(caller.submit("bad", 1, json!(vec![&good; 8_001])).await, 413, "too_large");
+    for body in ["", "[]", "{\"txs\": 1}", "{\"txs\": [], \"first\": 1}", "{\"txs\": [], \"more\": 1}"] {
+        assert_refused(caller.call(Method::POST, "/v1/transactions", body.into()).await, 400, "malformed");
+    }
+    assert_refused(caller.call(Method::POST, "/v1/query", " ".repeat(33 << 20)).await, 413, "too_large");
+    assert_refused(caller.get("/v1/log?from=x").await, 400, "malformed");
+    assert_refused(caller.get("/v1/nothing").await, 404, "not_found");
+    assert_eq!(caller.get("/v1/status").await.unwrap()["sequenced"], "6");
+}
+
+async fn typed_grpc_means_the_same_as_json(caller: &Caller) {
+    let mut client = KeelhaulClient::connect(caller.url.clone()).await.unwrap();
+    let mut submit = async |amount| {
+        let transfer = rpc::Transfer { from: 11, to: 12, asset: 1, amount };
+        let member = rpc::Movement { operation: Some(rpc::movement::Operation::Transfer(transfer)) };
+        let operations =
+            [Operation::Transfer(transfer), Operation::Atomic(rpc::Atomic { txs: vec![member; 2] })];
+        let txs =
+            operations.map(|operation| rpc::Transaction { by: None, operation: Some(operation) }).into();
+        let message =
+            rpc::SubmitRequest { stream: Some("typed".into()), first: Some(1), txs, ..Default::default() };
+        let mut request = tonic::Request::new(message);
+        request.metadata_mut().insert("authorization", format!("Bearer {}", caller.key).parse().unwrap());
+        client.submit(request).await.map(|reply| reply.into_inner().results)
+    };
+    assert_eq!(submit(0).await.unwrap_err().code(), tonic::Code::InvalidArgument);
+    let results = until(async || submit(7).await.ok()).await;
+    let txs = json!([transfer(11, 12, 7), {"op": "atomic", "txs": vec![transfer(11, 12, 7); 2]}]);
+    assert_eq!(caller.submit("typed", 1, txs).await.unwrap(), json!({"results": results}));
+}
+
+async fn a_transaction_becomes_final_and_its_balance_provable(caller: &Caller) {
+    let is_final = |found: &Value| found["stage"] == "final" && found["batch"].is_u64();
+    let found = until(async || caller.get("/v1/transactions/8").await.ok().filter(is_final)).await;
+    let batch = caller.get(&format!("/v1/batches/{}", found["batch"])).await.unwrap();
+    let proof = caller.get("/v1/proof?account=12&asset=1").await.unwrap();
+    assert_eq!((&proof["amount"], &proof["header"]), (&json!("1021"), &batch));
+    assert_refused(caller.get("/v1/batches/99").await, 404, "not_found");
+}
+
+async fn every_reference_in_the_description_resolves(caller: &Caller) {
+    let description = caller.get("/openapi.json").await.unwrap();
+    assert!(description["paths"]["/v1/transactions"]["post"].is_object());
+    for reference in description.to_string().split("\"$ref\":\"#").skip(1) {
+        let pointer = reference.split('"').next().unwrap();
+        assert!(description.pointer(pointer).is_some(), "{pointer}");
+    }
+}

@@ -1,0 +1,104 @@
+//! What clients are told while gateways and sequencers fail.
+
+use std::{fs, process::Command};
+
+use keelhaul_node::{Cut, Faults};
+use keelhaul_protocol::{NodeId, Role};
+use reqwest::Method;
+use serde_json::json;
+
+use crate::{PROGRAM, Refused, Venue, assert_refused, transfer, until};
+
+impl Venue {
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.args(line.split(' ')).current_dir(self.dir.path());
+        command
+    }
+
+    fn run(&self, line: &str) -> Vec<u8> {
+        let output = self.command(line).output().unwrap();
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        output.stdout
+    }
+
+    fn read(&self, name: &str) -> Vec<u8> {
+        fs::read(self.dir.path().join(name)).unwrap_or_default()
+    }
+
+    /// Pauses, cuts off or kills a gateway.
+    fn strike(&mut self, kind: u16, gateway: NodeId) {
+        let both_ways = |node| [Cut { from: gateway, to: node }, Cut { from: node, to: gateway }];
+        let cuts =
+            self.cluster.nodes().into_iter().filter(|&node| node != gateway).flat_map(both_ways).collect();
+        match kind {
+            0 => self.cluster.pause(gateway).unwrap(),
+            1 => self.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap(),
+            _ => self.cluster.kill(gateway).unwrap(),
+        }
+    }
+
+    fn mend(&mut self, kind: u16, gateway: NodeId) {
+        match kind {
+            0 => self.cluster.resume(gateway).unwrap(),
+            1 => self.cluster.set_faults(Faults::default()).unwrap(),
+            _ => self.cluster.restart(gateway).unwrap(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_file_is_applied_once_and_in_order_while_each_gateway_is_paused_cut_off_and_killed() {
+    let mut venue = Venue::empty();
+    let file = venue.run("workload plain --txs 140000 --accounts 2000");
+    // The file goes through a pipe, so that part of it is submitted during each fault.
+    let mut submit = venue.command("submit /dev/stdin --results told --cluster cluster.json");
+    let mut submit = submit.stdin(std::process::Stdio::piped()).spawn().unwrap();
+    let mut pipe = submit.stdin.take().unwrap();
+    let mut pieces = file.chunks(file.len().div_ceil(13));
+    let mut feed = || std::io::Write::write_all(&mut pipe, pieces.next().unwrap()).unwrap();
+    for turn in 0..6 {
+        let (kind, gateway) = (turn / 2, NodeId { role: Role::Gateway, index: turn % 2 });
+        feed();
+        venue.strike(kind, gateway);
+        if kind == 1 {
+            until(async || (!venue.cluster.is_ready(gateway)).then_some(())).await;
+        }
+        feed();
+        venue.mend(kind, gateway);
+    }
+    feed();
+    drop(pipe);
+    assert!(submit.wait().unwrap().success());
+
+    for name in ["log", "results", "balances"] {
+        venue.run(&format!("export {name} {name} --cluster cluster.json"));
+    }
+    venue.run("replay log --results right-results --balances right-balances");
+    assert!(venue.read("log") == file);
+    assert!(venue.read("told") == venue.read("right-results") && venue.read("told") == venue.read("results"));
+    assert!(venue.read("balances") == venue.read("right-balances"));
+}
+
+#[tokio::test]
+async fn without_a_majority_writes_are_refused_and_reads_of_a_prefix_go_on() {
+    let venue = Venue::funded().await;
+    let broker = venue.broker(1, 1);
+    let acknowledged = broker.submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap();
+    let sequencers = [0, 1].map(|index| NodeId { role: Role::Sequencer, index });
+    sequencers.iter().for_each(|&id| venue.cluster.pause(id).unwrap());
+
+    let latest =
+        async || broker.call_once(Method::POST, "/v1/query", json!({"accounts": [10]}).to_string()).await;
+    until(async || matches!(latest().await, Err(Refused(503, ..))).then_some(())).await;
+    let refused = json!({"txs": [transfer(10, 11, 6)]}).to_string();
+    assert_refused(broker.call_once(Method::POST, "/v1/transactions", refused).await, 503, "unavailable");
+    let read = broker.post("/v1/query", json!({"accounts": [10], "min_seq": "5"})).await.unwrap();
+    assert_eq!(read["accounts"][0]["balances"]["1"], "995");
+    assert_eq!(broker.get("/v1/log?from=5").await.unwrap()["entries"][0]["amount"], "5");
+    assert_eq!(broker.submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap(), acknowledged);
+
+    sequencers.iter().for_each(|&id| venue.cluster.resume(id).unwrap());
+    let next = broker.submit("desk", 2, json!([transfer(10, 11, 7)])).await.unwrap();
+    assert_eq!(next["results"][0]["seq"], "6");
+}

@@ -1,0 +1,120 @@
+//! The API of a cluster of real processes, as an outside program sees it.
+
+mod access;
+mod contract;
+mod faults;
+
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use keelhaul_manifest::Manifest;
+use keelhaul_node::{LocalCluster, Options};
+use keelhaul_protocol::Role;
+use reqwest::Method;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul");
+/// Only a broken cluster takes this long, however busy the machine.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+struct Venue {
+    cluster: LocalCluster,
+    manifest: Manifest,
+    dir: TempDir,
+}
+
+/// Somebody with a key, at one gateway.
+struct Caller {
+    url: String,
+    key: String,
+}
+
+impl Venue {
+    fn empty() -> Self {
+        let dir = TempDir::new().unwrap();
+        let options =
+            Options { counts: [(Role::Executor, 1)].into(), slot_ms: Some(600), ..Options::default() };
+        let cluster = LocalCluster::start(Path::new(PROGRAM), dir.path(), options).unwrap();
+        Self { manifest: cluster.manifest(), cluster, dir }
+    }
+
+    /// After four transactions, broker 1 carries accounts 10 to 19 and broker 2 carries 20 to 29. Each of
+    /// those holds 1,000 of asset 1.
+    async fn funded() -> Self {
+        let venue = Self::empty();
+        let txs = json!([
+            {"op": "open_accounts", "first": 10, "count": 10, "broker": 1},
+            {"op": "open_accounts", "first": 20, "count": 10, "broker": 2},
+            {"op": "list_asset", "asset": 1, "symbol": "EUR", "kind": "cash"},
+            {"op": "issue", "asset": 1, "first": 10, "count": 20, "amount": 1000},
+        ]);
+        venue.broker(0, 0).submit("set-up", 1, txs).await.unwrap();
+        venue
+    }
+
+    fn broker(&self, broker: u16, gateway: usize) -> Caller {
+        Caller { url: self.manifest.gateways[gateway].clone(), key: self.manifest.keys[&broker].clone() }
+    }
+}
+
+/// An error's HTTP status, code and body.
+#[derive(Debug, PartialEq)]
+struct Refused(u16, String, Value);
+
+impl Caller {
+    async fn call_once(&self, method: Method, path: &str, body: String) -> Result<Value, Refused> {
+        let request = reqwest::Client::new().request(method, format!("{}{path}", self.url));
+        let response = request.bearer_auth(&self.key).body(body).send().await.unwrap();
+        let (status, body) = (response.status().as_u16(), response.json::<Value>().await.unwrap());
+        match body["error"]["code"].as_str() {
+            Some(code) => Err(Refused(status, code.to_owned(), body["error"].clone())),
+            None => Ok(body),
+        }
+    }
+
+    /// Repeats a call for as long as the cluster is too busy for it.
+    async fn call(&self, method: Method, path: &str, body: String) -> Result<Value, Refused> {
+        until(async || match self.call_once(method.clone(), path, body.clone()).await {
+            Err(Refused(429 | 503 | 504, ..)) => None,
+            answer => Some(answer),
+        })
+        .await
+    }
+
+    async fn get(&self, path: &str) -> Result<Value, Refused> {
+        self.call(Method::GET, path, String::new()).await
+    }
+
+    async fn post(&self, path: &str, body: Value) -> Result<Value, Refused> {
+        self.call(Method::POST, path, body.to_string()).await
+    }
+
+    async fn submit(&self, stream: &str, first: u64, txs: Value) -> Result<Value, Refused> {
+        self.post("/v1/transactions", json!({"stream": stream, "first": first, "txs": txs})).await
+    }
+}
+
+fn transfer(from: u32, to: u32, amount: u64) -> Value {
+    json!({"op": "transfer", "from": from, "to": to, "asset": 1, "amount": amount})
+}
+
+#[track_caller]
+fn assert_refused(answer: Result<Value, Refused>, status: u16, code: &str) -> Value {
+    let Refused(actual_status, actual_code, error) = answer.unwrap_err();
+    assert_eq!((actual_status, actual_code.as_str()), (status, code), "{error}");
+    error
+}
+
+async fn until<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(value) = attempt().await {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
