@@ -78,6 +78,13 @@ impl Asker {
     }
 }
 
+/// A request that waits for the leader's answer. It is given up as soon as that leader is.
+struct Forwarded {
+    leader: NodeId,
+    deadline: Time,
+    asker: Asker,
+}
+
 /// What a leader has in hand. It is dropped with the term, and the askers try again.
 struct Lead {
     term: u64,
@@ -97,8 +104,8 @@ pub struct Ledger {
     lead: Option<Lead>,
     /// Followers track it too, so that a new leader does not cut a slot short.
     slot_end: Time,
-    /// By the id under which each went to the leader, with when to give it up.
-    forwarded: BTreeMap<u64, (Time, Asker)>,
+    /// By the id under which each went to the leader.
+    forwarded: BTreeMap<u64, Forwarded>,
     /// What went wrong outside a turn, for the next one to stop on.
     failure: Option<Fatal>,
 }
@@ -154,7 +161,7 @@ impl Ledger {
         }
         if let Some(leader) = self.replica.leader().filter(|_| self.forwarded.len() < FORWARDED_MAX) {
             let id = io.random();
-            self.forwarded.insert(id, (io.now() + FORWARD_PATIENCE, asker));
+            self.forwarded.insert(id, Forwarded { leader, deadline: io.now() + FORWARD_PATIENCE, asker });
             io.send(leader, Message::Ledger(LedgerMessage::Forward { id, author, request }));
         }
         Ok(())
@@ -273,7 +280,7 @@ impl Node for Ledger {
                 self.serve(author, request, Asker::Node(from, id), io)
             }
             (Role::Ledger, Message::Ledger(LedgerMessage::Answer { id, answer })) => {
-                if let Some((_, asker)) = self.forwarded.remove(&id) {
+                if let Some(Forwarded { asker, .. }) = self.forwarded.remove(&id) {
                     asker.answer(answer, io);
                 }
                 Ok(())
@@ -296,13 +303,13 @@ impl Node for Ledger {
         self.follow_term();
         let has_applied = self.apply(io)?;
         let has_proposed = self.propose(io)?;
-        let now = io.now();
-        self.forwarded.retain(|_, (deadline, _)| *deadline > now);
+        let (now, leader) = (io.now(), self.replica.leader());
+        self.forwarded.retain(|_, waiting| waiting.deadline > now && Some(waiting.leader) == leader);
         if has_applied || has_proposed {
             return Ok(now);
         }
         let slot_end = Some(self.slot_end).filter(|&end| self.lead.is_some() && end > now);
-        Ok(self.forwarded.values().map(|&(deadline, _)| deadline).chain(slot_end).fold(wake, Time::min))
+        Ok(self.forwarded.values().map(|waiting| waiting.deadline).chain(slot_end).fold(wake, Time::min))
     }
 
     fn report(&self) -> Report {
