@@ -58,9 +58,9 @@ Each line is one part switched off by a temporary edit, on `close` with seed 1.
 On a shared machine with more runnable threads than cores, `close` encoded at 150,000 to 340,000 a second and decoded at 130,000 to
 290,000. The ledger takes about 4,000 a second.
 
-Every table has a cap, at which it is emptied and learnt again, so a model cannot pass about 200 MB. Ids that are scattered
+Every table has a cap, at which it is emptied and learnt again, and the caps add up to about 250 MB. Ids that are scattered
 over all 32 bits reach the caps soon, and compress badly. A rule's module is not compressed, so that a short block cannot make
 the decoder allocate much. We wrote the arithmetic coder ourselves, in about 120 lines, because one trait for both
 directions lets each model be written once.
 
-`fuzz/fuzz_targets/codec.rs` feeds the decoder garbage, and round-trips whatever comes out. FUZZ
+`fuzz/fuzz_targets/codec.rs` feeds the decoder garbage, and round-trips whatever comes out.
