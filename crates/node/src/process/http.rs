@@ -119,6 +119,8 @@ async fn converse(
     server
         .http2()
         .max_concurrent_streams(STREAMS_PER_CONNECTION_MAX)
+        // A client that hedges its reads may cancel all of them while this node is stalled.
+        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION_MAX as usize)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     match tls {
