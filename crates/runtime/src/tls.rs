@@ -8,6 +8,7 @@ use rustls::{
     client::verify_server_name,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{ParsedCertificate, WebPkiClientVerifier},
+    version::TLS13,
 };
 
 use crate::frame::invalid;
@@ -44,7 +45,7 @@ impl Tls {
 
         let server = |verifier| {
             ServerConfig::builder_with_provider(provider.clone())
-                .with_safe_default_protocol_versions()?
+                .with_protocol_versions(&[&TLS13])?
                 .with_client_cert_verifier(verifier)
                 .with_single_cert(vec![certificate.clone()], key.clone_key())
         };
@@ -53,7 +54,7 @@ impl Tls {
         accepting.send_tls13_tickets = 0;
         public.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         let dialing = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
+            .with_protocol_versions(&[&TLS13])
             .and_then(|builder| {
                 builder.with_root_certificates(roots).with_client_auth_cert(vec![certificate], key)
             })

@@ -2,6 +2,8 @@
 
 mod broker;
 mod changes;
+mod deployment;
+mod process;
 mod strangers;
 mod up;
 

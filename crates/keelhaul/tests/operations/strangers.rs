@@ -1,9 +1,15 @@
 //! Whoever is not part of the cluster can do it no harm.
 
-use std::{fs, io::Write, net::TcpStream};
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+};
 
 use keelhaul_node::{Config, Options};
+use keelhaul_protocol::Role;
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 
 use crate::{
@@ -62,6 +68,20 @@ fn garbage_on_every_port_does_not_disturb_traffic() {
 #[test]
 fn garbage_on_every_port_does_not_disturb_traffic_under_tls() {
     feed_every_port_garbage(true);
+}
+
+#[test]
+fn a_crowd_of_idle_connections_is_thinned_and_keeps_no_broker_out() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let dir = TempDir::new().unwrap();
+    let cluster = start(&dir, Options { counts: [(Role::Gateway, 1)].into(), ..Options::default() });
+    let manifest = cluster.manifest();
+    let connect = |_| TcpStream::connect(manifest.gateways[0].trim_start_matches("http://")).unwrap();
+    let mut crowd: Vec<TcpStream> = (0..4_200).map(connect).collect();
+    crowd[0].set_read_timeout(Some(PATIENCE)).unwrap();
+    assert_eq!(crowd[0].read(&mut [0]).unwrap(), 0);
+    Broker::new(&manifest).trade_during(|_| {});
 }
 
 #[test]

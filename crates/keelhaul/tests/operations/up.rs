@@ -1,38 +1,17 @@
 //! `keelhaul up` and `keelhaul node`, driven as an operator's script would.
 
-use std::{
-    fs,
-    net::TcpStream,
-    path::Path,
-    process::{Child, Command, Stdio},
-};
+use std::{fs, net::TcpStream, path::Path, process::Command};
 
 use keelhaul_manifest::{Manifest, NodeEntry};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::{PROGRAM, SLOT_MS, broker::Broker, until};
-
-/// A process that is killed if the test fails.
-struct Running(Child);
-
-impl Running {
-    fn start(command: &mut Command) -> Self {
-        Self(command.stdout(Stdio::null()).spawn().unwrap())
-    }
-
-    fn signal(&mut self, signal: Signal) -> std::process::ExitStatus {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
-        self.0.wait().unwrap()
-    }
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
-}
+use crate::{
+    PROGRAM, SLOT_MS,
+    broker::Broker,
+    process::{Running, failure},
+    until,
+};
 
 fn up_command(dir: &Path) -> Command {
     let mut command = Command::new(PROGRAM);
@@ -44,7 +23,7 @@ fn up(dir: &Path) -> (Running, Manifest) {
     let path = dir.join("cluster.json");
     _ = fs::remove_file(&path);
     let mut running = Running::start(&mut up_command(dir));
-    until("cluster.json is written", || running.0.try_wait().unwrap().is_some() || path.exists());
+    until("cluster.json is written", || running.has_ended() || path.exists());
     (running, Manifest::read(&path).unwrap())
 }
 
@@ -66,12 +45,6 @@ fn by_hand(node: &NodeEntry) -> Command {
 fn anything_runs_in(dir: &Path) -> bool {
     let processes = Command::new("ps").args(["-ww", "-A", "-o", "args"]).output().unwrap();
     String::from_utf8_lossy(&processes.stdout).contains(dir.to_str().unwrap())
-}
-
-fn failure(command: &mut Command) -> String {
-    let output = command.output().unwrap();
-    assert!(!output.status.success());
-    String::from_utf8(output.stderr).unwrap()
 }
 
 #[test]

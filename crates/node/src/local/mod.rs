@@ -31,6 +31,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     Plan,
+    config::is_loopback,
     files::{POLL_PERIOD, lock_folder},
     plan::{Place, free_name},
 };
@@ -61,11 +62,14 @@ impl LocalCluster {
     pub fn start(program: &Path, dir: &Path, options: Options) -> anyhow::Result<Self> {
         let folder_lock = lock_folder(dir)?;
         let (program, dir) = (std::path::absolute(program)?, fs::canonicalize(dir)?);
+        let mut plan = Plan::open(&dir)?;
+        let is_local = plan.places().values().all(|place| is_loopback(&place.host));
+        ensure!(is_local, "{} holds a cluster for other machines; use another folder", dir.display());
+        ignore_missing(fs::remove_file(plan.manifest_path()))?;
         reaper::kill_all(&dir);
         let mut ports = Ports::new(options.base_port);
-        let plan = options.plan(&dir, &mut ports)?;
+        options.apply(&mut plan, &mut ports)?;
         plan.write()?;
-        ignore_missing(fs::remove_file(plan.manifest_path()))?;
         for folder in ["logs", LOCKS_FOLDER] {
             fs::create_dir_all(dir.join(folder))?;
         }

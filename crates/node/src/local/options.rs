@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    path::Path,
     sync::{Arc, atomic::AtomicBool},
 };
 
@@ -41,9 +40,8 @@ fn usual_count(role: Role) -> u16 {
 }
 
 impl Options {
-    /// The folder's plan with these options applied, and every node on ports that were claimed for it.
-    pub(super) fn plan(&self, dir: &Path, ports: &mut Ports) -> anyhow::Result<Plan> {
-        let mut plan = Plan::open(dir)?;
+    /// Applies these options to a plan, and puts every node on ports that were claimed for it.
+    pub(super) fn apply(&self, plan: &mut Plan, ports: &mut Ports) -> anyhow::Result<()> {
         let before = plan.places();
         let mut places = BTreeMap::new();
         for role in Role::ALL {
@@ -62,7 +60,6 @@ impl Options {
         }
         plan.place(places)?;
         let &Self { shards, slot_ms, tls, .. } = self;
-        plan.tune(&Tuning { shards, slot_ms, tls, settings: self.settings.clone() })?;
-        Ok(plan)
+        plan.tune(&Tuning { shards, slot_ms, tls, settings: self.settings.clone() })
     }
 }

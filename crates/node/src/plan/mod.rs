@@ -22,7 +22,11 @@ use keelhaul_protocol::{NodeId, Role};
 use keelhaul_runtime::Faults;
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, config::Certificates, files::write_private};
+use crate::{
+    Config,
+    config::{Certificates, is_loopback},
+    files::write_private,
+};
 use authority::Credential;
 pub use machines::init;
 pub use tuning::Tuning;
@@ -127,7 +131,7 @@ impl Plan {
                 Some(member) if member.place.host == place.host => member.credential.clone(),
                 _ => self.authority.issue(id, &place.host)?,
             };
-            self.tls |= !crate::config::is_loopback(&place.host);
+            self.tls |= !is_loopback(&place.host);
             members.insert(id, Member { place, credential });
         }
         self.members = members;
@@ -140,6 +144,8 @@ impl Plan {
         let configs: Vec<Config> = self.members.keys().map(|&id| self.config(id)).collect();
         configs.iter().try_for_each(Config::check)?;
         write_private(&self.dir.join("plan.json"), &serde_json::to_string_pretty(self)?)?;
+        // The secrets cannot be made again, so their file's name must be durable too.
+        fs::File::open(&self.dir)?.sync_all()?;
         for config in &configs {
             write_private(&self.config_path(config.name), &toml::to_string(config)?)?;
         }
