@@ -2,12 +2,13 @@
 
 use std::{cell::Cell, iter::repeat, rc::Rc, time::Duration};
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Transaction};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, RuleId, Transaction};
 use keelhaul_protocol::{
     Message, Role,
     archive::{ArchiveMessage, Looked, Lookup},
     ledger::{LedgerMessage, Reply, Request, Rewrite},
 };
+use keelhaul_rules::Module;
 use keelhaul_simulator::{Fate, Weather};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -174,4 +175,22 @@ fn transactions_that_an_archive_has_damaged_never_reach_the_ledger() {
     assert!(stage.world.report(node(Role::Poster, 0)).unwrap().metric("body_mismatches_total") > 0);
     stage.world.set_paused(sound, false);
     assert_settles(&mut stage, "two archives of three are damaged");
+}
+
+#[test]
+fn a_batch_of_huge_modules_is_posted_without_being_held_whole() {
+    let check = format!("(func (export \"check\") (param {}) (result i64) i64.const 0)", "i64 ".repeat(7));
+    let wasm =
+        wat::parse_str(format!("(module (memory 1) (data \"{}\") {check})", "x".repeat(64_000))).unwrap();
+    let module = Box::new(Module(wasm.into()));
+    let install = |rule| Operation::InstallRule { rule: RuleId(rule), module: module.clone() };
+    let installs = (1..=640).map(|rule| Transaction { by: BrokerId::VENUE, operation: install(rule) });
+    let mut stage = Stage::new(1, Rc::new(History::new(installs.collect(), [640])));
+    stage.start_poster(0);
+    stage.run_for(SLOT * 5);
+    stage.start_poster(0);
+    stage.run_for(SLOT);
+    let held = stage.world.report(node(Role::Poster, 0)).unwrap().metric("stream_window_bytes");
+    assert!(held < 34_000_000, "{held} bytes of a batch of 41,000,000 are held");
+    assert_settles(&mut stage, "huge modules");
 }
