@@ -16,7 +16,7 @@ use keelhaul_manifest::Manifest;
 use keelhaul_state::Serial;
 use serde::Serialize;
 
-use crate::{Record, as_venue, record::Receipt};
+use crate::{Record, WORK_PATIENCE, as_venue, record::Receipt};
 
 const PAGE_ENTRIES: u64 = 10_000;
 /// How long the cluster may go without a new root before the check gives up.
@@ -49,7 +49,7 @@ impl fmt::Display for Checked {
 /// Checks a record whose trial kept its receipts. Any difference is an error.
 pub fn check(manifest: &Manifest, record: &Record, progress: &ProgressBar) -> anyhow::Result<Checked> {
     let mut replay = Replay::new(record.receipts.clone());
-    as_venue(manifest, async |client| {
+    as_venue(manifest, WORK_PATIENCE, async |client| {
         let acknowledged =
             record.receipts.iter().map(|receipt| receipt.first.0 + u64::from(receipt.count) - 1);
         let batch = batch_covering(client, acknowledged.max().unwrap_or(0)).await?;

@@ -26,18 +26,28 @@ pub use setup::{Prepared, prepare};
 pub use source::Source;
 pub use trial::Trial;
 
-use keelhaul_client::{Client, OnRefusal, Options};
+use std::time::Duration;
+
+use keelhaul_client::{Client, OnRefusal, Options, rpc::StatusReply};
 use keelhaul_manifest::Manifest;
+
+/// A cluster that gives no status in this time is taken to be down.
+const STATUS_PATIENCE: Duration = Duration::from_secs(5);
+/// Long enough for a cluster that is busy opening millions of accounts.
+const WORK_PATIENCE: Duration = Duration::from_secs(60);
+
+fn status(manifest: &Manifest) -> anyhow::Result<StatusReply> {
+    as_venue(manifest, STATUS_PATIENCE, async |client| Ok(client.status().await?))
+}
 
 /// Does untimed work as the venue, with a client that waits out refusals.
 fn as_venue<T>(
     manifest: &Manifest,
+    patience: Duration,
     work: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
-    /// Long enough for a cluster that is busy opening millions of accounts.
-    const PATIENCE: std::time::Duration = std::time::Duration::from_secs(30);
     // The worker keeps connections alive while the calling thread computes.
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    let options = Options { on_refusal: OnRefusal::Retry, patience: PATIENCE, ..Options::of(manifest) };
+    let options = Options { on_refusal: OnRefusal::Retry, patience, ..Options::of(manifest) };
     runtime.block_on(async { work(&Client::new(options)?).await })
 }

@@ -10,7 +10,7 @@ use keelhaul_clearing::{Packed, Seq, Status, Transaction};
 use keelhaul_client::{Client, Code, Stream};
 use keelhaul_manifest::Manifest;
 
-use crate::{Source, as_venue};
+use crate::{Source, WORK_PATIENCE, as_venue, status};
 
 /// Even this many of the largest rules fit in one request.
 const REQUEST_TRANSACTIONS: usize = 80;
@@ -28,8 +28,8 @@ pub struct Prepared {
 
 /// Submits whatever part of the source's set-up the cluster does not have yet.
 pub fn prepare(manifest: &Manifest, source: &Source, progress: &ProgressBar) -> anyhow::Result<Prepared> {
-    as_venue(manifest, async |client| {
-        let executed_before = Seq(client.status().await?.executed);
+    let executed_before = Seq(status(manifest)?.executed);
+    as_venue(manifest, WORK_PATIENCE, async |client| {
         let failed = match source {
             Source::File { setup, .. } => submit_once(client, setup, progress).await?,
             Source::Workload(workload) => {

@@ -14,7 +14,7 @@ use keelhaul_manifest::Manifest;
 use keelhaul_workload::Lane;
 
 use crate::{
-    Record, Schedule, Source, Summary, as_venue,
+    Record, Schedule, Source, Summary,
     lane::{self, Log},
     record::Tally,
 };
@@ -85,7 +85,7 @@ impl Trial<'_> {
 
     fn status(&self) -> anyhow::Result<StatusReply> {
         thread::sleep(REPORT_DELAY);
-        as_venue(self.manifest, async |client| Ok(client.status().await?))
+        crate::status(self.manifest)
     }
 
     fn run_lanes(&self, logs: &[Arc<Log>], progress: &ProgressBar) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 //! Making an instance takes far longer than a small rule does, so one instance serves call after call, and
 //! whatever a call could have changed is put back. The metered entry resets the globals. The memory is
 //! copied over only if the module has an instruction that writes to it. What cannot be put back (a grown
-//! memory, a changed table, a dropped segment) costs a new instance.
+//! or large memory, a changed table, a dropped segment) costs a new instance.
 
 use std::sync::LazyLock;
 
@@ -22,6 +22,8 @@ use crate::{
 const WASM_STACK_BYTES: usize = 256 << 10;
 /// Room above them for Wasmtime and the host. A thread with less left runs the call on another stack.
 const STACK_BYTES: usize = WASM_STACK_BYTES + (256 << 10);
+/// Copying more than this takes longer than making a new instance.
+const RESTORED_BYTES_MAX: usize = 8 * PAGE_BYTES;
 
 scoped_tls_hkt::scoped_thread_local! {
     /// The host of the call under way. A store cannot hold it, as it is only borrowed.
@@ -91,14 +93,16 @@ pub(crate) struct Unfinished {
 enum Changes {
     Nothing,
     Memory,
-    TableOrSegments,
+    /// The table, a segment, or a large memory.
+    TooMuch,
 }
 
 impl Changes {
-    fn of(step: &Step) -> Self {
+    fn of(step: &Step, memory_bytes: usize) -> Self {
         match step {
-            Step::DataDrop(_) | Step::ElemDrop(_) => Self::TableOrSegments,
-            Step::Bulk(Bulk::TableCopy | Bulk::TableInit(_)) => Self::TableOrSegments,
+            Step::DataDrop(_) | Step::ElemDrop(_) => Self::TooMuch,
+            Step::Bulk(Bulk::TableCopy | Bulk::TableInit(_)) => Self::TooMuch,
+            Step::Bulk(_) | Step::Store { .. } if memory_bytes > RESTORED_BYTES_MAX => Self::TooMuch,
             Step::Bulk(_) | Step::Store { .. } | Step::MemoryGrow => Self::Memory,
             _ => Self::Nothing,
         }
@@ -126,7 +130,8 @@ struct Instance {
 impl Native {
     pub fn new(code: Code, program: &Program) -> Self {
         let steps = program.bodies.iter().flat_map(|body| &body.steps);
-        Self { code, changes: steps.map(Changes::of).max().unwrap_or(Changes::Nothing), instance: None }
+        let changes = steps.map(|step| Changes::of(step, program.memory_bytes())).max();
+        Self { code, changes: changes.unwrap_or(Changes::Nothing), instance: None }
     }
 
     pub fn call(&mut self, arguments: &Arguments, host: &mut dyn Host) -> Result<Run, Unfinished> {
@@ -135,7 +140,7 @@ impl Native {
             // The interpreter can tell a segment that does not fit from a machine short of memory.
             let mut instance = instance.or(Err(Unfinished { answers: Vec::new() }))?;
             let run = instance.call(arguments, host);
-            if self.changes < Changes::TableOrSegments && instance.restore() {
+            if self.changes < Changes::TooMuch && instance.restore() {
                 self.instance = Some(instance);
             }
             run

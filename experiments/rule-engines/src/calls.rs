@@ -10,7 +10,7 @@ use crate::{assemble, module};
 const AGAIN: &str = "(br_if 0 (i64.ne (local.tee $n (i64.sub (local.get $n) (i64.const 1))) (i64.const 0)))";
 const STEP: &str = "(i64.add (i64.mul (local.get 4) (i64.const 31)) (local.get $n))";
 
-pub fn run() -> wasmtime::Result<()> {
+pub fn run() {
     let stress = assemble(include_str!("../../../rules/stress-charge.wat"));
     let looped = |fields: &str, turn: &str| module(fields, &format!("(loop {turn} {AGAIN}) (local.get 4)"));
     let branchy = format!(
@@ -43,7 +43,6 @@ pub fn run() -> wasmtime::Result<()> {
             .map(|way| wasmtime_us(&module, &arguments, way).expect("the module runs"));
         println!("{name:<20}{cost:>8}{plain:>12.2}{fuel:>10.2}{fresh:>14.2}{ours:>10.2}{interpreted:>13.2}");
     }
-    Ok(())
 }
 
 /// A 4% bond with 16 years to run.

@@ -8,11 +8,11 @@ mod hostile;
 
 use keelhaul_rules::Module;
 
-fn main() -> wasmtime::Result<()> {
+fn main() {
     match std::env::args().nth(1).as_deref() {
         Some("calls") => calls::run(),
         Some("hostile") => hostile::run(),
-        _ => wasmtime::bail!("say `calls` or `hostile`"),
+        _ => eprintln!("say `calls` or `hostile`"),
     }
 }
 

@@ -29,6 +29,11 @@ fn memory_starts_afresh() {
     for bulk in ["memory.fill", "memory.copy", "memory.init $more"] {
         assert_forgotten(fields, load, &format!("({bulk} (i32.const 9) (i32.const 0) (i32.const 1))"));
     }
+    assert_forgotten(
+        &fields.replace("memory 1", "memory 16"),
+        load,
+        "(i32.store8 (i32.const 9) (i32.const 2))",
+    );
     assert_forgotten(fields, "(memory.size)", "(drop (memory.grow (i32.const 1)))");
 }
 
