@@ -58,7 +58,7 @@ fn serve(jobs: mpsc::Receiver<Job>) {
 /// Estimates the compiler's work, in units of about one plain instruction.
 ///
 /// The size of a module says little: at each place where paths part or join, the compiler may have to
-/// carry every local and operand, and two bytes can pass a thousand values.
+/// carry every local and operand round every loop, and two bytes can pass a thousand values.
 pub(crate) fn weight(program: &Program) -> u64 {
     /// Every function and type gets a frame or a trampoline, and every segment code to install it.
     const ITEM_WEIGHT: usize = 50;
@@ -72,7 +72,8 @@ pub(crate) fn weight(program: &Program) -> u64 {
     let elements: usize = program.elements.iter().map(|segment| segment.items.len()).sum();
     let bodies = program.bodies.iter().map(|body| {
         let junctions = body.labels.len() + body.steps.iter().map(junctions).sum::<usize>();
-        body.steps.len() + junctions * (JUNCTION_WEIGHT + body.locals + body.operands_max)
+        let carried = body.locals + body.operands_max + body.loop_depth_max;
+        body.steps.len() + junctions * (JUNCTION_WEIGHT + carried)
     });
     (signatures + segments + JUNCTION_WEIGHT * (elements + program.globals.len()) + bodies.sum::<usize>())
         as u64

@@ -87,6 +87,8 @@ pub(crate) struct Body {
     pub locals: usize,
     pub operands_max: usize,
     pub results: usize,
+    /// How many loops lie one within another.
+    pub loop_depth_max: usize,
 }
 
 /// A block that has not ended yet.
@@ -96,6 +98,8 @@ struct Open {
     /// Where its `if` goes on 0, until an `else` takes that over.
     else_label: Option<u32>,
     is_loop: bool,
+    /// How many loops it is, or is within.
+    loop_depth: usize,
 }
 
 struct Lowering<'a> {
@@ -229,7 +233,9 @@ impl Lowering<'_> {
 
     fn open_block(&mut self, else_label: Option<u32>, is_loop: bool) {
         let label = self.new_label();
-        self.open.push(Open { label, else_label, is_loop });
+        let loop_depth = self.open.last().map_or(0, |outer| outer.loop_depth) + usize::from(is_loop);
+        self.body.loop_depth_max = self.body.loop_depth_max.max(loop_depth);
+        self.open.push(Open { label, else_label, is_loop, loop_depth });
     }
 
     /// A label that stands here until it is placed elsewhere.

@@ -8,12 +8,14 @@ use wasmtime::Engine;
 use crate::module;
 
 /// Compiling everything stops growing a shape once it takes this long.
-const PATIENCE_MS: u128 = 3000;
-const SHAPES: [&str; 8] = [
+const PATIENCE_MS: u128 = 1000;
+const SHAPES: [&str; 10] = [
     "wide calls",
     "wide loops",
     "wide branches",
     "nested loops",
+    "nested ifs",
+    "serial loops",
     "many branches",
     "many functions",
     "long chain",
@@ -46,6 +48,10 @@ fn shape(name: &str, size: usize) -> Module {
             String::new(),
             "loop ".repeat(size / 4) + &format!("{} (br_if 0 {test}) end ", mix(0)).repeat(size / 4),
         ),
+        "nested ifs" => {
+            (String::new(), format!("{test} if {} ", mix(0)).repeat(size / 4) + &"end ".repeat(size / 4))
+        }
+        "serial loops" => (String::new(), format!("(loop {} (br_if 0 {test}))", mix(0)).repeat(size / 4)),
         "many branches" => (String::new(), format!("(if {test} (then {}))", mix(0)).repeat(size / 4)),
         "many functions" => ("(func)".repeat(size), String::new()),
         "long chain" => (
@@ -62,7 +68,7 @@ pub fn run() {
     println!("milliseconds     bytes  validate  compile as written  Keelhaul");
     for name in SHAPES {
         let mut slowest_ms = 0;
-        for size in [16, 64, 256, 1024, 2048, 4096, 8192, 12_000] {
+        for size in [16, 64, 256, 512, 1024, 2048, 4096, 8192, 12_000] {
             let module = shape(name, size);
             let (valid, validate_ms) = timed(|| validate(&module.0));
             if valid.is_err() {

@@ -134,6 +134,12 @@ fn the_widest_frames_fit_whatever_the_thread() {
 }
 
 #[test]
+fn thousands_of_nested_loops_are_kept_from_the_compiler() {
+    let body = format!("{} {} (i64.const 0)", "loop ".repeat(2000), "end ".repeat(2000));
+    assert!(!Runner::new().compile(1, &module("", &body)));
+}
+
+#[test]
 fn a_module_too_heavy_to_compile_still_runs() {
     let values = "i64 ".repeat(1000);
     let fields = format!("(func $pass (param {values}) (result {values}) (unreachable))");

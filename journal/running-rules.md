@@ -1,0 +1,68 @@
+# Running rules: a metered copy in native code, with an interpreter behind it
+
+**The problem.** Nearly all the time of `close` and `heavy` is spent in rules, so they must run at native speed. But their
+limits are exact, and results depend on them. Wasmtime's fuel counts by its own table, its stack limit is in bytes, and a
+new instance for each call takes longer than a small rule does.
+
+All figures are from `experiments/rule-engines`, in the optimised development profile, on a busy shared machine. Calls are the
+best of 40 short rounds; compile times are single runs, and varied twofold.
+
+## Calls
+
+`cargo run -p rule-engines calls`, in microseconds a call. The first three columns run the module as written.
+
+| module | cost | no metering, no reset | Wasmtime's fuel | new instance | **Keelhaul** | interpreted |
+|---|---|---|---|---|---|---|
+| stress-charge, 250 | 202,272 | 32.8 | 35.9 | 34.3 | **34.1** | 744 |
+| stress-charge, 2,500 | 1,865,024 | 296 | 319 | 298 | **306** | 6,729 |
+| tight loop | 130,001 | 13.6 | 13.6 | 14.9 | **13.6** | 450 |
+| branchy loop | 170,001 | 10.3 | 20.0 | 11.6 | **9.4** | 607 |
+| loop of calls to a 3-instruction function | 130,001 | 10.3 | 22.0 | 12.2 | **24.3** | 597 |
+| next to nothing | 8 | 0.24 | 0.24 | 1.59 | **0.28** | 4.3 |
+| one store, 1 page | 11 | 0.24 | 0.24 | 15.0 | **2.0** | 6.5 |
+| one store, 16 pages | 11 | 0.24 | 0.24 | 15.1 | **10.5** | 26.7 |
+
+The interpreted column includes parsing the module, which a runner does only once.
+
+**The choice.** The module is rewritten to count for itself (`crates/rules/src/meter.rs`). Each straight stretch pays on entry,
+from a counter in a local, which is tested only at loops, calls and bulk instructions. One instance is reused, and only what the
+module's instructions could change is put back.
+
+The aim was 1.5 times the unmetered time. Real rules take 1.04 times. A loop of tiny calls **misses it, at 2.4 times**, as the
+counters go through memory at every call. Passing them as parameters might cure that, but changes every function's type. It was not tried.
+
+**A wrong guess:** that copying the memory back always beats a new instance. At 16 pages it took 37 us. It is now done up to 8.
+
+## Hostile modules
+
+`cargo run -p rule-engines hostile`. The limit of 64 KiB does not bound the compiler. All of these are valid rules:
+
+| shape | bytes | compiled as written |
+|---|---|---|
+| 512 calls that each pass 1,000 values | 7,104 | 7-9 s |
+| 2,048 nested loops | 30,784 | 16 s |
+| 6,000 loops, across which 1,000 locals live | 57,692 | 4 s |
+
+The contract does not let us refuse them, and a rule's verdict cannot depend on a time-out. So there is a second way to run a rule:
+an interpreter whose preparation is a single pass. A *weight* estimates the compiler's work, and a heavy module is never compiled.
+The slowest compilation that the weight now lets through, of ten shapes, took 0.5 s, on a background thread that no call waits for.
+
+We wrote the interpreter, rather than link one, because it then counts each instruction itself and shares nothing with the meter.
+It does three more jobs. It runs a rule until it is compiled. It finishes a call whose native frames outgrow their 256 KiB. And it
+tells an issuer why a call failed.
+
+**A wrong guess:** the first weight was junctions times live values. The nested loops passed it, and took 24 s once metered.
+The depth of loops now counts too. The weight is an estimate, and another shape may yet fool it. That would keep the background thread
+busy and other rules interpreted meanwhile, but change no result.
+
+**Still costly:** checking types takes as long as the values passed, so `validate` needs 0.2-0.4 s for the worst module found.
+
+## How we know that the two agree
+
+Every test of a limit runs both ways, against costs counted by hand. `wasm-smith` modules must give the same verdict, cost and questions:
+10,000 of them did (7,310 calls returned and 12,690 failed), and 1,000,000 damaged modules caused no panic, with
+`KEELHAUL_FUZZ_ROUNDS=10000 cargo test -p keelhaul-rules`. Three faults planted in the meter (no cut at `else`, none at `br_if`, fuel not
+saved at a `br_table` that returns) were each caught within the usual 300.
+
+With floating point switched off, `wasmparser` does not look for it in conversions such as `i32.trunc_f32_s`, which unreachable code can hold
+without any float in sight. So a rule may use only the instructions that the interpreter knows.
