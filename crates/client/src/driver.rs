@@ -210,7 +210,7 @@ fn choose_link(links: &[Option<Link>], id: usize, lane: &Lane, now: Instant) -> 
                 current.trouble(now).and_then(|since| open.find(|(_, link)| link.outlasts(since, now)));
             better.or(Some((lane.link, current)))
         }
-        _ => open.min_by_key(|(_, link)| (link.is_silent(now), link.trouble(now).is_some())),
+        _ => open.min_by_key(|(_, link)| link.rank(now)),
     };
     chosen.map(|(place, _)| place)
 }

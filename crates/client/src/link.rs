@@ -24,6 +24,8 @@ const SILENCE_MAX: Duration = Duration::from_millis(70);
 /// When the leader fails, all gateways lose the cluster and regain it, but their pings tell of it up to
 /// this far apart. That is no reason to move.
 const SKEW: Duration = Duration::from_millis(30);
+/// A gateway that has just come back is busy with what piled up, and may go again.
+const PROBATION: Duration = Duration::from_millis(500);
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 /// A connection that carries nothing for this long is probed, and after as long again is made anew.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
@@ -154,6 +156,9 @@ impl Link {
     }
 
     pub fn hear(&mut self, connected: Option<bool>, now: Instant) {
+        if self.is_silent(now) {
+            self.changed_at = now;
+        }
         self.pinged_at = None;
         if let Some(connected) = connected {
             if connected != self.connected {
@@ -163,7 +168,12 @@ impl Link {
         }
     }
 
-    pub fn is_silent(&self, now: Instant) -> bool {
+    /// Lower is better, for a stream that is free to choose.
+    pub fn rank(&self, now: Instant) -> impl Ord + use<> {
+        (self.is_silent(now), !self.connected, now < self.changed_at + PROBATION)
+    }
+
+    fn is_silent(&self, now: Instant) -> bool {
         self.pinged_at.is_some_and(|pinged_at| now > pinged_at + SILENCE_MAX)
     }
 

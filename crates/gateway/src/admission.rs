@@ -109,13 +109,13 @@ impl Admission {
     }
 
     fn has_room(&self, broker: BrokerId, count: u64, now: Time) -> bool {
-        let hard_limit = served(self.own.peak, HARD_LIMIT_DELAY).max(HARD_LIMIT_MIN);
+        let hard_limit = served(self.own.peak.max(self.own.generous()), HARD_LIMIT_DELAY).max(HARD_LIMIT_MIN);
         // Halving leaves between one and two windows' worth on each broker's count.
         let share = served(self.rate_generous().max(1_000), WINDOW * 3 / 2) / self.offered.len() as u64;
         let (limit, bytes_max) = if self.offered[&broker] <= share {
             (hard_limit + hard_limit / 4, IN_FLIGHT_BYTES_MAX)
         } else if now < self.shed_until {
-            (served(self.own.average, self.target()), IN_FLIGHT_BYTES_MAX / 2)
+            (served(self.own.generous(), self.target()), IN_FLIGHT_BYTES_MAX / 2)
         } else {
             (hard_limit, IN_FLIGHT_BYTES_MAX / 2)
         };
@@ -155,22 +155,27 @@ impl Admission {
         self.in_flight_min = if is_steady { self.in_flight_min.min(self.in_flight) } else { self.in_flight };
         let is_strained = is_steady && delay >= self.target() * 3 / 4;
         let growth = self.in_flight - self.in_flight_min;
-        let is_surging = is_strained && growth > served(self.rate_generous(), SURGE);
+        let is_surging = is_strained && self.is_slow(delay) && growth > served(self.rate_generous(), SURGE);
         let (is_rising, is_chronic) = (self.is_rising(is_strained, delay, now), self.is_chronic(delay, now));
         if is_surging || is_rising || is_chronic {
             self.start_shedding(now);
         }
     }
 
+    /// No shorter delay ever starts the shedding. A cold start or a hiccup may pass the target.
+    fn is_slow(&self, delay: Duration) -> bool {
+        delay > self.target() * 3 / 2
+    }
+
     fn is_rising(&mut self, is_strained: bool, delay: Duration, now: Time) -> bool {
         let (since, delay_then) = self.strain.filter(|_| is_strained).unwrap_or((now, delay));
         let is_over = now >= since + STRAIN_PERIOD;
         self.strain = is_strained.then_some(if is_over { (now, delay) } else { (since, delay_then) });
-        is_over && delay >= delay_then + STRAIN_RISE && delay > self.target() * 3 / 2
+        is_over && delay >= delay_then + STRAIN_RISE && self.is_slow(delay)
     }
 
     fn is_chronic(&mut self, delay: Duration, now: Time) -> bool {
-        let is_slow = delay > self.target() * 3 / 2 && self.in_flight > 0;
+        let is_slow = self.is_slow(delay) && self.in_flight > 0;
         self.chronic_since = is_slow.then(|| self.chronic_since.unwrap_or(now));
         self.chronic_since.is_some_and(|since| now >= since + CHRONIC_PERIOD)
     }

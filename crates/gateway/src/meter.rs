@@ -10,7 +10,7 @@ pub(crate) const WINDOW: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(crate) struct Meter {
     /// Over the last few windows.
-    pub average: u64,
+    average: u64,
     /// The best average of the last few seconds.
     pub peak: u64,
     pub counted_at: Time,
