@@ -14,3 +14,15 @@ None of these lost or changed an entry.
 - **A leader that blamed its own disk.** When all disks slowed together, it compared its last five fsyncs with
   followers' figures that were one older, and resigned. Found by `commit_latency` on real disks. Followers now
   report their slowest.
+
+## In the gateway
+
+None of these gave a wrong answer.
+
+- **Resends that overtook each other.** On a network that reorders, a gateway's line into the log starved, and requests
+  ended in `outcome_unknown` with every node well. Found by `an_acknowledged_request_is_in_the_log_once_and_a_refused_one_never`.
+  Resent bundles now share a message.
+- **Youngest before oldest.** After a failover each gateway sent all that it held at once, which added 140 ms to the
+  other's longest wait. Found by `a_failover_and_the_catching_up_after_it_cause_no_refusal`.
+- **Blaming the innocent.** A flood at one gateway made the other shed 28% of the modest brokers' traffic.
+  Found by `a_flooding_broker_does_not_starve_the_rest`. Shares now come from the whole cluster's rate.
