@@ -31,8 +31,8 @@ pub struct Broker {
 
 /// A client for threads that are not asynchronous.
 pub struct Connection {
-    client: Client,
-    threads: Runtime,
+    pub client: Client,
+    pub threads: Runtime,
 }
 
 /// Traffic that is running on another thread.

@@ -3,6 +3,7 @@
 mod broker;
 mod changes;
 mod deployment;
+mod equivalence;
 mod process;
 mod strangers;
 mod up;
