@@ -26,3 +26,6 @@ None of these gave a wrong answer.
   other's longest wait. Found by `a_failover_and_the_catching_up_after_it_cause_no_refusal`.
 - **Blaming the innocent.** A flood at one gateway made the other shed 28% of the modest brokers' traffic.
   Found by `a_flooding_broker_does_not_starve_the_rest`. Shares now come from the whole cluster's rate.
+
+One more was found by reading, and was a wrong answer: a gateway that was cut off gave `/v1/log` as it had last heard of it, so an
+acknowledged transaction could seem not to exist. It now asks a resolver, or refuses.

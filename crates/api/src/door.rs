@@ -8,7 +8,7 @@ use std::{
 };
 
 use axum::{
-    body::{Body, HttpBody},
+    body::{BodyDataStream, HttpBody},
     extract::{Request, State},
     http::header::AUTHORIZATION,
     middleware::Next,
@@ -63,7 +63,7 @@ impl Door {
         self.service.await_keys().await;
         let broker = self.service.authenticate(&key)?;
         if body_bytes > MESSAGE_BYTES_MAX {
-            return Err(Code::TooLarge.because("a body holds at most 32 MiB"));
+            return Err(body_too_large());
         }
         let mut rooms = self.rooms.lock().expect("nothing panics under this lock");
         let room = rooms.entry(broker).or_insert_with(|| Arc::new(Semaphore::new(BROKER_BYTES_MAX))).clone();
@@ -88,7 +88,7 @@ pub async fn admit(State(door): State<Door>, mut request: Request, next: Next) -
             }
             Err(failure) if is_grpc => Err(failure),
             Err(failure) => {
-                discard(request.into_body()).await;
+                discard(request.into_body().into_data_stream()).await;
                 Err(failure)
             }
         }
@@ -106,7 +106,10 @@ fn bearer(request: &Request) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then_some(key.trim())
 }
 
-async fn discard(body: Body) {
-    let mut chunks = body.into_data_stream();
+pub fn body_too_large() -> Failure {
+    Code::TooLarge.because("a body holds at most 32 MiB")
+}
+
+pub async fn discard(mut chunks: BodyDataStream) {
     _ = timeout(DISCARD_TIME_MAX, async { while let Some(Ok(_)) = chunks.next().await {} }).await;
 }

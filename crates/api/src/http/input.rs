@@ -3,18 +3,20 @@
 use std::fmt;
 
 use axum::{
-    body::Bytes,
     extract::{FromRequest, FromRequestParts, Path, Query, Request},
-    http::{StatusCode, request::Parts},
+    http::request::Parts,
 };
+use futures_util::StreamExt;
 use keelhaul_clearing::json::Draft;
 use keelhaul_protocol::api::{Code, REQUEST_TRANSACTIONS_MAX};
+use keelhaul_rpc::MESSAGE_BYTES_MAX;
 use serde::{
     Deserialize, Deserializer,
     de::{self, DeserializeOwned, IgnoredAny, SeqAccess, Visitor},
 };
 
 use super::Refusal;
+use crate::door::{body_too_large, discard};
 
 /// A body in JSON, whatever its content type says.
 pub struct Body<T>(pub T);
@@ -30,14 +32,15 @@ fn malformed(problem: impl fmt::Display) -> Refusal {
 impl<T: DeserializeOwned, State: Send + Sync> FromRequest<State> for Body<T> {
     type Rejection = Refusal;
 
-    async fn from_request(request: Request, state: &State) -> Result<Self, Refusal> {
-        let bytes =
-            Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
-                StatusCode::PAYLOAD_TOO_LARGE => {
-                    Refusal(Code::TooLarge.because("a body holds at most 32 MiB"))
-                }
-                _ => malformed(rejection.body_text()),
-            })?;
+    async fn from_request(request: Request, _: &State) -> Result<Self, Refusal> {
+        let (mut chunks, mut bytes) = (request.into_body().into_data_stream(), Vec::new());
+        while let Some(chunk) = chunks.next().await {
+            bytes.extend_from_slice(&chunk.map_err(malformed)?);
+            if bytes.len() > MESSAGE_BYTES_MAX {
+                discard(chunks).await;
+                return Err(Refusal(body_too_large()));
+            }
+        }
         let text = str::from_utf8(&bytes)
             .map_err(|error| malformed(format_args!("the body is not UTF-8: {error}")))?;
         // Serde would also take the fields as an array.

@@ -4,7 +4,7 @@ mod input;
 
 use axum::{
     Extension, Json, Router,
-    extract::{DefaultBodyLimit, State},
+    extract::State,
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
     routing::{delete, get, post},
@@ -40,7 +40,6 @@ pub fn routes() -> Router<Service> {
         .route("/v1/proof", get(proof))
         .route("/v1/keys", get(list_keys).post(add_key))
         .route("/v1/keys/{id}", delete(revoke_key))
-        .layer(DefaultBodyLimit::max(rpc::MESSAGE_BYTES_MAX))
 }
 
 /// The routes that need none.

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use keelhaul_clearing::{BrokerId, Seq};
-use keelhaul_gateway::{Call, NodeView};
+use keelhaul_gateway::{Call, NodeView, Reply};
 use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{Looked, Lookup},
+    resolve::Read,
     settle::{BatchNumber, Header, Settled},
 };
 use keelhaul_rpc as rpc;
@@ -23,19 +24,23 @@ impl Service {
     /// The last executed transaction, which covers all that were acknowledged before this call. Without a
     /// majority nothing new is acknowledged, and the resolvers' own word has to do.
     pub(super) async fn executed(&self) -> Result<Seq, Failure> {
-        _ = timeout(BARRIER_WAIT_MAX, self.call(Call::Barrier)).await;
-        Ok(self.overview().await?.progress.executed)
+        if let Ok(Ok(Reply::Reached(seq))) = timeout(BARRIER_WAIT_MAX, self.call(Call::Barrier)).await {
+            return Ok(seq);
+        }
+        // A gateway that is cut off must fail here, and not pass off what it last heard as the end.
+        let heard = self.overview().await?.progress.executed;
+        Ok(self.read(Read::Accounts(Vec::new()), Some(heard)).await?.0)
     }
 
     pub async fn status(&self, broker: BrokerId, _: rpc::StatusRequest) -> Result<rpc::StatusReply, Failure> {
-        self.executed().await?;
+        let reached = timeout(BARRIER_WAIT_MAX, self.executed()).await.ok().and_then(Result::ok);
         let overview = self.overview().await?;
         let (progress, settled) = (&overview.progress, &overview.settled);
         let header = timeout(HEADER_WAIT_MAX, self.header(overview.rooted)).await.ok().and_then(Result::ok);
         // The stages are heard of from different nodes. A later one proves all that come before it.
         let published = settled.published.max(settled.finalized);
         let anchored = settled.anchored.max(published);
-        let executed = progress.executed.max(anchored);
+        let executed = progress.executed.max(anchored).max(reached.unwrap_or_default());
         let hottest = progress.hottest.iter().filter(|_| broker == BrokerId::VENUE);
         Ok(rpc::StatusReply {
             nodes: overview.nodes.into_iter().map(describe_node).collect(),

@@ -41,7 +41,8 @@ enum What {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |client, status| {
         let mut output = Output::create(&args.out)?;
-        let mut last = Seq(status.executed);
+        // A gateway that is cut off gives a status, but serves no query.
+        let mut last = Seq(client.query_at(&[], Some(Seq(status.executed))).await?.seq);
         if args.what == What::Balances {
             let balances;
             (last, balances) = client.balances(last).await?;

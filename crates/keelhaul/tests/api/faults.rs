@@ -9,6 +9,13 @@ use serde_json::json;
 
 use crate::{PROGRAM, Refused, Venue, assert_refused, transfer, until};
 
+#[derive(Clone, Copy, PartialEq)]
+enum Blow {
+    Pause,
+    Cut,
+    Kill,
+}
+
 impl Venue {
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(PROGRAM);
@@ -26,23 +33,22 @@ impl Venue {
         fs::read(self.dir.path().join(name)).unwrap_or_default()
     }
 
-    /// Pauses, cuts off or kills a gateway.
-    fn strike(&mut self, kind: u16, gateway: NodeId) {
+    fn strike(&mut self, kind: Blow, gateway: NodeId) {
         let both_ways = |node| [Cut { from: gateway, to: node }, Cut { from: node, to: gateway }];
         let cuts =
             self.cluster.nodes().into_iter().filter(|&node| node != gateway).flat_map(both_ways).collect();
         match kind {
-            0 => self.cluster.pause(gateway).unwrap(),
-            1 => self.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap(),
-            _ => self.cluster.kill(gateway).unwrap(),
+            Blow::Pause => self.cluster.pause(gateway).unwrap(),
+            Blow::Cut => self.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap(),
+            Blow::Kill => self.cluster.kill(gateway).unwrap(),
         }
     }
 
-    fn mend(&mut self, kind: u16, gateway: NodeId) {
+    fn mend(&mut self, kind: Blow, gateway: NodeId) {
         match kind {
-            0 => self.cluster.resume(gateway).unwrap(),
-            1 => self.cluster.set_faults(Faults::default()).unwrap(),
-            _ => self.cluster.restart(gateway).unwrap(),
+            Blow::Pause => self.cluster.resume(gateway).unwrap(),
+            Blow::Cut => self.cluster.set_faults(Faults::default()).unwrap(),
+            Blow::Kill => self.cluster.restart(gateway).unwrap(),
         }
     }
 }
@@ -58,10 +64,13 @@ async fn a_file_is_applied_once_and_in_order_while_each_gateway_is_paused_cut_of
     let mut pieces = file.chunks(file.len().div_ceil(13));
     let mut feed = || std::io::Write::write_all(&mut pipe, pieces.next().unwrap()).unwrap();
     for turn in 0..6 {
-        let (kind, gateway) = (turn / 2, NodeId { role: Role::Gateway, index: turn % 2 });
+        let (kind, gateway) = (
+            [Blow::Pause, Blow::Cut, Blow::Kill][usize::from(turn / 2)],
+            NodeId { role: Role::Gateway, index: turn % 2 },
+        );
         feed();
         venue.strike(kind, gateway);
-        if kind == 1 {
+        if kind == Blow::Cut {
             until(async || (!venue.cluster.is_ready(gateway)).then_some(())).await;
         }
         feed();
@@ -101,4 +110,17 @@ async fn without_a_majority_writes_are_refused_and_reads_of_a_prefix_go_on() {
     sequencers.iter().for_each(|&id| venue.cluster.resume(id).unwrap());
     let next = broker.submit("desk", 2, json!([transfer(10, 11, 7)])).await.unwrap();
     assert_eq!(next["results"][0]["seq"], "6");
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_cut_off_does_not_pass_off_an_old_log_as_whole() {
+    let mut venue = Venue::funded().await;
+    let gateway = NodeId { role: Role::Gateway, index: 1 };
+    let cut_off = venue.broker(1, 1);
+    cut_off.get("/v1/log").await.unwrap();
+    venue.strike(Blow::Cut, gateway);
+    let query = json!({"accounts": [], "min_seq": 0}).to_string();
+    until(async || cut_off.call_once(Method::POST, "/v1/query", query.clone()).await.err()).await;
+    venue.broker(1, 0).submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap();
+    assert_refused(cut_off.call_once(Method::GET, "/v1/log?from=5", String::new()).await, 503, "unavailable");
 }
