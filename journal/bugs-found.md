@@ -29,3 +29,12 @@ None of these gave a wrong answer.
 
 One more was found by reading, and was a wrong answer: a gateway that was cut off gave `/v1/log` as it had last heard of it, so an
 acknowledged transaction could seem not to exist. It now asks a resolver, or refuses.
+
+## In the archive
+
+Both were found by `random_faults_cost_time_but_never_an_answer`, which now always runs their seeds. Neither gave a wrong answer.
+
+- **A hole in all three archives.** One that had fallen behind adopted a peer's checkpoint before it had the history
+  up to it, and then the peer's copy was wiped or damaged. Seeds 837 and 1003. The history now comes first.
+- **Waiting for a damaged peer.** Two archives asked only the third for a header, because it was ahead, and its copy had
+  a flipped bit. No batch was finished again. Seeds 576, 1941 and 2167. They now ask the executors as well.
