@@ -27,3 +27,5 @@ lost the cluster, *and* another has been well meanwhile.
 With one of two gateways paused under `keelhaul bench --workload plain --rate 80000`, nothing was refused and the longest waits in three
 runs were 266, 137 and 163 ms. That was a development build on a shared machine with a load of 70 on 32 cores. We did not find the
 cause of the first figure.
+
+Later, at a load of 40, one run each: 79 ms with a gateway killed, and 138 ms with the sequencers' leader paused, with no refusal.
