@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 /// The most transactions in one request.
 pub const REQUEST_TRANSACTIONS_MAX: usize = 8_000;
 /// The most that a request's transactions may take in their canonical encoding. The largest groups fit.
@@ -9,7 +11,8 @@ pub const REQUEST_BYTES_MAX: usize = 6 << 20;
 
 /// Why a request failed. Every code but [`Code::OutcomeUnknown`] means that the request added nothing to
 /// the sequence, and never will.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "docs/api.md says when each arises")]
 pub enum Code {
     Malformed,

@@ -1,0 +1,171 @@
+//! Promise 1: finds the sender of every transaction in the log.
+//!
+//! Acknowledgements name their places. Each place that is left must be explained by an attempt whose outcome
+//! stayed in doubt, whole and only once. So a refused request that was sequenced anyway, or a transaction
+//! applied twice, shows as a place that nobody can claim.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keelhaul_clearing::{Outcome, Seq};
+use keelhaul_protocol::{Time, log::StreamId};
+
+use crate::{Check, Log, Record, Violation, frontier::Frontier, record::Attempt, violation::require};
+
+/// The sequence numbers that each stream's numbers got, from 1 on.
+#[derive(Default)]
+pub(crate) struct Streams<'a>(BTreeMap<&'a StreamId, Vec<Seq>>);
+
+impl Streams<'_> {
+    pub fn of(&self, stream: &StreamId) -> &[Seq] {
+        self.0.get(stream).map_or(&[], Vec::as_slice)
+    }
+
+    /// The number that a stream expected after exactly `seq` transactions.
+    pub fn next_at(&self, stream: &StreamId, seq: Seq) -> u64 {
+        self.of(stream).partition_point(|&placed| placed <= seq) as u64 + 1
+    }
+}
+
+/// Who sent one transaction of the log.
+#[derive(Clone, Copy)]
+struct Claim<'a> {
+    number: Option<(&'a StreamId, u64)>,
+    /// When the first attempt left that can have brought it.
+    sent: Time,
+}
+
+pub(crate) fn check<'a>(record: &'a Record, log: &Log, seen: &Frontier) -> Result<Streams<'a>, Violation> {
+    let mut claims = vec![None; log.len()];
+    let ends: BTreeSet<_> =
+        record.submits.iter().filter_map(|attempt| number(attempt, size(attempt))).collect();
+    for attempt in &record.submits {
+        if let Ok(results) = &attempt.answer {
+            check_acknowledgement(attempt, results, log, &ends)?;
+            claim(attempt, results.iter().map(|result| result.0).enumerate(), &mut claims)?;
+        }
+    }
+    let mut doubts: Vec<_> = record.submits.iter().filter(|attempt| attempt.is_in_doubt()).collect();
+    // Of two that fit a place, the longer explains more, and the earlier is the more lenient.
+    doubts.sort_by_key(|attempt| (std::cmp::Reverse(size(attempt)), attempt.sent));
+    let streams = walk(record, log, doubts.clone(), &mut claims)?;
+    for attempt in doubts {
+        backdate(attempt, &streams, &mut claims);
+    }
+    for (seq, Claim { sent, .. }) in (1..).map(Seq).zip(claims.into_iter().flatten()) {
+        let before = seen.before(sent);
+        require!(seq > before, RealTime, "{seq} was sent at {sent:?}, when {before} had been seen");
+    }
+    Ok(streams)
+}
+
+fn size(attempt: &Attempt) -> usize {
+    attempt.request.transactions.len()
+}
+
+/// The stream and number of an attempt's transaction.
+fn number(attempt: &Attempt, offset: usize) -> Option<(&StreamId, u64)> {
+    attempt.request.stream.as_ref().map(|(stream, first)| (stream, first + offset as u64))
+}
+
+/// A resend may be longer than what it repeats, so its numbers may jump where another request `ends`.
+fn check_acknowledgement(
+    attempt: &Attempt,
+    results: &[(Seq, Outcome)],
+    log: &Log,
+    ends: &BTreeSet<(&StreamId, u64)>,
+) -> Result<(), Violation> {
+    let (count, at) = (size(attempt), attempt.returned);
+    require!(results.len() == count, AllOrNone, "{count} transactions got {} results", results.len());
+    for (offset, (sent, &(seq, outcome))) in attempt.request.transactions.iter().zip(results).enumerate() {
+        let logged = log.get((seq.0 as usize).wrapping_sub(1));
+        require!(
+            logged.is_some_and(|logged| logged.0 == sent && logged.1 == outcome),
+            Durable,
+            "{seq} was acknowledged at {at:?} as {sent:?} with {outcome:?}, but the log has {logged:?}"
+        );
+        let follows = offset == 0 || results[offset - 1].0.0 + 1 == seq.0;
+        let may_jump = || number(attempt, offset).is_some_and(|number| ends.contains(&number));
+        require!(follows || may_jump(), AllOrNone, "the request acknowledged at {at:?} is split at {seq}");
+    }
+    Ok(())
+}
+
+fn claim<'a>(
+    attempt: &'a Attempt,
+    places: impl Iterator<Item = (usize, Seq)>,
+    claims: &mut [Option<Claim<'a>>],
+) -> Result<(), Violation> {
+    for (offset, seq) in places {
+        let (number, place) = (number(attempt, offset), &mut claims[seq.0 as usize - 1]);
+        let is_free = place.is_none_or(|earlier| number.is_some() && earlier.number == number);
+        require!(is_free, ExactlyOnce, "{seq} was given to two transactions");
+        let sent = place.map_or(attempt.sent, |earlier| earlier.sent.min(attempt.sent));
+        *place = Some(Claim { number, sent });
+    }
+    Ok(())
+}
+
+/// Goes through the log in order, explains each place that is unclaimed, and follows every stream.
+fn walk<'a>(
+    record: &Record,
+    log: &Log,
+    mut doubts: Vec<&'a Attempt>,
+    claims: &mut [Option<Claim<'a>>],
+) -> Result<Streams<'a>, Violation> {
+    let mut streams = Streams::default();
+    for (place, seq) in (1..=log.len() as u64).map(Seq).enumerate() {
+        if claims[place].is_none() {
+            let fits = |attempt: &Attempt| fit(attempt, &streams, &log[place..], &claims[place..]);
+            let found = doubts.iter().enumerate().find_map(|(index, attempt)| Some((index, fits(attempt)?)));
+            let (index, applied) = found.ok_or_else(|| unexplained(record, seq, &log[place..]))?;
+            let attempt = doubts.remove(index);
+            claim(attempt, (applied..size(attempt)).zip((seq.0..).map(Seq)), claims)?;
+        }
+        if let Some(Claim { number: Some((stream, number)), .. }) = claims[place] {
+            let placed = streams.0.entry(stream).or_default();
+            let next = placed.len() as u64 + 1;
+            require!(number >= next, ExactlyOnce, "number {number} of {stream:?} is applied again at {seq}");
+            require!(number == next, StreamOrder, "{seq} is number {number} of {stream:?}, not {next}");
+            placed.push(seq);
+        }
+    }
+    Ok(streams)
+}
+
+/// If all that is left of an attempt stands unclaimed at the start of `log`: how much of it came earlier.
+fn fit(attempt: &Attempt, streams: &Streams, log: &Log, claims: &[Option<Claim>]) -> Option<usize> {
+    let applied = match &attempt.request.stream {
+        Some((stream, first)) => (streams.of(stream).len() + 1).checked_sub(*first as usize)?,
+        None => 0,
+    };
+    let left = size(attempt).checked_sub(applied).filter(|left| (1..=log.len()).contains(left))?;
+    let mut pairs = attempt.request.transactions.iter().skip(applied).zip(log);
+    (pairs.all(|(sent, logged)| sent == logged.0) && claims[..left].iter().all(Option::is_none))
+        .then_some(applied)
+}
+
+/// Says what a transaction that nobody can claim most looks like.
+fn unexplained(record: &Record, seq: Seq, log: &Log) -> Violation {
+    let transaction = &log[0].0;
+    let senders = record.submits.iter();
+    let sender =
+        senders.filter(|attempt| attempt.request.transactions.iter().any(|sent| sent == *transaction));
+    match sender.min_by_key(|attempt| (attempt.answer.is_err(), !attempt.is_in_doubt())) {
+        Some(attempt) if attempt.is_in_doubt() => Check::AllOrNone
+            .fails(format!("{seq} is a part, or a repeat, of the request sent at {:?}", attempt.sent)),
+        Some(Attempt { answer: Err(error), returned, .. }) => {
+            Check::Refusal.fails(format!("{seq} is in the log, but was refused at {returned:?}: {error:?}"))
+        }
+        _ => Check::ExactlyOnce.fails(format!("{seq} is in the log more often than sent: {transaction:?}")),
+    }
+}
+
+/// A stream's transaction may have come with an earlier attempt than the one that was acknowledged.
+fn backdate(attempt: &Attempt, streams: &Streams, claims: &mut [Option<Claim>]) {
+    let Some((stream, first)) = &attempt.request.stream else { return };
+    for seq in streams.of(stream).iter().skip(first.saturating_sub(1) as usize).take(size(attempt)) {
+        if let Some(claim) = &mut claims[seq.0 as usize - 1] {
+            claim.sent = claim.sent.min(attempt.sent);
+        }
+    }
+}

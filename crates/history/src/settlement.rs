@@ -1,0 +1,36 @@
+//! Promise 3: the final chain passes the audit, is the log, and bears out every status that was shown.
+
+use std::collections::BTreeSet;
+
+use keelhaul_audit::{Audit, Error, Executed, Source};
+use keelhaul_clearing::Seq;
+
+use crate::{Check, Log, Observation, Record, Stages, Violation, violation::require};
+
+/// Gives the last sequence number of each batch.
+pub(crate) fn check(record: &Record, log: &Log, ledger: &mut dyn Source) -> Result<BTreeSet<Seq>, Violation> {
+    let broken = |error: Error| Check::Chain.fails(error);
+    let mut audit = Audit::start(ledger).map_err(broken)?;
+    let mut ends = BTreeSet::new();
+    while let Some(Executed { seq, transaction, outcome, ends_batch }) = audit.step().map_err(broken)? {
+        let (posted, logged) = ((transaction, outcome), log.get(seq.0 as usize - 1));
+        require!(
+            logged == Some(&posted),
+            Chain,
+            "the ledger has {posted:?} at {seq}, and the log {logged:?}"
+        );
+        if ends_batch {
+            ends.insert(seq);
+        }
+    }
+    let (finalized, end) = (ends.last().copied().unwrap_or_default(), Seq(log.len() as u64));
+    require!(finalized == end, Recovery, "only {finalized} of {end} transactions became final");
+    for read in &record.reads {
+        let Ok(Observation::Status(stages)) = read.answer else { continue };
+        let Stages { sequenced, executed, anchored, published, finalized } = stages;
+        let is_in_order = [finalized, published, anchored, executed, sequenced, end].is_sorted();
+        let are_batches = [finalized, published, anchored].iter().all(|seq| seq.0 == 0 || ends.contains(seq));
+        require!(is_in_order && are_batches, Stages, "at {:?} the status was {stages:?}", read.returned);
+    }
+    Ok(ends)
+}
