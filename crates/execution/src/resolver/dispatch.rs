@@ -118,6 +118,7 @@ impl Dispatcher {
             judge.forget();
         }
         self.cursor = self.cursor.max(pipeline.executed());
+        judge.forecast.catch_up(pipeline.executed());
         let now = io.now();
         let hedge_at = self.hedge(pipeline, now, io);
         let mut budget = CUT_SLICE;
@@ -186,7 +187,7 @@ impl Dispatcher {
     fn note_news(&mut self, seq: Seq, transaction: &Transaction, judge: &mut Judge) {
         match transaction.operation {
             _ if transaction.by != BrokerId::VENUE => return,
-            Operation::SetRule { asset, rule, .. } => judge.forecast.expect_rule(asset, rule),
+            Operation::SetRule { asset, rule, .. } => judge.forecast.expect_rule(seq, asset, rule),
             Operation::SetPrice { .. } | Operation::SetDate { .. } => {}
             _ => return,
         }

@@ -1,6 +1,6 @@
 //! What a transaction's rules are likely to cost, from what they cost lately.
 
-use keelhaul_clearing::{AssetId, Movement, RuleId, Transaction, View};
+use keelhaul_clearing::{AssetId, Movement, RuleId, Seq, Transaction, View};
 use keelhaul_rules::Arguments;
 use keelhaul_state::State;
 use rustc_hash::FxHashMap;
@@ -21,26 +21,30 @@ impl Means {
 
 #[derive(Default)]
 pub(super) struct Forecast {
-    /// The assets known to have a rule, or about to get one.
-    assets: FxHashMap<AssetId, (RuleId, Means)>,
+    /// Rules that assets will have once the transaction of that number is executed.
+    coming: FxHashMap<AssetId, (Seq, RuleId)>,
+    assets: FxHashMap<AssetId, Means>,
     rules: FxHashMap<RuleId, Means>,
 }
 
 impl Forecast {
     /// Notes that a `set_rule` is on its way, which makes the past a poor guide.
-    pub fn expect_rule(&mut self, asset: AssetId, rule: RuleId) {
+    pub fn expect_rule(&mut self, seq: Seq, asset: AssetId, rule: RuleId) {
+        self.coming.insert(asset, (seq, rule));
+        self.assets.remove(&asset);
         self.rules.remove(&rule);
-        match rule {
-            RuleId(0) => self.assets.remove(&asset),
-            _ => self.assets.insert(asset, (rule, Means::default())),
-        };
+    }
+
+    /// Forgets what was expected of transactions that are now executed.
+    pub fn catch_up(&mut self, executed: Seq) {
+        if !self.coming.is_empty() {
+            self.coming.retain(|_, (seq, _)| *seq > executed);
+        }
     }
 
     pub fn observe(&mut self, rule: RuleId, arguments: &Arguments, cost: u64) {
         let op = arguments.op as usize - 1;
-        let (_, means) =
-            self.assets.entry(AssetId(arguments.asset as u32)).or_insert((rule, Means::default()));
-        means.observe(op, cost);
+        self.assets.entry(AssetId(arguments.asset as u32)).or_default().observe(op, cost);
         self.rules.entry(rule).or_default().observe(op, cost);
     }
 
@@ -51,9 +55,10 @@ impl Forecast {
     }
 
     fn cost_of(&self, movement: &Movement, state: &State) -> Option<u64> {
-        let (rule, means) = match self.assets.get(&movement.asset()) {
-            Some(&known) => known,
-            None => (state.asset(movement.asset())?.rule, Means::default()),
+        let asset = movement.asset();
+        let rule = match self.coming.get(&asset) {
+            Some(&(_, rule)) => rule,
+            None => state.asset(asset)?.rule,
         };
         let op = match movement {
             _ if rule == RuleId(0) => return None,
@@ -62,6 +67,7 @@ impl Forecast {
             Movement::Subscribe { .. } => 2,
             Movement::Redeem { .. } => 3,
         };
-        Some(means.0[op].or_else(|| self.rules.get(&rule)?.0[op]).map_or(FIRST_GUESS, u64::from))
+        let mean = self.assets.get(&asset).and_then(|means| means.0[op]);
+        Some(mean.or_else(|| self.rules.get(&rule)?.0[op]).map_or(FIRST_GUESS, u64::from))
     }
 }
