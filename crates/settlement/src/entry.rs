@@ -52,7 +52,7 @@ impl Cursor {
     pub fn past(self, bytes: &[u8]) -> Self {
         let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
         hasher.update(bytes);
-        Self { offset: self.offset + bytes.len() as u64, checksum: hasher.finalize() }
+        Self { offset: self.offset.saturating_add(bytes.len() as u64), checksum: hasher.finalize() }
     }
 }
 

@@ -15,7 +15,7 @@ use keelhaul_protocol::settle::{BatchNumber, Header};
 
 use crate::{Boundary, Cursor, Frame, Segment};
 
-/// A frame is a millisecond or two of work, and its few bytes of overhead vanish.
+/// A frame is some milliseconds of work, and its few bytes of overhead vanish.
 const FRAME_TRANSACTIONS_MAX: usize = 1024;
 /// Ends a frame of large transactions, in canonical bytes.
 const FRAME_BYTES_MAX: usize = 256 << 10;

@@ -102,8 +102,8 @@ pub(crate) struct Bodies {
     pub stream: Stream,
     queue: HeaderQueue,
     transactions: VecDeque<Transaction>,
-    /// The last transaction that was fetched.
-    fetched: Seq,
+    /// The first transaction that has not been fetched.
+    unfetched: Seq,
     pub mismatches: u64,
 }
 
@@ -114,7 +114,7 @@ impl Bodies {
             stream: Stream::new(Segment::default()),
             queue: HeaderQueue::default(),
             transactions: VecDeque::new(),
-            fetched: Seq(0),
+            unfetched: Seq(1),
             mismatches: 0,
         }
     }
@@ -122,9 +122,9 @@ impl Bodies {
     pub fn receive(&mut self, id: u64, looked: &Looked) {
         let news = match looked {
             Looked::Headers(headers) => self.queue.extend(headers),
-            Looked::History(run) if self.transactions.is_empty() && run.first.0 == self.fetched.0 + 1 => {
+            Looked::History(run) if self.transactions.is_empty() && run.first == self.unfetched => {
                 self.transactions.extend(run.transactions.iter());
-                self.fetched.0 += run.transactions.len() as u64;
+                self.unfetched.0 += run.transactions.len() as u64;
                 !run.transactions.is_empty()
             }
             _ => false,
@@ -142,7 +142,10 @@ impl Bodies {
         self.queue.start_at(self.stream.done().next_batch());
         let wants_more = self.stream.ready() < tip.cursor.offset.saturating_add(LOOKAHEAD_BYTES);
         let is_free = self.asker.is_free(now);
-        if wants_more && let Some(&header) = self.queue.headers.front().filter(|_| self.has_transactions()) {
+        if wants_more
+            && !self.transactions.is_empty()
+            && let Some(&header) = self.queue.headers.front()
+        {
             if let Err(mismatch) = self.feed(&header) {
                 tracing::error!(%mismatch, "reading the segment again from another archive");
                 self.mismatches += 1;
@@ -158,10 +161,6 @@ impl Bodies {
         self.asker.wake(now)
     }
 
-    fn has_transactions(&self) -> bool {
-        !self.transactions.is_empty()
-    }
-
     fn feed(&mut self, header: &Header) -> Result<(), Mismatch> {
         while let Some(transaction) = self.transactions.pop_front() {
             if self.stream.push(header, transaction)? {
@@ -175,8 +174,8 @@ impl Bodies {
         let Some(last) = self.queue.headers.back() else {
             return Lookup::Headers { from: self.queue.next(), limit: HEADERS_MAX as u32 };
         };
-        let from = Seq(self.fetched.0 + 1);
-        let limit = (last.last.0 - self.fetched.0).min(HISTORY_MAX.into()) as u32;
+        let from = self.unfetched;
+        let limit = (last.last.0 + 1).saturating_sub(from.0).min(HISTORY_MAX.into()) as u32;
         Lookup::History { from, limit, min_seq: from }
     }
 
@@ -186,6 +185,6 @@ impl Bodies {
         self.stream.segment_bytes_max = segment_bytes_max;
         self.queue = HeaderQueue::default();
         self.transactions.clear();
-        self.fetched = segment.after.seq;
+        self.unfetched = segment.after.next_seq();
     }
 }
