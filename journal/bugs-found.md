@@ -38,3 +38,10 @@ Both were found by `random_faults_cost_time_but_never_an_answer`, which now alwa
   up to it, and then the peer's copy was wiped or damaged. Seeds 837 and 1003. The history now comes first.
 - **Waiting for a damaged peer.** Two archives asked only the third for a header, because it was ahead, and its copy had
   a flipped bit. No batch was finished again. Seeds 576, 1941 and 2167. They now ask the executors as well.
+
+## In settlement
+
+The fault tests found nothing here. A run at real timing did:
+
+- **A backlog ten times too long.** The time to drain counted the bytes of a half-posted batch without its transactions.
+  `under_backlog_every_slot_is_full_and_headers_still_go_first` now compares the forecast with what happens.
