@@ -132,7 +132,7 @@ fn walk<'a>(
     Ok(streams)
 }
 
-/// If all that is left of an attempt stands unclaimed at the start of `log`: how much of it came earlier.
+/// If all that is left of an attempt can be what stands at the start of `log`: how much of it came earlier.
 fn fit(attempt: &Attempt, streams: &Streams, log: &Log, claims: &[Option<Claim>]) -> Option<usize> {
     let applied = match &attempt.request.stream {
         Some((stream, first)) => (streams.of(stream).len() + 1).checked_sub(*first as usize)?,
@@ -140,7 +140,10 @@ fn fit(attempt: &Attempt, streams: &Streams, log: &Log, claims: &[Option<Claim>]
     };
     let left = size(attempt).checked_sub(applied).filter(|left| (1..=log.len()).contains(left))?;
     let mut pairs = attempt.request.transactions.iter().skip(applied).zip(log);
-    (pairs.all(|(sent, logged)| sent == logged.0) && claims[..left].iter().all(Option::is_none))
+    let is_open = |(offset, claim): (usize, &Option<Claim>)| {
+        claim.is_none_or(|claim| claim.number.is_some() && claim.number == number(attempt, offset))
+    };
+    (pairs.all(|(sent, logged)| sent == logged.0) && (applied..).zip(&claims[..left]).all(is_open))
         .then_some(applied)
 }
 

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time};
+use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -140,6 +140,11 @@ impl World {
     /// Moves one node's clock ahead.
     pub fn jump_clock(&mut self, id: NodeId, by: Duration) {
         self.adjust(id, |process| process.jumped += by);
+    }
+
+    /// Tells every node that executors were added or removed.
+    pub fn reconfigure(&mut self, topology: &Topology) {
+        self.processes.values_mut().for_each(|process| process.node.reconfigure(topology));
     }
 
     /// Sets the conditions on every link.
