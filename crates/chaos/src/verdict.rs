@@ -1,0 +1,95 @@
+//! Gathers what the checker needs once the load has ended: the log, and a ledger that has caught up.
+
+use std::time::{Duration, Instant};
+
+use keelhaul_audit::Remote;
+use keelhaul_base_ledger::http;
+use keelhaul_clearing::{AccountId, Outcome, Seq, Transaction};
+use keelhaul_client::{Client, Failure};
+use keelhaul_history::{Check, Due, Exchange, FaultKind, Incident, Log, Record, Submit, Summary, Violation};
+use keelhaul_manifest::Manifest;
+use keelhaul_protocol::{NodeId, Role, Time};
+
+use crate::{PATIENCE, load::Load};
+
+const PAGE_ENTRIES: u64 = 32_768;
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// More than it takes to kill a few processes, even on a busy machine.
+const KILL_TIME_MAX: Duration = Duration::from_millis(500);
+
+/// Holds the record against the promises. Unless it `must_settle`, the ledger may have a backlog.
+pub(crate) fn judge(
+    load: &Load,
+    manifest: &Manifest,
+    record: &mut Record,
+    must_settle: bool,
+) -> anyhow::Result<Result<Summary, Violation>> {
+    let mut ledger = Remote::new(ledger_client(manifest)?.with_patience(PATIENCE))?;
+    let log = match load.runtime.block_on(settled_log(&load.venue, must_settle)) {
+        Ok(log) => log,
+        Err(failure) => return Ok(Err(Check::Recovery.fails(format!("the log cannot be read: {failure}")))),
+    };
+    record.submits.extend(earlier_work(&log[..log.len().min(load.before.0 as usize)]));
+    let check = if must_settle { keelhaul_history::check } else { keelhaul_history::check_backlogged };
+    Ok(check_lost_majorities(record).and_then(|()| check(record, &log, &mut ledger)))
+}
+
+pub(crate) fn ledger_client(manifest: &Manifest) -> anyhow::Result<http::Client> {
+    Ok(manifest.ca.as_deref().into_iter().try_fold(http::Client::new(&manifest.ledgers), http::Client::with_authority)?)
+}
+
+/// A read is owed an answer within 5 s, unless its gateway was the victim of a fault meanwhile.
+pub(crate) fn set_deadlines(record: &mut Record, read_gateways: &[usize]) {
+    for (read, &index) in record.reads.iter_mut().zip(read_gateways) {
+        let gateway = NodeId { role: Role::Gateway, index: index as u16 };
+        let excuses = |incident: &Incident| {
+            incident.nodes.contains(&gateway) && incident.began <= read.returned && read.sent <= incident.ended
+        };
+        read.due = if record.incidents.iter().any(excuses) { Due::Nothing } else { Due::Answer };
+    }
+}
+
+/// Exports the log, and waits until it is final, or else anchored, or until settlement stands still.
+async fn settled_log(venue: &Client, must_settle: bool) -> Result<Vec<(Transaction, Outcome)>, Failure> {
+    let end = venue.query_at(&[AccountId::FEES], None).await?.seq;
+    let mut log = Vec::with_capacity(end as usize);
+    let mut moved_at = Instant::now();
+    while (log.len() as u64) < end && moved_at.elapsed() < PATIENCE {
+        let entries = venue.log(Seq(log.len() as u64 + 1), PAGE_ENTRIES).await?.entries;
+        moved_at = if entries.is_empty() { moved_at } else { Instant::now() };
+        log.extend(entries.into_iter().map(|entry| (entry.transaction, entry.outcome)));
+    }
+    let mut reached = 0;
+    while reached < end && moved_at.elapsed() < PATIENCE {
+        tokio::time::sleep(POLL_PERIOD).await;
+        let status = venue.status().await?;
+        let stage = if must_settle { status.r#final } else { status.anchored };
+        if stage > reached {
+            (reached, moved_at) = (stage, Instant::now());
+        }
+    }
+    Ok(log)
+}
+
+/// What the cluster held before the load began, the set-up too, is taken as acknowledged at time 0.
+fn earlier_work(log: &Log) -> Option<Exchange<Submit, Vec<(Seq, Outcome)>>> {
+    (!log.is_empty()).then(|| Exchange {
+        request: Submit { stream: None, transactions: log.iter().map(|entry| &entry.0).collect() },
+        sent: Time::ZERO,
+        returned: Time::ZERO,
+        due: Due::Nothing,
+        answer: Ok((1..).map(Seq).zip(log.iter().map(|entry| entry.1)).collect()),
+    })
+}
+
+/// Nothing may be both sent and acknowledged while a majority of the sequencers is dead.
+fn check_lost_majorities(record: &Record) -> Result<(), Violation> {
+    for incident in record.incidents.iter().filter(|incident| incident.kind == FaultKind::LostMajority) {
+        let outage = incident.began + KILL_TIME_MAX..incident.ended;
+        let mut acknowledged = record.submits.iter().filter(|submit| submit.answer.is_ok());
+        if let Some(submit) = acknowledged.find(|each| outage.contains(&each.sent) && outage.contains(&each.returned)) {
+            return Err(Check::Durable.fails(format!("a submit of {:?} was acknowledged in {incident}", submit.sent)));
+        }
+    }
+    Ok(())
+}
