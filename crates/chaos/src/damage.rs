@@ -49,14 +49,15 @@ impl Damage {
             }
             (Self::HalfWritten(seed), Some((path, length))) => {
                 let count = dice(seed).random_range(1..=TEAR_BYTES_MAX);
-                open(path)?.write_all_at(&dice(seed).random_iter().take(count as usize).collect::<Vec<_>>(), *length)
+                open(path)?
+                    .write_all_at(&dice(seed).random_iter().take(count as usize).collect::<Vec<_>>(), *length)
             }
             (Self::Flipped(seed), _) => {
                 let mut dice = dice(seed);
                 let chosen: Vec<_> = files.choose_multiple(&mut dice, FLIPS).collect();
-                chosen.into_iter().try_for_each(|(path, length)| {
-                    unless_gone(flip(path, dice.random_range(0..length * 8)))
-                })
+                chosen
+                    .into_iter()
+                    .try_for_each(|(path, length)| unless_gone(flip(path, dice.random_range(0..length * 8))))
             }
         }
     }
@@ -109,7 +110,9 @@ fn open(path: &Path) -> io::Result<File> {
 /// A running node may delete or shorten a file at any moment.
 fn unless_gone(result: io::Result<()>) -> io::Result<()> {
     match result {
-        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => Ok(()),
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
+            Ok(())
+        }
         result => result,
     }
 }

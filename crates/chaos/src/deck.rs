@@ -81,7 +81,13 @@ pub(crate) struct Deck {
 
 impl Deck {
     pub fn new(seed: u64, kinds: &[FaultKind], topology: Topology) -> Self {
-        Self { dice: ChaCha8Rng::seed_from_u64(seed), topology, kinds: kinds.into(), left: vec![], shuffles: 0 }
+        Self {
+            dice: ChaCha8Rng::seed_from_u64(seed),
+            topology,
+            kinds: kinds.into(),
+            left: vec![],
+            shuffles: 0,
+        }
     }
 
     /// The faults of the next round. Every other round has one alone, and after a shuffle the other way
@@ -188,7 +194,8 @@ impl Deck {
     /// Only the `majority` takes transactions. Then one of it forgets them, and the rest are not heard.
     fn bare_majority(&mut self, majority: &[NodeId], calm: Harm) -> Vec<Harm> {
         let both_ways = &[true, false];
-        let minority: Vec<_> = self.topology.of(Role::Sequencer).filter(|id| !majority.contains(id)).collect();
+        let minority: Vec<_> =
+            self.topology.of(Role::Sequencer).filter(|id| !majority.contains(id)).collect();
         let (&forgetful, unheard) = majority.split_last().expect("a majority is not empty");
         let lasts = calm.lasts;
         let damage = vec![(forgetful, if self.dice.random() { Damage::Empty } else { Damage::Old })];
@@ -203,7 +210,8 @@ impl Deck {
     fn sever(&self, inside: &[NodeId], directions: &[bool]) -> Vec<Cut> {
         let outside = self.topology.nodes.iter().filter(|id| !inside.contains(id));
         let pairs = outside.flat_map(|&far| inside.iter().map(move |&near| (near, far)));
-        let cut = |(from, to), is_outward| if is_outward { Cut { from, to } } else { Cut { from: to, to: from } };
+        let cut =
+            |(from, to), is_outward| if is_outward { Cut { from, to } } else { Cut { from: to, to: from } };
         pairs.flat_map(|pair| directions.iter().map(move |&is_outward| cut(pair, is_outward))).collect()
     }
 

@@ -125,9 +125,13 @@ impl Load {
     /// Whether a submit and a read sent after `since` have succeeded, and no archive has files to repair.
     pub fn is_well(&self, since: Instant) -> bool {
         let notes = self.shared.notes();
-        let is_whole = |node: &rpc::NodeStatus| node.metrics.get("files_lacking").is_none_or(|&count| count == 0);
+        let is_whole =
+            |node: &rpc::NodeStatus| node.metrics.get("files_lacking").is_none_or(|&count| count == 0);
         notes.served.iter().all(|&served| served > Some(since))
-            && notes.status.as_ref().is_some_and(|(at, status)| *at > since && status.nodes.iter().all(is_whole))
+            && notes
+                .status
+                .as_ref()
+                .is_some_and(|(at, status)| *at > since && status.nodes.iter().all(is_whole))
     }
 
     /// Stops sending, and gives the record, by choice once all that is in flight has its answer.
@@ -182,13 +186,16 @@ impl Sender {
             if !self.reserve(requests.len()) {
                 return;
             }
-            requests.enumerate().for_each(|(stream, request)| self.submit(stream, tick, request.iter().collect()));
+            requests
+                .enumerate()
+                .for_each(|(stream, request)| self.submit(stream, tick, request.iter().collect()));
 
             // The fee account changes with every trade, so it tells any two prefixes apart.
             let movements = transactions.iter().flat_map(Transaction::movements);
             let mut dealers = movements.filter_map(|movement| movement.accounts().max());
             for turn in reads {
-                let accounts = dealers.by_ref().take(ACCOUNTS_PER_READ - 1).chain([AccountId::FEES]).collect();
+                let accounts =
+                    dealers.by_ref().take(ACCOUNTS_PER_READ - 1).chain([AccountId::FEES]).collect();
                 let min_seq = (turn / self.readers.len()).is_multiple_of(2).then(|| self.writer.seen());
                 self.read(turn, Question::Accounts(accounts, min_seq));
             }
@@ -213,7 +220,8 @@ impl Sender {
             let (returned, mut notes) = (start.elapsed(), shared.notes());
             notes.served[0] = notes.served[0].max(answer.is_ok().then_some(start + sent));
             let answer = answer.map_err(Into::into);
-            notes.submits[stream].push((tick, Exchange { request, sent, returned, due: Due::Nothing, answer }));
+            notes.submits[stream]
+                .push((tick, Exchange { request, sent, returned, due: Due::Nothing, answer }));
             notes.submits_in_flight -= 1;
         });
     }

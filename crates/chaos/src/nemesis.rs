@@ -10,7 +10,6 @@ use std::{
 };
 
 use keelhaul_audit::{Remote, Source};
-use keelhaul_base_ledger::http;
 use keelhaul_history::{Check, Incident, Violation};
 use keelhaul_node::{Faults, LocalCluster};
 use keelhaul_protocol::{NodeId, Time, ledger::Request};
@@ -67,7 +66,7 @@ impl<'a> Nemesis<'a> {
         }
         let manifest = cluster.manifest();
         let ledger = crate::verdict::ledger_client(&manifest)?.with_token(&manifest.keys[&0]);
-        let ledger = Remote::new(http::Client::with_patience(ledger, LEDGER_PATIENCE))?;
+        let ledger = Remote::new(ledger.with_patience(LEDGER_PATIENCE))?;
         let deck = Deck::new(trial.seed, &trial.kinds, cluster.topology());
         let (down, frozen, weather) = Default::default();
         Ok(Self { trial, cluster, ledger, deck, down, frozen, weather, ticks: 0 })
@@ -79,7 +78,8 @@ impl<'a> Nemesis<'a> {
         thread::sleep(REST);
         while rounds.is_empty() || start.elapsed() < self.trial.duration {
             let faults = self.deck.deal(&load.leaders());
-            let mut playing: Vec<_> = faults.into_iter().map(|fault| Playing::new(fault, start.elapsed())).collect();
+            let mut playing: Vec<_> =
+                faults.into_iter().map(|fault| Playing::new(fault, start.elapsed())).collect();
             let outcome = self.play(&mut playing, start).and_then(|()| self.await_health(load));
             let incidents = playing.into_iter().map(|playing| playing.incident).collect();
             rounds.push(Round { incidents, healed: start.elapsed() });
@@ -169,7 +169,8 @@ impl<'a> Nemesis<'a> {
 
     fn await_nodes(&mut self) -> anyhow::Result<()> {
         let mut nodes = self.cluster.nodes().into_iter();
-        nodes.try_for_each(|id| self.await_that(&format!("{id} is not ready"), |cluster| cluster.is_ready(id)))
+        nodes
+            .try_for_each(|id| self.await_that(&format!("{id} is not ready"), |cluster| cluster.is_ready(id)))
     }
 
     fn await_that(&mut self, complaint: &str, is_so: impl Fn(&LocalCluster) -> bool) -> anyhow::Result<()> {
@@ -177,7 +178,9 @@ impl<'a> Nemesis<'a> {
         while !is_so(self.cluster) {
             self.check_lives()?;
             if Instant::now() > deadline {
-                return Err(Check::Recovery.fails(format!("{PATIENCE:?} after the faults, {complaint}")).into());
+                return Err(Check::Recovery
+                    .fails(format!("{PATIENCE:?} after the faults, {complaint}"))
+                    .into());
             }
             thread::sleep(4 * TICK);
         }

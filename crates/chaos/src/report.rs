@@ -120,7 +120,8 @@ fn tolls(rounds: &[Round], delays: &[stalls::Stall]) -> BTreeMap<FaultKind, Toll
             let toll = tolls.entry(incident.kind).or_default();
             toll.count += 1;
             toll.heal_ms = toll.heal_ms.max(healed.saturating_sub(ended).as_millis());
-            let delay = if incidents.len() == 1 { &mut toll.alone_delay_ms } else { &mut toll.overlapped_delay_ms };
+            let delay =
+                if incidents.len() == 1 { &mut toll.alone_delay_ms } else { &mut toll.overlapped_delay_ms };
             *delay = (*delay).max(Some(longest(delays, incident.began, *healed)));
         }
     }
@@ -130,14 +131,22 @@ fn tolls(rounds: &[Round], delays: &[stalls::Stall]) -> BTreeMap<FaultKind, Toll
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let answers: Vec<_> = self.answers.iter().map(|(name, count)| format!("{count} {name}")).collect();
-        writeln!(out, "Seed {}: {}. The longest delay was {} ms.", self.seed, answers.join(", "), self.delay_ms_max)?;
+        writeln!(
+            out,
+            "Seed {}: {}. The longest delay was {} ms.",
+            self.seed,
+            answers.join(", "),
+            self.delay_ms_max
+        )?;
         if !self.stalls.is_empty() {
             self.write_stalls(out)?;
         }
         if !self.faults.is_empty() {
             self.write_faults(out)?;
         }
-        let Ok(Summary { transactions, reads, batches, anchored_batches, .. }) = self.verdict else { return Ok(()) };
+        let Ok(Summary { transactions, reads, batches, anchored_batches, .. }) = self.verdict else {
+            return Ok(());
+        };
         writeln!(
             out,
             "\nChecked {transactions} transactions, {reads} reads, {anchored_batches} anchored roots and \

@@ -64,7 +64,10 @@ fn a_refusal_lasts_until_the_next_acknowledgement() {
     use keelhaul_history::{Due, Exchange, Failed, Submit};
     let ms = Duration::from_millis;
     let submit = |(sent, returned, is_acknowledged): (u64, u64, bool)| Exchange {
-        request: Submit { stream: None, transactions: keelhaul_workload::conflict::random(1, 2).iter().collect() },
+        request: Submit {
+            stream: None,
+            transactions: keelhaul_workload::conflict::random(1, 2).iter().collect(),
+        },
         sent: ms(sent),
         returned: ms(returned),
         due: Due::Nothing,

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use keelhaul_audit::Remote;
+use keelhaul_audit::{Remote, Source};
 use keelhaul_base_ledger::http;
 use keelhaul_clearing::{AccountId, Outcome, Seq, Transaction};
 use keelhaul_client::{Client, Failure};
@@ -13,7 +13,7 @@ use keelhaul_protocol::{NodeId, Role, Time};
 use crate::{PATIENCE, load::Load};
 
 const PAGE_ENTRIES: u64 = 32_768;
-const POLL_PERIOD: Duration = Duration::from_millis(100);
+const POLL_PERIOD: Duration = Duration::from_millis(300);
 /// More than it takes to kill a few processes, even on a busy machine.
 const KILL_TIME_MAX: Duration = Duration::from_millis(500);
 
@@ -25,17 +25,24 @@ pub(crate) fn judge(
     must_settle: bool,
 ) -> anyhow::Result<Result<Summary, Violation>> {
     let mut ledger = Remote::new(ledger_client(manifest)?.with_patience(PATIENCE))?;
-    let log = match load.runtime.block_on(settled_log(&load.venue, must_settle)) {
+    let log = match load.runtime.block_on(export(&load.venue)) {
         Ok(log) => log,
         Err(failure) => return Ok(Err(Check::Recovery.fails(format!("the log cannot be read: {failure}")))),
     };
+    if let Err(error) = await_ledger(&mut ledger, Seq(log.len() as u64), must_settle) {
+        return Ok(Err(Check::Recovery.fails(error)));
+    }
     record.submits.extend(earlier_work(&log[..log.len().min(load.before.0 as usize)]));
     let check = if must_settle { keelhaul_history::check } else { keelhaul_history::check_backlogged };
     Ok(check_lost_majorities(record).and_then(|()| check(record, &log, &mut ledger)))
 }
 
 pub(crate) fn ledger_client(manifest: &Manifest) -> anyhow::Result<http::Client> {
-    Ok(manifest.ca.as_deref().into_iter().try_fold(http::Client::new(&manifest.ledgers), http::Client::with_authority)?)
+    Ok(manifest
+        .ca
+        .as_deref()
+        .into_iter()
+        .try_fold(http::Client::new(&manifest.ledgers), http::Client::with_authority)?)
 }
 
 /// A read is owed an answer within 5 s, unless its gateway was the victim of a fault meanwhile.
@@ -43,14 +50,15 @@ pub(crate) fn set_deadlines(record: &mut Record, read_gateways: &[usize]) {
     for (read, &index) in record.reads.iter_mut().zip(read_gateways) {
         let gateway = NodeId { role: Role::Gateway, index: index as u16 };
         let excuses = |incident: &Incident| {
-            incident.nodes.contains(&gateway) && incident.began <= read.returned && read.sent <= incident.ended
+            incident.nodes.contains(&gateway)
+                && incident.began <= read.returned
+                && read.sent <= incident.ended
         };
         read.due = if record.incidents.iter().any(excuses) { Due::Nothing } else { Due::Answer };
     }
 }
 
-/// Exports the log, and waits until it is final, or else anchored, or until settlement stands still.
-async fn settled_log(venue: &Client, must_settle: bool) -> Result<Vec<(Transaction, Outcome)>, Failure> {
+async fn export(venue: &Client) -> Result<Vec<(Transaction, Outcome)>, Failure> {
     let end = venue.query_at(&[AccountId::FEES], None).await?.seq;
     let mut log = Vec::with_capacity(end as usize);
     let mut moved_at = Instant::now();
@@ -59,16 +67,22 @@ async fn settled_log(venue: &Client, must_settle: bool) -> Result<Vec<(Transacti
         moved_at = if entries.is_empty() { moved_at } else { Instant::now() };
         log.extend(entries.into_iter().map(|entry| (entry.transaction, entry.outcome)));
     }
-    let mut reached = 0;
+    Ok(log)
+}
+
+/// Waits until the final entries hold the whole log, or else its headers, or until settlement stands still.
+fn await_ledger(ledger: &mut Remote, end: Seq, must_settle: bool) -> Result<(), keelhaul_audit::Error> {
+    let (mut reached, mut moved_at) = (Seq(0), Instant::now());
     while reached < end && moved_at.elapsed() < PATIENCE {
-        tokio::time::sleep(POLL_PERIOD).await;
-        let status = venue.status().await?;
-        let stage = if must_settle { status.r#final } else { status.anchored };
+        std::thread::sleep(POLL_PERIOD);
+        let height = ledger.head()?.finalized.height;
+        let mark = ledger.mark_at(height)?;
+        let stage = if must_settle { mark.published.seq } else { mark.anchored.seq };
         if stage > reached {
             (reached, moved_at) = (stage, Instant::now());
         }
     }
-    Ok(log)
+    Ok(())
 }
 
 /// What the cluster held before the load began, the set-up too, is taken as acknowledged at time 0.
@@ -87,8 +101,12 @@ fn check_lost_majorities(record: &Record) -> Result<(), Violation> {
     for incident in record.incidents.iter().filter(|incident| incident.kind == FaultKind::LostMajority) {
         let outage = incident.began + KILL_TIME_MAX..incident.ended;
         let mut acknowledged = record.submits.iter().filter(|submit| submit.answer.is_ok());
-        if let Some(submit) = acknowledged.find(|each| outage.contains(&each.sent) && outage.contains(&each.returned)) {
-            return Err(Check::Durable.fails(format!("a submit of {:?} was acknowledged in {incident}", submit.sent)));
+        if let Some(submit) =
+            acknowledged.find(|each| outage.contains(&each.sent) && outage.contains(&each.returned))
+        {
+            return Err(
+                Check::Durable.fails(format!("a submit of {:?} was acknowledged in {incident}", submit.sent))
+            );
         }
     }
     Ok(())

@@ -70,6 +70,10 @@ kinds! {
     LostShard = "lost-shard",
     /// Every node of one role is killed, such as both resolvers.
     LostRole = "lost-role",
+    /// The base ledger takes back its newest entries.
+    Rewrite = "rewrite",
+    /// Every node is restarted in turn.
+    RollingRestart = "rolling-restart",
     /// An executor joins.
     AddExecutor = "add-executor",
     /// An executor leaves for good.

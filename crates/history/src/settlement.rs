@@ -7,8 +7,8 @@ use keelhaul_clearing::Seq;
 
 use crate::{Check, Log, Observation, Record, Stages, Violation, violation::require};
 
-/// Gives the last sequence number of each batch.
-pub(crate) fn check(record: &Record, log: &Log, ledger: &mut dyn Source) -> Result<BTreeSet<Seq>, Violation> {
+/// Gives the last sequence number of each final batch.
+pub(crate) fn audit(log: &Log, ledger: &mut dyn Source) -> Result<BTreeSet<Seq>, Violation> {
     let broken = |error: Error| Check::Chain.fails(error);
     let mut audit = Audit::start(ledger).map_err(broken)?;
     let mut ends = BTreeSet::new();
@@ -23,14 +23,24 @@ pub(crate) fn check(record: &Record, log: &Log, ledger: &mut dyn Source) -> Resu
             ends.insert(seq);
         }
     }
-    let (finalized, end) = (ends.last().copied().unwrap_or_default(), Seq(log.len() as u64));
-    require!(finalized == end, Recovery, "only {finalized} of {end} transactions became final");
+    Ok(ends)
+}
+
+/// `ends` are those of all batches, and `audited` is the last transaction that was found to be final.
+pub(crate) fn check_stages(
+    record: &Record,
+    log: &Log,
+    ends: &BTreeSet<Seq>,
+    audited: Seq,
+) -> Result<(), Violation> {
+    let end = Seq(log.len() as u64);
     for read in &record.reads {
         let Ok(Observation::Status(stages)) = read.answer else { continue };
         let Stages { sequenced, executed, anchored, published, finalized } = stages;
-        let is_in_order = [finalized, published, anchored, executed, sequenced, end].is_sorted();
+        let is_in_order =
+            [finalized, published, anchored, executed, sequenced, end].is_sorted() && finalized <= audited;
         let are_batches = [finalized, published, anchored].iter().all(|seq| seq.0 == 0 || ends.contains(seq));
         require!(is_in_order && are_batches, Stages, "at {:?} the status was {stages:?}", read.returned);
     }
-    Ok(ends)
+    Ok(())
 }

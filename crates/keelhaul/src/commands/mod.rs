@@ -4,6 +4,7 @@ mod audit;
 mod balance;
 mod bench;
 mod challenge;
+mod chaos;
 mod export;
 mod init;
 mod keys;
@@ -44,6 +45,7 @@ pub enum Command {
     Verify(verify::Args),
     Prove(prove::Args),
     Bench(Box<bench::Args>),
+    Chaos(Box<chaos::Args>),
     Init(init::Args),
     Node(node::Args),
     Reap(reap::Args),
@@ -70,6 +72,7 @@ impl Command {
             Self::Verify(args) => conclude(verify::run(args)),
             Self::Prove(args) => conclude(prove::run(args)),
             Self::Bench(args) => conclude(bench::run(*args)),
+            Self::Chaos(args) => conclude(chaos::run(*args)),
             Self::Init(args) => conclude(init::run(args)),
             Self::Node(args) => conclude(node::run(args)),
             Self::Reap(args) => conclude(reap::run(args)),

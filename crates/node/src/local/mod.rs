@@ -25,7 +25,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_manifest::Manifest;
-use keelhaul_protocol::{NodeId, Role};
+use keelhaul_protocol::{NodeId, Role, Topology};
 use keelhaul_runtime::Faults;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -90,6 +90,11 @@ impl LocalCluster {
     /// Every node, running or not.
     pub fn nodes(&self) -> Vec<NodeId> {
         self.plan.places().into_keys().collect()
+    }
+
+    /// What every node knows about the cluster.
+    pub fn topology(&self) -> Topology {
+        self.plan.config(self.nodes()[0]).topology()
     }
 
     /// What `cluster.json` holds.

@@ -1,0 +1,51 @@
+//! Promise 3, for batches whose bodies may still wait in the backlog: their headers form one chain, and
+//! commit to the log.
+
+use keelhaul_audit::Source;
+use keelhaul_clearing::{Packed, Seq};
+use keelhaul_protocol::{
+    ledger::{Author, Height, PAGE_ENTRIES_MAX},
+    settle::Header,
+};
+use keelhaul_settlement::Entry;
+use keelhaul_state::genesis_root;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Check, Log, Violation, violation::require};
+
+/// The headers in the ledger's final entries. All is checked but their roots, which takes execution.
+pub(crate) fn check(log: &Log, ledger: &mut dyn Source) -> Result<Vec<Header>, Violation> {
+    let headers = read(ledger)?;
+    let (mut parent, mut root, mut last) = ([0; 32], genesis_root(), 0);
+    for (number, header) in (1..).zip(&headers) {
+        let place = (header.number.0, header.first.0, header.parent, header.previous_root);
+        require!(place == (number, last + 1, parent, root), Chain, "batch {number} is due, not {header:?}");
+        let batch = log.get(last as usize..header.last.0 as usize).unwrap_or_default();
+        let hashes = (hash(batch.iter().map(|entry| &entry.0)), hash(batch.iter().map(|entry| &entry.1)));
+        let is_logged = !batch.is_empty() && hashes == (header.transactions_hash, header.results_hash);
+        require!(is_logged, Chain, "batch {number} does not commit to the log: {header:?}");
+        (parent, root, last) = (header.hash(), header.root, header.last.0);
+    }
+    let end = Seq(log.len() as u64);
+    require!(last == end.0, Recovery, "only {last} of {end} transactions were anchored for good");
+    Ok(headers)
+}
+
+fn read(ledger: &mut dyn Source) -> Result<Vec<Header>, Violation> {
+    let top = ledger.head().map_err(|error| Check::Chain.fails(error))?.finalized.height;
+    let (mut headers, mut next) = (Vec::new(), Height(1));
+    while next <= top {
+        let (_, entries) =
+            ledger.entries(next, PAGE_ENTRIES_MAX).map_err(|error| Check::Chain.fails(error))?;
+        require!(!entries.is_empty(), Chain, "the ledger has lost its final entry {}", next.0);
+        next.0 += entries.len() as u64;
+        for entry in entries.iter().filter(|entry| entry.height <= top && entry.author == Author::Venue) {
+            headers.extend(Entry::decode(&entry.payload).map_err(|error| Check::Chain.fails(error))?.headers);
+        }
+    }
+    Ok(headers)
+}
+
+fn hash<'a, T: Serialize + DeserializeOwned + 'a>(items: impl Iterator<Item = &'a T>) -> [u8; 32] {
+    blake3::hash(items.collect::<Packed<T>>().bytes()).into()
+}
