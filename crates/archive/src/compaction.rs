@@ -182,7 +182,7 @@ impl Part {
     fn apply(&mut self, writes: &Packed<Write>) {
         let shard = Shard { index: self.partition.unwrap_or(0), count: PARTITIONS };
         let state = self.state.get_or_insert_with(|| Box::new(State::genesis(shard)));
-        writes.iter().for_each(|write| state.apply(&write));
+        state.apply_all(writes.iter());
     }
 
     fn apply_new(&mut self) {

@@ -43,6 +43,6 @@ pub(crate) fn load(path: &Path) -> Result<Auditor, Error> {
         .and_then(|(_, contents)| postcard::from_bytes::<Contents>(contents).ok())
         .ok_or_else(|| Error::Unchecked(format!("{name} is damaged: remove it to audit from the start")))?;
     let mut state = State::genesis(Shard::WHOLE);
-    writes.iter().for_each(|write| state.apply(&write));
+    state.apply_all(writes.iter());
     Ok(Auditor::resume(bookmark, Serial::resume(state), verified))
 }

@@ -6,7 +6,7 @@
 
 use keelhaul_clearing::{AccountId, PARTITIONS};
 
-use crate::slot::Slot;
+use crate::slot::{Slot, prefetch};
 
 const PAGE_SLOTS: usize = 16;
 const ROUND_PAGES: usize = PARTITIONS as usize;
@@ -28,6 +28,15 @@ impl Accounts {
     pub fn slot(&self, account: AccountId) -> Option<&Slot> {
         let [region, round, page, slot] = path(account);
         Some(&self.regions.get(region)?.as_ref()?[round].as_ref()?[page].as_ref()?[slot])
+    }
+
+    /// Starts loading the directory's entry for an account, which busy neighbours push out of the cache.
+    #[inline]
+    pub fn prefetch_entry(&self, account: AccountId) {
+        let [region, round, page, _] = path(account);
+        if let Some(round) = self.regions.get(region).and_then(|region| region.as_ref()?[round].as_ref()) {
+            prefetch(&raw const round[page]);
+        }
     }
 
     #[inline]

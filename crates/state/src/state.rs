@@ -16,6 +16,8 @@ use crate::{
 
 /// How many transactions before its turn an account is fetched. At about 100 ns each, these cover a miss.
 const LOOKAHEAD_TRANSACTIONS: usize = 8;
+/// Enough to keep the memory busy, and few enough to stay in the nearest cache.
+const HANDFUL_WRITES: usize = 64;
 
 /// A shard's accounts, and the catalog. To a transaction, accounts outside the shard do not exist.
 #[derive(Clone, Debug)]
@@ -72,6 +74,25 @@ impl State {
         }
     }
 
+    /// Makes many changes, a handful at a time, so that their cache misses overlap.
+    pub fn apply_all(&mut self, writes: impl IntoIterator<Item = Write>) {
+        let (mut writes, mut handful) = (writes.into_iter(), Vec::with_capacity(HANDFUL_WRITES));
+        loop {
+            handful.extend(writes.by_ref().take(HANDFUL_WRITES));
+            if handful.is_empty() {
+                return;
+            }
+            let accounts = handful.iter().filter_map(|write| match *write {
+                Write::Balance { account, .. } => Some(account),
+                _ => None,
+            });
+            accounts.clone().for_each(|account| self.accounts.prefetch_entry(account));
+            accounts.clone().for_each(|account| self.prefetch(account));
+            accounts.for_each(|account| self.prefetch_spill(account));
+            handful.drain(..).for_each(|write| self.apply(&write));
+        }
+    }
+
     /// Starts loading an account into the cache.
     #[inline]
     pub fn prefetch(&self, account: AccountId) {
@@ -84,6 +105,9 @@ impl State {
     #[inline]
     pub fn prefetch_ahead(&self, upcoming: &[Transaction]) {
         let movements = |distance: usize| upcoming.get(distance).map_or(&[][..], Transaction::movements);
+        for movement in movements(LOOKAHEAD_TRANSACTIONS * 3 / 2) {
+            parties(movement).into_iter().for_each(|account| self.accounts.prefetch_entry(account));
+        }
         for movement in movements(LOOKAHEAD_TRANSACTIONS) {
             parties(movement).into_iter().for_each(|account| self.prefetch(account));
         }

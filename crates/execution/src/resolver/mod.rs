@@ -123,7 +123,7 @@ impl Resolver {
         if page.page == 0 {
             self.pipeline = Pipeline::new(State::genesis(Shard::WHOLE), Registry::default());
         }
-        page.writes.iter().for_each(|write| self.pipeline.state.apply(&write));
+        self.pipeline.state.apply_all(page.writes.iter());
         if page.last {
             let registry = Registry::decode(&page.registry).expect("an archive checks what it reads");
             assert_eq!(registry.position(), page.position, "a checkpoint's parts are of one moment");

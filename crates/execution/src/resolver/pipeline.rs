@@ -152,7 +152,7 @@ impl Pipeline {
         } else {
             let (outcomes, writes) = front.made.take_if(|_| !self.begun)?;
             assert_eq!(self.executed.0 + outcomes.len() as u64, front.last.0, "a block fits its entry");
-            writes.iter().for_each(|write| self.state.apply(&write));
+            self.state.apply_all(writes.iter());
             self.transactions.drain(..outcomes.len().min(self.transactions.len()));
             self.executed = front.last;
             (outcomes, writes)
