@@ -1,7 +1,7 @@
 //! However many executors share the work, and whatever the network does to their messages, the cluster's
 //! results, balances and root are those that `keelhaul replay` gives for its exported log.
 
-use std::{collections::BTreeMap, fs, io::BufReader, process::Command};
+use std::{collections::BTreeMap, fs, io::BufReader};
 
 use keelhaul_clearing::{Outcome, Seq, Transaction, files};
 use keelhaul_node::{Faults, LocalCluster, Options};
@@ -9,7 +9,7 @@ use keelhaul_protocol::Role;
 use keelhaul_workload::{Params, Workload, conflict};
 use tempfile::TempDir;
 
-use crate::{PROGRAM, broker::Connection, start, until};
+use crate::{broker::Connection, process::keelhaul, start, until};
 
 const ACCOUNTS: u32 = 2_000;
 /// For each workload, in each weather.
@@ -70,13 +70,6 @@ impl Venue {
         });
     }
 
-    fn keelhaul(&self, arguments: &str) -> String {
-        let output =
-            Command::new(PROGRAM).args(arguments.split(' ')).current_dir(&self.dir).output().unwrap();
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).unwrap()
-    }
-
     fn assert_equals_replay(mut self) {
         let last = self.acknowledged.len() as u64;
         let mut batch = None;
@@ -85,9 +78,9 @@ impl Venue {
             batch.is_some()
         });
         for what in ["log", "results", "balances"] {
-            self.keelhaul(&format!("export {what} {what} --cluster cluster.json"));
+            keelhaul(&self.dir, &format!("export {what} {what} --cluster cluster.json"));
         }
-        let root = self.keelhaul("replay log --results right-results --balances right-balances");
+        let root = keelhaul(&self.dir, "replay log --results right-results --balances right-balances");
         assert_eq!(root.trim(), batch.unwrap().root);
         let path = |name: &str| self.dir.path().join(name);
         for what in ["results", "balances"] {

@@ -1,9 +1,12 @@
-//! Running a cluster of real processes: starting, stopping and changing it, and keeping strangers out.
+//! Running a cluster of real processes: starting, stopping, changing and breaking it, and keeping strangers
+//! out.
 
 mod broker;
 mod changes;
+mod chaos;
 mod deployment;
 mod equivalence;
+mod limits;
 mod process;
 mod strangers;
 mod up;
@@ -24,8 +27,12 @@ const SLOT_MS: u64 = 600;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 fn start(dir: &TempDir, options: Options) -> LocalCluster {
-    LocalCluster::start(Path::new(PROGRAM), dir.path(), Options { slot_ms: Some(SLOT_MS), ..options })
-        .unwrap()
+    LocalCluster::start(
+        Path::new(PROGRAM),
+        dir.path(),
+        Options { slot_ms: options.slot_ms.or(Some(SLOT_MS)), ..options },
+    )
+    .unwrap()
 }
 
 fn node(name: &str) -> NodeId {

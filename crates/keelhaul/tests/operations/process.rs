@@ -3,6 +3,9 @@
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::PROGRAM;
 
 /// A process that is killed if the test fails.
 pub struct Running(Child);
@@ -34,4 +37,11 @@ pub fn failure(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert!(!output.status.success());
     String::from_utf8(output.stderr).unwrap()
+}
+
+/// Runs the program in a folder. It must succeed, and this returns what it printed.
+pub fn keelhaul(dir: &TempDir, arguments: &str) -> String {
+    let output = Command::new(PROGRAM).args(arguments.split(' ')).current_dir(dir).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
 }
