@@ -4,6 +4,7 @@
 //! translates; and the `service`, which decides what that broker may do. All this runs on tokio's threads.
 //! Only a checked, packed call crosses to the gateway's own thread, in [`Host`].
 
+mod console;
 mod door;
 mod grpc;
 mod host;
@@ -24,5 +25,6 @@ pub fn router(host: Handle<Host>, keys: KeyWatch) -> Router {
     let service = Service::new(host, keys);
     let door = middleware::from_fn_with_state(door::Door::new(service.clone()), door::admit);
     let guarded = http::routes().with_state(service.clone()).merge(grpc::routes(service.clone()));
-    guarded.layer(door).merge(http::open_routes().with_state(service)).merge(grpc::reflection())
+    let open = http::open_routes().with_state(service).merge(grpc::reflection()).merge(console::routes());
+    guarded.layer(door).merge(open)
 }

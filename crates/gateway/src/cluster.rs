@@ -117,9 +117,12 @@ impl Cluster {
         self.hear_resolver(now);
         let sequenced = progress.sequenced.max(self.progress.sequenced);
         let executed = progress.executed.max(self.progress.executed);
+        // Only the resolver on duty knows the hottest accounts, and it need not be the last one heard.
+        let hottest = if progress.hottest.is_empty() { &self.progress } else { &progress }.hottest.clone();
         if progress.index >= self.progress.index {
             self.progress = progress;
         }
+        self.progress.hottest = hottest;
         (self.progress.sequenced, self.progress.executed) = (sequenced, executed);
     }
 

@@ -15,6 +15,7 @@ mod keys;
 mod line;
 mod meter;
 mod reads;
+mod waits;
 mod writes;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -39,6 +40,7 @@ use crate::{
     keys::Keys,
     line::{Job, Line, Task},
     reads::Purpose,
+    waits::Waits,
 };
 
 /// Every call is answered within this time, which leaves some of the promised 5 s for the network.
@@ -72,6 +74,7 @@ pub struct Gateway<Ticket = u64> {
     replies: Vec<(Ticket, Result<Reply, Failure>)>,
     failures: BTreeMap<Code, u64>,
     confirmed: u64,
+    waits: Waits,
     recalls: u64,
     is_ready: bool,
 }
@@ -96,6 +99,7 @@ impl<Ticket> Gateway<Ticket> {
             replies: Vec::new(),
             failures: BTreeMap::new(),
             confirmed: 0,
+            waits: Waits::default(),
             recalls: 0,
             is_ready: false,
         }
@@ -201,7 +205,7 @@ impl<Ticket> Node for Gateway<Ticket> {
         ]);
         let failed =
             self.failures.iter().map(|(code, &count)| (format!("failed_{}_total", code.name()), count));
-        report.metrics.extend(failed);
+        report.metrics.extend(failed.chain(self.waits.metrics()));
         report.with(self.line.metrics()).with(self.admission.metrics())
     }
 }

@@ -204,7 +204,8 @@ impl Params {
         self.fee_bps.unwrap_or((self.name != Name::Flat).into())
     }
 
-    pub(crate) fn param(&self) -> u64 {
+    /// The rule's parameter, given or usual.
+    pub fn param(&self) -> u64 {
         let heavy = matches!(self.name, Name::Heavy | Name::Storm | Name::StormGroups);
         self.param.unwrap_or(if heavy { 2500 } else { 250 })
     }

@@ -118,7 +118,7 @@ impl Resolver {
                 index: self.pipeline.finished(),
                 keys_version: self.pipeline.registry.keys_version(),
                 halted: self.pipeline.registry.halted(),
-                hottest: self.judge.hottest.accounts.clone(),
+                hottest: self.duty.term().map_or(Vec::new(), |_| self.judge.hottest.accounts.clone()),
             };
             let (halted, progress) = (progress.halted.is_some(), ResolveMessage::Progress(progress).into());
             self.tell(Role::Gateway, &progress, io);

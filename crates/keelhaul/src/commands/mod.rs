@@ -5,6 +5,7 @@ mod balance;
 mod bench;
 mod challenge;
 mod chaos;
+mod demo;
 mod export;
 mod init;
 mod keys;
@@ -29,6 +30,7 @@ use crate::conclude;
 /// Every command, in the order that `--help` lists them.
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Demo(demo::Args),
     Up(up::Args),
     Submit(submit::Args),
     Export(export::Args),
@@ -56,6 +58,7 @@ impl Command {
     /// Runs it to its end.
     pub fn run(self) -> ExitCode {
         match self {
+            Self::Demo(args) => conclude(demo::run(args)),
             Self::Up(args) => conclude(up::run(args)),
             Self::Submit(args) => conclude(submit::run(args)),
             Self::Export(args) => conclude(export::run(args)),

@@ -23,7 +23,7 @@ const WATCH_PERIOD: Duration = Duration::from_millis(25);
 pub struct Args {
     /// Where the cluster keeps everything
     #[arg(long, default_value = ".keelhaul")]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// Replicas of the log [default: 3]
     #[arg(long, value_name = "N")]
     sequencers: Option<u16>,
@@ -52,7 +52,7 @@ pub struct Args {
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     #[command(flatten)]
-    tuning: Tuning,
+    pub tuning: Tuning,
 }
 
 impl Args {
@@ -87,16 +87,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         manifest.ledgers.join("  "),
         cluster.manifest_path().display(),
     ));
+    watch(&mut cluster, &interrupted, |_| {});
+    Ok(())
+}
+
+/// Tells of nodes that end, and calls `tend` many times a second, until `interrupted` is set.
+pub fn watch(cluster: &mut LocalCluster, interrupted: &AtomicBool, mut tend: impl FnMut(&mut LocalCluster)) {
     while !interrupted.load(Ordering::Relaxed) {
+        tend(cluster);
         for (id, status) in cluster.ended() {
             say(&format!("{id} ended with {status}; see {}", cluster.log_path(id).display()));
         }
         std::thread::sleep(WATCH_PERIOD);
     }
-    Ok(())
 }
 
 /// Unlike `println!`, this does not take the cluster down when nobody reads the output any more.
-fn say(text: &str) {
+pub fn say(text: &str) {
     _ = writeln!(std::io::stdout(), "{text}");
 }

@@ -1,0 +1,37 @@
+// The calls to the gateway that served this page, and the key that they carry.
+
+const KEY_ITEM = "keelhaul-key";
+// A gateway answers within 5 s.
+const ANSWER_MS_MAX = 7000;
+
+export const session = {
+  // Whether the last answer came through the demo, which can kill and restart nodes.
+  isDemo: false,
+  get key() {
+    return sessionStorage.getItem(KEY_ITEM);
+  },
+  set key(key) {
+    if (key) sessionStorage.setItem(KEY_ITEM, key);
+    else sessionStorage.removeItem(KEY_ITEM);
+  },
+};
+
+// Resolves to the answer, or rejects with the API's own `{code, message}`. With a body, it is a POST.
+export async function call(path, body) {
+  let response, answer;
+  try {
+    response = await fetch(path, {
+      method: body ? "POST" : "GET",
+      // Whatever cannot be in a header cannot be in a key.
+      headers: { authorization: `Bearer ${encodeURI(session.key)}` },
+      body: body && JSON.stringify(body),
+      signal: AbortSignal.timeout(ANSWER_MS_MAX),
+    });
+    answer = await response.json();
+  } catch {
+    throw { code: "unavailable", message: "the gateway does not answer" };
+  }
+  if (answer.error) throw answer.error;
+  if (path.startsWith("v1/")) session.isDemo = response.headers.has("keelhaul-demo");
+  return answer;
+}

@@ -1,0 +1,79 @@
+// Every node as a tile, grouped by role. Tiles are made once and then kept, so a click never misses.
+
+import { call, session } from "./api.js";
+import { byId, bytes, duration, html, percent, write } from "./page.js";
+
+// In the order that a transaction meets them. Work is measured by `metric`, or else by time spent busy.
+const ROLES = {
+  gateway: { job: "take requests", metric: "transactions_confirmed_total" },
+  sequencer: { job: "agree on the order" },
+  resolver: { job: "settle in order" },
+  executor: { job: "run rules ahead", metric: "rule_cost_total" },
+  archive: { job: "keep history" },
+  poster: { job: "post batches" },
+  ledger: { job: "the public chain" },
+  referee: { job: "decide challenges" },
+};
+// A role with more nodes than this gets small tiles.
+const ROOMY_TILES_MAX = 10;
+
+let shownNames = "";
+
+async function order(name, action) {
+  try {
+    await call(`demo/nodes/${name}/${action}`, {});
+    write("nodes-problem", "");
+  } catch (error) {
+    write("nodes-problem", `Could not ${action} ${name}: ${error.message}`);
+  }
+}
+
+function makeTile({ name }, isSmall) {
+  const button = html("button");
+  button.addEventListener("click", () => order(name, button.value));
+  const title = html("b", {}, isSmall ? name.split("-").at(-1) : name);
+  const parts = [title, html("em"), html("span", { class: "work" }), button, html("progress", { value: 0 })];
+  return html("li", { id: name }, ...parts);
+}
+
+function makeGroup(role, nodes) {
+  const isSmall = nodes.length > ROOMY_TILES_MAX;
+  const heading = html("h3", {}, `${role}s`, html("small", {}, ROLES[role].job));
+  const tiles = html("ul", { class: isSmall ? "small" : "" }, ...nodes.map((node) => makeTile(node, isSmall)));
+  return html("div", { class: "role" }, heading, tiles);
+}
+
+function showTile({ name, up, ready, leader, metrics }, share, shareMax, span) {
+  const tile = byId(name);
+  const [tone, state] = !up ? ["red", "down"] : ready ? ["teal", "healthy"] : ["amber", "catching up"];
+  const load = `${percent(span.rate(name, "cpu_us_total") / 1e6)} of a core`;
+  const details = () => [load, bytes(metrics.memory_resident_bytes ?? 0), `up ${duration(metrics.uptime_ms ?? 0)}`];
+  tile.className = tone;
+  tile.title = `${name}: ${[state, ...(up ? details() : [])].join(", ")}`;
+  tile.querySelector("em").textContent = leader ? "leader" : "";
+  tile.querySelector(".work").textContent = ready ? percent(share) : state;
+  tile.querySelector("progress").value = up ? share / shareMax || 0 : 0;
+  const button = tile.querySelector("button");
+  const action = up ? "kill" : "restart";
+  if (button.value !== action) Object.assign(button, { value: action, textContent: action, ariaLabel: `${action} ${name}` });
+}
+
+export function showNodes({ nodes, broker }, span) {
+  const groups = Object.keys(ROLES).map((role) => [role, nodes.filter((node) => node.role === role)]);
+  const names = nodes.map((node) => node.name).join();
+  if (names !== shownNames) {
+    byId("nodes").replaceChildren(...groups.filter(([, group]) => group.length).map((group) => makeGroup(...group)));
+    shownNames = names;
+  }
+  const mayKill = session.isDemo && broker === 0;
+  byId("nodes").classList.toggle("may-kill", mayKill);
+  write("nodes-hint", `with each one's share of its role's work${mayKill ? ". Kill any of them, and watch" : ""}`);
+  for (const [role, group] of groups) {
+    const metric = ROLES[role].metric ?? "loop_busy_us_total";
+    const total = span.roleGrowth(role, metric);
+    const shares = group.map(({ name }) => span.growth(name, metric) / total || 0);
+    // Among many, every share is tiny, so the bars compare them with the largest.
+    const shareMax = group.length > ROOMY_TILES_MAX ? Math.max(...shares) : 1;
+    group.forEach((node, place) => showTile(node, shares[place], shareMax, span));
+  }
+}

@@ -1,0 +1,57 @@
+// Making elements, and putting numbers into words.
+//
+// Whatever the cluster says reaches the page as a text node or an attribute, and never as markup.
+
+export const byId = (id) => document.getElementById(id);
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+export const html = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes = {}, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+// Changes only what differs, so that a refresh does not disturb a click or a selection.
+export function update(parent, children) {
+  children.forEach((child, place) => {
+    const old = parent.children[place];
+    if (!old) parent.append(child);
+    else if (!old.isEqualNode(child)) old.replaceWith(child);
+  });
+  while (parent.children.length > children.length) parent.lastElementChild.remove();
+}
+
+export function write(id, text) {
+  if (byId(id).textContent !== text) byId(id).textContent = text;
+}
+
+export const searchAddress = (query) => `#find=${encodeURIComponent(query)}`;
+
+export const link = (query, text = query) => html("a", { href: searchAddress(query) }, text);
+
+// Sequence numbers and amounts come as strings, and may be too large for a Number.
+export const whole = (number) =>
+  BigInt(typeof number === "number" ? Math.round(number) : number).toLocaleString("en-US");
+
+export const brief = (number) => number.toLocaleString("en-US", { notation: "compact", maximumFractionDigits: 2 });
+
+export function percent(share) {
+  const digits = share === 0 || share >= 0.095 ? 0 : share >= 0.00095 ? 1 : 3;
+  return `${(share * 100).toFixed(digits)}%`;
+}
+
+export function duration(ms) {
+  if (ms === null) return "–";
+  if (ms < 1000) return `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;
+  if (ms < 120_000) return `${Number((ms / 1000).toFixed(1))} s`;
+  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
+}
+
+export function bytes(count) {
+  const power = Math.min(Math.floor(Math.log2(Math.max(count, 1)) / 10), 4);
+  return `${Number((count / 1024 ** power).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}

@@ -1,0 +1,79 @@
+// The panels that only show a status: health, stages, re-runs and the hottest accounts.
+
+import { sum } from "./figures.js";
+import { byId, bytes, duration, html, link, percent, searchAddress, update, whole, write } from "./page.js";
+
+export const STAGES = {
+  sequenced: "durable on a majority",
+  executed: "has its result",
+  anchored: "its state root is on the ledger",
+  published: "anyone can re-execute it",
+  final: "deeper than any rewrite",
+};
+
+const CAUSES = {
+  arguments: "arguments changed",
+  balance: "a balance moved",
+  predicate: "a limit was crossed",
+  record: "a record changed",
+};
+
+export function showHealth(tone, text) {
+  byId("health").className = `pill ${tone}`;
+  write("health", text);
+}
+
+// A tone, and the one thing that an operator most needs to know.
+export function health({ nodes, halted }) {
+  const count = (role, test) => nodes.filter((node) => node.role === role && test(node)).length;
+  const [down, behind] = [nodes.filter((node) => !node.up), nodes.filter((node) => node.up && !node.ready)];
+  const named = (some) => (some.length === 1 ? some[0].name : `${some.length} nodes`);
+  if (halted !== null) return ["red", `Halted: the challenge of batch ${halted} was upheld`];
+  if (count("sequencer", (node) => node.leader) === 0) {
+    const advice = count("sequencer", (node) => !node.up) > 0 ? ". Restart every sequencer" : "";
+    return ["red", `No majority: transactions are refused${advice}`];
+  }
+  if (count("resolver", (node) => node.ready) === 0) return ["red", "No resolver: transactions are refused"];
+  if (down.length > 0) return ["amber", `Serving, with ${named(down)} down`];
+  if (behind.length > 0) return ["amber", `Serving, with ${named(behind)} catching up`];
+  return ["teal", `All ${nodes.length} nodes healthy`];
+}
+
+export function showStages(status) {
+  const stage = ([name, meaning], place) => {
+    const behind = BigInt(status.sequenced) - BigInt(status[name]);
+    const lag = place === 0 ? "" : behind === 0n ? "level" : `${whole(behind)} behind`;
+    const heading = html("h3", {}, name, html("small", {}, lag));
+    const number = html("b", { id: `stage-${name}` }, whole(status[name]));
+    return html("li", {}, heading, number, html("span", { class: "quiet" }, meaning));
+  };
+  update(byId("stages"), Object.entries(STAGES).map(stage));
+  write("backlog", `${bytes(status.backlog_bytes)} of ${bytes(status.backlog_budget_bytes)}`);
+  const seconds = status.backlog_seconds;
+  write("drain", seconds === null ? "not known yet" : seconds === 0 ? "under 1 s" : duration(seconds * 1000));
+  write("rewrites", whole(status.rewrites));
+  if (status.batch) {
+    write("batch", whole(status.batch.number));
+    byId("batch").href = searchAddress(`batch ${status.batch.number}`);
+    write("root", status.batch.root);
+  }
+}
+
+const bar = (name, share, text) => html("li", {}, name, html("progress", { value: share }), html("b", {}, text));
+
+export function showReruns(span) {
+  const counted = (metric) => span.roleGrowth("resolver", metric);
+  const counts = Object.keys(CAUSES).map((cause) => counted(`reruns_${cause}_total`));
+  const transactions = counted("transactions_total");
+  write("rerun-share", transactions ? percent(sum(counts) / transactions) : "–");
+  write("upheld", whole(counted("traces_upheld_total")));
+  const cause = (name, place) => bar(html("span", {}, name), counts[place] / sum(counts) || 0, whole(counts[place]));
+  update(byId("causes"), Object.values(CAUSES).map(cause));
+}
+
+export function showHottest({ hottest, broker }) {
+  const account = ({ account, share_bps }) =>
+    bar(link(`account ${account}`), share_bps / hottest[0].share_bps, percent(share_bps / 10_000));
+  const excuse = broker === 0 ? "Waiting for more traffic." : "Only the venue sees these.";
+  update(byId("hottest"), hottest.length ? hottest.map(account) : [html("li", { class: "quiet note" }, excuse)]);
+}

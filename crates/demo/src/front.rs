@@ -1,0 +1,151 @@
+//! The address at which the demo shows the console.
+//!
+//! It passes every request on to a gateway that is alive, so the console outlives any one of them. It marks
+//! the answers with the header `keelhaul-demo`, by which the console knows that it may also call
+//! `POST /demo/nodes/NAME/kill` and `/restart`. Those take the venue's key, and become [`Orders`].
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use anyhow::Context;
+use axum::{
+    Json, Router,
+    body::Bytes,
+    extract::{Path, State},
+    http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header::AUTHORIZATION},
+    response::{IntoResponse, Response},
+    routing::post,
+};
+use keelhaul_clearing::BrokerId;
+use keelhaul_manifest::Manifest;
+use keelhaul_node::LocalCluster;
+use keelhaul_protocol::{
+    NodeId,
+    api::{Code, Failure},
+};
+use serde::Deserialize;
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, oneshot},
+};
+
+/// A gateway answers within 5 s.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(6);
+/// More clicks than anybody makes while one is carried out.
+const ORDERS_MAX: usize = 64;
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Action {
+    Kill,
+    Restart,
+}
+
+struct Order {
+    action: Action,
+    node: NodeId,
+    done: oneshot::Sender<anyhow::Result<()>>,
+}
+
+/// What the console has asked to be done to nodes.
+pub struct Orders(mpsc::Receiver<Order>);
+
+impl Orders {
+    /// Carries out those that wait.
+    pub fn carry_out(&mut self, cluster: &mut LocalCluster) {
+        while let Ok(Order { action, node, done }) = self.0.try_recv() {
+            _ = done.send(match action {
+                Action::Kill => cluster.kill(node),
+                Action::Restart => cluster.restart(node),
+            });
+        }
+    }
+}
+
+struct Front {
+    manifest: Manifest,
+    /// The hash of the venue's whole `Authorization` header. Hashes are compared in constant time.
+    venue: blake3::Hash,
+    http: reqwest::Client,
+    /// The gateway to try first.
+    preferred: AtomicUsize,
+    orders: mpsc::Sender<Order>,
+}
+
+/// Serves a cluster's front, in the background of the current tokio runtime.
+pub fn front(listener: TcpListener, manifest: Manifest) -> anyhow::Result<Orders> {
+    let key = manifest.keys.get(&BrokerId::VENUE.0).context("the cluster has no key of the venue")?;
+    let venue = blake3::hash(format!("Bearer {key}").as_bytes());
+    let mut http = reqwest::Client::builder().no_proxy().timeout(ANSWER_TIME_MAX);
+    if let Some(authority) = &manifest.ca {
+        http = http.add_root_certificate(reqwest::Certificate::from_pem(authority.as_bytes())?);
+    }
+    let (orders, taken) = mpsc::channel(ORDERS_MAX);
+    let front = Front { manifest, venue, http: http.build()?, preferred: 0.into(), orders };
+    let routes = Router::new().route("/demo/nodes/{name}/{action}", post(order)).fallback(pass_on);
+    tokio::spawn(axum::serve(listener, routes.with_state(Arc::new(front))).into_future());
+    Ok(Orders(taken))
+}
+
+async fn order(
+    State(front): State<Arc<Front>>,
+    Path((node, action)): Path<(NodeId, Action)>,
+    headers: HeaderMap,
+) -> Response {
+    if headers.get(AUTHORIZATION).is_none_or(|shown| blake3::hash(shown.as_bytes()) != front.venue) {
+        return refuse(Code::Forbidden.because("only the venue may do this"));
+    }
+    if !front.manifest.nodes.iter().any(|known| known.name == node.to_string()) {
+        return refuse(Code::NotFound.because(format_args!("there is no {node}")));
+    }
+    let (done, outcome) = oneshot::channel();
+    _ = front.orders.try_send(Order { action, node, done });
+    match outcome.await {
+        Ok(Ok(())) => Json(serde_json::json!({})).into_response(),
+        Ok(Err(error)) => refuse(Code::Unavailable.because(format_args!("{error:#}"))),
+        Err(_) => refuse(Code::Unavailable.because("the demo is busy, or stopping")),
+    }
+}
+
+async fn pass_on(
+    State(front): State<Arc<Front>>,
+    method: Method,
+    uri: Uri,
+    mut headers: HeaderMap,
+    body: Bytes,
+) -> Response {
+    let path = uri.path_and_query().map(|path| path.as_str()).filter(|path| path.starts_with('/'));
+    let headers = HeaderMap::from_iter(headers.remove(AUTHORIZATION).map(|key| (AUTHORIZATION, key)));
+    let (gateways, first) = (&front.manifest.gateways, front.preferred.load(Ordering::Relaxed));
+    for place in (first..).take(gateways.len()).map(|place| place % gateways.len()) {
+        let request =
+            front.http.request(method.clone(), format!("{}{}", gateways[place], path.unwrap_or("/")));
+        let error = match relay(request.headers(headers.clone()).body(body.clone())).await {
+            Ok(answer) => return answer,
+            Err(error) => error,
+        };
+        front.preferred.store(place + 1, Ordering::Relaxed);
+        // What may have arrived is repeated only if it changes nothing.
+        if !error.is_connect() && !method.is_safe() {
+            return refuse(Code::OutcomeUnknown.because("the gateway did not answer"));
+        }
+    }
+    refuse(Code::Unavailable.because("no gateway is running"))
+}
+
+async fn relay(request: reqwest::RequestBuilder) -> reqwest::Result<Response> {
+    let answer = request.send().await?;
+    let (status, mut headers) = (answer.status(), answer.headers().clone());
+    headers.insert("keelhaul-demo", HeaderValue::from_static("true"));
+    Ok((status, headers, answer.bytes().await?).into_response())
+}
+
+fn refuse(Failure { code, message, .. }: Failure) -> Response {
+    let status = StatusCode::from_u16(code.http_status()).expect("every code has a valid status");
+    (status, Json(serde_json::json!({"error": {"code": code.name(), "message": message}}))).into_response()
+}

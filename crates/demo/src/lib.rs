@@ -1,0 +1,10 @@
+//! What `keelhaul demo` adds to a local cluster: [`trade`], which is its traffic, and a [`front`] for the
+//! console.
+//!
+//! No node has any way to kill another. That power stays with the demo's own process, which started them.
+
+mod front;
+mod traffic;
+
+pub use front::{Orders, front};
+pub use traffic::{careless_rule, trade};
