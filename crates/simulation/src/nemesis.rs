@@ -1,0 +1,223 @@
+//! Deals faults, and keeps them inside the fault model.
+//!
+//! A fault is a script of acts. While an act lasts its *conditions* hold, whatever other faults overlap it,
+//! and any node that no condition keeps down is started again. Anything may be down at once. The one limit
+//! is on forgetting: of the sequencers, of the archives and of the ledger's replicas, only a minority may
+//! have a disk that lost something, until it has caught up.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use keelhaul_history::{FaultKind, Incident};
+use keelhaul_protocol::{NodeId, Role, Time};
+use keelhaul_simulator::Weather;
+use keelhaul_storage::Disk;
+use rand::{Rng, seq::IndexedRandom};
+
+use crate::{Dice, cluster::Cluster, repertoire::Playwright};
+
+/// How often nodes that stopped by themselves are started again.
+const REVIEW_PERIOD: Duration = Duration::from_millis(100);
+
+/// Holds while an act lasts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Condition {
+    Down(NodeId),
+    Paused(NodeId),
+    /// Each of its turns takes this long.
+    Slow(NodeId, Duration),
+    /// From the first to the second.
+    Cut(NodeId, NodeId),
+    Weather(Weather),
+    SyncFails(NodeId),
+    Full(NodeId),
+}
+
+/// Happens as an act begins, after its conditions are set.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Deed {
+    /// The disk takes so many more changes.
+    Fuse(NodeId, u64),
+    LosePower(NodeId),
+    Wipe(NodeId),
+    BackUp(NodeId),
+    Restore(NodeId),
+    FlipBit(NodeId),
+    JumpClock(NodeId, Duration),
+    Join(NodeId),
+    Leave(NodeId),
+}
+
+pub(crate) struct Act {
+    pub lasts: Duration,
+    pub conditions: Vec<Condition>,
+    pub deeds: Vec<Deed>,
+}
+
+/// The disks that may lack something that they had synced.
+#[derive(Default)]
+pub(crate) struct Suspects {
+    /// When each has done its forgetting, and for an archive the entry that it must then reach.
+    forgetful: BTreeMap<NodeId, (Time, Option<u64>)>,
+    /// Nothing tells when a flipped bit has been found, so these stay suspect.
+    flipped: BTreeSet<NodeId>,
+}
+
+impl Suspects {
+    pub fn has_room_for(&self, node: NodeId, cluster: &Cluster) -> bool {
+        let is_suspect =
+            |id: &&NodeId| **id == node || self.forgetful.contains_key(id) || self.flipped.contains(id);
+        let replicas = cluster.of(node.role);
+        replicas.iter().filter(is_suspect).count() <= replicas.len() / 2
+    }
+
+    fn note(&mut self, deed: Deed, ends: Time) {
+        match deed {
+            Deed::Wipe(id) | Deed::Restore(id) => {
+                let forgetting = self.forgetful.entry(id).or_default();
+                *forgetting = (forgetting.0.max(ends), None);
+            }
+            Deed::FlipBit(id) => _ = self.flipped.insert(id),
+            _ => {}
+        }
+    }
+
+    fn review(&mut self, cluster: &Cluster) {
+        let stored = |id| cluster.report(id).metric("stored_index");
+        self.forgetful.retain(|&id, (forgotten_at, goal)| {
+            let report = cluster.report(id);
+            if cluster.world.now() <= *forgotten_at || !report.ready {
+                return true;
+            }
+            if id.role != Role::Archive {
+                return false;
+            }
+            // An archive that hears no peer thinks itself ready.
+            let archives = cluster.of(Role::Archive);
+            if archives.iter().all(|&archive| cluster.world.is_up(archive)) {
+                *goal = goal.or(archives.into_iter().map(stored).max());
+            }
+            report.metric("files_lacking") > 0
+                || goal.is_none_or(|goal| report.metric("durable_index") < goal)
+        });
+    }
+}
+
+pub(crate) struct Nemesis {
+    dice: Dice,
+    /// When each running script's first act ends, and the acts from that one on.
+    scripts: Vec<(Time, VecDeque<Act>)>,
+    suspects: Suspects,
+    review_at: Time,
+    pub incidents: Vec<Incident>,
+}
+
+impl Nemesis {
+    pub fn new(dice: Dice) -> Self {
+        let (scripts, suspects, review_at, incidents) = Default::default();
+        Self { dice, scripts, suspects, review_at, incidents }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.scripts.is_empty()
+    }
+
+    /// Begins a fault that will last about so long, unless the fault model has no room for it.
+    pub fn deal(&mut self, kind: FaultKind, lasts: Duration, cluster: &mut Cluster) {
+        let playwright = Playwright { dice: &mut self.dice, cluster, suspects: &self.suspects, lasts };
+        let Some((nodes, acts)) = playwright.write(kind) else { return };
+        let began = cluster.world.now();
+        let ended = began + acts.iter().map(|act| act.lasts).sum();
+        // An act ends at the first step after its time, so the script may overrun a little.
+        let deeds = acts.iter().flat_map(|act| &act.deeds);
+        deeds.for_each(|&deed| self.suspects.note(deed, ended + REVIEW_PERIOD));
+        self.incidents.push(Incident { kind, nodes, began, ended });
+        let prologue = Act { lasts: Duration::ZERO, conditions: Vec::new(), deeds: Vec::new() };
+        self.scripts.push((began, [prologue].into_iter().chain(acts).collect()));
+    }
+
+    pub fn step(&mut self, cluster: &mut Cluster) {
+        let (now, mut deeds) = (cluster.world.now(), Vec::new());
+        for (ends, acts) in self.scripts.iter_mut().filter(|(ends, _)| *ends <= now) {
+            acts.pop_front();
+            if let Some(act) = acts.front() {
+                *ends = now + act.lasts;
+                deeds.extend(&act.deeds);
+            }
+            self.review_at = now;
+        }
+        if now >= self.review_at {
+            self.review_at = now + REVIEW_PERIOD;
+            self.scripts.retain(|(_, acts)| !acts.is_empty());
+            self.impose(cluster);
+            deeds.into_iter().for_each(|deed| self.commit(deed, cluster));
+            self.suspects.review(cluster);
+        }
+    }
+
+    /// Makes the cluster be as the running acts say, and otherwise well.
+    fn impose(&self, cluster: &mut Cluster) {
+        let conditions: Vec<_> = self.scripts.iter().flat_map(|(_, acts)| &acts[0].conditions).collect();
+        let holds = |condition| conditions.contains(&&condition);
+        cluster.world.heal();
+        cluster.world.set_weather(Weather::CALM);
+        for id in cluster.nodes() {
+            let disk = &cluster.drive(id).disk;
+            disk.fail_syncs(holds(Condition::SyncFails(id)));
+            disk.set_full(holds(Condition::Full(id)));
+            match (cluster.world.is_up(id), holds(Condition::Down(id))) {
+                (true, true) => cluster.kill(id),
+                (false, false) => cluster.start(id),
+                _ => {}
+            }
+            cluster.world.set_paused(id, holds(Condition::Paused(id)));
+            cluster.world.set_slow(id, None);
+        }
+        for &condition in conditions {
+            match condition {
+                Condition::Paused(id) => cluster.disturbed.push(id),
+                Condition::Slow(id, turn) => cluster.world.set_slow(id, Some(turn)),
+                Condition::Cut(from, to) => cluster.world.cut(from, to),
+                Condition::Weather(weather) => cluster.world.set_weather(weather),
+                Condition::Down(_) | Condition::SyncFails(_) | Condition::Full(_) => {}
+            }
+        }
+    }
+
+    fn commit(&mut self, deed: Deed, cluster: &mut Cluster) {
+        match deed {
+            Deed::Fuse(id, changes) => cluster.drive(id).set_fuse(changes),
+            Deed::LosePower(id) => {
+                cluster.drive(id).disk.lose_power(self.dice.random());
+                cluster.drive(id).set_fuse(u64::MAX);
+            }
+            Deed::Wipe(id) => cluster.drive(id).disk.wipe(),
+            Deed::BackUp(id) => cluster.drive(id).backup = cluster.drive(id).disk.snapshot(),
+            Deed::Restore(id) => {
+                let drive = cluster.drive(id);
+                drive.disk.restore(&drive.backup);
+            }
+            Deed::FlipBit(id) => flip_bit(id, &mut self.dice, cluster),
+            Deed::JumpClock(id, by) => cluster.world.jump_clock(id, by),
+            Deed::Join(id) | Deed::Leave(id) => {
+                let nodes = &mut cluster.shape.topology.nodes;
+                nodes.retain(|&node| node != id);
+                nodes.extend(matches!(deed, Deed::Join(_)).then_some(id));
+                nodes.sort_unstable();
+                cluster.world.reconfigure(&cluster.shape.topology);
+                cluster.kill(id);
+            }
+        }
+    }
+}
+
+/// Every file is as likely as any other, or the small ones that say what the rest mean would never be hit.
+fn flip_bit(id: NodeId, dice: &mut Dice, cluster: &mut Cluster) {
+    let disk = &mut cluster.drive(id).disk;
+    if let Some(name) = disk.list().unwrap_or_default().choose(dice) {
+        let bits = 8 * disk.length(name).unwrap_or_default();
+        disk.flip_bit_in(name, dice.random_range(0..=bits));
+    }
+}

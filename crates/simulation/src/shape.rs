@@ -1,0 +1,137 @@
+//! What a seed makes of the cluster and its traffic.
+//!
+//! Every size is far below its default, so that seconds of simulation see what hours of service would:
+//! checkpoints, pruning, reads from old files, the brake on the backlog.
+
+use std::{fmt, time::Duration};
+
+use keelhaul_clearing::{AccountId, Transaction};
+use keelhaul_protocol::{NodeId, Role, Topology};
+use keelhaul_workload::{Params, Workload, conflict};
+use rand::{Rng, seq::IndexedRandom};
+
+use crate::Dice;
+
+/// The high-conflict traffic repeats after this many transactions.
+const CONFLICT_TRANSACTIONS: usize = 6_000;
+/// Its set-up is no longer than this.
+const CONFLICT_SETUP_TRANSACTIONS: usize = 200;
+const WORKLOAD_ACCOUNTS: u32 = 200;
+
+pub(crate) struct Shape {
+    pub topology: Topology,
+    pub gateway: keelhaul_gateway::Settings,
+    pub sequencer: keelhaul_sequencer::Settings,
+    pub resolver: keelhaul_execution::Settings,
+    pub archive: keelhaul_archive::Settings,
+    pub ledger: keelhaul_base_ledger::Settings,
+    pub poster_segment_bytes: u64,
+    /// A workload's name, or `conflict`.
+    pub traffic: &'static str,
+    /// The mean time between two requests.
+    pub request_gap: Duration,
+    /// Whether the largest requests come too, so that batches outgrow the ledger's entries.
+    pub has_floods: bool,
+}
+
+/// Transactions to send, and accounts to read.
+pub(crate) struct Traffic {
+    pub setup: Vec<Transaction>,
+    pub endless: Box<dyn Iterator<Item = Transaction>>,
+    pub accounts: Vec<AccountId>,
+}
+
+pub(crate) fn pick<T: Copy>(dice: &mut Dice, choices: &[T]) -> T {
+    *choices.choose(dice).expect("there is something to choose from")
+}
+
+impl Shape {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let has_floods = dice.random_ratio(1, 40);
+        let workloads = ["conflict", "conflict", "conflict", "conflict", "close", "storm", "chain"];
+        Self {
+            topology: topology(dice),
+            gateway: keelhaul_gateway::Settings {
+                backlog_budget_bytes: pick(dice, &[20 << 10, 1 << 30, 1 << 30]),
+                queue_delay_ms: pick(dice, &[10, 90]),
+                ..Default::default()
+            },
+            sequencer: keelhaul_sequencer::Settings {
+                segment_bytes: pick(dice, &[2 << 10, 16 << 10, 4 << 20]),
+                recent_bytes_max: pick(dice, &[1 << 10, 64 << 10]),
+                scrub_ms: 100,
+                ..Default::default()
+            },
+            resolver: keelhaul_execution::Settings {
+                speculation_cost_min: pick(dice, &[0, 0, 0, 2_000]),
+                chunk_cost_min: pick(dice, &[1_000, 100_000, 10_000_000]),
+                shelf_bytes: pick(dice, &[0, 16 << 10, 32 << 20]),
+                ..Default::default()
+            },
+            archive: archive(dice),
+            ledger: keelhaul_base_ledger::Settings {
+                rewrite_one_in: pick(dice, &[0, 6, 15]),
+                rewrite_seed: dice.random(),
+            },
+            poster_segment_bytes: pick(dice, &[4 << 10, 16 << 10, 1 << 30]),
+            traffic: if has_floods { "plain" } else { pick(dice, &workloads) },
+            request_gap: Duration::from_millis(pick(dice, &[5, 10, 10, 20, 100])),
+            has_floods,
+        }
+    }
+
+    /// How long the archives must keep results, whatever their clocks do.
+    pub fn results_kept(&self) -> Duration {
+        self.topology.batch_period() * self.archive.history_batches.saturating_sub(1) as u32 / 2
+    }
+
+    pub fn traffic(&self, seed: u64) -> Traffic {
+        if self.traffic == "conflict" {
+            let mut setup = conflict::random(seed, CONFLICT_TRANSACTIONS);
+            let endless = Box::new(setup.split_off(CONFLICT_SETUP_TRANSACTIONS).into_iter().cycle());
+            return Traffic { setup, endless, accounts: conflict::accounts().collect() };
+        }
+        let params = Params { param: Some(5), ..Params::named(self.traffic, WORKLOAD_ACCOUNTS, seed) };
+        let workload = Workload::new(params);
+        let accounts = AccountId(0).range(WORKLOAD_ACCOUNTS).collect();
+        Traffic { setup: workload.setup().collect(), endless: Box::new(workload.traffic()), accounts }
+    }
+}
+
+fn topology(dice: &mut Dice) -> Topology {
+    let executors =
+        if dice.random_ratio(1, 40) { pick(dice, &[16, 64]) } else { dice.random_range(1..=6u16) };
+    let shards = (executors / dice.random_range(1..=3)).max(1);
+    let (gateways, sequencers) = (dice.random_range(2..=3), pick(dice, &[3, 5]));
+    let counts = [gateways, sequencers, 2, executors, 3, 2, 3, 1];
+    let nodes = Role::ALL.into_iter().zip(counts);
+    Topology {
+        nodes: nodes.flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index })).collect(),
+        shards: 1 << shards.ilog2(),
+        slot: Duration::from_millis(pick(dice, &[300, 600, 1_200])),
+    }
+}
+
+fn archive(dice: &mut Dice) -> keelhaul_archive::Settings {
+    let keeping = keelhaul_archive::Settings {
+        checkpoint_grace_ms: pick(dice, &[100, 500]),
+        compaction_bytes: pick(dice, &[4 << 10, 512 << 20]),
+        ..keelhaul_archive::Settings::small()
+    };
+    let pruning =
+        keelhaul_archive::Settings { history_bytes: 0, history_ms: 0, history_batches: 0, ..keeping };
+    pick(dice, &[keeping, pruning])
+}
+
+impl fmt::Display for Shape {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [gateways, sequencers, executors] =
+            [Role::Gateway, Role::Sequencer, Role::Executor].map(|role| self.topology.of(role).count());
+        let Self { traffic, request_gap, topology: Topology { shards, slot, .. }, .. } = self;
+        write!(
+            formatter,
+            "{gateways} gateways, {sequencers} sequencers, {executors} executors on {shards} shards, \
+             slots of {slot:?}, `{traffic}` traffic every {request_gap:?}"
+        )
+    }
+}
