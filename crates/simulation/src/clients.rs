@@ -83,8 +83,7 @@ impl Clients {
 
     /// Whether every stream is known to be applied to its end, and nothing is in flight.
     pub fn are_settled(&self) -> bool {
-        self.streams.iter().all(Stream::is_settled)
-            && self.pending.is_empty()
+        self.streams.iter().all(Stream::is_settled) && self.pending.is_empty()
     }
 
     /// Sends a submit or a read.

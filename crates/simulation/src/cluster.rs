@@ -154,11 +154,11 @@ impl Cluster {
         self.connections.values().flat_map(|it| std::mem::take(&mut it.borrow_mut().replies)).collect()
     }
 
-    /// Asks a replica of the ledger as the public would. The answer may come later, or never.
-    pub fn ask_ledger(&mut self, replica: NodeId, request: Request) -> Receiver<Answer> {
+    /// Asks a replica of the ledger. The answer may come later, or never.
+    pub fn ask_ledger(&mut self, replica: NodeId, author: Author, request: Request) -> Receiver<Answer> {
         let (sender, answer) = mpsc::sync_channel(1);
         let deliver = move |answer| drop(sender.send(answer));
-        self.world.call(replica, |ledger: &mut Ledger, io| ledger.ask(Author::Public, request, deliver, io));
+        self.world.call(replica, |ledger: &mut Ledger, io| ledger.ask(author, request, deliver, io));
         answer
     }
 

@@ -9,7 +9,7 @@ use keelhaul_history::{Check, Violation};
 use keelhaul_protocol::{
     Role,
     archive::{Looked, Lookup},
-    ledger::{Answer, Request},
+    ledger::{Answer, Author, Request},
 };
 
 use crate::{cluster::Cluster, door::Ticket};
@@ -71,7 +71,8 @@ impl Cluster {
 
 impl Source for Cluster {
     fn ask(&mut self, request: Request) -> Result<Answer, Error> {
-        let (receiver, mut answer) = (self.ask_ledger(self.of(Role::Ledger)[0], request), None);
+        let (receiver, mut answer) =
+            (self.ask_ledger(self.of(Role::Ledger)[0], Author::Public, request), None);
         _ = self.world.run_until(PATIENCE, |_| {
             answer = receiver.try_recv().ok();
             answer.is_some()

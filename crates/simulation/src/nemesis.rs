@@ -11,7 +11,10 @@ use std::{
 };
 
 use keelhaul_history::{FaultKind, Incident};
-use keelhaul_protocol::{NodeId, Role, Time};
+use keelhaul_protocol::{
+    NodeId, Role, Time,
+    ledger::{Author, Request, Rewrite},
+};
 use keelhaul_simulator::Weather;
 use keelhaul_storage::Disk;
 use rand::{Rng, seq::IndexedRandom};
@@ -46,6 +49,7 @@ pub(crate) enum Deed {
     Restore(NodeId),
     FlipBit(NodeId),
     JumpClock(NodeId, Duration),
+    Rewrite(NodeId, Rewrite),
     Join(NodeId),
     Leave(NodeId),
 }
@@ -201,6 +205,9 @@ impl Nemesis {
             }
             Deed::FlipBit(id) => flip_bit(id, &mut self.dice, cluster),
             Deed::JumpClock(id, by) => cluster.world.jump_clock(id, by),
+            Deed::Rewrite(id, rewrite) => {
+                drop(cluster.ask_ledger(id, Author::Venue, Request::Rewrite(rewrite)))
+            }
             Deed::Join(id) | Deed::Leave(id) => {
                 let nodes = &mut cluster.shape.topology.nodes;
                 nodes.retain(|&node| node != id);

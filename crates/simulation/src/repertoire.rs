@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_history::FaultKind;
-use keelhaul_protocol::{NodeId, Role};
+use keelhaul_protocol::{NodeId, Role, ledger::Rewrite};
 use keelhaul_simulator::Weather;
 use rand::{
     Rng,
@@ -61,6 +61,8 @@ impl Playwright<'_> {
                 let by = Duration::from_millis(pick(self.dice, &[150, 2_000, 60_000, 86_400_000]));
                 self.do_once(node, vec![Deed::JumpClock(node, by)])
             }
+            FaultKind::Rewrite => self.rewrite(),
+            FaultKind::RollingRestart => self.restart_in_turn(),
             FaultKind::AddExecutor | FaultKind::RemoveExecutor => self.change_executors(kind),
         }
     }
@@ -193,6 +195,20 @@ impl Playwright<'_> {
     fn failed_sync(&mut self, node: NodeId) -> Option<Script> {
         let reboot = act(self.milliseconds(1, 20), [Condition::Down(node)], [Deed::LosePower(node)]);
         Some((vec![node], vec![act(self.lasts, [Condition::SyncFails(node)], []), reboot]))
+    }
+
+    fn rewrite(&mut self) -> Option<Script> {
+        let rewrite = Rewrite { depth: self.dice.random_range(1..=2), replace: self.dice.random() };
+        let replica = self.one_of(&[Role::Ledger]);
+        self.do_once(replica, vec![Deed::Rewrite(replica, rewrite)])
+    }
+
+    /// An operator in a hurry, who does not wait for one node to be ready before stopping the next.
+    fn restart_in_turn(&self) -> Option<Script> {
+        let nodes = self.cluster.nodes();
+        let pause = self.lasts / nodes.len() as u32;
+        let restart = |&id| [act(Duration::ZERO, [Condition::Down(id)], []), act(pause, [], [])];
+        Some((Vec::new(), nodes.iter().flat_map(restart).collect()))
     }
 
     fn change_executors(&mut self, kind: FaultKind) -> Option<Script> {

@@ -8,7 +8,11 @@ use std::{cell::RefCell, ops::Range, panic, rc::Rc, time::Duration};
 use keelhaul_clearing::Seq;
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_history::{Check, Failed, FaultKind, Violation};
-use keelhaul_protocol::{Role, ledger::Request, settle::BatchNumber};
+use keelhaul_protocol::{
+    Role,
+    ledger::{Author, Request},
+    settle::BatchNumber,
+};
 use keelhaul_settlement::Notice;
 use keelhaul_simulator::World;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
@@ -129,7 +133,7 @@ impl Run {
             FaultKind::LostMajority => Expectation::ReadsWithoutMajority,
             FaultKind::LostRole if incident.nodes[0].role > Role::Resolver => Expectation::Reads(Vec::new()),
             FaultKind::LostRole | FaultKind::Partition | FaultKind::RoughNetwork => Expectation::None,
-            FaultKind::BareMajority | FaultKind::PowerLoss => Expectation::None,
+            FaultKind::BareMajority | FaultKind::PowerLoss | FaultKind::RollingRestart => Expectation::None,
             _ => Expectation::Reads(incident.nodes.clone()),
         });
         self.pass(incident.ended - incident.began)?;
@@ -167,7 +171,7 @@ impl Run {
     fn challenge(&mut self) {
         let body = Notice::Challenge(BatchNumber(self.dice.random_range(1..20))).encode();
         let replica = pick(&mut self.dice, &self.cluster.of(Role::Ledger));
-        self.cluster.ask_ledger(replica, Request::Post { body, stamp: 0 });
+        self.cluster.ask_ledger(replica, Author::Public, Request::Post { body, stamp: 0 });
     }
 
     fn heal(&mut self) -> Result<(), Violation> {

@@ -15,6 +15,7 @@ mod prove;
 mod reap;
 mod replay;
 mod rule;
+mod simulate;
 mod status;
 mod submit;
 mod trade;
@@ -48,6 +49,7 @@ pub enum Command {
     Prove(prove::Args),
     Bench(Box<bench::Args>),
     Chaos(Box<chaos::Args>),
+    Simulate(simulate::Args),
     Init(init::Args),
     Node(node::Args),
     Reap(reap::Args),
@@ -76,6 +78,7 @@ impl Command {
             Self::Prove(args) => conclude(prove::run(args)),
             Self::Bench(args) => conclude(bench::run(*args)),
             Self::Chaos(args) => conclude(chaos::run(*args)),
+            Self::Simulate(args) => conclude(simulate::run(args)),
             Self::Init(args) => conclude(init::run(args)),
             Self::Node(args) => conclude(node::run(args)),
             Self::Reap(args) => conclude(reap::run(args)),
