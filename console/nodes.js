@@ -45,7 +45,7 @@ function makeGroup(role, nodes) {
 
 function showTile({ name, up, ready, leader, metrics }, share, shareMax, span) {
   const tile = byId(name);
-  const [tone, state] = !up ? ["red", "down"] : ready ? ["teal", "healthy"] : ["amber", "catching up"];
+  const [tone, state] = !up ? ["red", "down"] : ready ? ["teal", "healthy"] : ["amber", "not ready"];
   const load = `${percent(span.rate(name, "cpu_us_total") / 1e6)} of a core`;
   const details = () => [load, bytes(metrics.memory_resident_bytes ?? 0), `up ${duration(metrics.uptime_ms ?? 0)}`];
   tile.className = tone;

@@ -18,6 +18,9 @@ const CAUSES = {
   record: "a record changed",
 };
 
+// Beside a leader of the sequencers, the venue needs one of each of these.
+const VITAL_ROLES = ["resolver", "gateway", "archive"];
+
 export function showHealth(tone, text) {
   byId("health").className = `pill ${tone}`;
   write("health", text);
@@ -33,7 +36,8 @@ export function health({ nodes, halted }) {
     const advice = count("sequencer", (node) => !node.up) > 0 ? ". Restart every sequencer" : "";
     return ["red", `No majority: transactions are refused${advice}`];
   }
-  if (count("resolver", (node) => node.ready) === 0) return ["red", "No resolver: transactions are refused"];
+  const missing = VITAL_ROLES.find((role) => count(role, (node) => node.ready) === 0);
+  if (missing) return ["red", `No ${missing} is ready`];
   if (down.length > 0) return ["amber", `Serving, with ${named(down)} down`];
   if (behind.length > 0) return ["amber", `Serving, with ${named(behind)} catching up`];
   return ["teal", `All ${nodes.length} nodes healthy`];

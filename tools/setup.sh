@@ -5,15 +5,19 @@ export PATH="$PATH:$HOME/.cargo/bin"
 
 has() { command -v "$1" >/dev/null; }
 
-# need COMMAND PACKAGE: installs a Debian package unless the command is there.
-need() {
-    has "$1" && return
-    has apt-get || { echo "Keelhaul needs $1. Install it, and try again." >&2; exit 1; }
+# install_package PACKAGE: installs a Debian package, or fails.
+install_package() {
+    has apt-get || return
     local as_root=()
     [ "$(id -u)" = 0 ] || as_root=(sudo)
-    echo "Installing $2" >&2
-    "${as_root[@]}" apt-get update -qq
-    "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "$2"
+    echo "Installing $1" >&2
+    "${as_root[@]}" apt-get update -qq &&
+        "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "$1"
+}
+
+# need COMMAND PACKAGE: installs the package unless the command is there.
+need() {
+    has "$1" || install_package "$2" || { echo "Keelhaul needs $1. Install it, and try again." >&2; exit 1; }
 }
 
 rust_is_recent() {

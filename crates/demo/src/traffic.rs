@@ -1,4 +1,4 @@
-//! The demo's traffic, which swells and ebbs so that there is something to watch.
+//! The demo's traffic, which goes through the public client like any broker's.
 
 use std::{f64::consts::TAU, time::Duration};
 
@@ -9,14 +9,15 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 
 /// Every request costs each node some work, whatever its size, and a laptop runs all of them.
 const REQUEST_PERIOD: Duration = Duration::from_millis(40);
-/// Waves in the rate: each one's period in seconds, and its height as a share of the mean.
-const SWELLS: [(f64, f64); 2] = [(47.0, 0.2), (13.0, 0.07)];
+/// Waves in the rate: each one's period in seconds, and its height as a share of the mean. They are low,
+/// so that nobody takes one for the effect of a kill.
+const SWELLS: [(f64, f64); 2] = [(19.0, 0.04), (7.0, 0.03)];
 
 /// One bond in this many gets the careless rule.
-const CARELESS_ONE_IN: u32 = 40;
+const CARELESS_ONE_IN: u32 = 10;
 
-/// Gives a few of a venue's bonds a rule that reads the market maker's exact balance. That is stale more
-/// often than not, so the console has some re-runs to show.
+/// Gives a few of a venue's bonds a rule that reads the market maker's exact balance. That is sometimes stale,
+/// so the console has some re-runs to show.
 pub fn careless_rule(venue: &Params) -> Packed<Transaction> {
     let params = Params { param: Some(venue.param()), ..Params::named("storm", venue.accounts, venue.seed) };
     let is_wanted = |transaction: &Transaction| match transaction.operation {

@@ -1,0 +1,48 @@
+"""The brokers' transactions. Any other, such as the venue's, is a dict in the form of docs/transactions.md."""
+
+from collections.abc import Mapping
+from typing import Any
+
+Transaction = Mapping[str, Any]
+
+
+def transfer(giver: int, taker: int, *, asset: int, amount: int) -> Transaction:
+    """Moves an amount of any asset."""
+    return {"op": "transfer", "from": giver, "to": taker, "asset": asset, "amount": amount}
+
+
+def sweep(giver: int, taker: int, *, asset: int, keep: int = 0) -> Transaction:
+    """Moves all that the giver holds above `keep`."""
+    return {"op": "sweep", "from": giver, "to": taker, "asset": asset, "keep": keep}
+
+
+def trade(*, buyer: int, seller: int, asset: int, quantity: int, price: int) -> Transaction:
+    """Delivers a bond or fund against payment. The price is cash for 1,000,000 units."""
+    return {
+        "op": "trade",
+        "buyer": buyer,
+        "seller": seller,
+        "asset": asset,
+        "quantity": quantity,
+        "price": price,
+    }
+
+
+def subscribe(account: int, *, asset: int, cash_amount: int) -> Transaction:
+    """Buys units of a fund from its issuer."""
+    return {"op": "subscribe", "account": account, "asset": asset, "cash_amount": cash_amount}
+
+
+def redeem(account: int, *, asset: int, units: int) -> Transaction:
+    """Sells units of a fund to its issuer."""
+    return {"op": "redeem", "account": account, "asset": asset, "units": units}
+
+
+def set_authority(account: int, *, broker: int, allowed: bool) -> Transaction:
+    """Lets another broker trade for an account, or takes that back."""
+    return {"op": "set_authority", "account": account, "broker": broker, "allowed": allowed}
+
+
+def atomic(*txs: Transaction) -> Transaction:
+    """Makes 2 to 16 movements take effect together, or not at all."""
+    return {"op": "atomic", "txs": list(txs)}

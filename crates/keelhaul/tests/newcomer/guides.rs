@@ -1,0 +1,108 @@
+//! The README and the guides, followed to the letter.
+//!
+//! In a `console` block, each line after `$ ` is run, and must print the lines below it, where `...` stands
+//! for anything. It must succeed, unless what it prints is an error. A `python` block is run too. Any other
+//! command is too long to run, or has blanks to fill in, so only its flags are checked.
+
+use std::{fs, path::Path, process::Command};
+
+use crate::{
+    PROGRAM, find_or_skip, repository,
+    terminal::{Demo, Terminal, fresh_clone},
+};
+
+/// The README has this said once, and the other guides rely on it.
+const EXTEND_PATH: &str = "export PATH=$PWD/target/release:$PATH";
+
+fn read(guide: &str) -> String {
+    fs::read_to_string(repository().join(guide)).unwrap()
+}
+
+/// Each fenced block's language and lines.
+fn blocks(text: &str) -> impl Iterator<Item = (&str, &str)> {
+    text.split("\n```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap())
+}
+
+/// A guide's command that stays in the foreground: the first line of its first `sh` block.
+fn server_command(guide: &str) -> String {
+    let text = read(guide);
+    blocks(&text).find(|&(language, _)| language == "sh").unwrap().1.lines().next().unwrap().to_owned()
+}
+
+fn matches(pattern: &str, text: &str) -> bool {
+    let Some((head, rest)) = pattern.split_once("...") else { return pattern == text };
+    let Some(text) = text.strip_prefix(head) else { return false };
+    (0..=text.len()).filter_map(|skipped| text.get(skipped..)).any(|tail| matches(rest, tail))
+}
+
+fn follow(guide: &str, clone: &Path) {
+    let (text, mut terminal, mut followed) = (read(guide), Terminal::open(clone), 0);
+    if !text.contains(EXTEND_PATH) {
+        terminal.succeed(EXTEND_PATH);
+    }
+    for (language, block) in blocks(&text) {
+        if language == "python" {
+            terminal.succeed(&format!("python - <<'END'\n{block}\nEND"));
+        } else if language == "console" {
+            for step in format!("\n{block}").split("\n$ ").skip(1) {
+                let (command, expected) = step.split_once('\n').unwrap_or((step, ""));
+                let (has_succeeded, printed) = terminal.run(command);
+                let is_right = matches(expected.trim_end(), printed.trim_end())
+                    && has_succeeded != expected.starts_with("keelhaul: ");
+                assert!(is_right, "{guide}: `{command}` printed\n{printed}\nand not\n{expected}");
+                followed += 1;
+            }
+        }
+    }
+    assert!(followed > 0, "{guide} has nothing to follow");
+}
+
+#[test]
+fn the_readme_and_the_guides_that_use_its_demo_work_as_written() {
+    let clone = fresh_clone();
+    let _demo = Demo::start(clone.path(), &server_command("README.md"));
+    follow("README.md", clone.path());
+    follow("docs/settlement.md", clone.path());
+    if find_or_skip(&["python3"], "the Python client's guide").is_some() {
+        follow("clients/python/README.md", clone.path());
+    }
+}
+
+#[test]
+fn the_guides_for_operators_work_as_written() {
+    let clone = fresh_clone();
+    let mut server = Terminal::open(clone.path());
+    server.succeed(EXTEND_PATH);
+    server.run_until(&server_command("docs/operations.md"), "Keelhaul is up");
+    follow("docs/operations.md", clone.path());
+    follow("docs/benchmarking.md", clone.path());
+}
+
+#[test]
+fn the_guide_for_issuers_works_as_written() {
+    follow("docs/writing-rules.md", fresh_clone().path());
+}
+
+#[test]
+fn every_command_and_flag_that_a_guide_shows_exists() {
+    let guides = fs::read_dir(repository().join("docs")).unwrap().map(|entry| entry.unwrap().path());
+    let guides = guides.chain([repository().join("README.md")]);
+    for guide in guides.filter(|path| path.extension().is_some_and(|extension| extension == "md")) {
+        let text = fs::read_to_string(&guide).unwrap();
+        let spans = text.lines().flat_map(|line| line.split(['`', '|', '&', '#']));
+        for span in spans.filter_map(|span| span.trim_start_matches([' ', '$']).strip_prefix("keelhaul ")) {
+            let words = span.split([' ', '[', ']', '(', ')', '=']);
+            let help = Command::new(PROGRAM).args(words.clone().next()).arg("--help").output().unwrap();
+            let help_text = String::from_utf8(help.stdout).unwrap();
+            let is_known = |flag| help_text.split([' ', ',', '\n']).any(|known| known == flag);
+            let is_right = help.status.success() && words.filter(|word| word.starts_with("--")).all(is_known);
+            assert!(is_right, "{}: there is no `keelhaul {span}`", guide.display());
+        }
+    }
+}
+
+#[test]
+fn dots_stand_for_anything_and_the_rest_must_be_exact() {
+    assert!(matches("Transaction ...: ok", "Transaction 7: ok") && matches("...", ""));
+    assert!(!matches("Transaction ...: ok", "Transaction 7: ok, but") && !matches("", "ok"));
+}
