@@ -7,16 +7,18 @@
 //! - A [`Resolver`] walks the log in order over the exact state. It applies the legs, which are guarded
 //!   deltas and so never conflict, and takes each rule's verdict from its trace if the trace's
 //!   *observations* still hold. If not, that is a *conflict*, and it *re-runs* that one rule on the spot.
+//! - While conflicts are costing it time, it *scouts* ahead and tells the executors what rules will read.
 //!
 //! Neither has a disk. Both start from an archive's checkpoint, and all that they hold can be recomputed.
 
 mod executor;
+mod habits;
 mod loader;
 mod pace;
 mod resolver;
 
 pub use executor::Executor;
-pub use resolver::{Resolver, Settings};
+pub use resolver::{Reruns, Resolver, Settings};
 
 use keelhaul_clearing::View;
 use keelhaul_protocol::speculate::{Cell, Key};

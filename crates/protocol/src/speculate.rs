@@ -29,11 +29,15 @@ pub struct Trace {
 /// Transactions for one executor to run ahead of their turn.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {
-    /// The first one's number, which names the chunk.
+    /// The first one's number.
     pub first: Seq,
+    /// 0, or the repair's number if these were sent before. With `first` it names the chunk.
+    pub repair: u32,
     /// The transactions, in order. Among and before them are the latest changes of prices, dates and
     /// rules, which the executor's own state may not show yet.
     pub transactions: Packed<(Seq, Transaction)>,
+    /// What the resolver expects keys to hold just before a transaction, in order. These need no fetch.
+    pub predictions: Packed<(Seq, Key, Cell)>,
     /// Whom to read each shard from.
     pub sources: Vec<NodeId>,
 }
@@ -75,7 +79,7 @@ pub enum SpeculateMessage {
     /// Work for an executor.
     Chunk(Chunk),
     /// A chunk's traces in order, how long they took to make, and how many transactions ran twice or more.
-    Traces { first: Seq, traces: Packed<Trace>, busy_us: u32, repeated: u32 },
+    Traces { first: Seq, repair: u32, traces: Packed<Trace>, busy_us: u32, repeated: u32 },
     /// Asks for the newest values that transaction `before` may see.
     Fetch { id: u64, before: Seq, keys: Packed<Key> },
     /// The values, in the order asked.

@@ -29,6 +29,12 @@ impl Known {
         self.balances.entry(key).or_insert(cell.map_or(Amount(0), |(_, amount)| amount));
     }
 
+    /// Takes the resolver's word over the chunk's own reckoning.
+    pub fn correct(&mut self, key: Key, cell: Cell) {
+        self.balances.remove(&key);
+        self.insert(key, cell);
+    }
+
     /// Forgets the chunk's changes to the catalog, before its transactions are gone through again.
     pub fn rewind(&mut self) {
         self.assets.clear();

@@ -12,9 +12,9 @@ use rustc_hash::FxHashSet;
 
 use super::{
     guess::{Guess, Known, Tracer},
-    habits::Habits,
     versions::Versions,
 };
+use crate::habits::Habits;
 
 /// A rule that follows one read to the next may miss every time. After this many it is left to the resolver.
 const PASSES_MAX: u8 = 4;
@@ -44,7 +44,9 @@ pub(super) struct Counts {
 
 pub(super) struct Job {
     resolver: NodeId,
-    first: Seq,
+    pub first: Seq,
+    repair: u32,
+    predictions: Vec<(Seq, Key, Cell)>,
     sources: Vec<NodeId>,
     expires: Time,
     /// What this pass has yet to run, last first.
@@ -73,6 +75,8 @@ impl Job {
         let mut job = Self {
             resolver,
             first: chunk.first,
+            repair: chunk.repair,
+            predictions: chunk.predictions.iter().collect(),
             sources: chunk.sources,
             expires: io.now() + JOB_LIFE,
             todo: Vec::new(),
@@ -89,6 +93,10 @@ impl Job {
         for movement in job.again.iter().flat_map(|(_, transaction)| transaction.movements()) {
             let rule = held.catalog().asset(movement.asset()).map_or(RuleId(0), |asset| asset.rule);
             shop.habits.predict(rule, movement, |key| _ = job.wanted.insert(key));
+        }
+        for &(_, key, cell) in &job.predictions {
+            job.wanted.remove(&key);
+            job.known.insert(key, cell);
         }
         job.begin_pass(held, shop, io);
         job
@@ -170,7 +178,8 @@ impl Job {
         }
         self.traces.sort_by_key(|trace| trace.seq);
         let (traces, busy_us) = (self.traces.iter().collect(), self.busy.as_micros() as u32);
-        let done = SpeculateMessage::Traces { first: self.first, traces, busy_us, repeated: self.repeated };
+        let (first, repair, repeated) = (self.first, self.repair, self.repeated);
+        let done = SpeculateMessage::Traces { first, repair, traces, busy_us, repeated };
         io.send(self.resolver, done.into());
         true
     }
@@ -179,6 +188,10 @@ impl Job {
         let movements = transaction.movements();
         if movements.is_empty() && seq <= held.head().seq {
             return;
+        }
+        let later = &self.predictions[self.predictions.partition_point(|&(it, ..)| it < seq)..];
+        for &(_, key, cell) in later.iter().take_while(|&&(it, ..)| it == seq) {
+            self.known.correct(key, cell);
         }
         let kept = self.traces.len();
         let mut guess = Guess::new(held.catalog(), &mut self.known);

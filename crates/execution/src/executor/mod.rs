@@ -2,7 +2,6 @@
 
 mod feed;
 mod guess;
-mod habits;
 mod job;
 mod notary;
 mod versions;
@@ -18,11 +17,13 @@ use keelhaul_rules::Runner;
 
 use self::{
     feed::Feed,
-    habits::Habits,
     job::{Counts, Job, Workshop},
     notary::Notary,
 };
-use crate::pace::{Every, Rotation};
+use crate::{
+    habits::Habits,
+    pace::{Every, Rotation},
+};
 
 /// Other executors' reads wait this long at most, or for one rule.
 const SPECULATION_SLICE: Duration = Duration::from_millis(1);
@@ -113,7 +114,8 @@ impl Executor {
         let now = io.now();
         self.jobs.retain(|job| !job.is_expired(now));
         let Some(held) = self.feed.versions() else { return Time::MAX };
-        if let Some(next) = self.jobs.iter().position(Job::is_runnable) {
+        let runnable = (0..self.jobs.len()).filter(|&place| self.jobs[place].is_runnable());
+        if let Some(next) = runnable.min_by_key(|&place| self.jobs[place].first) {
             io.flush();
             if self.jobs[next].run(SPECULATION_SLICE, held, &mut self.shop, io) {
                 self.jobs.remove(next);

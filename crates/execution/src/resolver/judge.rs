@@ -3,22 +3,23 @@
 //! A rule is a pure function of its arguments and of the answers to its questions. So if the exact state
 //! gives the same arguments and the same answers, running the rule would retrace the same steps.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use keelhaul_clearing::{Packed, RuleId, Rules, Seq, Transaction, View, answer};
-use keelhaul_protocol::speculate::Trace;
+use keelhaul_clearing::{AccountId, AssetId, Packed, RuleId, Rules, Seq, Transaction, View, answer};
+use keelhaul_protocol::speculate::{Key, Trace};
 use keelhaul_rules::{Arguments, Host, Question, Runner, Verdict};
 
 use super::{forecast::Forecast, hottest::Hottest};
+use crate::habits::Habits;
 
 /// Why a rule was run here.
 #[derive(Clone, Copy)]
-enum Cause {
+pub(super) enum Cause {
     /// It was too cheap to send away, or no executor came up with a trace.
     Unspeculated,
-    /// The quantity, the mark, the parameter or the rule itself was not what the executor saw.
+    /// The mark, the parameter or the rule itself was not what the executor saw.
     Arguments,
-    /// An exact read of a balance was stale.
+    /// An exact read of a balance was stale, be it the rule's or a sweep's.
     Balance,
     /// A predicate came out the other way.
     Predicate,
@@ -26,14 +27,41 @@ enum Cause {
     Record,
 }
 
+/// Running totals of the work done. Rules count by their cost.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Costs {
+    pub transactions: u64,
+    /// Rules whose traces held.
+    pub upheld: u64,
+    /// Rules that were re-run because of a stale balance.
+    pub stale: u64,
+}
+
+impl Costs {
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            transactions: self.transactions - earlier.transactions,
+            upheld: self.upheld - earlier.upheld,
+            stale: self.stale - earlier.stale,
+        }
+    }
+}
+
 pub(super) struct Judge {
     runner: Runner,
     /// In sequence order.
     traces: VecDeque<Trace>,
+    /// Traces that came in any order, where the scout can find them.
+    filed: BTreeMap<Seq, Vec<Trace>>,
     seq: Seq,
+    /// The stale balances that made this transaction's rules run again, by rule and asset.
+    lessons: Vec<(RuleId, i64, Key)>,
+    /// What rules have been seen to read stale.
+    pub habits: Habits,
     pub forecast: Forecast,
     pub hottest: Hottest,
-    transactions: u64,
+    pub costs: Costs,
+    cost_run: u64,
     upheld: u64,
     runs: [u64; 5],
 }
@@ -43,10 +71,14 @@ impl Judge {
         Self {
             runner: Runner::new(),
             traces: VecDeque::new(),
+            filed: BTreeMap::new(),
             seq: Seq(0),
+            lessons: Vec::new(),
+            habits: Habits::default(),
             forecast: Forecast::default(),
             hottest: Hottest::default(),
-            transactions: 0,
+            costs: Costs::default(),
+            cost_run: 0,
             upheld: 0,
             runs: [0; 5],
         }
@@ -57,19 +89,41 @@ impl Judge {
         self.traces.extend(traces.iter());
     }
 
+    /// Takes those of any chunk.
+    pub fn file(&mut self, traces: &Packed<Trace>) {
+        traces.iter().for_each(|trace| self.filed.entry(trace.seq).or_default().push(trace));
+    }
+
+    pub fn filed(&self, seq: Seq) -> &[Trace] {
+        self.filed.get(&seq).map_or(&[], Vec::as_slice)
+    }
+
     /// Forgets the traces and costs of an earlier turn of duty.
     pub fn forget(&mut self) {
         self.traces.clear();
+        self.filed.clear();
         self.forecast = Forecast::default();
     }
 
     /// Turns to the next transaction.
     pub fn begin(&mut self, seq: Seq, transaction: &Transaction) {
         self.seq = seq;
-        self.transactions += 1;
+        self.costs.transactions += 1;
         self.hottest.sample(seq, transaction);
         while let Some(trace) = self.traces.pop_front_if(|trace| trace.seq < seq) {
             self.forecast.observe(trace.rule, &trace.arguments, trace.cost);
+        }
+        while let Some(filed) = self.filed.first_entry().filter(|filed| *filed.key() <= seq) {
+            let traces = filed.remove().into_iter().filter(|trace| trace.seq == seq);
+            traces.for_each(|trace| self.traces.push_front(trace));
+        }
+    }
+
+    /// Learns from the conflicts of the transaction just executed.
+    pub fn end(&mut self, transaction: &Transaction) {
+        while let Some((rule, asset, key)) = self.lessons.pop() {
+            let movements = transaction.movements().iter().filter(|it| i64::from(it.asset().0) == asset);
+            movements.for_each(|movement| self.habits.learn(rule, movement, key));
         }
     }
 
@@ -80,12 +134,14 @@ impl Judge {
 
     /// Transactions executed, and the re-runs among their rules.
     pub fn executions(&self) -> u64 {
-        self.transactions + self.rules_run() - self.runs[Cause::Unspeculated as usize]
+        self.costs.transactions + self.rules_run() - self.runs[Cause::Unspeculated as usize]
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 7] {
+    pub fn metrics(&self) -> [(&'static str, u64); 9] {
         [
-            ("transactions_total", self.transactions),
+            ("transactions_total", self.costs.transactions),
+            ("rule_cost_upheld_total", self.costs.upheld),
+            ("rule_cost_in_place_total", self.cost_run),
             ("traces_upheld_total", self.upheld),
             ("rules_unspeculated_total", self.runs[Cause::Unspeculated as usize]),
             ("reruns_arguments_total", self.runs[Cause::Arguments as usize]),
@@ -95,30 +151,41 @@ impl Judge {
         ]
     }
 
-    fn recall(&self, rule: RuleId, arguments: &Arguments, view: &impl View) -> Result<Verdict, Cause> {
-        let mut cause = Cause::Unspeculated;
+    fn recall(&self, rule: RuleId, arguments: &Arguments, view: &impl View) -> Result<&Trace, Conflict> {
+        let mut found = (Cause::Unspeculated, None);
         for trace in self.traces.iter().take_while(|trace| trace.seq == self.seq) {
             match conflict(trace, rule, arguments, view) {
-                None => return Ok(trace.verdict),
-                Some(Cause::Arguments) if !matches!(cause, Cause::Unspeculated) => {}
-                Some(conflict) => cause = conflict,
+                None => return Ok(trace),
+                Some((Cause::Arguments, _)) if !matches!(found.0, Cause::Unspeculated) => {}
+                Some(conflict) => found = conflict,
             }
         }
-        Err(cause)
+        Err(found)
     }
 }
 
-/// The first thing in a trace that the exact state contradicts.
-fn conflict(trace: &Trace, rule: RuleId, arguments: &Arguments, view: &impl View) -> Option<Cause> {
-    if (trace.rule, &trace.arguments) != (rule, arguments) {
-        return Some(Cause::Arguments);
+/// A cause, with the account and asset if it was a stale balance.
+type Conflict = (Cause, Option<(i64, i64)>);
+
+/// The first thing in a trace that `view` contradicts.
+pub(super) fn conflict(
+    trace: &Trace,
+    rule: RuleId,
+    arguments: &Arguments,
+    view: &impl View,
+) -> Option<Conflict> {
+    if (trace.rule, Arguments { quantity: arguments.quantity, ..trace.arguments }) != (rule, *arguments) {
+        return Some((Cause::Arguments, None));
+    }
+    if trace.arguments.quantity != arguments.quantity {
+        return Some((Cause::Balance, Some((arguments.from, arguments.asset))));
     }
     let (question, _) =
         trace.observations.iter().find(|&&(question, seen)| answer(view, question) != seen)?;
-    Some(match question {
-        Question::Balance { .. } => Cause::Balance,
-        Question::Holds { .. } => Cause::Predicate,
-        _ => Cause::Record,
+    Some(match *question {
+        Question::Balance { account, asset } => (Cause::Balance, Some((account, asset))),
+        Question::Holds { account, asset, .. } => (Cause::Predicate, Some((account, asset))),
+        _ => (Cause::Record, None),
     })
 }
 
@@ -132,16 +199,23 @@ impl<V: View> Host for Exact<'_, V> {
 
 impl<V: View> Rules<V> for Judge {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
-        let cause = match self.recall(rule, arguments, view) {
-            Ok(verdict) => {
+        let (cause, stale) = match self.recall(rule, arguments, view) {
+            Ok(&Trace { verdict, cost, .. }) => {
+                self.costs.upheld += cost;
                 self.upheld += 1;
                 return verdict;
             }
-            Err(cause) => cause,
+            Err(conflict) => conflict,
         };
         let module = view.rule(rule).expect("an asset's rule is installed");
         let run = self.runner.run(rule.0, module, arguments, &mut Exact(view));
         self.runs[cause as usize] += 1;
+        self.cost_run += run.cost;
+        if let Some((account, asset)) = stale {
+            self.costs.stale += run.cost;
+            // An id out of range always reads as 0, and so is never stale.
+            self.lessons.push((rule, arguments.asset, (AccountId(account as u32), AssetId(asset as u32))));
+        }
         self.forecast.observe(rule, arguments, run.cost);
         run.verdict
     }

@@ -11,9 +11,12 @@ mod forecast;
 mod hottest;
 mod intake;
 mod judge;
+mod overlay;
 mod pipeline;
 mod roster;
+mod scout;
 mod shelf;
+mod tactic;
 mod turn;
 
 use std::time::Duration;
@@ -41,6 +44,16 @@ use self::{
 };
 use crate::{loader::Loader, pace::Rotation};
 
+/// Where rules run whose reads keep going stale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reruns {
+    /// On the resolver, one at a time.
+    Serial,
+    /// On the executors, with predicted reads, for as long as that pays.
+    Parallel,
+}
+
 /// How work is divided. Costs are in a rule's instructions, of which a core runs some 4,000 a microsecond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -51,6 +64,8 @@ pub struct Settings {
     pub chunk_cost_min: u64,
     /// Its size when they are all busy.
     pub chunk_cost_max: u64,
+    /// What is done about conflicts.
+    pub reruns: Reruns,
     /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind.
     pub shelf_bytes: usize,
 }
@@ -61,6 +76,7 @@ impl Default for Settings {
             speculation_cost_min: 2_000,
             chunk_cost_min: 10_000_000,
             chunk_cost_max: 90_000_000,
+            reruns: Reruns::Parallel,
             shelf_bytes: 32 << 20,
         }
     }
@@ -168,9 +184,9 @@ impl Resolver {
         let now = io.now();
         match message {
             SpeculateMessage::Standing(standing) => self.dispatcher.roster.hear(from, standing, now),
-            SpeculateMessage::Traces { first, traces, busy_us, repeated } => {
+            SpeculateMessage::Traces { first, repair, traces, busy_us, repeated } => {
                 let busy = Duration::from_micros(busy_us.into());
-                self.dispatcher.on_traces(from, first, traces, (busy, repeated), now);
+                self.dispatcher.on_traces(from, (first, repair), traces, (busy, repeated), now);
             }
             SpeculateMessage::Fetch { id, keys, .. } if self.is_loaded() => {
                 let cells = keys.iter().map(|key| crate::cell(&self.pipeline.state, key)).collect();

@@ -140,6 +140,7 @@ impl Pipeline {
             judge.begin(self.executed, &transaction);
             let mut view = Recording::new(&mut self.state, &mut self.writes);
             self.outcomes.push(&execute(&transaction, &mut view, judge));
+            judge.end(&transaction);
         }
         true
     }

@@ -1,5 +1,6 @@
 //! The parallel engine against the serial one.
 
+mod reruns;
 mod rig;
 
 use std::time::Duration;
@@ -13,7 +14,11 @@ use crate::rig::{Rig, node};
 
 /// A rig that has been through a workload's set-up.
 fn venue(params: Params, executors: u16) -> (Rig, Workload) {
-    let (mut rig, workload) = (Rig::new(params.seed, executors), Workload::new(params));
+    set_up(Rig::new(params.seed, executors), params)
+}
+
+fn set_up(mut rig: Rig, params: Params) -> (Rig, Workload) {
+    let workload = Workload::new(params);
     rig.send(workload.setup(), 200);
     rig.check();
     (rig, workload)
@@ -21,7 +26,7 @@ fn venue(params: Params, executors: u16) -> (Rig, Workload) {
 
 #[test]
 fn every_workload_gives_the_serial_results_and_root_on_any_number_of_executors() {
-    for (seed, name) in (1..).zip(["close", "heavy", "plain", "flat", "chain", "storm"]) {
+    for (seed, name) in (1..).zip(["close", "heavy", "plain", "flat", "chain", "storm", "storm-groups"]) {
         for (executors, weather) in [(1, Weather::CALM), (4, Weather::ROUGH), (64, Weather::CALM)] {
             let (mut rig, workload) = venue(Params::named(name, 2000, seed), executors);
             rig.world.set_weather(weather);

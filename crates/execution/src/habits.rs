@@ -1,7 +1,7 @@
 //! Guessing what a chunk will read, so that one exchange fetches it all.
 //!
-//! A movement names most of what it reads. What else its rule reads is learnt from misses, as a pattern
-//! such as "account 1, in the traded asset".
+//! A movement names most of what it reads. What else its rule reads is learnt from misses or conflicts,
+//! as a pattern such as "account 1, in the traded asset".
 
 use std::collections::VecDeque;
 
@@ -17,12 +17,12 @@ const RULES_MAX: usize = 4096;
 type Habit = (Option<AccountId>, Option<AssetId>);
 
 #[derive(Default)]
-pub(super) struct Habits {
+pub(crate) struct Habits {
     by_rule: FxHashMap<RuleId, VecDeque<Habit>>,
 }
 
 impl Habits {
-    /// Notes that `rule` read `key` during `movement`, and that it had not been fetched.
+    /// Notes that `rule` read `key` during `movement`, and that it had not been fetched or was stale.
     pub fn learn(&mut self, rule: RuleId, movement: &Movement, (account, asset): Key) {
         if self.by_rule.len() > RULES_MAX {
             self.by_rule.clear();

@@ -3,6 +3,8 @@
 //! Speculation is only ever an offer of help. An overdue chunk goes to a second executor, and if that is
 //! overdue too the resolver goes on without it, so no executor can hold up the log for long.
 
+mod repair;
+
 use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Operation, Packed, Packer, Seq, Transaction};
@@ -11,7 +13,14 @@ use keelhaul_protocol::{
     speculate::{Chunk, SpeculateMessage, Trace},
 };
 
-use super::{Settings, judge::Judge, pipeline::Pipeline, roster::Roster};
+use super::{
+    Settings,
+    judge::Judge,
+    pipeline::Pipeline,
+    roster::Roster,
+    scout::{self, Scout},
+    tactic::Tactic,
+};
 
 /// Transactions looked at in one turn.
 const CUT_SLICE: usize = 4096;
@@ -32,6 +41,8 @@ const SLACK_MAX: Duration = Duration::from_millis(300);
 struct Cut {
     first: Seq,
     last: Seq,
+    /// 0 unless it is a repair.
+    repair: u32,
     seqs: Vec<Seq>,
     cost: u64,
 }
@@ -54,12 +65,18 @@ pub(super) struct Dispatcher {
     /// The last transaction that was looked at.
     cursor: Seq,
     open: Cut,
+    /// The last transaction of the last chunk, repairs aside.
+    sent: Seq,
     sent_at: Time,
+    /// In the order of their first transactions.
     flights: VecDeque<Flight>,
     out: usize,
     news: VecDeque<(Seq, Transaction)>,
     /// A running mean of how much later than their work alone chunks come back.
     lateness: Duration,
+    tactic: Tactic,
+    /// There is one while scouting pays.
+    scout: Option<Scout>,
     counts: Counts,
 }
 
@@ -70,6 +87,8 @@ struct Counts {
     abandoned: u64,
     speculated: u64,
     speculated_again: u64,
+    repairs: u64,
+    repaired: u64,
 }
 
 impl Dispatcher {
@@ -80,11 +99,14 @@ impl Dispatcher {
             roster: Roster::new(shards),
             cursor: Seq(0),
             open: Cut::default(),
+            sent: Seq(0),
             sent_at: Time::ZERO,
             flights: VecDeque::new(),
             out: 0,
             news: VecDeque::new(),
             lateness: Duration::ZERO,
+            tactic: Tactic::default(),
+            scout: None,
             counts: Counts::default(),
         }
     }
@@ -92,6 +114,7 @@ impl Dispatcher {
     /// Forgets every chunk, and will go on from whatever is executed by then.
     pub fn forget(&mut self) {
         (self.cursor, self.open, self.out) = (Seq(0), Cut::default(), 0);
+        (self.sent, self.scout) = (Seq(0), None);
         self.flights.clear();
         self.news.clear();
         self.roster.forget_chunks();
@@ -101,6 +124,7 @@ impl Dispatcher {
     pub fn release(&mut self, executed: Seq, judge: &mut Judge) -> Seq {
         while let Some(flight) = self.flights.front() {
             match &flight.state {
+                FlightState::Back(traces) if flight.cut.repair > 0 => judge.file(traces),
                 FlightState::Back(traces) if flight.cut.first.0 <= executed.0 + 1 => judge.admit(traces),
                 _ => return Seq(flight.cut.first.0 - 1),
             }
@@ -121,10 +145,11 @@ impl Dispatcher {
         judge.forecast.catch_up(pipeline.executed());
         let now = io.now();
         let hedge_at = self.hedge(pipeline, now, io);
+        self.review_tactic(judge, now);
         let mut budget = CUT_SLICE;
         loop {
             let full = self.cut(pipeline, judge, &mut budget);
-            if budget == 0 && !full {
+            if !self.scout(pipeline, judge, io) || (budget == 0 && !full) {
                 return now;
             }
             if self.open.seqs.is_empty() {
@@ -138,6 +163,7 @@ impl Dispatcher {
                     let cut = std::mem::take(&mut self.open);
                     let state = self.send(executor, &cut, pipeline, io);
                     self.counts.speculated += cut.seqs.len() as u64;
+                    self.sent = cut.last;
                     self.flights.push_back(Flight { cut, state, hedged: false });
                     self.out += 1;
                 }
@@ -161,10 +187,8 @@ impl Dispatcher {
     /// Adds to the open chunk, and says whether it is full.
     fn cut(&mut self, pipeline: &mut Pipeline, judge: &mut Judge, budget: &mut usize) -> bool {
         let full_cost = self.chunk_cost();
-        while self.open.cost < full_cost
-            && *budget > 0
-            && self.cursor.0 < pipeline.executed().0 + LOOKAHEAD_MAX
-        {
+        let lookahead = if self.scout.is_some() { scout::RANGE_MAX } else { LOOKAHEAD_MAX };
+        while self.open.cost < full_cost && *budget > 0 && self.cursor.0 < pipeline.executed().0 + lookahead {
             let seq = Seq(self.cursor.0 + 1);
             if pipeline.transaction(seq).is_none() {
                 break;
@@ -201,15 +225,19 @@ impl Dispatcher {
         let seen = self.roster.head(executor);
         let unseen = self.news.range(self.news.partition_point(|(seq, _)| *seq <= seen)..);
         let mut news = unseen.take_while(|(seq, _)| *seq < cut.last).peekable();
-        let mut transactions = Packer::default();
+        let (mut transactions, mut predictions) = (Packer::default(), Packer::default());
         for &seq in &cut.seqs {
             while let Some(earlier) = news.next_if(|(news_seq, _)| *news_seq < seq) {
                 transactions.push(earlier);
             }
             transactions.push(&(seq, pipeline.unpacked(seq).clone()));
+            for &(key, cell) in self.scout.iter().flat_map(|scout| scout.predictions(seq)) {
+                predictions.push(&(seq, key, cell));
+            }
         }
         let sources = self.roster.sources(executor, self.id);
-        let chunk = Chunk { first: cut.first, transactions: transactions.take(), sources };
+        let (transactions, predictions) = (transactions.take(), predictions.take());
+        let chunk = Chunk { first: cut.first, repair: cut.repair, transactions, predictions, sources };
         io.send(executor, SpeculateMessage::Chunk(chunk).into());
         let now = io.now();
         let expected = self.roster.book(executor, cut.cost, now);
@@ -251,10 +279,14 @@ impl Dispatcher {
         self.lateness = (self.lateness * 31 + lateness.min(SLACK_MAX)) / 32;
     }
 
+    fn place(&self, name: (Seq, u32)) -> Result<usize, usize> {
+        self.flights.binary_search_by_key(&name, |flight| (flight.cut.first, flight.cut.repair))
+    }
+
     pub fn on_traces(
         &mut self,
         from: NodeId,
-        first: Seq,
+        (first, repair): (Seq, u32),
         traces: Packed<Trace>,
         work: (Duration, u32),
         now: Time,
@@ -262,7 +294,7 @@ impl Dispatcher {
         let (busy, repeated) = work;
         self.roster.pardon(from);
         self.counts.speculated_again += u64::from(repeated);
-        let Ok(place) = self.flights.binary_search_by_key(&first, |flight| flight.cut.first) else { return };
+        let Ok(place) = self.place((first, repair)) else { return };
         let flight = &mut self.flights[place];
         let cost = flight.cut.cost;
         if let FlightState::Out { executor, expected, .. } =
@@ -276,10 +308,10 @@ impl Dispatcher {
 
     /// Executions beyond one a transaction that happened on executors.
     pub fn speculated_again(&self) -> u64 {
-        self.counts.speculated_again
+        self.counts.speculated_again + self.counts.repaired
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 7] {
+    pub fn metrics(&self) -> [(&'static str, u64); 10] {
         [
             ("executors_usable", self.roster.usable() as u64),
             ("chunks_out", self.out as u64),
@@ -287,6 +319,9 @@ impl Dispatcher {
             ("chunks_total", self.counts.chunks),
             ("chunks_hedged_total", self.counts.hedged),
             ("chunks_abandoned_total", self.counts.abandoned),
+            ("scouting", self.scout.is_some().into()),
+            ("repairs_total", self.counts.repairs),
+            ("repaired_total", self.counts.repaired),
             ("dispatched_total", self.counts.speculated),
         ]
     }

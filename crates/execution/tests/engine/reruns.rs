@@ -1,0 +1,72 @@
+//! Conflicts that are re-run on the executors, with predicted reads.
+
+use std::time::Duration;
+
+use keelhaul_execution::Reruns;
+use keelhaul_protocol::Role;
+use keelhaul_simulator::Weather;
+use keelhaul_workload::{Params, Workload};
+
+use crate::{rig::Rig, set_up};
+
+/// A workload with its rule made cheap, for the test's sake.
+fn venue(name: &str, reruns: Reruns, seed: u64) -> (Rig, Workload) {
+    set_up(Rig::with(seed, 16, reruns), Params { param: Some(100), ..Params::named(name, 2000, seed) })
+}
+
+/// The share of the rules' cost that fell on a resolver.
+fn percent_in_place(rig: &Rig) -> u64 {
+    let in_place = rig.total("rule_cost_in_place_total");
+    in_place * 100 / (in_place + rig.total("rule_cost_upheld_total"))
+}
+
+fn is_scouting(rig: &Rig) -> bool {
+    rig.reports(Role::Resolver).any(|(_, report)| report.metric("scouting") == 1)
+}
+
+#[test]
+fn conflicts_in_separate_groups_leave_the_resolver() {
+    let [serial, parallel] = [Reruns::Serial, Reruns::Parallel].map(|reruns| {
+        let (mut rig, workload) = venue("storm-groups", reruns, 1);
+        rig.send(workload.traffic().take(10_000), 50);
+        rig.check();
+        percent_in_place(&rig)
+    });
+    assert!(serial > 50 && parallel < 5, "{serial}% and {parallel}% ran in place");
+}
+
+#[test]
+fn repairs_that_are_lost_late_or_repeated_change_no_result() {
+    let repairs = |name, seed| {
+        let (mut rig, workload) = venue(name, Reruns::Parallel, seed);
+        rig.world.set_weather(Weather::ROUGH);
+        rig.send(workload.traffic().take(4000), 50);
+        rig.check();
+        rig.total("repairs_total")
+    };
+    // In groups the scout is seldom wrong, and in one chain it always is.
+    assert!((0..4).map(|seed| repairs("storm-groups", seed)).sum::<u64>() > 0);
+    assert!((0..4).all(|seed| repairs("storm", seed) > 0));
+}
+
+#[test]
+fn scouting_is_given_up_where_every_rule_depends_on_the_verdict_before() {
+    let (mut rig, workload) = venue("storm", Reruns::Parallel, 2);
+    rig.send(workload.traffic().take(20_000), 50);
+    rig.wait_for("scouting", is_scouting);
+    rig.wait_for("its end", |rig| !is_scouting(rig));
+    assert!(rig.total("transactions_total") < 20_000, "it was given up, and did not just lapse");
+    rig.check();
+    assert!(rig.total("repaired_total") <= 3 * rig.total("dispatched_total"));
+}
+
+#[test]
+fn without_conflicts_there_is_no_scouting() {
+    let (mut rig, workload) = venue("close", Reruns::Parallel, 3);
+    rig.send(workload.traffic().take(5000), 50);
+    for _ in 0..200 {
+        rig.world.run_for(Duration::from_millis(1));
+        assert!(!is_scouting(&rig));
+    }
+    rig.check();
+}
