@@ -14,6 +14,8 @@ use super::{judge::Costs, scout::SCOUTING_COST};
 const STINT: Duration = Duration::from_secs(5);
 /// Several round trips, for repairs to tell.
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
+/// Or sooner, once re-runs have cost this much more than the traces that held: some 10 ms.
+const EVIDENCE_COST: u64 = 40_000_000;
 /// The rest after a failure, which doubles with each in a row.
 const REST_MIN: Duration = Duration::from_millis(250);
 const REST_MAX: Duration = Duration::from_secs(8);
@@ -44,15 +46,16 @@ impl Tactic {
             }
             (self.loss, self.scouting_until) = (0, now + STINT);
         }
-        if now < self.scouting_until && now >= self.reviewed.1 {
-            self.review(costs.since(self.reviewed.0), tolerance, now);
+        let (period, due) = (costs.since(self.reviewed.0), self.reviewed.1);
+        if now < self.scouting_until && (now >= due || period.stale > period.upheld + EVIDENCE_COST) {
+            self.review(period, tolerance, now);
             self.reviewed = (costs, now + REVIEW_PERIOD);
         }
         now < self.scouting_until
     }
 
     fn review(&mut self, period: Costs, tolerance: u64, now: Time) {
-        if period.stale > period.upheld + tolerance {
+        if period.stale > period.upheld + tolerance.min(EVIDENCE_COST) {
             self.rest = (self.rest * 2).clamp(REST_MIN, REST_MAX);
             (self.scouting_until, self.resting_until) = (now, now + self.rest);
         } else if period.upheld + period.stale < period.transactions * SCOUTING_COST {
