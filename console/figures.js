@@ -65,6 +65,8 @@ export function events(before, after) {
   return after.nodes.flatMap(({ name, up, leader, role }) => {
     const was = old.get(name);
     if (was && was.up !== up) return [{ text: `${name} ${up ? "back" : "down"}`, tone: up ? "teal" : "red" }];
-    return was && role === "sequencer" && leader && !was.leader ? [{ text: `${name} leads`, tone: "blue" }] : [];
+    return was && role === "sequencer" && leader && !was.leader
+      ? [{ text: `${name} leads`, tone: "blue" }]
+      : [];
   });
 }

@@ -33,8 +33,14 @@ function record(status) {
 
 function showPlots() {
   const marks = samples.flatMap(({ at, events }) => events.map((event) => ({ ...event, at })));
-  const rates = [{ field: "rate", tone: "teal" }, { field: "refused", tone: "red" }];
-  const waits = [{ field: "p99", tone: "amber" }, { field: "median", tone: "blue" }];
+  const rates = [
+    { field: "rate", tone: "teal" },
+    { field: "refused", tone: "red" },
+  ];
+  const waits = [
+    { field: "p99", tone: "amber" },
+    { field: "median", tone: "blue" },
+  ];
   const bareMarks = marks.map(({ at, tone }) => ({ at, tone }));
   plot(byId("rate-plot"), { samples, lines: rates, marks, label: brief });
   plot(byId("wait-plot"), { samples, lines: waits, marks: bareMarks, label: duration });
@@ -91,7 +97,11 @@ async function watch() {
 // Starting afresh leaves nothing on the page that an earlier key was shown.
 function useKey(key) {
   session.key = key;
-  history.replaceState(null, "", location.pathname + (key && currentQuery() ? searchAddress(currentQuery()) : ""));
+  history.replaceState(
+    null,
+    "",
+    location.pathname + (key && currentQuery() ? searchAddress(currentQuery()) : ""),
+  );
   location.reload();
 }
 

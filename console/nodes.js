@@ -39,7 +39,11 @@ function makeTile({ name }, isSmall) {
 function makeGroup(role, nodes) {
   const isSmall = nodes.length > ROOMY_TILES_MAX;
   const heading = html("h3", {}, `${role}s`, html("small", {}, ROLES[role].job));
-  const tiles = html("ul", { class: isSmall ? "small" : "" }, ...nodes.map((node) => makeTile(node, isSmall)));
+  const tiles = html(
+    "ul",
+    { class: isSmall ? "small" : "" },
+    ...nodes.map((node) => makeTile(node, isSmall)),
+  );
   return html("div", { class: "role" }, heading, tiles);
 }
 
@@ -47,7 +51,11 @@ function showTile({ name, up, ready, leader, metrics }, share, shareMax, span) {
   const tile = byId(name);
   const [tone, state] = !up ? ["red", "down"] : ready ? ["teal", "healthy"] : ["amber", "not ready"];
   const load = `${percent(span.rate(name, "cpu_us_total") / 1e6)} of a core`;
-  const details = () => [load, bytes(metrics.memory_resident_bytes ?? 0), `up ${duration(metrics.uptime_ms ?? 0)}`];
+  const details = () => [
+    load,
+    bytes(metrics.memory_resident_bytes ?? 0),
+    `up ${duration(metrics.uptime_ms ?? 0)}`,
+  ];
   tile.className = tone;
   tile.title = `${name}: ${[state, ...(up ? details() : [])].join(", ")}`;
   tile.querySelector("em").textContent = leader ? "leader" : "";
@@ -55,19 +63,25 @@ function showTile({ name, up, ready, leader, metrics }, share, shareMax, span) {
   tile.querySelector("progress").value = up ? share / shareMax || 0 : 0;
   const button = tile.querySelector("button");
   const action = up ? "kill" : "restart";
-  if (button.value !== action) Object.assign(button, { value: action, textContent: action, ariaLabel: `${action} ${name}` });
+  if (button.value !== action)
+    Object.assign(button, { value: action, textContent: action, ariaLabel: `${action} ${name}` });
 }
 
 export function showNodes({ nodes, broker }, span) {
   const groups = Object.keys(ROLES).map((role) => [role, nodes.filter((node) => node.role === role)]);
   const names = nodes.map((node) => node.name).join();
   if (names !== shownNames) {
-    byId("nodes").replaceChildren(...groups.filter(([, group]) => group.length).map((group) => makeGroup(...group)));
+    byId("nodes").replaceChildren(
+      ...groups.filter(([, group]) => group.length).map((group) => makeGroup(...group)),
+    );
     shownNames = names;
   }
   const mayKill = session.isDemo && broker === 0;
   byId("nodes").classList.toggle("may-kill", mayKill);
-  write("nodes-hint", `with each one's share of its role's work${mayKill ? ". Kill any of them, and watch" : ""}`);
+  write(
+    "nodes-hint",
+    `with each one's share of its role's work${mayKill ? ". Kill any of them, and watch" : ""}`,
+  );
   for (const [role, group] of groups) {
     const metric = ROLES[role].metric ?? "loop_busy_us_total";
     const total = span.roleGrowth(role, metric);

@@ -10,7 +10,8 @@ function fill(element, attributes, children) {
   return element;
 }
 
-export const html = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
+export const html = (tag, attributes = {}, ...children) =>
+  fill(document.createElement(tag), attributes, children);
 
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
@@ -37,7 +38,8 @@ export const link = (query, text = query) => html("a", { href: searchAddress(que
 export const whole = (number) =>
   BigInt(typeof number === "number" ? Math.round(number) : number).toLocaleString("en-US");
 
-export const brief = (number) => number.toLocaleString("en-US", { notation: "compact", maximumFractionDigits: 2 });
+export const brief = (number) =>
+  number.toLocaleString("en-US", { notation: "compact", maximumFractionDigits: 2 });
 
 export function percent(share) {
   const digits = share === 0 || share >= 0.095 ? 0 : share >= 0.00095 ? 1 : 3;

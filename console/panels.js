@@ -63,7 +63,8 @@ export function showStages(status) {
   }
 }
 
-const bar = (name, share, text) => html("li", {}, name, html("progress", { value: share }), html("b", {}, text));
+const bar = (name, share, text) =>
+  html("li", {}, name, html("progress", { value: share }), html("b", {}, text));
 
 export function showReruns(span) {
   const counted = (metric) => span.roleGrowth("resolver", metric);
@@ -71,7 +72,8 @@ export function showReruns(span) {
   const transactions = counted("transactions_total");
   write("rerun-share", transactions ? percent(sum(counts) / transactions) : "–");
   write("upheld", whole(counted("traces_upheld_total")));
-  const cause = (name, place) => bar(html("span", {}, name), counts[place] / sum(counts) || 0, whole(counts[place]));
+  const cause = (name, place) =>
+    bar(html("span", {}, name), counts[place] / sum(counts) || 0, whole(counts[place]));
   update(byId("causes"), Object.values(CAUSES).map(cause));
 }
 
@@ -79,5 +81,8 @@ export function showHottest({ hottest, broker }) {
   const account = ({ account, share_bps }) =>
     bar(link(`account ${account}`), share_bps / hottest[0].share_bps, percent(share_bps / 10_000));
   const excuse = broker === 0 ? "Waiting for more traffic." : "Only the venue sees these.";
-  update(byId("hottest"), hottest.length ? hottest.map(account) : [html("li", { class: "quiet note" }, excuse)]);
+  update(
+    byId("hottest"),
+    hottest.length ? hottest.map(account) : [html("li", { class: "quiet note" }, excuse)],
+  );
 }

@@ -64,7 +64,9 @@ function markLabel({ x, y }, { at, text = "", tone }, place) {
 export function plot(element, { samples, lines, marks, label }) {
   const { width, height } = element.getBoundingClientRect();
   const now = samples.at(-1)?.at ?? 0;
-  const top = ceiling(Math.max(2, ...samples.flatMap((sample) => lines.map(({ field }) => sample[field] * 1.05))));
+  const top = ceiling(
+    Math.max(2, ...samples.flatMap((sample) => lines.map(({ field }) => sample[field] * 1.05))),
+  );
   const scales = {
     now,
     top,

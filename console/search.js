@@ -12,7 +12,11 @@ const AMOUNT_FIELDS = ["amount", "quantity", "price", "keep", "cash_amount", "un
 const note = (text) => html("p", { class: "quiet" }, text);
 
 const table = (rows) =>
-  html("dl", { class: "rows" }, ...rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]));
+  html(
+    "dl",
+    { class: "rows" },
+    ...rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]),
+  );
 
 const hash = (text) => html("span", { class: "hash" }, text);
 
@@ -26,7 +30,8 @@ function field([name, value]) {
   if (name === "by") return [name, Number(value) === 0 ? "the venue" : `broker ${value}`];
   if (ACCOUNT_FIELDS.includes(name)) return [name, link(`account ${value}`)];
   if (AMOUNT_FIELDS.includes(name)) return [name, whole(value)];
-  if (name === "txs") return [name, html("div", {}, ...value.map((inner) => table(Object.entries(inner).map(field))))];
+  if (name === "txs")
+    return [name, html("div", {}, ...value.map((inner) => table(Object.entries(inner).map(field))))];
   return [name, name === "wasm" ? `a module of ${whole(atob(value).length)} bytes` : String(value)];
 }
 
@@ -42,9 +47,14 @@ async function account(number) {
   const { seq, accounts } = await call("v1/query", { accounts: [number] });
   const balances = Object.entries(accounts[0].balances);
   if (balances.length === 0) return [note("It holds nothing, or is not open.")];
-  const rows = balances.slice(0, BALANCES_SHOWN_MAX).map(([asset, amount]) => [`asset ${asset}`, whole(amount)]);
+  const rows = balances
+    .slice(0, BALANCES_SHOWN_MAX)
+    .map(([asset, amount]) => [`asset ${asset}`, whole(amount)]);
   const more = balances.length - rows.length;
-  return [table(rows), note(`${more ? `And ${whole(more)} more assets, a` : "A"}s of transaction ${whole(seq)}.`)];
+  return [
+    table(rows),
+    note(`${more ? `And ${whole(more)} more assets, a` : "A"}s of transaction ${whole(seq)}.`),
+  ];
 }
 
 async function batch(number) {
@@ -64,7 +74,9 @@ const KINDS = { transaction, account, batch };
 const OTHER_WORDS = { tx: "transaction", seq: "transaction" };
 
 async function card(kind, number) {
-  const excuse = (error) => [note(error.code === "malformed" ? "That number is out of range." : error.message)];
+  const excuse = (error) => [
+    note(error.code === "malformed" ? "That number is out of range." : error.message),
+  ];
   const parts = await KINDS[kind](number).catch(excuse);
   return html("section", { class: `card ${kind}` }, html("h2", {}, `${kind} ${whole(number)}`), ...parts);
 }
@@ -72,7 +84,9 @@ async function card(kind, number) {
 async function cards(query) {
   if (query === "") return [];
   const [, word, digits] = /^([a-z]*)[\s#]*(\d[\d,]*)$/.exec(query.toLowerCase()) ?? [];
-  const kinds = digits ? Object.keys(KINDS).filter((kind) => kind.startsWith(word) || OTHER_WORDS[word] === kind) : [];
+  const kinds = digits
+    ? Object.keys(KINDS).filter((kind) => kind.startsWith(word) || OTHER_WORDS[word] === kind)
+    : [];
   if (kinds.length > 0) return Promise.all(kinds.map((kind) => card(kind, digits.replaceAll(",", ""))));
   const advice = `Nothing is called “${query}”. Try a number, or “tx 88”, “account 7” or “batch 3”.`;
   return [html("section", { class: "card" }, note(advice))];
