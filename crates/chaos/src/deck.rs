@@ -234,3 +234,24 @@ impl Deck {
         self.topology.of(role).count()
     }
 }
+
+#[test]
+fn a_seed_deals_the_same_rounds_and_soon_every_kind_both_alone_and_in_company() {
+    let nodes = Role::ALL.into_iter().flat_map(|role| (0..3).map(move |index| NodeId { role, index }));
+    let topology = Topology { nodes: nodes.collect(), shards: 1, slot: Duration::from_secs(1) };
+    let rounds = |seed| {
+        let mut deck = Deck::new(seed, KINDS, topology.clone());
+        let faces = |round: Vec<Fault>| round.into_iter().map(|fault| (fault.kind, fault.victims)).collect();
+        (0..2 * KINDS.len()).map(|_| faces(deck.deal(&[]))).collect::<Vec<Vec<_>>>()
+    };
+    let dealt = rounds(1);
+    assert!(dealt == rounds(1) && dealt != rounds(2));
+    for &kind in KINDS {
+        let sizes: Vec<_> =
+            dealt.iter().filter(|round| round.iter().any(|fault| fault.0 == kind)).map(Vec::len).collect();
+        assert!(
+            sizes.contains(&1) && (kind == RollingRestart || sizes.iter().any(|&size| size > 1)),
+            "{kind}"
+        );
+    }
+}

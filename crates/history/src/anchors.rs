@@ -49,3 +49,61 @@ fn read(ledger: &mut dyn Source) -> Result<Vec<Header>, Violation> {
 fn hash<'a, T: Serialize + DeserializeOwned + 'a>(items: impl Iterator<Item = &'a T>) -> [u8; 32] {
     blake3::hash(items.collect::<Packed<T>>().bytes()).into()
 }
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_base_ledger::Chain;
+    use keelhaul_protocol::{ledger::Append, settle::BatchNumber};
+    use keelhaul_settlement::Mark;
+    use keelhaul_state::Serial;
+
+    use super::*;
+    use crate::{Record, replay};
+
+    /// Anchors a log as two batches, with no bodies, after `tamper` has had its way with their headers.
+    fn check_after(tamper: impl FnOnce(&mut Vec<Header>)) -> Result<(), Check> {
+        let (mut serial, mut log, mut headers) = (Serial::new(), Vec::new(), Vec::<Header>::new());
+        for (number, batch) in (1..).zip(keelhaul_workload::conflict::random(1, 300).chunks(150)) {
+            let (previous_root, outcomes) = (serial.root(), serial.execute_all(batch));
+            headers.push(Header {
+                number: BatchNumber(number),
+                first: Seq(log.len() as u64 + 1),
+                last: Seq((log.len() + batch.len()) as u64),
+                parent: headers.last().map_or([0; 32], Header::hash),
+                previous_root,
+                root: serial.root(),
+                transactions_hash: hash(batch.iter()),
+                results_hash: hash(outcomes.iter()),
+            });
+            log.extend(batch.iter().cloned().zip(outcomes));
+        }
+        tamper(&mut headers);
+        let mut chain = Chain::default();
+        for header in headers {
+            let entry = Entry { headers: vec![header], mark: Mark::default(), body: Default::default() };
+            let tip = chain.head().tip();
+            chain
+                .append(Append { height: tip.height.next(), parent: tip.hash, payload: entry.encode() })
+                .unwrap();
+            (0..4).for_each(|_| chain.tick());
+        }
+        let checked =
+            check(&log, &mut chain).and_then(|headers| replay::check(&Record::default(), &log, &headers));
+        checked.map_err(|violation| violation.check)
+    }
+
+    #[test]
+    fn headers_without_bodies_pass_only_if_they_are_right() {
+        assert_eq!(check_after(|_| {}), Ok(()));
+        assert_eq!(check_after(|headers| headers.truncate(1)), Err(Check::Recovery));
+        let forgeries: [fn(&mut Vec<Header>); 6] = [
+            |headers| headers[1].root[0] ^= 1,
+            |headers| headers[1].previous_root[0] ^= 1,
+            |headers| headers[1].transactions_hash[0] ^= 1,
+            |headers| headers[1].results_hash[0] ^= 1,
+            |headers| headers.push(headers[1]),
+            |headers| _ = headers.remove(0),
+        ];
+        assert_eq!(forgeries.map(check_after), [Err(Check::Chain); 6]);
+    }
+}
