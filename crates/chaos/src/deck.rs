@@ -40,8 +40,11 @@ pub const KINDS: &[FaultKind] = &[
     Rewrite,
     RollingRestart,
 ];
-/// Well past every timeout in the cluster, and past the 200 ms in which a node learns of a cut.
+/// Well past the time of a failover, and past the 200 ms in which a node learns of a cut.
 const HARM_MS: Range<u64> = 600..2_500;
+/// One fault in so many lasts so many times as long, which outlasts the 5 s that a request may take, and lets
+/// the others prune what its victims lack.
+const LONG_ONE_IN: u32 = 5;
 /// A companion may begin while the first fault is in force, or while its victims recover.
 const COMPANION_DELAY_MS: Range<u64> = 0..2_500;
 const COMPANIONS_MAX: usize = 3;
@@ -124,7 +127,9 @@ impl Deck {
 
     fn fault(&mut self, kind: FaultKind, leaders: &[NodeId]) -> Fault {
         let victims = self.victims(kind, leaders);
-        let calm = Harm { lasts: Duration::from_millis(self.dice.random_range(HARM_MS)), ..Harm::default() };
+        let stretch = if self.dice.random_ratio(1, LONG_ONE_IN) { LONG_ONE_IN } else { 1 };
+        let lasts = Duration::from_millis(self.dice.random_range(HARM_MS)) * stretch;
+        let calm = Harm { lasts, ..Harm::default() };
         let harms = match kind {
             BareMajority => self.bare_majority(&victims, calm),
             RollingRestart => {

@@ -8,7 +8,10 @@ mod damage;
 mod deck;
 mod load;
 mod nemesis;
+mod notes;
+mod questions;
 mod report;
+mod sender;
 mod stalls;
 mod verdict;
 
@@ -63,12 +66,12 @@ impl Trial {
         };
         let must_settle = cluster.is_some();
         (self.narrate)("Setting up.");
-        let mut load = Load::prepare(self, &manifest)?;
+        let load = Load::prepare(self, &manifest)?;
         let nemesis = cluster.map(|cluster| Nemesis::new(self, cluster)).transpose()?;
 
         let (start, started_at) = (Instant::now(), SystemTime::now());
         (self.narrate)(&format!("Offering {} a second.", self.rate));
-        load.start(start);
+        load.start(self, &manifest, start)?;
         let (rounds, failure) = match nemesis {
             Some(nemesis) => nemesis.run(start, &load)?,
             None => {
@@ -76,10 +79,10 @@ impl Trial {
                 (Vec::new(), None)
             }
         };
-        let mut record = load.finish(failure.is_none());
+        let (mut record, read_gateways) = load.finish(failure.is_none());
         record.incidents = rounds.iter().flat_map(|round| round.incidents.clone()).collect();
         if must_settle && self.has_deadlines {
-            verdict::set_deadlines(&mut record, load.read_gateways());
+            verdict::set_deadlines(&mut record, &read_gateways);
         }
         let mut report = Report::new(self, started_at, &record, &rounds);
 

@@ -77,10 +77,10 @@ impl<'a> Nemesis<'a> {
         let mut rounds = Vec::new();
         thread::sleep(REST);
         while rounds.is_empty() || start.elapsed() < self.trial.duration {
-            let faults = self.deck.deal(&load.leaders());
+            let faults = self.deck.deal(&load.notes().leaders());
             let mut playing: Vec<_> =
                 faults.into_iter().map(|fault| Playing::new(fault, start.elapsed())).collect();
-            let outcome = self.play(&mut playing, start).and_then(|()| self.await_health(load));
+            let outcome = self.play(&mut playing, start).and_then(|()| self.await_health(load, start));
             let incidents = playing.into_iter().map(|playing| playing.incident).collect();
             rounds.push(Round { incidents, healed: start.elapsed() });
             if let Err(error) = outcome {
@@ -161,10 +161,12 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    fn await_health(&mut self, load: &Load) -> anyhow::Result<()> {
+    fn await_health(&mut self, load: &Load, start: Instant) -> anyhow::Result<()> {
         self.await_nodes()?;
-        let since = Instant::now();
-        self.await_that("service has not come back, or an archive lacks files", |_| load.is_well(since))
+        let since = start.elapsed();
+        self.await_that("service has not come back, or an archive lacks files", |_| {
+            load.notes().is_well(since)
+        })
     }
 
     fn await_nodes(&mut self) -> anyhow::Result<()> {
