@@ -74,7 +74,10 @@ pub struct Gateway<Ticket = u64> {
     replies: Vec<(Ticket, Result<Reply, Failure>)>,
     failures: BTreeMap<Code, u64>,
     confirmed: u64,
+    /// From a transaction's arrival to its result.
     waits: Waits,
+    /// The log's part of that: from a bundle's proposal to its commit.
+    commits: Waits,
     recalls: u64,
     is_ready: bool,
 }
@@ -100,6 +103,7 @@ impl<Ticket> Gateway<Ticket> {
             failures: BTreeMap::new(),
             confirmed: 0,
             waits: Waits::default(),
+            commits: Waits::default(),
             recalls: 0,
             is_ready: false,
         }
@@ -165,6 +169,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Log(LogMessage::Committed { channel, number }) => {
                 if let Some(delay) = self.line.commit(channel, number, now) {
                     self.admission.note_commit(delay);
+                    self.commits.count(1, delay);
                 }
             }
             Message::Resolve(ResolveMessage::Answers(answers)) => {
@@ -205,7 +210,9 @@ impl<Ticket> Node for Gateway<Ticket> {
         ]);
         let failed =
             self.failures.iter().map(|(code, &count)| (format!("failed_{}_total", code.name()), count));
-        report.metrics.extend(failed.chain(self.waits.metrics()));
+        report
+            .metrics
+            .extend(failed.chain(self.waits.metrics("wait_us")).chain(self.commits.metrics("commit_us")));
         report.with(self.line.metrics()).with(self.admission.metrics())
     }
 }

@@ -1,4 +1,4 @@
-//! How long transactions waited here, from their arrival to their results.
+//! A histogram of waits.
 
 use std::time::Duration;
 
@@ -16,22 +16,22 @@ pub(crate) struct Waits {
 }
 
 impl Waits {
-    pub fn count(&mut self, transactions: u64, wait: Duration) {
+    pub fn count(&mut self, times: u64, wait: Duration) {
         let wait_us = wait.as_micros() as u64;
-        self.counts[BOUNDS_US.partition_point(|&bound_us| bound_us < wait_us)] += transactions;
-        self.sum_us += transactions * wait_us;
+        self.counts[BOUNDS_US.partition_point(|&bound_us| bound_us < wait_us)] += times;
+        self.sum_us += times * wait_us;
     }
 
-    /// A histogram as Prometheus has them: `wait_us_bucket:BOUND` counts the waits up to that bound.
-    pub fn metrics(&self) -> Vec<(String, u64)> {
+    /// A histogram as Prometheus has them: `NAME_bucket:BOUND` counts the waits up to that bound.
+    pub fn metrics(&self, name: &str) -> Vec<(String, u64)> {
         let bounds = BOUNDS_US.iter().map(u64::to_string).chain(["+Inf".to_owned()]);
         let mut total = 0;
         let bucket = |(bound, count)| {
             total += count;
-            (format!("wait_us_bucket:{bound}"), total)
+            (format!("{name}_bucket:{bound}"), total)
         };
         let mut metrics: Vec<_> = bounds.zip(self.counts).map(bucket).collect();
-        metrics.extend([("wait_us_sum".to_owned(), self.sum_us), ("wait_us_count".to_owned(), total)]);
+        metrics.extend([(format!("{name}_sum"), self.sum_us), (format!("{name}_count"), total)]);
         metrics
     }
 }
@@ -42,7 +42,7 @@ fn a_bucket_counts_every_wait_up_to_and_including_its_bound() {
     waits.count(3, Duration::from_millis(1));
     waits.count(2, Duration::from_micros(1_001));
     waits.count(1, Duration::from_secs(6));
-    let report = keelhaul_protocol::Report { metrics: waits.metrics(), ..Default::default() };
+    let report = keelhaul_protocol::Report { metrics: waits.metrics("wait_us"), ..Default::default() };
     let bucket = |bound| report.metric(&format!("wait_us_bucket:{bound}"));
     assert_eq!(["700", "1000", "1500", "5000000", "+Inf"].map(bucket), [0, 3, 5, 5, 6]);
     assert_eq!((report.metric("wait_us_count"), report.metric("wait_us_sum")), (6, 6_005_002));
