@@ -63,15 +63,28 @@ pub(crate) struct Clients {
     acknowledged: Seq,
     expectation: Expectation,
     pub record: Record,
+    /// The latest error's own words, which the record does not keep.
+    pub last_error: String,
 }
 
 impl Clients {
     pub fn new(dice: Dice, mut traffic: Traffic) -> Self {
         let stream = |broker| Stream::new(BrokerId(broker), std::mem::take(&mut traffic.setup));
         let streams = (0..STREAMS).map(stream).collect();
-        let (pending, tickets, clock, acknowledged, record) = Default::default();
+        let (pending, tickets, clock, acknowledged, record, last_error) = Default::default();
         let expectation = Expectation::None;
-        Self { dice, traffic, streams, pending, tickets, clock, acknowledged, expectation, record }
+        Self {
+            dice,
+            traffic,
+            streams,
+            pending,
+            tickets,
+            clock,
+            acknowledged,
+            expectation,
+            record,
+            last_error,
+        }
     }
 
     /// Sets what is due from now on. Reads in flight are let off.
@@ -171,6 +184,7 @@ impl Clients {
     pub fn listen(&mut self, cluster: &mut Cluster) {
         for (ticket, reply) in cluster.take_replies() {
             if let Some(pending) = self.pending.remove(&ticket) {
+                let reply = reply.inspect_err(|error| self.last_error = error.to_string());
                 self.conclude(pending, reply.map_err(Failed::from), cluster);
             }
         }

@@ -26,6 +26,7 @@ use std::{
 };
 
 use keelhaul_history::{Incident, Violation};
+use keelhaul_protocol::{NodeId, Report};
 
 /// The source of every choice.
 type Dice = rand_chacha::ChaCha8Rng;
@@ -55,6 +56,8 @@ pub struct Outcome {
     pub incidents: Vec<Incident>,
     /// What happened.
     pub tally: Tally,
+    /// What each node that was up said of itself at the end.
+    pub reports: Vec<(NodeId, Report)>,
     /// A number that two runs share only if they went alike.
     pub fingerprint: u128,
     /// What went wrong, if anything did.

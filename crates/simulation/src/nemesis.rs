@@ -19,10 +19,15 @@ use keelhaul_simulator::Weather;
 use keelhaul_storage::Disk;
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::{Dice, cluster::Cluster, repertoire::Playwright};
+use crate::{Dice, cluster::Cluster, repertoire::Playwright, shape::pick};
 
 /// How often nodes that stopped by themselves are started again.
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
+/// The roles that a run may pick on.
+const FOCUSES: [Role; 10] = {
+    use Role::*;
+    [Gateway, Sequencer, Sequencer, Resolver, Resolver, Executor, Archive, Archive, Poster, Ledger]
+};
 
 /// Holds while an act lasts.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -113,15 +118,20 @@ pub(crate) struct Nemesis {
     dice: Dice,
     /// When each running script's first act ends, and the acts from that one on.
     scripts: Vec<(Time, VecDeque<Act>)>,
+    focus: Role,
     suspects: Suspects,
+    withheld: Vec<NodeId>,
     review_at: Time,
+    /// Whether the cluster may differ from what the conditions say.
+    is_stale: bool,
     pub incidents: Vec<Incident>,
 }
 
 impl Nemesis {
-    pub fn new(dice: Dice) -> Self {
-        let (scripts, suspects, review_at, incidents) = Default::default();
-        Self { dice, scripts, suspects, review_at, incidents }
+    pub fn new(mut dice: Dice) -> Self {
+        let focus = pick(&mut dice, &FOCUSES);
+        let (scripts, suspects, withheld, review_at, is_stale, incidents) = Default::default();
+        Self { dice, scripts, focus, suspects, withheld, review_at, is_stale, incidents }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -130,7 +140,8 @@ impl Nemesis {
 
     /// Begins a fault that will last about so long, unless the fault model has no room for it.
     pub fn deal(&mut self, kind: FaultKind, lasts: Duration, cluster: &mut Cluster) {
-        let playwright = Playwright { dice: &mut self.dice, cluster, suspects: &self.suspects, lasts };
+        let playwright =
+            Playwright { dice: &mut self.dice, cluster, suspects: &self.suspects, focus: self.focus, lasts };
         let Some((nodes, acts)) = playwright.write(kind) else { return };
         let began = cluster.world.now();
         let ended = began + acts.iter().map(|act| act.lasts).sum();
@@ -150,15 +161,44 @@ impl Nemesis {
                 *ends = now + act.lasts;
                 deeds.extend(&act.deeds);
             }
-            self.review_at = now;
+            self.is_stale = true;
         }
         if now >= self.review_at {
             self.review_at = now + REVIEW_PERIOD;
+            self.suspects.review(cluster);
+            self.is_stale |= cluster
+                .nodes()
+                .into_iter()
+                .any(|id| !cluster.world.is_up(id) && !self.withheld.contains(&id));
+        }
+        // Imposing wakes every node, which would hide one that oversleeps.
+        if std::mem::take(&mut self.is_stale) {
             self.scripts.retain(|(_, acts)| !acts.is_empty());
             self.impose(cluster);
             deeds.into_iter().for_each(|deed| self.commit(deed, cluster));
-            self.suspects.review(cluster);
         }
+    }
+
+    /// Keeps down, until [`Self::release`], one node of some of the roles that can do without one.
+    /// The logs are spared, since after a storm they may have to hear from every replica.
+    pub fn withhold(&mut self, cluster: &Cluster) -> &[NodeId] {
+        for role in [Role::Resolver, Role::Executor, Role::Archive, Role::Poster] {
+            let nodes = cluster.of(role);
+            let node = pick(&mut self.dice, &nodes);
+            let is_spare = match role {
+                Role::Archive => self.suspects.has_room_for(node, cluster),
+                Role::Executor => nodes.len() > cluster.shape.topology.shards.into(),
+                _ => true,
+            };
+            self.withheld.extend((is_spare && (role == self.focus || self.dice.random())).then_some(node));
+        }
+        self.is_stale = true;
+        &self.withheld
+    }
+
+    pub fn release(&mut self) {
+        self.withheld.clear();
+        self.is_stale = true;
     }
 
     /// Makes the cluster be as the running acts say, and otherwise well.
@@ -171,7 +211,7 @@ impl Nemesis {
             let disk = &cluster.drive(id).disk;
             disk.fail_syncs(holds(Condition::SyncFails(id)));
             disk.set_full(holds(Condition::Full(id)));
-            match (cluster.world.is_up(id), holds(Condition::Down(id))) {
+            match (cluster.world.is_up(id), holds(Condition::Down(id)) || self.withheld.contains(&id)) {
                 (true, true) => cluster.kill(id),
                 (false, false) => cluster.start(id),
                 _ => {}

@@ -28,6 +28,8 @@ pub(crate) struct Playwright<'a> {
     pub dice: &'a mut Dice,
     pub cluster: &'a Cluster,
     pub suspects: &'a Suspects,
+    /// The role that is struck more than its share, so that faults pile up on it.
+    pub focus: Role,
     /// How long the main act is.
     pub lasts: Duration,
 }
@@ -36,12 +38,12 @@ impl Playwright<'_> {
     /// `None` if the cluster or the fault model has no room for this fault now.
     pub fn write(mut self, kind: FaultKind) -> Option<Script> {
         let (node, durable) = (self.one_of(&Role::ALL), self.one_of(&DURABLE));
-        let rest = self.all_but(&[node]);
+        let (executor, rest) = (self.one_of(&[Role::Executor]), self.all_but(&[node]));
         match kind {
             FaultKind::Kill => self.kill(vec![node]),
             FaultKind::KillLeader => self.leader().and_then(|leader| self.kill(vec![leader])),
             FaultKind::KillMinority | FaultKind::LostMajority => self.kill_sequencers(kind),
-            FaultKind::LostShard => self.kill(self.copies(self.cluster.of(Role::Executor)[0])),
+            FaultKind::LostShard => self.kill(self.copies(executor)),
             FaultKind::LostRole => self.kill(self.cluster.of(node.role)),
             FaultKind::Pause => self.hold(vec![node], vec![Condition::Paused(node)]),
             FaultKind::Slow => self.slow(node),
@@ -69,7 +71,8 @@ impl Playwright<'_> {
 
     /// Half the time it is the role's leader, if it has one.
     fn one_of(&mut self, roles: &[Role]) -> NodeId {
-        let nodes = self.cluster.of(pick(self.dice, roles));
+        let is_focused = roles.contains(&self.focus) && self.dice.random_ratio(2, 3);
+        let nodes = self.cluster.of(if is_focused { self.focus } else { pick(self.dice, roles) });
         let leader = nodes.iter().copied().find(|&id| self.cluster.report(id).leader);
         leader.filter(|_| self.dice.random()).unwrap_or_else(|| pick(self.dice, &nodes))
     }

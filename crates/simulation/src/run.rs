@@ -31,7 +31,9 @@ use crate::{
 const STEP: Duration = Duration::from_millis(2);
 /// How often a condition that is waited for is looked at.
 const GLANCE: Duration = Duration::from_millis(100);
-const STORM: Duration = Duration::from_secs(6);
+/// The mean time between faults is about half of one of these, and a storm is so many times as long.
+const GAPS_MS: [u64; 4] = [300, 800, 2_000, 4_000];
+const STORM_GAPS: u64 = 6;
 /// How long the cluster may take for each part of its recovery.
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
 
@@ -55,8 +57,10 @@ pub(crate) fn run(seed: u64) -> Outcome {
             Some(Failure::Panic(message.or(panic.downcast_ref().copied()).unwrap_or_default().into()))
         }
     };
-    let (incidents, fingerprint) = (run.nemesis.incidents, run.cluster.world.fingerprint());
-    Outcome { seed, shape, incidents, tally: run.tally, fingerprint, failure }
+    let Run { cluster, nemesis, tally, .. } = run;
+    let reports = cluster.nodes().into_iter().filter_map(|id| Some((id, cluster.world.report(id)?))).collect();
+    let (incidents, fingerprint) = (nemesis.incidents, cluster.world.fingerprint());
+    Outcome { seed, shape, incidents, tally, reports, fingerprint, failure }
 }
 
 impl Run {
@@ -81,6 +85,9 @@ impl Run {
             self.deal_alone()?;
         }
         self.storm()?;
+        if self.dice.random() {
+            self.limp()?;
+        }
         self.heal()?;
         self.judge()
     }
@@ -145,10 +152,11 @@ impl Run {
     fn storm(&mut self) -> Result<(), Violation> {
         let variety = pick(&mut self.dice, &[2, 4, 8, FaultKind::ALL.len()]);
         let kinds: Vec<_> = FaultKind::ALL.choose_multiple(&mut self.dice, variety).copied().collect();
-        let (gap_ms, end) = (pick(&mut self.dice, &[300, 800, 2_000]), self.cluster.world.now() + STORM);
+        let gap_ms = pick(&mut self.dice, &GAPS_MS);
+        let end = self.cluster.world.now() + Duration::from_millis(STORM_GAPS * gap_ms.max(800));
         let mut floods = self.cluster.shape.has_floods;
         while self.cluster.world.now() < end {
-            let longest_ms = pick(&mut self.dice, &[50, 400, 1_500, 3 * gap_ms]);
+            let longest_ms = pick(&mut self.dice, &[50, 400, 2 * gap_ms, 4 * gap_ms]);
             let lasts_ms = self.dice.random_range(1..=longest_ms);
             self.nemesis.deal(
                 pick(&mut self.dice, &kinds),
@@ -156,6 +164,7 @@ impl Run {
                 &mut self.cluster,
             );
             self.pass_some(1..gap_ms)?;
+            self.is_trading = self.dice.random_ratio(7, 8);
             if floods && self.dice.random() {
                 floods = false;
                 self.clients.flood(&mut self.cluster);
@@ -174,45 +183,63 @@ impl Run {
         self.cluster.ask_ledger(replica, Author::Public, Request::Post { body, stamp: 0 });
     }
 
+    /// The faults end, but some nodes stay away. Else their return could be what gets the others going.
+    fn limp(&mut self) -> Result<(), Violation> {
+        let withheld = self.nemesis.withhold(&self.cluster).to_vec();
+        let without = |mut violation: Violation| {
+            withheld.iter().for_each(|id| violation.evidence.insert_str(0, &format!("without {id}, ")));
+            violation
+        };
+        self.wait(|run| (!run.nemesis.is_idle()).then(|| "faults go on".into()))?;
+        self.await_service().and_then(|()| self.await_finality()).map_err(without)?;
+        self.nemesis.release();
+        Ok(())
+    }
+
     fn heal(&mut self) -> Result<(), Violation> {
         self.wait(|run| (!run.nemesis.is_idle()).then(|| "faults go on".into()))?;
-        let healed = self.cluster.world.now();
         // Recovery must not depend on new traffic, nor be held up by it.
         self.is_trading = self.dice.random();
         self.await_health()?;
+        self.await_service()
+    }
+
+    /// Trades until a submit and a read have succeeded, and then until nothing is in flight or in doubt.
+    fn await_service(&mut self) -> Result<(), Violation> {
+        let began = self.cluster.world.now();
         self.is_trading = true;
         self.wait(|run| {
             let record = &run.clients.record;
-            let has_written = record.submits.iter().any(|it| it.sent > healed && it.answer.is_ok());
-            let has_read = record.reads.iter().any(|it| it.sent > healed && it.answer.is_ok());
-            (!has_written || !has_read).then(|| format!("requests fail: {:?}", record.submits.last()))
+            let has_written = record.submits.iter().any(|it| it.sent > began && it.answer.is_ok());
+            let has_read = record.reads.iter().any(|it| it.sent > began && it.answer.is_ok());
+            (!has_written || !has_read).then(|| format!("requests fail: {}", run.clients.last_error))
         })?;
         self.is_trading = false;
         self.wait(|run| {
             run.clients.settle(&mut run.cluster);
-            (!run.clients.are_settled())
-                .then(|| format!("resends fail: {:?}", run.clients.record.submits.last()))
+            (!run.clients.are_settled()).then(|| format!("resends fail: {}", run.clients.last_error))
         })
     }
 
     /// Waits until the whole log is final, and says where it ends.
     fn await_finality(&mut self) -> Result<Seq, Violation> {
         let mut end = Seq(0);
-        self.wait(|run| match [Call::Barrier, Call::Overview].map(|call| run.cluster.consult(call)) {
-            [Ok(Reply::Reached(reached)), Ok(Reply::Overview(overview))] => {
-                end = reached;
-                let settled = overview.settled;
-                (settled.finalized < end).then(|| format!("the log ends at {end}, but {settled:?}"))
-            }
-            [barrier, _] => Some(format!("{barrier:?}")),
-        })?;
+        let waited =
+            self.wait(|run| match [Call::Barrier, Call::Overview].map(|call| run.cluster.consult(call)) {
+                [Ok(Reply::Reached(reached)), Ok(Reply::Overview(overview))] => {
+                    end = reached;
+                    let settled = overview.settled;
+                    (settled.finalized < end).then(|| format!("the log ends at {end}, but {settled:?}"))
+                }
+                [barrier, _] => Some(format!("{barrier:?}")),
+            });
+        // A chain that is wrong says more than the stall that follows from it.
+        waited.or_else(|stall| self.cluster.check_chain().and(Err(stall)))?;
         Ok(end)
     }
 
     fn judge(&mut self) -> Result<(), Violation> {
-        let end = self.await_finality();
-        // A chain that is wrong says more than the stall that follows from it.
-        let end = end.or_else(|stall| self.cluster.check_chain().and(Err(stall)))?;
+        let end = self.await_finality()?;
         self.await_health()?;
         let mut record = std::mem::take(&mut self.clients.record);
         (record.incidents, record.results_kept) =

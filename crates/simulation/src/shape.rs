@@ -16,7 +16,9 @@ use crate::Dice;
 const CONFLICT_TRANSACTIONS: usize = 6_000;
 /// Its set-up is no longer than this.
 const CONFLICT_SETUP_TRANSACTIONS: usize = 200;
-const WORKLOAD_ACCOUNTS: u32 = 200;
+const ACCOUNTS_FEW: u32 = 200;
+/// So many make a checkpoint of several pages.
+const ACCOUNTS_MANY: u32 = 40_000;
 
 pub(crate) struct Shape {
     pub topology: Topology,
@@ -28,6 +30,8 @@ pub(crate) struct Shape {
     pub poster_segment_bytes: u64,
     /// A workload's name, or `conflict`.
     pub traffic: &'static str,
+    /// How many accounts a workload has.
+    accounts: u32,
     /// The mean time between two requests.
     pub request_gap: Duration,
     /// Whether the largest requests come too, so that batches outgrow the ledger's entries.
@@ -75,6 +79,7 @@ impl Shape {
             },
             poster_segment_bytes: pick(dice, &[4 << 10, 16 << 10, 1 << 30]),
             traffic: if has_floods { "plain" } else { pick(dice, &workloads) },
+            accounts: if dice.random_ratio(1, 30) { ACCOUNTS_MANY } else { ACCOUNTS_FEW },
             request_gap: Duration::from_millis(pick(dice, &[5, 10, 10, 20, 100])),
             has_floods,
         }
@@ -91,9 +96,14 @@ impl Shape {
             let endless = Box::new(setup.split_off(CONFLICT_SETUP_TRANSACTIONS).into_iter().cycle());
             return Traffic { setup, endless, accounts: conflict::accounts().collect() };
         }
-        let params = Params { param: Some(5), ..Params::named(self.traffic, WORKLOAD_ACCOUNTS, seed) };
+        let params = Params {
+            param: Some(5),
+            bonds: Some(40),
+            funds: Some(4),
+            ..Params::named(self.traffic, self.accounts, seed)
+        };
         let workload = Workload::new(params);
-        let accounts = AccountId(0).range(WORKLOAD_ACCOUNTS).collect();
+        let accounts = AccountId(0).range(ACCOUNTS_FEW).collect();
         Traffic { setup: workload.setup().collect(), endless: Box::new(workload.traffic()), accounts }
     }
 }

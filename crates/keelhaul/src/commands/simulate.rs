@@ -56,5 +56,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn describe(outcome: &Outcome) {
     println!("seed {}: {}", outcome.seed, outcome.shape);
     outcome.incidents.iter().for_each(|incident| println!("{incident}"));
+    for (id, report) in outcome.reports.iter().filter(|_| outcome.failure.is_some()) {
+        let metrics: Vec<_> = report.metrics.iter().map(|(name, value)| format!("{name}={value}")).collect();
+        println!("{id}: ready={} leader={} {}", report.ready, report.leader, metrics.join(" "));
+    }
     println!("fingerprint {:x}", outcome.fingerprint);
 }
