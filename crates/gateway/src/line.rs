@@ -73,6 +73,8 @@ struct Sent<Ticket> {
     /// Empty once it is answered.
     jobs: Vec<Job<Ticket>>,
     sent_at: Time,
+    /// When the oldest job arrived, of this bundle and those after it.
+    oldest: Time,
 }
 
 impl<Ticket> Sent<Ticket> {
@@ -157,7 +159,11 @@ impl<Ticket> Line<Ticket> {
             if self.first_uncommitted == self.next_number {
                 self.commit_timer.restart(now);
             }
-            let sent = Sent { number: self.next_number, jobs: self.take_bundle(horizon), sent_at: now };
+            let jobs = self.take_bundle(horizon);
+            let oldest = jobs[0].arrived_at;
+            let younger = self.sent.iter_mut().rev().take_while(|earlier| earlier.oldest > oldest);
+            younger.for_each(|earlier| earlier.oldest = oldest);
+            let sent = Sent { number: self.next_number, jobs, sent_at: now, oldest };
             io.send(leader, LogMessage::Propose(Command::Bundle(sent.bundle(channel))).into());
             self.sent.push_back(sent);
             self.next_number += 1;
@@ -265,7 +271,7 @@ impl<Ticket> Line<Ticket> {
 
     /// When the longest-waiting job in flight arrived.
     pub fn oldest_arrival(&self) -> Option<Time> {
-        self.sent.front()?.jobs.first().map(|job| job.arrived_at)
+        self.sent.front().map(|sent| sent.oldest)
     }
 
     /// Leaves the channel, and gives back all its jobs. Their bundles may still be committed.

@@ -49,7 +49,9 @@ impl<Ticket> Gateway<Ticket> {
                 _ => true,
             };
         if has_room {
-            self.line.unsent.push_back(job);
+            // A job that comes back from a recall is older than the others, and so is its deadline.
+            let place = self.line.unsent.iter().rposition(|other| other.arrived_at <= job.arrived_at);
+            self.line.unsent.insert(place.map_or(0, |before| before + 1), job);
         } else {
             self.fail(job.ticket, Code::Overloaded.because("more is offered than the cluster can take"));
         }

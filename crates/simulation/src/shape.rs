@@ -85,9 +85,9 @@ impl Shape {
         }
     }
 
-    /// How long the archives must keep results, whatever their clocks do.
+    /// How long the archives must keep results.
     pub fn results_kept(&self) -> Duration {
-        self.topology.batch_period() * self.archive.history_batches.saturating_sub(1) as u32 / 2
+        Duration::from_millis(self.archive.history_ms)
     }
 
     pub fn traffic(&self, seed: u64) -> Traffic {

@@ -47,8 +47,11 @@ impl Rhythm {
 impl Resolver {
     pub(super) fn turn(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
-        let copying_archive =
-            self.duty.term().is_none() && self.copier.poll(self.duty.lead(now), &self.pipeline, io);
+        // One that went on duty after an absence may lack entries that the sequencers have pruned.
+        let is_overtaken =
+            self.copier.archives(now).any(|(_, held)| held.stored.index > self.pipeline.taken());
+        let copying_archive = (self.duty.term().is_none() || is_overtaken)
+            && self.copier.poll(self.duty.lead(now), &self.pipeline, io);
         if self.is_current() || !copying_archive {
             self.follower.poll(&self.pipeline, io);
             self.duty.review(self.dispatcher.roster.usable(), now);

@@ -6,7 +6,10 @@ mod rig;
 use std::time::Duration;
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Status, Transaction};
-use keelhaul_protocol::Role;
+use keelhaul_protocol::{
+    Role,
+    log::{LogIndex, LogMessage},
+};
 use keelhaul_simulator::Weather;
 use keelhaul_workload::{Params, Workload, conflict};
 
@@ -158,5 +161,27 @@ fn blocks_that_every_archive_lost_are_made_again() {
     rig.check();
     (0..3).for_each(|index| rig.start(node(Role::Archive, index)));
     rig.send(conflict::random(10, 500), 50);
+    rig.check();
+}
+
+#[test]
+fn a_resolver_that_is_left_alone_behind_the_pruned_log_catches_up_from_the_archives() {
+    let (mut rig, workload) = venue(Params::named("plain", 2000, 7), 2);
+    let (absent, other) = (node(Role::Resolver, 1), node(Role::Resolver, 0));
+    let all = Role::ALL.into_iter().flat_map(|role| (0..3).map(move |index| node(role, index)));
+    all.for_each(|id| rig.world.cut(id, absent));
+    rig.send(workload.traffic().take(2000), 20);
+    rig.check();
+    for (archive, report) in rig.reports(Role::Archive).collect::<Vec<_>>() {
+        let release = LogMessage::Release(LogIndex(report.metric("stored_index") - 1));
+        (0..3)
+            .for_each(|index| rig.world.send(archive, node(Role::Sequencer, index), release.clone().into()));
+    }
+    rig.wait_for("pruning", |rig| {
+        rig.reports(Role::Sequencer).all(|(_, it)| it.metric("log_pruned_index") > 0)
+    });
+    rig.world.kill(other);
+    rig.world.heal();
+    rig.send(workload.traffic().take(100), 20);
     rig.check();
 }

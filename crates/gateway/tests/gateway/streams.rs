@@ -104,3 +104,19 @@ fn a_restarted_gateway_knows_no_key_until_it_knows_the_revocations() {
     scene.world.run_for(ms(1_000));
     assert_eq!(knows_key(scene), Some(false));
 }
+
+#[test]
+fn a_new_tail_that_was_long_in_being_recalled_is_still_answered_in_time() {
+    let scene = &mut scene();
+    submit(scene, 0, 1, &[10]).unwrap();
+    let cut_off =
+        |scene: &mut Scene, role| scene.topology.of(role).for_each(|it| scene.world.cut(gateway(0), it));
+    cut_off(scene, Role::Archive);
+    scene.call(0, 1, submission(7, Some(1), [10, 11]));
+    scene.world.run_for(ms(2_000));
+    // The tail comes to stand behind a younger request, on a line that carries nothing.
+    scene.world.heal();
+    cut_off(scene, Role::Sequencer);
+    scene.call(0, 2, submission(8, None, [99]));
+    assert!((2_000..5_000).any(|_| scene.step().iter().any(|&(ticket, _)| ticket == 1)));
+}
