@@ -2,15 +2,17 @@
 //! the clock that ends it within 5 s.
 
 use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
 use axum::{
     body::{BodyDataStream, HttpBody},
     extract::{Request, State},
-    http::header::AUTHORIZATION,
+    http::{Method, header::AUTHORIZATION},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -22,16 +24,16 @@ use keelhaul_protocol::{
     api::{Code, Failure},
 };
 use keelhaul_rpc::{MESSAGE_BYTES_MAX, status_of};
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
+use tokio::time::timeout;
+
+use crate::{
+    http::Refusal,
+    room::{Hold, no_space},
+    service::Service,
+    tally,
 };
 
-use crate::{http::Refusal, service::Service};
-
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(4_800);
-/// What one broker's open calls may hold of this gateway's memory.
-const BROKER_BYTES_MAX: usize = 256 << 20;
 /// A call counts as its body and this much more, so a broker can have 4,096 open,
 const CALL_BYTES: usize = 64 << 10;
 /// or 128 sessions.
@@ -44,48 +46,54 @@ const DISCARD_TIME_MAX: Duration = Duration::from_secs(2);
 pub struct Caller {
     pub broker: BrokerId,
     pub key: Hash,
-    _room: Arc<OwnedSemaphorePermit>,
+    pub hold: Arc<Hold>,
 }
 
-#[derive(Clone)]
-pub struct Door {
-    service: Service,
-    rooms: Arc<Mutex<BTreeMap<BrokerId, Arc<Semaphore>>>>,
-}
-
-impl Door {
-    pub fn new(service: Service) -> Self {
-        Self { service, rooms: Arc::default() }
+async fn identify(service: &Service, key: Option<Hash>, body_bytes: usize) -> Result<Caller, Failure> {
+    let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
+    service.await_keys().await;
+    let broker = service.authenticate(&key)?;
+    if body_bytes > MESSAGE_BYTES_MAX {
+        return Err(body_too_large());
     }
-
-    async fn identify(&self, key: Option<Hash>, body_bytes: usize) -> Result<Caller, Failure> {
-        let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
-        self.service.await_keys().await;
-        let broker = self.service.authenticate(&key)?;
-        if body_bytes > MESSAGE_BYTES_MAX {
-            return Err(body_too_large());
-        }
-        let mut rooms = self.rooms.lock().expect("nothing panics under this lock");
-        let room = rooms.entry(broker).or_insert_with(|| Arc::new(Semaphore::new(BROKER_BYTES_MAX))).clone();
-        let room = room.try_acquire_many_owned((CALL_BYTES + body_bytes) as u32);
-        let room = room.map_err(|_| Code::Overloaded.because("this broker has too many calls open"))?;
-        Ok(Caller { broker, key, _room: Arc::new(room) })
-    }
+    let hold = Arc::new(service.room(broker).hold(CALL_BYTES + body_bytes));
+    hold.room.ensure_space().map(|()| Caller { broker, key, hold })
 }
 
-pub async fn admit(State(door): State<Door>, mut request: Request, next: Next) -> Response {
+/// Runs a call, and counts both its bodies against the caller. A session bounds its own.
+async fn serve(
+    caller: Caller,
+    mut request: Request,
+    next: Next,
+    is_session: bool,
+) -> Result<Response, Failure> {
+    request.extensions_mut().insert(caller.clone());
+    if is_session {
+        return Ok(next.run(request).await);
+    }
+    let was_cut = Arc::new(AtomicBool::new(false));
+    let response =
+        next.run(request.map(|body| tally::request(body, caller.hold.clone(), was_cut.clone()))).await;
+    if was_cut.load(Ordering::Relaxed) {
+        return Err(no_space());
+    }
+    Ok(response.map(|body| tally::answer(body, caller.hold.room.clone())))
+}
+
+pub async fn admit(State(service): State<Service>, request: Request, next: Next) -> Response {
     let path = request.uri().path();
     let is_grpc = !path.starts_with("/v1/");
-    let writes = ["/transactions", "/Submit", "/AddKey", "/RevokeKey"].iter().any(|end| path.ends_with(end));
-    let stated_bytes = request.body().size_hint().lower() as usize;
-    let body_bytes = if path.ends_with("/Session") { SESSION_BYTES } else { stated_bytes };
+    let writes = if is_grpc {
+        ["/Submit", "/AddKey", "/RevokeKey"].iter().any(|end| path.ends_with(end))
+    } else {
+        request.method() != Method::GET && path != "/v1/query"
+    };
+    let is_session = is_grpc && path.ends_with("/Session");
+    let body_bytes = if is_session { SESSION_BYTES } else { request.body().size_hint().lower() as usize };
     let key = bearer(&request).map(key_hash);
     let answer = async {
-        match door.identify(key, body_bytes).await {
-            Ok(caller) => {
-                request.extensions_mut().insert(caller.clone());
-                Ok(next.run(request).await)
-            }
+        match identify(&service, key, body_bytes).await {
+            Ok(caller) => serve(caller, request, next, is_session).await,
             Err(failure) if is_grpc => Err(failure),
             Err(failure) => {
                 discard(request.into_body().into_data_stream()).await;

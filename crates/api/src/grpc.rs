@@ -11,11 +11,7 @@ use keelhaul_rpc::{
 };
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 
-use crate::{
-    door::Caller,
-    service::{Service, submit},
-    session,
-};
+use crate::{door::Caller, service::Service, session};
 
 /// The largest packed request, and room for others beside it.
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
@@ -51,7 +47,7 @@ impl Service {
         request: rpc::SubmitRequest,
     ) -> Result<rpc::SubmitReply, Failure> {
         let packed = !request.packed.is_empty();
-        self.submit(submit::check_message(broker, request)?, packed).await
+        self.submit(self.check_message(broker, request).await?, packed).await
     }
 }
 

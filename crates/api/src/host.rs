@@ -7,14 +7,18 @@ use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, Topology
 use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
 
-use crate::session::{Outlet, Slip};
+use crate::{
+    room::Turn,
+    session::{Outlet, Slip},
+};
 
 /// The keys in force, for other threads. There are none until the gateway has learnt of revocations.
 pub type KeyWatch = watch::Receiver<Option<Arc<Keyring>>>;
 
 /// Where a reply goes.
 pub enum Ticket {
-    Call(oneshot::Sender<Result<Reply, Failure>>),
+    /// The turn lasts as long as the work does, even if the caller hangs up.
+    Call(oneshot::Sender<Result<Reply, Failure>>, Option<Turn>),
     Session(Outlet, Slip),
 }
 
@@ -40,7 +44,7 @@ impl Host {
         let mut sessions = FxHashMap::default();
         for (ticket, reply) in self.gateway.take_replies() {
             match ticket {
-                Ticket::Call(sender) => drop(sender.send(reply)),
+                Ticket::Call(sender, _turn) => drop(sender.send(reply)),
                 Ticket::Session(outlet, slip) => {
                     sessions
                         .entry(Arc::as_ptr(&outlet))

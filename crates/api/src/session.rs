@@ -78,7 +78,8 @@ impl Session {
             // The key is checked every time, as it may be revoked while the session lasts.
             let key = if key.is_empty() { self.caller.key } else { key_hash(&key) };
             let checked =
-                self.service.authenticate(&key).and_then(|broker| submit::check_message(broker, request));
+                async { self.service.check_message(self.service.authenticate(&key)?, request).await };
+            let checked = checked.await;
             let count = checked.as_ref().map_or(0, |submission| submission.transactions.len());
             let slip = self.slip(id, packed, count, &mut calls).await;
             match checked {

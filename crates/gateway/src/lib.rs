@@ -15,6 +15,7 @@ mod keys;
 mod line;
 mod meter;
 mod reads;
+mod recalls;
 mod waits;
 mod writes;
 
@@ -40,6 +41,7 @@ use crate::{
     keys::Keys,
     line::{Job, Line, Task},
     reads::Purpose,
+    recalls::Recalls,
     waits::Waits,
 };
 
@@ -78,7 +80,7 @@ pub struct Gateway<Ticket = u64> {
     waits: Waits,
     /// The log's part of that: from a bundle's proposal to its commit.
     commits: Waits,
-    recalls: u64,
+    recalls: Recalls,
     is_ready: bool,
 }
 
@@ -104,7 +106,7 @@ impl<Ticket> Gateway<Ticket> {
             confirmed: 0,
             waits: Waits::default(),
             commits: Waits::default(),
-            recalls: 0,
+            recalls: Recalls::default(),
             is_ready: false,
         }
     }
@@ -205,7 +207,7 @@ impl<Ticket> Node for Gateway<Ticket> {
     fn report(&self) -> Report {
         let mut report = Report { ready: self.is_ready, ..Report::default() }.with([
             ("transactions_confirmed_total", self.confirmed),
-            ("recalls_total", self.recalls),
+            ("recalls_total", self.recalls.begun),
             ("keys_version", self.keys.version()),
         ]);
         let failed =

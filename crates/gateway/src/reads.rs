@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     resolve::{Found, Read},
 };
 
-use crate::{Gateway, PATIENCE, Reply, StateCursor, StatePage, asks::Question, line::Job, writes};
+use crate::{Gateway, PATIENCE, Reply, StateCursor, StatePage, asks::Question, line::Job};
 
 pub(crate) enum Purpose<Ticket> {
     /// The answer is a caller's reply.
@@ -76,7 +76,7 @@ impl<Ticket> Gateway<Ticket> {
             Purpose::Reply(ticket) => {
                 self.fail(ticket, Code::Unavailable.because("no node could serve this read in time"))
             }
-            Purpose::Recall(job, _) => self.fail(job.ticket, writes::outcome_unknown()),
+            Purpose::Recall(job, _) => self.give_up_recall(job),
             Purpose::Refusal(job, failure) => self.fail(job.ticket, failure),
             Purpose::Keys => self.keys.is_asking = false,
         }

@@ -178,17 +178,22 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn recall(&mut self, job: Job<Ticket>, next: u64, io: &mut dyn Io) {
-        let Task::Submit {
-            submission: Submission { stream: Some((stream, first)), transactions, .. }, ..
-        } = &job.task
-        else {
+        let submission @ Submission { stream: Some((stream, first)), transactions, .. } = repeated(&job) else {
             panic!("only a submission on a stream can be a repeat");
         };
+        if !self.recalls.begin(submission) {
+            return self.fail(job.ticket, Code::Overloaded.because("this broker repeats too much at once"));
+        }
         let count = (next - first).min(transactions.len() as u64) as u32;
         let question = Question::Lookup(Lookup::Recall { stream: stream.clone(), first: *first, count });
         let deadline = job.arrived_at + PATIENCE;
-        self.recalls += 1;
         self.ask(question, Purpose::Recall(job, next), deadline, io);
+    }
+
+    /// Ends a repeat that no archive has spoken of in time.
+    pub(crate) fn give_up_recall(&mut self, job: Job<Ticket>) {
+        self.recalls.end(repeated(&job));
+        self.fail(job.ticket, outcome_unknown());
     }
 
     /// Goes on with a repeat, now that an archive has said what its numbers were used for.
@@ -196,6 +201,7 @@ impl<Ticket> Gateway<Ticket> {
         let Task::Submit { submission, recalled } = &mut job.task else {
             panic!("only submissions are recalled")
         };
+        self.recalls.end(submission);
         let Looked::Recall(runs) = looked else {
             let failure =
                 Code::AlreadyApplied.because("these numbers are used, and their results are no longer kept");
@@ -213,6 +219,11 @@ impl<Ticket> Gateway<Ticket> {
             self.admit(job, io);
         }
     }
+}
+
+fn repeated<Ticket>(job: &Job<Ticket>) -> &Submission {
+    let Task::Submit { submission, .. } = &job.task else { panic!("only a submission can be a repeat") };
+    submission
 }
 
 /// Takes a run's transactions off the front of a submission, if that is what it begins with. Encodings are
@@ -238,6 +249,6 @@ fn halted() -> Failure {
     Code::Halted.because("a challenge was upheld, and the venue takes no more transactions")
 }
 
-pub(crate) fn outcome_unknown() -> Failure {
+fn outcome_unknown() -> Failure {
     Code::OutcomeUnknown.because("it may have been sequenced: send it again to find out")
 }

@@ -3,6 +3,7 @@
 //! One description serves three purposes: gRPC carries these messages, HTTP carries them in JSON, and the
 //! OpenAPI document is derived from them. So the two transports cannot drift apart.
 
+mod codec;
 mod failure;
 mod json;
 

@@ -8,7 +8,7 @@ use axum::{
 };
 use futures_util::StreamExt;
 use keelhaul_clearing::json::Draft;
-use keelhaul_protocol::api::{Code, REQUEST_TRANSACTIONS_MAX};
+use keelhaul_protocol::api::{Code, Failure, REQUEST_TRANSACTIONS_MAX};
 use keelhaul_rpc::MESSAGE_BYTES_MAX;
 use serde::{
     Deserialize, Deserializer,
@@ -16,7 +16,10 @@ use serde::{
 };
 
 use super::Refusal;
-use crate::door::{body_too_large, discard};
+use crate::door::{Caller, body_too_large, discard};
+
+/// A body up to this size is parsed in about a millisecond, and so on the spot.
+const QUICK_BYTES_MAX: usize = 256 << 10;
 
 /// A body in JSON, whatever its content type says.
 pub struct Body<T>(pub T);
@@ -29,26 +32,35 @@ fn malformed(problem: impl fmt::Display) -> Refusal {
     Refusal(Code::Malformed.because(problem))
 }
 
-impl<T: DeserializeOwned, State: Send + Sync> FromRequest<State> for Body<T> {
+impl<T: DeserializeOwned + Send + 'static, State: Send + Sync> FromRequest<State> for Body<T> {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, _: &State) -> Result<Self, Refusal> {
+        let caller: &Caller = request.extensions().get().expect("every call with a body has passed the door");
+        let room = caller.hold.room.clone();
         let (mut chunks, mut bytes) = (request.into_body().into_data_stream(), Vec::new());
         while let Some(chunk) = chunks.next().await {
             bytes.extend_from_slice(&chunk.map_err(malformed)?);
             if bytes.len() > MESSAGE_BYTES_MAX {
+                drop(bytes);
                 discard(chunks).await;
                 return Err(Refusal(body_too_large()));
             }
         }
-        let text = str::from_utf8(&bytes)
-            .map_err(|error| malformed(format_args!("the body is not UTF-8: {error}")))?;
-        // Serde would also take the fields as an array.
-        if !text.trim_start().starts_with('{') {
-            return Err(malformed("the body must be a JSON object"));
-        }
-        serde_json::from_str(text).map(Self).map_err(malformed)
+        let is_quick = bytes.len() <= QUICK_BYTES_MAX;
+        let body = if is_quick { parse(&bytes) } else { room.compute(move || parse(&bytes)).await };
+        body.map(Self).map_err(Refusal)
     }
+}
+
+fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
+    let text = str::from_utf8(bytes)
+        .map_err(|error| Code::Malformed.because(format_args!("the body is not UTF-8: {error}")))?;
+    // Serde would also take the fields as an array.
+    if !text.trim_start().starts_with('{') {
+        return Err(Code::Malformed.because("the body must be a JSON object"));
+    }
+    serde_json::from_str(text).map_err(|error| Code::Malformed.because(error))
 }
 
 impl<T: DeserializeOwned, State: Send + Sync> FromRequestParts<State> for Parameters<T> {

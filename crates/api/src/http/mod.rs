@@ -40,6 +40,10 @@ pub fn routes() -> Router<Service> {
         .route("/v1/proof", get(proof))
         .route("/v1/keys", get(list_keys).post(add_key))
         .route("/v1/keys/{id}", delete(revoke_key))
+        .method_not_allowed_fallback(async || {
+            let failure = Code::NotFound.because("this path takes another method; /openapi.json says which");
+            (StatusCode::METHOD_NOT_ALLOWED, Refusal(failure))
+        })
 }
 
 /// The routes that need none.
@@ -95,8 +99,9 @@ struct SubmitBody {
     responses((status = OK, body = rpc::SubmitReply)))]
 async fn submit(service: Called, caller: By, Body(body): Body<SubmitBody>) -> Answer<rpc::SubmitReply> {
     let place = (body.stream, body.first.map(|first| first.0));
-    let transactions = body.txs.0.into_iter().map(|draft| draft.finish(Some(caller.broker)));
-    let submission = submit::check(caller.broker, place, transactions).map_err(Refusal)?;
+    let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
+    let packet = submit::pack(caller.broker, place, transactions).map_err(Refusal)?;
+    let submission = service.check(packet).await.map_err(Refusal)?;
     answer(service.submit(submission, false).await)
 }
 
@@ -206,6 +211,7 @@ async fn revoke_key(service: Called, caller: By, Name(id): Name<String>) -> Answ
 }
 
 async fn metrics(service: Called) -> Result<impl IntoResponse, Refusal> {
+    let service = service.in_public_turn().await.map_err(Refusal)?;
     let nodes = service.overview().await.map_err(Refusal)?.nodes;
     Ok(prometheus_page(
         nodes.into_iter().map(|node| (node.id, node.report.with([("up", node.is_up.into())]))),

@@ -11,6 +11,7 @@ use keelhaul_protocol::{
 use keelhaul_rpc as rpc;
 
 use super::{Service, mismatch, status::stage};
+use crate::room::Work;
 
 const LIMIT_DEFAULT: u64 = 1_000;
 const PAGE_ENTRIES_MAX: u64 = 100_000;
@@ -26,6 +27,7 @@ impl Service {
     pub async fn log(&self, broker: BrokerId, request: rpc::LogRequest) -> Result<rpc::LogReply, Failure> {
         let began = Instant::now();
         let end = self.executed().await?;
+        let service = self.in_turn(broker, Work::Lookup).await?;
         let limit = request.limit.unwrap_or(LIMIT_DEFAULT).min(PAGE_ENTRIES_MAX) as usize;
         let (mut reply, mut bytes) = (rpc::LogReply { entries: Vec::new(), next: request.from.max(1) }, 0);
         while reply.next <= end.0 && reply.entries.len() < limit && began.elapsed() < SEARCH_TIME_MAX {
@@ -33,7 +35,7 @@ impl Service {
             let missing = (limit - reply.entries.len()) as u64;
             let wanted = if broker == BrokerId::VENUE { missing } else { missing.max(LIMIT_DEFAULT) };
             let count = wanted.min(RUN_ENTRIES_MAX).min(end.0 - reply.next + 1);
-            for (transaction, outcome, is_visible) in self.run(broker, Seq(reply.next), count).await? {
+            for (transaction, outcome, is_visible) in service.run(broker, Seq(reply.next), count).await? {
                 if reply.entries.len() == limit || bytes > PAGE_BYTES_MAX {
                     return Ok(reply);
                 }
@@ -58,10 +60,11 @@ impl Service {
         if seq == Seq(0) || seq > self.executed().await? {
             return Err(not_found());
         }
-        let Some((transaction, outcome, true)) = self.run(broker, seq, 1).await?.pop() else {
+        let service = self.in_turn(broker, Work::Lookup).await?;
+        let Some((transaction, outcome, true)) = service.run(broker, seq, 1).await?.pop() else {
             return Err(not_found());
         };
-        let Looked::HeaderOf(header) = self.look_up(Lookup::HeaderOf(seq)).await? else { mismatch() };
+        let Looked::HeaderOf(header) = service.look_up(Lookup::HeaderOf(seq)).await? else { mismatch() };
         Ok(rpc::TransactionReply {
             entry: Some(entry(seq, &transaction, outcome, false)),
             stage: stage(seq, &self.overview().await?.settled).to_owned(),

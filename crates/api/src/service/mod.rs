@@ -6,7 +6,7 @@ mod reads;
 mod status;
 pub mod submit;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
@@ -20,7 +20,10 @@ use keelhaul_protocol::{
 use keelhaul_runtime::Handle;
 use tokio::{sync::oneshot, time::timeout};
 
-use crate::host::{Host, KeyWatch, Ticket};
+use crate::{
+    host::{Host, KeyWatch, Ticket},
+    room::{Room, Rooms, Turn, Work},
+};
 
 /// A gateway that has just started learns the keys within this time, if it can reach a resolver.
 const KEYS_WAIT_MAX: Duration = Duration::from_millis(1_500);
@@ -30,11 +33,29 @@ const STREAM_NAME_BYTES_MAX: usize = 128;
 pub struct Service {
     host: Handle<Host>,
     keys: KeyWatch,
+    rooms: Rooms,
+    /// The room of all who show no key.
+    lobby: Arc<Room>,
+    turn: Option<Turn>,
 }
 
 impl Service {
     pub fn new(host: Handle<Host>, keys: KeyWatch) -> Self {
-        Self { host, keys }
+        Self { host, keys, rooms: Rooms::default(), lobby: Room::new(1), turn: None }
+    }
+
+    pub fn room(&self, broker: BrokerId) -> Arc<Room> {
+        self.rooms.of(broker)
+    }
+
+    /// This service, once it is the broker's turn for some work. The turn covers all calls made through it.
+    async fn in_turn(&self, broker: BrokerId, work: Work) -> Result<Self, Failure> {
+        Ok(Self { turn: Some(self.room(broker).turn(work).await?), ..self.clone() })
+    }
+
+    /// As [`Self::in_turn`], for strangers, who all share one turn.
+    pub async fn in_public_turn(&self) -> Result<Self, Failure> {
+        Ok(Self { turn: Some(self.lobby.turn(Work::Computing).await?), ..self.clone() })
     }
 
     pub async fn await_keys(&self) {
@@ -59,7 +80,7 @@ impl Service {
 
     async fn call(&self, call: Call) -> Result<Reply, Failure> {
         let (sender, reply) = oneshot::channel();
-        self.cast(vec![(Ticket::Call(sender), call)])?;
+        self.cast(vec![(Ticket::Call(sender, self.turn.clone()), call)])?;
         reply.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because("the gateway has stopped")))
     }
 

@@ -5,15 +5,23 @@ use keelhaul_gateway::{Call, Reply};
 use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{Looked, Lookup},
-    resolve::{Found, Holdings, Read},
+    resolve::{Found, Read},
 };
 use keelhaul_rpc as rpc;
 use keelhaul_state::BalanceProof;
+use rustc_hash::FxHashMap;
 
 use super::{Service, mismatch, require_venue, stream_id};
+use crate::room::Work;
 
 /// A resolver reads between two transactions, so a query must not keep it long.
 const QUERY_ACCOUNTS_MAX: usize = 10_000;
+/// The venue may keep it for tens of milliseconds.
+const VENUE_QUERY_ACCOUNTS_MAX: usize = 200_000;
+/// An account with every asset, named over and over, would make a huge answer of a small request.
+const QUERY_BALANCES_MAX: usize = 1_000_000;
+/// A proof is asked of every executor.
+const PROOF_WORK: Work = Work::Reading(128);
 
 /// The same words for another's account as for none, so that a broker cannot learn which exist.
 fn not_carried(account: u32) -> Failure {
@@ -26,32 +34,32 @@ impl Service {
         broker: BrokerId,
         request: rpc::QueryRequest,
     ) -> Result<rpc::QueryReply, Failure> {
-        if request.accounts.len() > QUERY_ACCOUNTS_MAX {
-            return Err(Code::TooLarge.because("field `accounts` holds at most 10,000"));
+        let most = if broker == BrokerId::VENUE { VENUE_QUERY_ACCOUNTS_MAX } else { QUERY_ACCOUNTS_MAX };
+        if request.accounts.len() > most {
+            return Err(Code::TooLarge.because(format_args!("field `accounts` holds at most {most}")));
         }
-        let mut distinct = request.accounts.clone();
+        let mut distinct: Vec<_> = request.accounts.iter().copied().map(AccountId).collect();
         distinct.sort_unstable();
         distinct.dedup();
-        // An account with every asset, named over and over, would make a huge answer of a small request.
-        if request.accounts.len() > distinct.len() + 64 {
-            return Err(Code::Malformed.because("field `accounts` repeats itself"));
-        }
-        let read = Read::Accounts(request.accounts.iter().copied().map(AccountId).collect());
-        let (seq, Found::Accounts(found)) = self.read(read, request.min_seq.map(Seq)).await? else {
-            mismatch()
-        };
-        let show = |(account, holdings): (u32, Option<Holdings>)| {
-            if broker != BrokerId::VENUE && holdings.as_ref().is_none_or(|held| held.record.broker != broker)
-            {
+        let service = self.in_turn(broker, Work::Reading(request.accounts.len())).await?;
+        let read = service.read(Read::Accounts(distinct.clone()), request.min_seq.map(Seq));
+        let (seq, Found::Accounts(found)) = read.await? else { mismatch() };
+        let found: FxHashMap<_, _> = distinct.into_iter().zip(found).collect();
+        let mut balances_shown = 0;
+        let show = |account| {
+            let holdings = found[&AccountId(account)].as_ref();
+            if broker != BrokerId::VENUE && holdings.is_none_or(|held| held.record.broker != broker) {
                 return Err(not_carried(account));
             }
-            let balances = holdings.into_iter().flat_map(|held| held.balances);
-            Ok(rpc::AccountBalances {
-                account,
-                balances: balances.map(|(asset, amount)| (asset.0, amount.0)).collect(),
-            })
+            let balances = holdings.map_or(&[][..], |held| &held.balances);
+            balances_shown += balances.len();
+            if balances_shown > QUERY_BALANCES_MAX {
+                return Err(Code::TooLarge.because("field `accounts` asks for over 1,000,000 balances"));
+            }
+            let balances = balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect();
+            Ok(rpc::AccountBalances { account, balances })
         };
-        let accounts = request.accounts.into_iter().zip(found).map(show).collect::<Result<_, _>>()?;
+        let accounts = request.accounts.into_iter().map(show).collect::<Result<_, _>>()?;
         Ok(rpc::QueryReply { seq: seq.0, accounts })
     }
 
@@ -73,14 +81,15 @@ impl Service {
         let rpc::ProofRequest { account, asset } = request;
         let executed = self.overview().await?.progress.executed;
         self.query(broker, rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0) }).await?;
-        let Reply::Path(batch, path) = self.call(Call::Prove(AccountId(account), AssetId(asset))).await?
+        let service = self.in_turn(broker, PROOF_WORK).await?;
+        let Reply::Path(batch, path) = service.call(Call::Prove(AccountId(account), AssetId(asset))).await?
         else {
             mismatch()
         };
         if batch.0 == 0 {
             return Err(Code::Unavailable.because("no batch has been sealed yet"));
         }
-        let Looked::Roots(roots) = self.look_up(Lookup::Roots(batch)).await? else { mismatch() };
+        let Looked::Roots(roots) = service.look_up(Lookup::Roots(batch)).await? else { mismatch() };
         let header = self.header(batch).await?;
         let path = postcard::from_bytes(&path).expect("executors encode whole paths");
         let proof = BalanceProof::new(path, &roots.partitions, roots.catalog);
@@ -104,6 +113,8 @@ impl Service {
         request: rpc::StateRequest,
     ) -> Result<rpc::StateReply, Failure> {
         require_venue(broker)?;
+        // A gateway that is cut off from the resolvers may not know that this key is revoked.
+        self.read(Read::Accounts(Vec::new()), Some(Seq(0))).await?;
         let cursor = (!request.cursor.is_empty()).then(|| postcard::from_bytes(&request.cursor)).transpose();
         let cursor = cursor.map_err(|_| Code::Malformed.because("field `cursor` is not from a reply"))?;
         let Reply::State(page) = self.call(Call::State(cursor)).await? else { mismatch() };

@@ -14,11 +14,14 @@ use keelhaul_rpc as rpc;
 use tokio::time::timeout;
 
 use super::{Service, mismatch};
+use crate::room::Work;
 
 /// Longer than a failover, after which a gateway refuses barriers by itself.
 const BARRIER_WAIT_MAX: Duration = Duration::from_millis(1_500);
 /// The status is most wanted when nodes are down, so it does not wait long for an archive.
 const HEADER_WAIT_MAX: Duration = Duration::from_millis(300);
+/// A copy of every node's report costs about as much as reading 64 accounts.
+const STATUS_WORK: Work = Work::Reading(64);
 
 impl Service {
     /// The last executed transaction, which covers all that were acknowledged before this call. Without a
@@ -34,7 +37,8 @@ impl Service {
 
     pub async fn status(&self, broker: BrokerId, _: rpc::StatusRequest) -> Result<rpc::StatusReply, Failure> {
         let reached = timeout(BARRIER_WAIT_MAX, self.executed()).await.ok().and_then(Result::ok);
-        let overview = self.overview().await?;
+        let service = self.in_turn(broker, STATUS_WORK).await?;
+        let overview = service.overview().await?;
         let (progress, settled) = (&overview.progress, &overview.settled);
         let header = timeout(HEADER_WAIT_MAX, self.header(overview.rooted)).await.ok().and_then(Result::ok);
         // The stages are heard of from different nodes. A later one proves all that come before it.
@@ -62,9 +66,10 @@ impl Service {
         })
     }
 
-    pub async fn batch(&self, _: BrokerId, request: rpc::BatchRequest) -> Result<rpc::Batch, Failure> {
+    pub async fn batch(&self, broker: BrokerId, request: rpc::BatchRequest) -> Result<rpc::Batch, Failure> {
         let not_found = || Code::NotFound.because(format_args!("there is no batch {} yet", request.number));
-        let header = self.header(BatchNumber(request.number)).await?.ok_or_else(not_found)?;
+        let service = self.in_turn(broker, Work::Lookup).await?;
+        let header = service.header(BatchNumber(request.number)).await?.ok_or_else(not_found)?;
         Ok(describe(&header, &self.overview().await?.settled))
     }
 

@@ -28,11 +28,17 @@ pub struct Draft(Result<Stated, Malformed>);
 impl Draft {
     /// The checked transaction, or what [`parse`] would have refused it for.
     pub fn finish(self, default_by: Option<BrokerId>) -> Result<Transaction, Malformed> {
-        let Stated { by, operation } = self.0?;
-        let by = by.or(default_by).ok_or_else(|| Field::By.fault("is missing"))?;
-        let transaction = Transaction { by, operation };
+        let transaction = self.unchecked(default_by)?;
         transaction.check()?;
         Ok(transaction)
+    }
+
+    /// As [`Self::finish`], but the caller must see to [`Transaction::check`], which a module can make slow.
+    #[inline]
+    pub fn unchecked(self, default_by: Option<BrokerId>) -> Result<Transaction, Malformed> {
+        let Stated { by, operation } = self.0?;
+        let by = by.or(default_by).ok_or_else(|| Field::By.fault("is missing"))?;
+        Ok(Transaction { by, operation })
     }
 }
 

@@ -120,3 +120,18 @@ fn a_new_tail_that_was_long_in_being_recalled_is_still_answered_in_time() {
     scene.call(0, 2, submission(8, None, [99]));
     assert!((2_000..5_000).any(|_| scene.step().iter().any(|&(ticket, _)| ticket == 1)));
 }
+
+#[test]
+fn a_flood_of_repeats_is_refused_and_leaves_room_for_another_brokers() {
+    let scene = &mut scene();
+    let repeat = |broker| submission(broker, Some(1), [10]);
+    [7, 8].into_iter().for_each(|broker| drop(scene.ask(0, repeat(broker)).unwrap()));
+    (1..=3_000).for_each(|ticket| scene.call(0, ticket, repeat(7)));
+    scene.call(0, 0, repeat(8));
+    let replies: Vec<_> = (0..5_000).flat_map(|_| scene.step()).collect();
+    let refusals: Vec<_> =
+        replies.iter().filter_map(|(ticket, reply)| Some((*ticket, reply.as_ref().err()?.code))).collect();
+    assert_eq!(replies.len(), 3_001);
+    assert!(refusals.len() > 1_000 && refusals.iter().all(|&(ticket, code)| ticket > 0 && code == Code::Overloaded));
+    assert_eq!(submit(scene, 0, 1, &[10]), Ok(vec![1]), "the room is given back");
+}
