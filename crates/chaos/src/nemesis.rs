@@ -65,7 +65,7 @@ impl<'a> Nemesis<'a> {
             cluster.resume(id)?;
         }
         let manifest = cluster.manifest();
-        let ledger = crate::verdict::ledger_client(&manifest)?.with_token(&manifest.keys[&0]);
+        let ledger = crate::verdict::ledger_client(&manifest)?.with_token(&manifest.ledger_token);
         let ledger = Remote::new(ledger.with_patience(LEDGER_PATIENCE))?;
         let deck = Deck::new(trial.seed, &trial.kinds, cluster.topology());
         let (down, frozen, weather) = Default::default();

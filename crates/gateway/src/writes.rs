@@ -178,7 +178,8 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn recall(&mut self, job: Job<Ticket>, next: u64, io: &mut dyn Io) {
-        let submission @ Submission { stream: Some((stream, first)), transactions, .. } = repeated(&job) else {
+        let submission @ Submission { stream: Some((stream, first)), transactions, .. } = repeated(&job)
+        else {
             panic!("only a submission on a stream can be a repeat");
         };
         if !self.recalls.begin(submission) {

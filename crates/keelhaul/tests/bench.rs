@@ -76,7 +76,7 @@ fn a_files_set_up_is_applied_once_and_not_counted() {
     let bench = Bench::start();
     let file = bench.keelhaul("workload plain --accounts 500 --txs 300");
     fs::write(bench.folder.path().join("file.jsonl"), file).unwrap();
-    let (offered, logged) = bench.checked("--file file.jsonl --rate 1000 --seconds 1");
+    let (offered, logged) = bench.checked("--file file.jsonl --rate 1000.0 --seconds 1");
     assert_eq!(offered, 300);
     let (offered, logged_later) = bench.checked("--file file.jsonl --rate 100 --seconds 1");
     assert!(offered == 100 && logged_later <= logged + 100);

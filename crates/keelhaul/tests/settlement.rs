@@ -57,7 +57,7 @@ impl Venue {
         let client =
             runtime.block_on(async { Client::new(keelhaul_client::Options::of(&manifest)) }).unwrap();
         let ledger =
-            Remote::new(http::Client::new(&manifest.ledgers).with_token(&manifest.keys[&0])).unwrap();
+            Remote::new(http::Client::new(&manifest.ledgers).with_token(&manifest.ledger_token)).unwrap();
         Self { cluster, client, runtime, ledger, serial: Serial::new(), submitted: 0, folder }
     }
 

@@ -45,7 +45,8 @@ pub struct Config {
     pub faults: Faults,
     /// Required unless every node is on loopback.
     pub tls: Option<Certificates>,
-    /// For a gateway or a ledger: the BLAKE3 of each API key that the cluster started with, and its broker.
+    /// For a gateway: the BLAKE3 of each API key that the cluster started with, and its broker. For a ledger:
+    /// that of the venue's token.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub key_hashes: BTreeMap<String, BrokerId>,
 }

@@ -132,6 +132,9 @@ fn a_flood_of_repeats_is_refused_and_leaves_room_for_another_brokers() {
     let refusals: Vec<_> =
         replies.iter().filter_map(|(ticket, reply)| Some((*ticket, reply.as_ref().err()?.code))).collect();
     assert_eq!(replies.len(), 3_001);
-    assert!(refusals.len() > 1_000 && refusals.iter().all(|&(ticket, code)| ticket > 0 && code == Code::Overloaded));
+    assert!(
+        refusals.len() > 1_000
+            && refusals.iter().all(|&(ticket, code)| ticket > 0 && code == Code::Overloaded)
+    );
     assert_eq!(submit(scene, 0, 1, &[10]), Ok(vec![1]), "the room is given back");
 }

@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long)]
     file: Option<PathBuf>,
     /// Transactions a second. Several, such as 40000,80000, are offered in turn
-    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(1..=100_000_000))]
+    #[arg(long, value_delimiter = ',', value_parser = parse_rate)]
     rate: Vec<u32>,
     /// Find the highest rate with p99 <= 200 ms
     #[arg(long)]
@@ -194,6 +194,13 @@ fn merge(paths: &[PathBuf]) -> anyhow::Result<Record> {
         whole.merge(part);
     }
     Ok(whole)
+}
+
+/// A report's `rate` has a decimal point, and may be given back as it is.
+fn parse_rate(text: &str) -> anyhow::Result<u32> {
+    let rate = text.parse::<f64>()?.round();
+    ensure!((1.0..=1e8).contains(&rate), "it must be from 1 to 100,000,000");
+    Ok(rate as u32)
 }
 
 fn parse_part(text: &str) -> anyhow::Result<Lane> {

@@ -1,7 +1,10 @@
 //! A broker cannot move, read or learn of what is not its own.
 
+use std::fs;
+
 use keelhaul_clearing::{Seq, json::parse};
 use keelhaul_client::{Client, Code, OnRefusal, Options};
+use keelhaul_node::Config;
 use reqwest::Method;
 use serde_json::json;
 
@@ -9,13 +12,44 @@ use crate::{Caller, PATIENCE, Refused, Venue, assert_refused, transfer, until};
 
 #[tokio::test]
 async fn every_forbidden_access_is_refused() {
-    let mut venue = Venue::funded().await;
+    try_every_forbidden_access(Venue::funded().await).await;
+}
+
+#[tokio::test]
+async fn every_forbidden_access_is_refused_under_tls() {
+    try_every_forbidden_access(Venue::start(true).fund().await).await;
+}
+
+async fn try_every_forbidden_access(mut venue: Venue) {
     let (one, two) = (venue.broker(1, 0), venue.broker(2, 1));
     two.submit("desk", 1, json!([transfer(20, 21, 5), transfer(20, 10, 5)])).await.unwrap();
     a_broker_sees_only_its_own(&one).await;
     a_broker_acts_only_as_itself(&one).await;
     grpc_is_guarded_too(&venue).await;
+    an_api_key_means_nothing_to_the_base_ledger(&venue).await;
     a_revoked_key_stays_revoked(&mut venue).await;
+    no_secret_is_logged(&venue);
+}
+
+async fn an_api_key_means_nothing_to_the_base_ledger(venue: &Venue) {
+    let operator = venue.broker(0, 0);
+    let rewrite = async |token: &str| {
+        let request = operator.http().post(format!("{}/v1/rewrite", venue.manifest.ledgers[0]));
+        let answer = request.bearer_auth(token).json(&json!({"depth": 1, "replace": false})).send();
+        Some(answer.await.unwrap().status().as_u16()).filter(|&status| status != 503)
+    };
+    assert_eq!(until(async || rewrite(&operator.key).await).await, 403);
+    assert_eq!(until(async || rewrite(&venue.manifest.ledger_token).await).await, 200);
+}
+
+fn no_secret_is_logged(venue: &Venue) {
+    for id in venue.cluster.nodes() {
+        let config = Config::read(&venue.dir.path().join(format!("config/{id}.toml"))).unwrap();
+        let log = fs::read_to_string(venue.cluster.log_path(id)).unwrap();
+        let mut secrets = venue.manifest.keys.values().chain([&venue.manifest.ledger_token, &config.secret]);
+        assert!(!log.is_empty() && !log.contains("PRIVATE KEY"), "{id}");
+        assert!(secrets.all(|secret| !log.contains(secret)), "{id}");
+    }
 }
 
 async fn a_broker_sees_only_its_own(one: &Caller) {
@@ -43,7 +77,7 @@ async fn a_broker_acts_only_as_itself(one: &Caller) {
     assert_refused(one.get("/v1/keys").await, 403, "forbidden");
     assert_refused(one.post("/v1/keys", json!({"broker": 0})).await, 403, "forbidden");
     assert_refused(one.call(Method::DELETE, "/v1/keys/00", String::new()).await, 403, "forbidden");
-    let stranger = Caller { url: one.url.clone(), key: "guess".to_owned() };
+    let stranger = Caller { key: "guess".to_owned(), ..one.clone() };
     assert_refused(stranger.get("/v1/status").await, 401, "unauthenticated");
 }
 
@@ -70,13 +104,13 @@ async fn a_revoked_key_stays_revoked(venue: &mut Venue) {
     };
     assert_refused(revoke(0).await, 403, "forbidden");
     let added = operator.post("/v1/keys", json!({"broker": 1})).await.unwrap();
-    let new = Caller { url: old.url.clone(), key: added["key"].as_str().unwrap().to_owned() };
+    let new = Caller { key: added["key"].as_str().unwrap().to_owned(), ..old.clone() };
     revoke(1).await.unwrap();
     until(async || matches!(old.get("/v1/status").await, Err(Refused(401, ..))).then_some(())).await;
 
     let gateway = "gateway-1".parse().unwrap();
     venue.cluster.restart(gateway).unwrap();
-    until(async || reqwest::get(format!("{}/health", old.url)).await.ok()).await;
+    until(async || old.http().get(format!("{}/health", old.url)).send().await.ok()).await;
     assert_refused(old.get("/v1/status").await, 401, "unauthenticated");
     new.post("/v1/query", json!({"accounts": [10]})).await.unwrap();
 }

@@ -32,6 +32,8 @@ async fn streams_apply_each_number_once(here: &Caller, there: &Caller) {
         let balances = json!({"seq": "6", "accounts": [{"account": 10, "balances": {"1": "500"}}]});
         assert_eq!(there.post("/v1/query", query).await.unwrap(), balances);
     }
+    let repeated = there.post("/v1/query", json!({"accounts": vec![[11, 10]; 100].concat()})).await.unwrap();
+    assert_eq!(repeated["accounts"][199], json!({"account": 10, "balances": {"1": "500"}}));
     let tx = json!({"op": "transfer", "by": 1, "from": 10, "to": 20, "asset": 1, "amount": "500"});
     let entries = json!([{"seq": "5", "tx": tx, "status": "ok", "amount": "500"}]);
     assert_eq!(there.get("/v1/log?from=5&limit=1").await.unwrap()["entries"], entries);
@@ -50,6 +52,7 @@ async fn bad_requests_are_explained_and_add_nothing(caller: &Caller) {
     assert_refused(caller.call(Method::POST, "/v1/query", " ".repeat(33 << 20)).await, 413, "too_large");
     assert_refused(caller.get("/v1/log?from=x").await, 400, "malformed");
     assert_refused(caller.get("/v1/nothing").await, 404, "not_found");
+    assert_refused(caller.get("/v1/query").await, 405, "not_found");
     assert_eq!(caller.get("/v1/status").await.unwrap()["sequenced"], "6");
 }
 
@@ -64,9 +67,7 @@ async fn typed_grpc_means_the_same_as_json(caller: &Caller) {
             operations.map(|operation| rpc::Transaction { by: None, operation: Some(operation) }).into();
         let message =
             rpc::SubmitRequest { stream: Some("typed".into()), first: Some(1), txs, ..Default::default() };
-        let mut request = tonic::Request::new(message);
-        request.metadata_mut().insert("authorization", format!("Bearer {}", caller.key).parse().unwrap());
-        client.submit(request).await.map(|reply| reply.into_inner().results)
+        client.submit(caller.grpc(message)).await.map(|reply| reply.into_inner().results)
     };
     assert_eq!(submit(0).await.unwrap_err().code(), tonic::Code::InvalidArgument);
     let results = until(async || submit(7).await.ok()).await;

@@ -2,6 +2,7 @@
 
 use std::{fs, process::Command};
 
+use keelhaul_client::rpc::{StateRequest, keelhaul_client::KeelhaulClient};
 use keelhaul_node::{Cut, Faults};
 use keelhaul_protocol::{NodeId, Role};
 use reqwest::Method;
@@ -123,4 +124,17 @@ async fn a_gateway_that_is_cut_off_does_not_pass_off_an_old_log_as_whole() {
     until(async || cut_off.call_once(Method::POST, "/v1/query", query.clone()).await.err()).await;
     venue.broker(1, 0).submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap();
     assert_refused(cut_off.call_once(Method::GET, "/v1/log?from=5", String::new()).await, 503, "unavailable");
+}
+
+#[tokio::test]
+async fn a_gateway_that_cannot_hear_of_revocations_does_not_hand_out_the_state() {
+    let mut venue = Venue::funded().await;
+    let (gateway, operator) = (NodeId { role: Role::Gateway, index: 1 }, venue.broker(0, 1));
+    let mut client = KeelhaulClient::connect(operator.url.clone()).await.unwrap();
+    let mut first_page = async || client.get_state(operator.grpc(StateRequest::default())).await;
+    until(async || first_page().await.ok()).await;
+    let resolvers = venue.cluster.nodes().into_iter().filter(|node| node.role == Role::Resolver);
+    let cuts = resolvers.map(|from| Cut { from, to: gateway }).collect();
+    venue.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap();
+    until(async || first_page().await.err().filter(|status| status.message().contains("no resolver"))).await;
 }

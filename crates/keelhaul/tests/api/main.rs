@@ -3,6 +3,7 @@
 mod access;
 mod contract;
 mod faults;
+mod floods;
 
 use std::{
     path::Path,
@@ -27,16 +28,23 @@ struct Venue {
 }
 
 /// Somebody with a key, at one gateway.
+#[derive(Clone)]
 struct Caller {
     url: String,
     key: String,
+    /// The authority to trust, if the gateway speaks TLS.
+    ca: Option<String>,
 }
 
 impl Venue {
     fn empty() -> Self {
+        Self::start(false)
+    }
+
+    fn start(tls: bool) -> Self {
         let dir = TempDir::new().unwrap();
         let options =
-            Options { counts: [(Role::Executor, 1)].into(), slot_ms: Some(600), ..Options::default() };
+            Options { counts: [(Role::Executor, 1)].into(), slot_ms: Some(600), tls, ..Options::default() };
         let cluster = LocalCluster::start(Path::new(PROGRAM), dir.path(), options).unwrap();
         Self { manifest: cluster.manifest(), cluster, dir }
     }
@@ -44,19 +52,26 @@ impl Venue {
     /// After four transactions, broker 1 carries accounts 10 to 19 and broker 2 carries 20 to 29. Each of
     /// those holds 1,000 of asset 1.
     async fn funded() -> Self {
-        let venue = Self::empty();
+        Self::empty().fund().await
+    }
+
+    async fn fund(self) -> Self {
         let txs = json!([
             {"op": "open_accounts", "first": 10, "count": 10, "broker": 1},
             {"op": "open_accounts", "first": 20, "count": 10, "broker": 2},
             {"op": "list_asset", "asset": 1, "symbol": "EUR", "kind": "cash"},
             {"op": "issue", "asset": 1, "first": 10, "count": 20, "amount": 1000},
         ]);
-        venue.broker(0, 0).submit("set-up", 1, txs).await.unwrap();
-        venue
+        self.broker(0, 0).submit("set-up", 1, txs).await.unwrap();
+        self
     }
 
     fn broker(&self, broker: u16, gateway: usize) -> Caller {
-        Caller { url: self.manifest.gateways[gateway].clone(), key: self.manifest.keys[&broker].clone() }
+        Caller {
+            url: self.manifest.gateways[gateway].clone(),
+            key: self.manifest.keys[&broker].clone(),
+            ca: self.manifest.ca.clone(),
+        }
     }
 }
 
@@ -65,8 +80,22 @@ impl Venue {
 struct Refused(u16, String, Value);
 
 impl Caller {
+    fn http(&self) -> reqwest::Client {
+        let authorities = self.ca.iter().map(|ca| reqwest::Certificate::from_pem(ca.as_bytes()).unwrap());
+        authorities
+            .fold(reqwest::Client::builder(), reqwest::ClientBuilder::add_root_certificate)
+            .build()
+            .unwrap()
+    }
+
+    fn grpc<Message>(&self, message: Message) -> tonic::Request<Message> {
+        let mut request = tonic::Request::new(message);
+        request.metadata_mut().insert("authorization", format!("Bearer {}", self.key).parse().unwrap());
+        request
+    }
+
     async fn call_once(&self, method: Method, path: &str, body: String) -> Result<Value, Refused> {
-        let request = reqwest::Client::new().request(method, format!("{}{path}", self.url));
+        let request = self.http().request(method, format!("{}{path}", self.url));
         let response = request.bearer_auth(&self.key).body(body).send().await.unwrap();
         let (status, body) = (response.status().as_u16(), response.json::<Value>().await.unwrap());
         match body["error"]["code"].as_str() {

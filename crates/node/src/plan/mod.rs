@@ -82,6 +82,8 @@ pub struct Plan {
     authority: Credential,
     members: BTreeMap<NodeId, Member>,
     keys: BTreeMap<u16, String>,
+    /// Not an API key, as those can be revoked and the base ledger would never hear of it.
+    ledger_token: String,
 }
 
 impl Plan {
@@ -108,6 +110,7 @@ impl Plan {
             authority: Credential::authority()?,
             members: BTreeMap::new(),
             keys: (0..=BROKERS_WITH_KEYS).map(key).collect(),
+            ledger_token: hex::encode(rand::random::<[u8; 20]>()),
         })
     }
 
@@ -161,8 +164,6 @@ impl Plan {
 
     pub(crate) fn config(&self, id: NodeId) -> Config {
         let Member { place, credential } = &self.members[&id];
-        let hashed =
-            |(&broker, key): (&u16, &String)| (blake3::hash(key.as_bytes()).to_string(), BrokerId(broker));
         Config {
             name: id,
             http_port: place.port,
@@ -178,12 +179,18 @@ impl Plan {
                 certificate: credential.certificate.clone(),
                 key: credential.key.clone(),
             }),
-            key_hashes: self
-                .keys
-                .iter()
-                .filter(|&(&broker, _)| checks_key(id.role, BrokerId(broker)))
-                .map(hashed)
-                .collect(),
+            key_hashes: self.key_hashes(id.role),
+        }
+    }
+
+    /// Gateways know every broker, and the base ledger knows only the venue, by its token.
+    fn key_hashes(&self, role: Role) -> BTreeMap<String, BrokerId> {
+        let hashed =
+            |(&broker, key): (&u16, &String)| (blake3::hash(key.as_bytes()).to_string(), BrokerId(broker));
+        match role {
+            Role::Gateway => self.keys.iter().map(hashed).collect(),
+            Role::Ledger => [hashed((&BrokerId::VENUE.0, &self.ledger_token))].into(),
+            _ => BTreeMap::new(),
         }
     }
 
@@ -207,6 +214,7 @@ impl Plan {
             gateways: urls(Role::Gateway),
             ledgers: urls(Role::Ledger),
             keys: self.keys.clone(),
+            ledger_token: self.ledger_token.clone(),
             ca: self.tls.then(|| self.authority.certificate.clone()),
             nodes,
         }
@@ -231,11 +239,6 @@ impl Plan {
         }
         write_private(&self.manifest_path(), &serde_json::to_string_pretty(manifest)?)
     }
-}
-
-/// Gateways know every broker, and the base ledger knows only the venue.
-fn checks_key(role: Role, broker: BrokerId) -> bool {
-    role == Role::Gateway || (role == Role::Ledger && broker == BrokerId::VENUE)
 }
 
 /// How many of these nodes have a role.

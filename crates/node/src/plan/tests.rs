@@ -50,7 +50,12 @@ fn no_node_is_given_an_api_key_or_the_authoritys_key() {
     let plan = try_init(&dir, MACHINES, &[]).unwrap();
     for &id in plan.members.keys() {
         let text = fs::read_to_string(plan.config_path(id)).unwrap();
-        assert!(plan.keys.values().chain([&plan.authority.key]).all(|secret| !text.contains(secret)));
+        assert!(
+            plan.keys
+                .values()
+                .chain([&plan.authority.key, &plan.ledger_token])
+                .all(|secret| !text.contains(secret))
+        );
     }
     assert_eq!(read(&plan, "gateway-0").key_hashes.len(), 201);
 }
