@@ -58,7 +58,8 @@ pub(crate) fn run(seed: u64) -> Outcome {
         }
     };
     let Run { cluster, nemesis, tally, .. } = run;
-    let reports = cluster.nodes().into_iter().filter_map(|id| Some((id, cluster.world.report(id)?))).collect();
+    let reports =
+        cluster.nodes().into_iter().filter_map(|id| Some((id, cluster.world.report(id)?))).collect();
     let (incidents, fingerprint) = (nemesis.incidents, cluster.world.fingerprint());
     Outcome { seed, shape, incidents, tally, reports, fingerprint, failure }
 }
