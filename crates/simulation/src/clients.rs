@@ -140,6 +140,7 @@ impl Clients {
             11 => Question::Stream(self.streams[self.dice.random_range(0..self.streams.len())].id.clone()),
             12 => Question::Log(Seq(self.dice.random_range(1..=self.acknowledged.0.max(1)))),
             13 => Question::Proof(accounts[0], AssetId(self.dice.random_range(1..4))),
+            14 if self.dice.random_ratio(1, 4) => Question::Accounts(accounts, Some(reading::EXPORT)),
             _ => Question::Status,
         }
     }
@@ -218,7 +219,7 @@ impl Clients {
             }
             (Request::Read(request, mut replies), Ok(reply)) => {
                 replies.push(reply);
-                match reading::next(&replies) {
+                match reading::next(&request, &replies) {
                     Next::Observe(seen) => {
                         self.record.reads.push(Exchange { request, sent, returned, due, answer: Ok(seen) });
                     }

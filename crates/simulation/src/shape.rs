@@ -63,6 +63,7 @@ impl Shape {
             sequencer: keelhaul_sequencer::Settings {
                 segment_bytes: pick(dice, &[2 << 10, 16 << 10, 4 << 20]),
                 recent_bytes_max: pick(dice, &[1 << 10, 64 << 10]),
+                uncommitted_bytes_max: pick(dice, &[2 << 10, 16 << 20, 16 << 20]),
                 scrub_ms: 100,
                 ..Default::default()
             },
