@@ -48,7 +48,7 @@ fn the_guides_commands_work_on_its_list_of_machines() {
     let dir = TempDir::new().unwrap();
     std::os::unix::fs::symlink(format!("{REPOSITORY}/deploy"), dir.path().join("deploy")).unwrap();
     let guide = fs::read_to_string(format!("{REPOSITORY}/docs/operations.md")).unwrap();
-    let lines = guide.lines().filter_map(|line| line.strip_prefix("keelhaul "));
+    let lines = guide.lines().filter_map(|line| line.strip_prefix("$ keelhaul "));
     lines.filter(|line| line.contains("venue")).for_each(|line| succeed(keelhaul(dir.path(), line)));
 
     assert_eq!(Manifest::read(&dir.path().join("venue/cluster.json")).unwrap().nodes.len(), 82);
