@@ -37,23 +37,51 @@ fn a_restart_reads_only_what_follows_the_checkpoint() {
     rig.examine(0).unwrap();
 }
 
-#[test]
-fn an_empty_disk_is_filled_from_peers_and_releases_nothing_until_then() {
+fn emptied_archive() -> Rig {
     let mut rig = Rig::new(2, 800, Settings::small());
     rig.play_out();
     rig.stage.dropped.set(800);
     rig.disks[0].wipe();
     rig.start(archive(0));
+    rig
+}
+
+fn withhold_history(rig: &mut Rig) {
     rig.world.set_filter(|_, _, message| match format!("{message:?}") {
         text if text.contains("WantRecords { file: History") => Fate::Drop,
         _ => Fate::Pass,
     });
+}
+
+fn assert_silent_though_all_is_final(rig: &mut Rig) {
+    rig.post(&Settled { finalized: rig.position().seq, ..Settled::default() });
+    assert_eq!((rig.read_history(0, Seq(1), 1), rig.recall(0, 0, 1, 1), rig.released(0)), (None, None, None));
+}
+
+#[test]
+fn an_empty_disk_is_filled_without_delay_when_the_peers_answer() {
+    let mut rig = emptied_archive();
+    rig.world.run_for(Duration::from_secs(2));
+    assert_eq!((rig.metric(0, "stored_index"), rig.metric(0, "files_lacking")), (800, 0));
+}
+
+#[test]
+fn an_empty_disk_answers_and_releases_nothing_while_it_waits_for_the_history() {
+    let mut rig = emptied_archive();
+    withhold_history(&mut rig);
+    rig.world.run_for(Duration::from_secs(2));
+    assert_silent_though_all_is_final(&mut rig);
+}
+
+#[test]
+fn an_empty_disk_is_filled_from_peers_and_releases_nothing_until_then() {
+    let mut rig = emptied_archive();
+    withhold_history(&mut rig);
     rig.world.run_for(Duration::from_secs(2));
     assert_eq!(rig.metric(0, "stored_index"), 0, "it waits a while for the history");
     rig.world.run_for(Duration::from_secs(10));
-    rig.post(&Settled { finalized: rig.position().seq, ..Settled::default() });
+    assert_silent_though_all_is_final(&mut rig);
     assert_eq!(rig.metric(0, "stored_index"), 800);
-    assert_eq!((rig.read_history(0, Seq(1), 1), rig.recall(0, 0, 1, 1), rig.released(0)), (None, None, None));
 
     rig.world.set_filter(|_, _, _| Fate::Pass);
     rig.settle();

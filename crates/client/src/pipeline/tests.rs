@@ -83,6 +83,7 @@ fn run(seed: u64, on_refusal: OnRefusal, patience: Duration) -> (Vec<Transaction
 #[test]
 fn results_name_the_right_transactions_and_a_refused_request_is_never_applied() {
     let (mut refused, mut unknown) = (0, 0);
+    // Only an impatient client ever gives up in doubt. The refusals that count are the patient one's.
     for (seed, patience_ms) in (0..500).flat_map(|seed| [(seed, 100), (seed, 15)]) {
         let (log, told) = run(seed, OnRefusal::Report, Duration::from_millis(patience_ms));
         for (request, result) in told {
@@ -93,7 +94,7 @@ fn results_name_the_right_transactions_and_a_refused_request_is_never_applied() 
                 Err(failure) if failure.code == Code::OutcomeUnknown => unknown += 1,
                 Err(_) => {
                     assert_eq!(applied, [], "seed {seed}");
-                    refused += 1;
+                    refused += usize::from(patience_ms == 100);
                 }
             }
         }
