@@ -1,15 +1,12 @@
 //! Answering requests.
 //!
-//! Requests wait in one line and are worked on in turn, a bounded amount at a time. One that cannot be
-//! answered yet goes to the back, for up to a second. One that runs into damage is dropped: the asker
-//! turns to another archive, while this one mends the file.
-
-use std::{collections::VecDeque, mem::discriminant, time::Duration};
+//! They are taken from the `lines` in turn, and worked on a bounded amount at a time. One that runs into
+//! damage is dropped: the asker turns to another archive, while this one mends the file.
 
 use bytes::Bytes;
-use keelhaul_clearing::{PARTITIONS, Seq, Shard};
+use keelhaul_clearing::{Seq, Shard};
 use keelhaul_protocol::{
-    Fatal, Io, NodeId, Time,
+    Fatal, Io, Time,
     archive::{ArchiveFile, ArchiveMessage, Delta, Looked, Lookup, Run},
     log::{LogIndex, StreamId},
     settle::BatchNumber,
@@ -18,75 +15,41 @@ use keelhaul_protocol::{
 use crate::{
     Archive,
     files::{self, Extent, Fault},
+    lines::{Patrons, Waiting},
     mend, send,
 };
 
-const HOLD: Duration = Duration::from_secs(1);
-/// Room for all the requests that a dead gateway's brokers repeat at once.
-const WAITING_MAX: usize = 16_384;
 /// How much is read for requests before other work has its turn.
 const SLICE_BYTES: u64 = 256 << 10;
 /// A message of deltas is full at this size, or at [`DELTAS_MAX`] of them.
 const DELTAS_BYTES: usize = 1 << 20;
 const DELTAS_MAX: usize = 128;
 
-struct Waiting {
-    from: NodeId,
-    request: ArchiveMessage,
-    until: Time,
-    /// The part of a long answer that earlier turns gathered.
-    deltas: Vec<Delta>,
-    runs: Vec<Run>,
-}
-
-#[derive(Default)]
-pub(crate) struct Desk {
-    line: VecDeque<Waiting>,
-    pub answered_count: u64,
-}
-
-impl Desk {
-    /// Lines a request up. Lookups aside, a node's request replaces its last of that kind.
-    pub fn take(&mut self, from: NodeId, request: ArchiveMessage, now: Time) {
-        let kind = discriminant(&request);
-        match request {
-            ArchiveMessage::WantDeltas { shard, .. } | ArchiveMessage::WantCheckpoint { shard, .. }
-                if shard.index >= shard.count || shard.count > PARTITIONS =>
-            {
-                return;
-            }
-            ArchiveMessage::Lookup { .. } => {}
-            _ => self.line.retain(|old| (old.from, discriminant(&old.request)) != (from, kind)),
-        }
-        if self.line.len() < WAITING_MAX {
-            let (deltas, runs) = (Vec::new(), Vec::new());
-            self.line.push_back(Waiting { from, request, until: now + HOLD, deltas, runs });
-        }
-    }
-}
-
 /// An answer, or `None` for not yet.
 type Answer<T> = Result<Option<T>, Fault>;
 
 impl Archive {
-    /// Works on the line for one slice, and says whether more can be done at once.
+    /// Works on each line for one slice, and says whether more can be done at once.
     pub(crate) fn serve(&mut self, io: &mut dyn Io) -> Result<bool, Fatal> {
+        Ok(self.serve_line(Patrons::Cluster, io)? | self.serve_line(Patrons::Brokers, io)?)
+    }
+
+    fn serve_line(&mut self, patrons: Patrons, io: &mut dyn Io) -> Result<bool, Fatal> {
         let (now, began, mut unfinished) = (io.now(), self.files.read_bytes, false);
-        for _ in 0..self.desk.line.len() {
+        for _ in 0..self.desk.waiting_count(patrons) {
             if self.files.read_bytes >= began + SLICE_BYTES {
                 return Ok(true);
             }
-            let Some(mut waiting) = self.desk.line.pop_front() else { break };
+            let Some(mut waiting) = self.desk.next(patrons, now) else { break };
             match self.answer(&mut waiting, io) {
                 Ok(Some(answer)) => {
                     self.desk.answered_count += 1;
                     send(io, waiting.from, answer);
                 }
-                Ok(None) if now < waiting.until => {
-                    unfinished |= !waiting.deltas.is_empty() || !waiting.runs.is_empty();
-                    self.desk.line.push_back(waiting);
+                Ok(None) => {
+                    unfinished |= waiting.is_begun();
+                    self.desk.put_back(waiting, now);
                 }
-                Ok(None) => {}
                 Err(fault) => self.suffer(fault)?,
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! An archive pulls blocks from a resolver and stores them in *segments* (`intake`, `store`, `segment`).
 //! From those it feeds executors (`deltas`), makes checkpoints (`compaction`, `checkpoint`), finishes batch
-//! headers (`batches`), and answers for the past (`desk`, `history`) until that may go (`retention`).
+//! headers (`batches`), and answers for the past (`lines`, `desk`, `history`) until that may go (`retention`).
 //!
 //! Archives do not vote or agree on anything. Their files are pure functions of the log, alike to the
 //! byte, so one that lacks something stays silent about it and copies it from another (`repair`, `mend`,
@@ -16,6 +16,7 @@ mod desk;
 mod files;
 mod history;
 mod intake;
+mod lines;
 mod mend;
 mod peers;
 mod repair;
@@ -40,9 +41,9 @@ pub use settings::Settings;
 use crate::{
     compaction::Compaction,
     deltas::Strides,
-    desk::Desk,
     files::{Fault, Files},
     intake::Intake,
+    lines::Desk,
     peers::Peers,
     repair::Repair,
     store::Store,

@@ -41,7 +41,7 @@ impl Damage {
         let files = files_by_age(&disk)?;
         let dice = ChaCha8Rng::seed_from_u64;
         match (self, files.last()) {
-            (Self::Empty, _) => fs::remove_dir_all(data_dir),
+            (Self::Empty, _) => unless_gone(fs::remove_dir_all(data_dir)),
             (Self::Old, _) => swap(&disk, &old_copy(data_dir)),
             (_, None) => Ok(()),
             (Self::Torn(seed), Some((path, length))) => {
@@ -107,7 +107,7 @@ fn open(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).open(path)
 }
 
-/// A running node may delete or shorten a file at any moment.
+/// A running node may delete or shorten a file at any moment, and another fault may have emptied the disk.
 fn unless_gone(result: io::Result<()>) -> io::Result<()> {
     match result {
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {

@@ -79,7 +79,8 @@ pub(crate) struct Deck {
     topology: Topology,
     kinds: Vec<FaultKind>,
     left: Vec<FaultKind>,
-    shuffles: u32,
+    /// Counts the shuffles, from the seed on.
+    turn: u64,
 }
 
 impl Deck {
@@ -89,22 +90,22 @@ impl Deck {
             topology,
             kinds: kinds.into(),
             left: vec![],
-            shuffles: 0,
+            turn: seed % 2,
         }
     }
 
-    /// The faults of the next round. Every other round has one alone, and after a shuffle the other way
-    /// round, so that each kind's own stall can be told.
+    /// The faults of the next round. Half the kinds come alone, and after a shuffle the other half, so
+    /// that each kind's own stall can be told.
     pub fn deal(&mut self, leaders: &[NodeId]) -> Vec<Fault> {
         if self.left.is_empty() {
             self.left = self.kinds.clone();
             self.left.shuffle(&mut self.dice);
-            self.shuffles += 1;
+            self.turn += 1;
         }
         let first = self.left.pop().expect("a trial has some kind of fault");
         let place = self.kinds.iter().position(|&kind| kind == first).unwrap_or_default();
         let mut round = vec![self.fault(first, leaders)];
-        let is_alone = first == RollingRestart || (place + self.shuffles as usize).is_multiple_of(2);
+        let is_alone = first == RollingRestart || (place + self.turn as usize).is_multiple_of(2);
         for _ in 0..if is_alone { 0 } else { self.dice.random_range(1..=COMPANIONS_MAX) } {
             let kind = *self.kinds.choose(&mut self.dice).expect("a trial has some kind of fault");
             let delay = Duration::from_millis(self.dice.random_range(COMPANION_DELAY_MS));

@@ -96,17 +96,24 @@ fn earlier_work(log: &Log) -> Option<Exchange<Submit, Vec<(Seq, Outcome)>>> {
     })
 }
 
-/// Nothing may be both sent and acknowledged while a majority of the sequencers is dead.
+/// While a majority of the sequencers is dead, nothing new may be acknowledged. An echo may be, if its first
+/// attempt left before.
 fn check_lost_majorities(record: &Record) -> Result<(), Violation> {
     for incident in record.incidents.iter().filter(|incident| incident.kind == FaultKind::LostMajority) {
         let outage = incident.began + KILL_TIME_MAX..incident.ended;
-        let mut acknowledged = record.submits.iter().filter(|submit| submit.answer.is_ok());
-        if let Some(submit) =
-            acknowledged.find(|each| outage.contains(&each.sent) && outage.contains(&each.returned))
-        {
-            return Err(
-                Check::Durable.fails(format!("a submit of {:?} was acknowledged in {incident}", submit.sent))
-            );
+        let within = record
+            .submits
+            .iter()
+            .filter(|each| outage.contains(&each.sent) && outage.contains(&each.returned));
+        for submit in within.filter(|submit| submit.answer.is_ok()) {
+            if !record
+                .submits
+                .iter()
+                .any(|first| first.sent < outage.start && first.request == submit.request)
+            {
+                return Err(Check::Durable
+                    .fails(format!("a submit of {:?} was acknowledged in {incident}", submit.sent)));
+            }
         }
     }
     Ok(())
