@@ -45,3 +45,16 @@ The fault tests found nothing here. A run at real timing did:
 
 - **A backlog ten times too long.** The time to drain counted the bytes of a half-posted batch without its transactions.
   `under_backlog_every_slot_is_full_and_headers_still_go_first` now compares the forecast with what happens.
+
+## On real processes
+
+- **Resends that starved the archives.** In a long run at 60,000 a second on a busy machine, with nodes being
+  restarted, brokers resent thousands of requests. Their lookups filled each archive's one line, which took 10 s to go
+  round, so every answer came too late and was asked for again. Executors and a restarted resolver stood in the same line,
+  and went to its back whenever they asked again. Four minutes later there had been no new root, the resolver had not
+  started, and nothing was pruned. No answer was wrong. Brokers now have a line of their own, where repeated and stale
+  lookups are dropped unworked. Freezing both resolvers twice for 5.5 s at 40,000 a second stopped roots for over 12 s
+  afterwards; now they go on. The tests are in `crates/archive/src/lines.rs`.
+- **A check that was wrong.** `keelhaul chaos` failed five runs because a submit was acknowledged with no majority. Each
+  submit that we looked into was a resend, which rightly gets its original results from an archive. The check now allows
+  that alone: the same request, first sent before the outage.
