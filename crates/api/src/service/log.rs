@@ -31,9 +31,10 @@ impl Service {
         let limit = request.limit.unwrap_or(LIMIT_DEFAULT).min(PAGE_ENTRIES_MAX) as usize;
         let (mut reply, mut bytes) = (rpc::LogReply { entries: Vec::new(), next: request.from.max(1) }, 0);
         while reply.next <= end.0 && reply.entries.len() < limit && began.elapsed() < SEARCH_TIME_MAX {
-            // Only the venue sees everything, and so knows how far to read.
+            // Only the venue sees everything, and so knows how far to read. Others' strides double.
             let missing = (limit - reply.entries.len()) as u64;
-            let wanted = if broker == BrokerId::VENUE { missing } else { missing.max(LIMIT_DEFAULT) };
+            let stride = (reply.next - request.from).max(LIMIT_DEFAULT);
+            let wanted = if broker == BrokerId::VENUE { missing } else { missing.max(stride) };
             let count = wanted.min(RUN_ENTRIES_MAX).min(end.0 - reply.next + 1);
             for (transaction, outcome, is_visible) in service.run(broker, Seq(reply.next), count).await? {
                 if reply.entries.len() == limit || bytes > PAGE_BYTES_MAX {
