@@ -69,14 +69,21 @@ impl Cluster {
     }
 }
 
+/// A replica may drop a request, as when it finds the entry damaged. So they are asked in turn, as the
+/// ledger's own client asks them.
 impl Source for Cluster {
     fn ask(&mut self, request: Request) -> Result<Answer, Error> {
-        let (receiver, mut answer) =
-            (self.ask_ledger(self.of(Role::Ledger)[0], Author::Public, request), None);
-        _ = self.world.run_until(PATIENCE, |_| {
-            answer = receiver.try_recv().ok();
-            answer.is_some()
-        });
+        let (replicas, mut answer) = (self.of(Role::Ledger), None);
+        for &replica in &replicas {
+            let receiver = self.ask_ledger(replica, Author::Public, request.clone());
+            let has_answered = |_: &mut _| {
+                answer = receiver.try_recv().ok();
+                answer.is_some()
+            };
+            if self.world.run_until(PATIENCE / replicas.len() as u32, has_answered) {
+                break;
+            }
+        }
         answer.ok_or_else(|| Error::Unchecked("the ledger does not answer".into()))
     }
 }
