@@ -55,6 +55,11 @@ The fault tests found nothing here. A run at real timing did:
   started, and nothing was pruned. No answer was wrong. Brokers now have a line of their own, where repeated and stale
   lookups are dropped unworked. Freezing both resolvers twice for 5.5 s at 40,000 a second stopped roots for over 12 s
   afterwards; now they go on. The tests are in `crates/archive/src/lines.rs`.
-- **A check that was wrong.** `keelhaul chaos` failed five runs because a submit was acknowledged with no majority. Each
-  submit that we looked into was a resend, which rightly gets its original results from an archive. The check now allows
+- **Recalls that took quadratic time.** One chaos run took 18 s to heal at only 2,000 a second. Looking for the cause, we
+  found that after an outage one entry of the log holds thousands of requests, and was read and decoded again for each that
+  was resent. An archive now keeps those entries while brokers are in line. With both gateways killed after a 4 s freeze, an
+  archive gave about 50,000 answers from 60 MB of reads, where it had given 10,000 from 900 MB, in about the same CPU time.
+  That run's own delay did not recur on demand, so this may not be its only cause.
+- **A check that was wrong.** `keelhaul chaos` failed eight runs because a submit was acknowledged with no majority. In the
+  six records that we kept, each was a resend, which rightly gets its original results from an archive. The check now allows
   that alone: the same request, first sent before the outage.

@@ -15,12 +15,15 @@ use keelhaul_protocol::{
 use crate::{
     Archive,
     files::{self, Extent, Fault},
+    history::Spans,
     lines::{Patrons, Waiting},
     mend, send,
 };
 
 /// How much is read for requests before other work has its turn.
 const SLICE_BYTES: u64 = 256 << 10;
+/// The same in answers, for those that come from memory.
+const SLICE_ANSWERS: u64 = 32;
 /// A message of deltas is full at this size, or at [`DELTAS_MAX`] of them.
 const DELTAS_BYTES: usize = 1 << 20;
 const DELTAS_MAX: usize = 128;
@@ -31,13 +34,17 @@ type Answer<T> = Result<Option<T>, Fault>;
 impl Archive {
     /// Works on each line for one slice, and says whether more can be done at once.
     pub(crate) fn serve(&mut self, io: &mut dyn Io) -> Result<bool, Fatal> {
+        if self.desk.waiting_count(Patrons::Brokers) == 0 {
+            self.spans = Spans::default();
+        }
         Ok(self.serve_line(Patrons::Cluster, io)? | self.serve_line(Patrons::Brokers, io)?)
     }
 
     fn serve_line(&mut self, patrons: Patrons, io: &mut dyn Io) -> Result<bool, Fatal> {
         let (now, began, mut unfinished) = (io.now(), self.files.read_bytes, false);
+        let answers_max = self.desk.answered_count + SLICE_ANSWERS;
         for _ in 0..self.desk.waiting_count(patrons) {
-            if self.files.read_bytes >= began + SLICE_BYTES {
+            if self.files.read_bytes >= began + SLICE_BYTES || self.desk.answered_count == answers_max {
                 return Ok(true);
             }
             let Some(mut waiting) = self.desk.next(patrons, now) else { break };
@@ -199,7 +206,7 @@ impl Archive {
         }
         let next = |runs: &[Run]| first + runs.iter().map(|run| run.outcomes.len() as u64).sum::<u64>();
         if next(runs) < end {
-            let found = self.store.recall(&mut self.files, stream, next(runs)..end)?;
+            let found = self.store.recall(&mut self.files, &mut self.spans, stream, next(runs)..end)?;
             if found.is_empty() {
                 return Ok(Some(self.pruned()));
             }

@@ -1,6 +1,6 @@
 //! Reading the segments: by block, by sequence number, and by a stream's numbers.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use keelhaul_clearing::{Outcome, Packed, Packer, Seq, Transaction};
 use keelhaul_protocol::{
@@ -10,7 +10,7 @@ use keelhaul_protocol::{
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    files::{Fault, Files},
+    files::{Extent, Fault, Files},
     segment::{Change, Entry, MARK_SPAN_BYTES, STREAM_SPAN_BYTES},
     store::{self, Store},
 };
@@ -20,6 +20,32 @@ const ANSWER_BYTES: u64 = 512 << 10;
 /// How many bytes of writes are decoded in one go: under a millisecond's worth.
 const CHANGES_BYTES: u64 = 256 << 10;
 const _: () = assert!(CHANGES_BYTES > MARK_SPAN_BYTES, "a read from a mark reaches the block asked for");
+
+/// About five seconds of history at the market close.
+const SPANS_BYTES_MAX: u64 = 16 << 20;
+
+/// The entries that recent recalls have read, by segment and extent. After an outage one entry may hold
+/// thousands of requests, and each of them is recalled.
+#[derive(Default)]
+pub(crate) struct Spans {
+    entries: BTreeMap<(LogIndex, u64, u64), Vec<Entry>>,
+    size_bytes: u64,
+}
+
+impl Spans {
+    fn read(&mut self, files: &mut Files, segment: LogIndex, extent: Extent) -> Result<&[Entry], Fault> {
+        let key = (segment, extent.offset, extent.end.min(extent.offset + STREAM_SPAN_BYTES));
+        if !self.entries.contains_key(&key) {
+            if self.size_bytes > SPANS_BYTES_MAX {
+                *self = Self::default();
+            }
+            let began = files.read_bytes;
+            self.entries.insert(key, files.read(extent, STREAM_SPAN_BYTES)?.collect());
+            self.size_bytes += files.read_bytes - began;
+        }
+        Ok(&self.entries[&key])
+    }
+}
 
 impl Store {
     /// At least one of the blocks after an entry, which must have a successor whose writes are kept.
@@ -70,14 +96,15 @@ impl Store {
     pub fn recall(
         &self,
         files: &mut Files,
+        spans: &mut Spans,
         stream: &StreamId,
         mut numbers: Range<u64>,
     ) -> Result<Vec<Run>, Fault> {
         let mut runs = Vec::new();
         for segment in self.segments().rev() {
             let Some(offset) = segment.locate(files, stream, numbers.start)? else { continue };
-            for entry in files.read::<Entry>(segment.entries(offset), STREAM_SPAN_BYTES)? {
-                recall_from(&entry, stream, &mut numbers, &mut runs);
+            for entry in spans.read(files, segment.start.index, segment.entries(offset))? {
+                recall_from(entry, stream, &mut numbers, &mut runs);
                 if numbers.is_empty() {
                     break;
                 }

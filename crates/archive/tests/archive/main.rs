@@ -7,10 +7,10 @@ mod script;
 
 use std::time::Duration;
 
-use keelhaul_archive::Settings;
+use keelhaul_archive::{Archive, Settings};
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard, Transaction, Write};
 use keelhaul_protocol::{
-    Message, Role,
+    Message, Node, Role,
     archive::{ArchiveMessage, Looked, Lookup},
     log::LogIndex,
     settle::Settled,
@@ -156,4 +156,25 @@ fn history_is_pruned_only_when_every_limit_allows() {
         }
         rig.read_history(index, Seq(floor + 1), 10).unwrap();
     }
+}
+
+#[test]
+fn many_recalls_from_one_entry_read_it_once() {
+    const RECALLS: u64 = 100;
+    let mut rig = Rig::new(1, 50, Settings::default());
+    rig.play_out();
+    let (gateway, archive) = (node(Role::Gateway, 0), archive(0));
+    let mut bytes_read_for = |count| {
+        let before = [rig.metric(0, "answers_total"), rig.metric(0, "disk_read_bytes_total")];
+        rig.world.call(archive, |node: &mut Archive, io| {
+            for id in 0..count {
+                let lookup = Lookup::Recall { stream: script::stream(0), first: 1, count: 1 };
+                node.receive(gateway, ArchiveMessage::Lookup { id, lookup }.into(), io).unwrap();
+            }
+        });
+        rig.world.run_for(Duration::from_millis(10));
+        assert!(rig.metric(0, "answers_total") >= before[0] + count);
+        rig.metric(0, "disk_read_bytes_total") - before[1]
+    };
+    assert!(bytes_read_for(RECALLS) < 10 * bytes_read_for(1));
 }
