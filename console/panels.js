@@ -68,13 +68,15 @@ const bar = (name, share, text) =>
 
 export function showReruns(span) {
   const counted = (metric) => span.roleGrowth("resolver", metric);
-  const counts = Object.keys(CAUSES).map((cause) => counted(`reruns_${cause}_total`));
   const transactions = counted("transactions_total");
-  write("rerun-share", transactions ? percent(sum(counts) / transactions) : "–");
+  const reruns = Math.max(counted("executions_total") - transactions, 0);
+  const causes = Object.entries(CAUSES).map(([cause, name]) => [name, counted(`reruns_${cause}_total`)]);
+  // A resolver knows the cause only of what it runs again itself.
+  causes.push(["redone on executors", Math.max(reruns - sum(causes.map(([, count]) => count)), 0)]);
+  write("rerun-share", transactions ? percent(reruns / transactions) : "–");
   write("upheld", whole(counted("traces_upheld_total")));
-  const cause = (name, place) =>
-    bar(html("span", {}, name), counts[place] / sum(counts) || 0, whole(counts[place]));
-  update(byId("causes"), Object.values(CAUSES).map(cause));
+  const cause = ([name, count]) => bar(html("span", {}, name), count / reruns || 0, whole(count));
+  update(byId("causes"), causes.map(cause));
 }
 
 export function showHottest({ hottest, broker }) {
