@@ -176,5 +176,6 @@ fn many_recalls_from_one_entry_read_it_once() {
         assert!(rig.metric(0, "answers_total") >= before[0] + count);
         rig.metric(0, "disk_read_bytes_total") - before[1]
     };
-    assert!(bytes_read_for(RECALLS) < 10 * bytes_read_for(1));
+    let once = bytes_read_for(1);
+    assert!(once > 0 && bytes_read_for(RECALLS) <= once);
 }
