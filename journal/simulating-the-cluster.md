@@ -1,0 +1,62 @@
+# Simulating the whole cluster
+
+**Problem.** Each role had fault tests against stand-ins for the others. What goes wrong *between* roles, when faults
+overlap, was untested, and on real processes a failure cannot be replayed.
+
+**Choice.** Every role is a state machine with no sockets, clock or threads, so the real code runs in one thread on a
+seeded network and disk. [docs/testing.md](../docs/testing.md) describes it. This entry has the decisions.
+
+## A checker that does not search
+
+A general checker of linearizability searches for an order. Here every answer names its place in the order, so one
+serial execution of the log checks every result and read. What is left is to find who sent the transactions that nobody
+was told of. Tagging each transaction would make that easy, but would change the workloads. So they are matched by
+content against the requests in doubt, longest first. Two equal requests in doubt could be confused, which has raised no
+false alarm so far.
+
+## Stopping inside a turn
+
+A node's turn is one step of the simulation, so a kill can never fall between a message and the fsync after it. Power is
+therefore lost through a fuse on the disk, which blows after a drawn number of operations. Even so, an early
+acknowledgement is harmless while the leader has its own copy. So half the time the leader's disk dies with the power.
+
+## The wrong guess: that more faults find more bugs
+
+The first version dealt a storm, mended everything, and checked. It passed 1,500 seeds. Reading the resolver suggested
+a stall that it could not see: everything came back at the end, and a node that comes back rescues the one that is stuck.
+
+| version | seeds | failed |
+|---|---|---|
+| a storm, then all mended | 1,500 | 0 |
+| longer faults, and some nodes kept away after the storm | 1,500 | 0 |
+| and two faults in three on one role, drawn for each seed | 2,500 | 4, all [the stranded resolver](bugs-found.md#between-the-roles) |
+
+Where faults fall mattered more than how many there were. The other bug that reading found, the late answer, no seed
+reached: it has a scripted test.
+
+## Two faults of the simulation itself
+
+- 26 of the first 1,200 seeds failed `Deadline`, because the export at the end swallowed the answers to reads still in
+  flight. It now waits for them.
+- One seed in 5,000 failed because the final audit asked one replica of the ledger once, and that one dropped the request
+  on finding a flipped bit, as it may. The audit now asks each in turn, as the real client does, in the same 5 s.
+
+## The long run
+
+`keelhaul simulate --seeds 10000`, in the development build so that overflow is checked, at commit 977220e:
+**10,000 passed and none failed**, in 338 s on a busy shared machine of 32 cores.
+
+| in all | |
+|---|---|
+| simulated time | 58 hours |
+| faults, of 25 kinds | 170,213 |
+| transactions, and reads checked | 62,281,991 and 5,365,755 |
+| batches audited, and rewrites | 1,086,625 and 20,951 |
+| checkpoints, at least | 124,122 |
+| log entries repaired, and damaged archive files found, at least | 1,298 and 1,949 |
+| traces that failed validation, at least | 2,676,283 |
+| `overloaded`, `settlement_backlog`, `unavailable`, `outcome_unknown` | 31,316, 366,107, 958,479 and 15,887 |
+
+"At least", because a node's counters die with it, and only the highest of each seed is counted.
+
+All nine planted bugs are caught within the first 19 seeds (`SEEDS=200 tools/planted-bugs/run`).
