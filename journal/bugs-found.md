@@ -63,3 +63,15 @@ The fault tests found nothing here. A run at real timing did:
 - **A check that was wrong.** `keelhaul chaos` failed eight runs because a submit was acknowledged with no majority. In the
   six records that we kept, each was a resend, which rightly gets its original results from an archive. The check now allows
   that alone: the same request, first sent before the outage.
+
+## Between the roles
+
+Neither gave a wrong answer. [Simulating the cluster](simulating-the-cluster.md) tells how they were looked for.
+
+- **The stranded resolver.** One that had been paused or cut off came back to find the other dead, and went on duty. But
+  the sequencers had pruned the entries that it lacked, and only a resolver that stood by asked the archives. Nothing was
+  answered again until the dead one returned. Found by 4 of 2,500 seeds of the simulation. One on duty now copies from any
+  archive that is ahead of it: `a_resolver_that_is_left_alone_behind_the_pruned_log_catches_up_from_the_archives`.
+- **A late answer.** A resend with a new tail waits for an archive, and then joins the line behind younger requests. Only
+  the front of the line had its deadline watched, so it could go unanswered for well over 5 s. Found by reading, and shown
+  by `a_new_tail_that_was_long_in_being_recalled_is_still_answered_in_time`. The oldest request now counts wherever it is.
