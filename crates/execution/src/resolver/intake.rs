@@ -20,6 +20,8 @@ const WAITING_TRANSACTIONS_MAX: u64 = 1_000_000;
 const WAITING_ENTRIES_MAX: u64 = 50_000;
 /// How long known entries may fail to come before they are asked for again, from the next sequencer.
 const ENTRY_PATIENCE: Duration = Duration::from_millis(50);
+/// Other sequencers learn of a commit later than the leader, so it is soon tried again.
+const DETOUR: Duration = Duration::from_secs(2);
 const REWIND_GAP: Duration = Duration::from_millis(10);
 const BLOCK_PATIENCE: Duration = Duration::from_millis(100);
 /// What a node said of itself is believed for this long.
@@ -36,12 +38,22 @@ pub(super) struct Follower {
     rewind: bool,
     /// When an entry last came, or none was known to be due.
     content: Time,
+    /// When to go back to the leader, after turning away from it.
+    detour_until: Option<Time>,
 }
 
 impl Follower {
     pub fn new(sequencers: Rotation) -> Self {
         let granted = (LogIndex(0), Time::ZERO);
-        Self { sequencers, term: 0, committed: None, granted, rewind: true, content: Time::ZERO }
+        Self {
+            sequencers,
+            term: 0,
+            committed: None,
+            granted,
+            rewind: true,
+            content: Time::ZERO,
+            detour_until: None,
+        }
     }
 
     /// The end of the log, if a leader has named it lately.
@@ -51,8 +63,9 @@ impl Follower {
 
     pub fn on_leading(&mut self, leader: NodeId, term: u64, committed: LogIndex, now: Time) {
         let lapsed = self.committed(now).is_none();
-        if term > self.term || lapsed {
-            self.term = term;
+        let detoured = term == self.term && self.detour_until.is_some_and(|until| now > until);
+        if term > self.term || lapsed || detoured {
+            (self.term, self.detour_until) = (term, None);
             self.sequencers.choose(leader);
             self.rewind = true;
         }
@@ -93,6 +106,7 @@ impl Follower {
             self.content = now;
         } else if now > self.content + patience {
             self.sequencers.turn();
+            self.detour_until = Some(now + DETOUR);
             (self.rewind, self.content) = (true, now);
         }
         let (granted, granted_at) = self.granted;

@@ -3,15 +3,13 @@
 //! Speculation is only ever an offer of help. An overdue chunk goes to a second executor, and if that is
 //! overdue too the resolver goes on without it, so no executor can hold up the log for long.
 
+mod flight;
 mod repair;
 
 use std::{collections::VecDeque, time::Duration};
 
-use keelhaul_clearing::{BrokerId, Operation, Packed, Packer, Seq, Transaction};
-use keelhaul_protocol::{
-    Io, NodeId, Time,
-    speculate::{Chunk, SpeculateMessage, Trace},
-};
+use keelhaul_clearing::{BrokerId, Operation, Packed, Seq, Transaction};
+use keelhaul_protocol::{Io, NodeId, Time, speculate::Trace};
 
 use super::{
     Settings,
@@ -32,9 +30,6 @@ const TRANSACTION_COST: u64 = 5_000;
 const CHUNK_GAP: Duration = Duration::from_millis(1);
 /// Changes to the catalog that are remembered for executors that have not seen them.
 const NEWS_MAX: usize = 4096;
-/// The least allowance for the network and the fetch.
-const SLACK_MIN: Duration = Duration::from_millis(12);
-const SLACK_MAX: Duration = Duration::from_millis(300);
 
 /// A chunk that is being cut, or is out.
 #[derive(Default)]
@@ -87,6 +82,7 @@ struct Counts {
     abandoned: u64,
     speculated: u64,
     speculated_again: u64,
+    enclosed: u64,
     repairs: u64,
     repaired: u64,
 }
@@ -144,7 +140,7 @@ impl Dispatcher {
         self.cursor = self.cursor.max(pipeline.executed());
         judge.forecast.catch_up(pipeline.executed());
         let now = io.now();
-        let hedge_at = self.hedge(pipeline, now, io);
+        let hedge_at = self.hedge(pipeline, judge, io);
         self.review_tactic(judge, now);
         let mut budget = CUT_SLICE;
         loop {
@@ -161,7 +157,7 @@ impl Dispatcher {
             match self.roster.pick(self.open.cost, now) {
                 Some(executor) => {
                     let cut = std::mem::take(&mut self.open);
-                    let state = self.send(executor, &cut, pipeline, io);
+                    let state = self.send(executor, &cut, pipeline, judge, io);
                     self.counts.speculated += cut.seqs.len() as u64;
                     self.sent = cut.last;
                     self.flights.push_back(Flight { cut, state, hedged: false });
@@ -221,64 +217,6 @@ impl Dispatcher {
         self.news.push_back((seq, transaction.clone()));
     }
 
-    fn send(&mut self, executor: NodeId, cut: &Cut, pipeline: &Pipeline, io: &mut dyn Io) -> FlightState {
-        let seen = self.roster.head(executor);
-        let unseen = self.news.range(self.news.partition_point(|(seq, _)| *seq <= seen)..);
-        let mut news = unseen.take_while(|(seq, _)| *seq < cut.last).peekable();
-        let (mut transactions, mut predictions) = (Packer::default(), Packer::default());
-        for &seq in &cut.seqs {
-            while let Some(earlier) = news.next_if(|(news_seq, _)| *news_seq < seq) {
-                transactions.push(earlier);
-            }
-            transactions.push(&(seq, pipeline.unpacked(seq).clone()));
-            for &(key, cell) in self.scout.iter().flat_map(|scout| scout.predictions(seq)) {
-                predictions.push(&(seq, key, cell));
-            }
-        }
-        let sources = self.roster.sources(executor, self.id);
-        let (transactions, predictions) = (transactions.take(), predictions.take());
-        let chunk = Chunk { first: cut.first, repair: cut.repair, transactions, predictions, sources };
-        io.send(executor, SpeculateMessage::Chunk(chunk).into());
-        let now = io.now();
-        let expected = self.roster.book(executor, cut.cost, now);
-        self.sent_at = now;
-        self.counts.chunks += 1;
-        let slack = (SLACK_MIN + self.lateness * 2).min(SLACK_MAX);
-        FlightState::Out { executor, expected, overdue: expected + (expected - now) / 2 + slack }
-    }
-
-    /// Deals with overdue chunks, and says when the next will be.
-    fn hedge(&mut self, pipeline: &Pipeline, now: Time, io: &mut dyn Io) -> Time {
-        let mut flights = std::mem::take(&mut self.flights);
-        let mut next = Time::MAX;
-        for flight in &mut flights {
-            let FlightState::Out { executor, expected, overdue } = flight.state else { continue };
-            if now < overdue {
-                next = next.min(overdue);
-                continue;
-            }
-            next = now;
-            self.counts.speculated_again += flight.cut.seqs.len() as u64;
-            self.roster.failed(executor, now);
-            self.note_lateness(now - expected);
-            if let Some(second) = self.roster.pick_spare(flight.cut.cost, now).filter(|_| !flight.hedged) {
-                flight.state = self.send(second, &flight.cut, pipeline, io);
-                flight.hedged = true;
-                self.counts.hedged += 1;
-            } else {
-                flight.state = FlightState::Back(Packed::default());
-                self.out -= 1;
-                self.counts.abandoned += 1;
-            }
-        }
-        self.flights = flights;
-        next
-    }
-
-    fn note_lateness(&mut self, lateness: Duration) {
-        self.lateness = (self.lateness * 31 + lateness.min(SLACK_MAX)) / 32;
-    }
-
     fn place(&self, name: (Seq, u32)) -> Result<usize, usize> {
         self.flights.binary_search_by_key(&name, |flight| (flight.cut.first, flight.cut.repair))
     }
@@ -311,7 +249,7 @@ impl Dispatcher {
         self.counts.speculated_again + self.counts.repaired
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 10] {
+    pub fn metrics(&self) -> [(&'static str, u64); 11] {
         [
             ("executors_usable", self.roster.usable() as u64),
             ("chunks_out", self.out as u64),
@@ -322,6 +260,7 @@ impl Dispatcher {
             ("scouting", self.scout.is_some().into()),
             ("repairs_total", self.counts.repairs),
             ("repaired_total", self.counts.repaired),
+            ("reads_enclosed_total", self.counts.enclosed),
             ("dispatched_total", self.counts.speculated),
         ]
     }

@@ -29,7 +29,7 @@ impl Dispatcher {
         while let Some(executor) = self.roster.pick_spare(self.settings.chunk_cost_min, io.now())
             && let Some(cut) = self.cut_repair()
         {
-            let state = self.send(executor, &cut, pipeline, io);
+            let state = self.send(executor, &cut, pipeline, judge, io);
             let (Ok(place) | Err(place)) = self.place((cut.first, cut.repair));
             self.flights.insert(place, Flight { cut, state, hedged: false });
             self.out += 1;

@@ -1,0 +1,120 @@
+//! Sending one chunk, and what is done when it does not come back.
+
+use std::time::Duration;
+
+use keelhaul_clearing::{Packed, Packer, RuleId, Seq, Transaction, View};
+use keelhaul_protocol::{
+    Io, NodeId, Time,
+    speculate::{Cell, Chunk, Key, SpeculateMessage},
+};
+
+use super::{Cut, Dispatcher, Flight, FlightState};
+use crate::resolver::{judge::Judge, pipeline::Pipeline};
+
+/// The least allowance for the network and the fetch.
+const SLACK_MIN: Duration = Duration::from_millis(12);
+const SLACK_MAX: Duration = Duration::from_millis(300);
+/// How much later than usual a small chunk may be, while the resolver has nothing to do but wait for it.
+const IDLE_PATIENCE: Duration = Duration::from_millis(5);
+
+impl Dispatcher {
+    pub(super) fn send(
+        &mut self,
+        executor: NodeId,
+        cut: &Cut,
+        pipeline: &Pipeline,
+        judge: &Judge,
+        io: &mut dyn Io,
+    ) -> FlightState {
+        let chunk = Chunk {
+            first: cut.first,
+            repair: cut.repair,
+            transactions: self.with_news(cut, self.roster.head(executor), pipeline),
+            predictions: self.predictions(cut, pipeline, judge),
+            sources: self.roster.sources(executor, self.id),
+        };
+        io.send(executor, SpeculateMessage::Chunk(chunk).into());
+        let now = io.now();
+        let expected = self.roster.book(executor, cut.cost, now);
+        self.sent_at = now;
+        self.counts.chunks += 1;
+        let slack = (SLACK_MIN + self.lateness * 2).min(SLACK_MAX);
+        FlightState::Out { executor, expected, overdue: expected + (expected - now) / 2 + slack }
+    }
+
+    /// A chunk's transactions, among the changes to the catalog since `seen`.
+    fn with_news(&self, cut: &Cut, seen: Seq, pipeline: &Pipeline) -> Packed<(Seq, Transaction)> {
+        let mut news = self.news.range(self.news.partition_point(|(seq, _)| *seq <= seen)..).peekable();
+        let mut transactions = Packer::default();
+        for &seq in &cut.seqs {
+            while let Some(earlier) = news.next_if(|(news_seq, _)| *news_seq < seq) {
+                transactions.push(earlier);
+            }
+            transactions.push(&(seq, pipeline.unpacked(seq).clone()));
+        }
+        transactions.take()
+    }
+
+    /// The scout's, if there is one. Otherwise reading is left to whoever has the time. That is the executors
+    /// until nearly all are busy, as a fetch costs them a message for each shard. Then the resolver encloses
+    /// the present values.
+    fn predictions(&mut self, cut: &Cut, pipeline: &Pipeline, judge: &Judge) -> Packed<(Seq, Key, Cell)> {
+        if let Some(scout) = &self.scout {
+            let predicted = |&seq| scout.predictions(seq).iter().map(move |&(key, cell)| (seq, key, cell));
+            return cut.seqs.iter().flat_map(predicted).collect();
+        }
+        if self.out <= self.roster.usable() * 3 / 4 {
+            return Packed::default();
+        }
+        let (state, mut keys) = (&pipeline.state, Vec::new());
+        for movement in cut.seqs.iter().flat_map(|&seq| pipeline.unpacked(seq).movements()) {
+            let rule = state.asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
+            judge.habits.predict(rule, movement, |key| keys.push(key));
+        }
+        keys.iter().for_each(|&(account, _)| state.prefetch(account));
+        self.counts.enclosed += keys.len() as u64;
+        keys.into_iter().map(|key| (pipeline.executed(), key, crate::cell(state, key))).collect()
+    }
+
+    /// Deals with overdue chunks, and says when the next will be.
+    pub(super) fn hedge(&mut self, pipeline: &Pipeline, judge: &Judge, io: &mut dyn Io) -> Time {
+        let (now, mut next) = (io.now(), Time::MAX);
+        let mut flights = std::mem::take(&mut self.flights);
+        for flight in &mut flights {
+            let FlightState::Out { executor, expected, overdue } = flight.state else { continue };
+            let in_place = self.is_sooner_run_in_place(flight, pipeline);
+            let overdue =
+                if in_place { overdue.min(expected + self.lateness + IDLE_PATIENCE) } else { overdue };
+            if now < overdue {
+                next = next.min(overdue);
+                continue;
+            }
+            next = now;
+            self.counts.speculated_again += flight.cut.seqs.len() as u64;
+            self.roster.failed(executor, now);
+            self.note_lateness(now - expected);
+            if let Some(second) =
+                self.roster.pick_spare(flight.cut.cost, now).filter(|_| !flight.hedged && !in_place)
+            {
+                flight.state = self.send(second, &flight.cut, pipeline, judge, io);
+                flight.hedged = true;
+                self.counts.hedged += 1;
+            } else {
+                flight.state = FlightState::Back(Packed::default());
+                self.out -= 1;
+                self.counts.abandoned += 1;
+            }
+        }
+        self.flights = flights;
+        next
+    }
+
+    /// Whether everything waits for this chunk, and it takes less to run than to send again.
+    fn is_sooner_run_in_place(&self, flight: &Flight, pipeline: &Pipeline) -> bool {
+        flight.cut.first.0 == pipeline.executed().0 + 1 && flight.cut.cost <= self.settings.chunk_cost_min * 2
+    }
+
+    pub(super) fn note_lateness(&mut self, lateness: Duration) {
+        self.lateness = (self.lateness * 31 + lateness.min(SLACK_MAX)) / 32;
+    }
+}
