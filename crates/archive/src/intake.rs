@@ -23,6 +23,8 @@ const ROOTS_PATIENCE: Duration = Duration::from_millis(500);
 pub(crate) struct Intake {
     /// Picks the resolver. It moves on only when one fails to deliver.
     resolver_turn: usize,
+    /// The resolver that has time to spare, and until when its offer stands.
+    offer: Option<(NodeId, Time)>,
     peer_turn: usize,
     blocks_due: Time,
     /// The batch that waits for its root.
@@ -35,6 +37,10 @@ impl Intake {
     /// Archives start on different resolvers.
     pub fn new(id: NodeId) -> Self {
         Self { resolver_turn: id.index.into(), ..Self::default() }
+    }
+
+    pub fn note_offer(&mut self, resolver: NodeId, now: Time) {
+        self.offer = Some((resolver, now + BLOCKS_PATIENCE));
     }
 }
 
@@ -56,7 +62,10 @@ impl Archive {
         // The next blocks travel while these are stored.
         let after = last.index;
         self.intake.blocks_due = io.now() + BLOCKS_PATIENCE;
-        if from.role == Role::Resolver || self.peers.that(|peer| peer.stored.index > after).contains(&from) {
+        if from.role == Role::Resolver {
+            let offer = self.intake.offer.filter(|&(_, until)| io.now() < until);
+            send(io, offer.map_or(from, |(resolver, _)| resolver), ArchiveMessage::WantBlocks { after });
+        } else if self.peers.that(|peer| peer.stored.index > after).contains(&from) {
             send(io, from, ArchiveMessage::WantBlocks { after });
         } else {
             self.ask_resolver_for_blocks(after, io);

@@ -18,7 +18,7 @@ mod pace;
 mod resolver;
 
 pub use executor::Executor;
-pub use resolver::{Reruns, Resolver, Settings};
+pub use resolver::{Reads, Reruns, Resolver, Settings};
 
 use keelhaul_clearing::View;
 use keelhaul_protocol::speculate::{Cell, Key};

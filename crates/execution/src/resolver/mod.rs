@@ -54,6 +54,16 @@ pub enum Reruns {
     Parallel,
 }
 
+/// How an executor comes by the balances that a chunk is expected to read. It always fetches any others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reads {
+    /// It fetches them from the shards.
+    Fetched,
+    /// The resolver encloses them.
+    Enclosed,
+}
+
 /// How work is divided. Costs are in a rule's instructions, of which a core runs some 4,000 a microsecond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -64,6 +74,8 @@ pub struct Settings {
     pub chunk_cost_min: u64,
     /// Its size when they are all busy.
     pub chunk_cost_max: u64,
+    /// Who reads for a chunk.
+    pub reads: Reads,
     /// What is done about conflicts.
     pub reruns: Reruns,
     /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind.
@@ -76,6 +88,7 @@ impl Default for Settings {
             speculation_cost_min: 2_000,
             chunk_cost_min: 10_000_000,
             chunk_cost_max: 90_000_000,
+            reads: Reads::Enclosed,
             reruns: Reruns::Parallel,
             shelf_bytes: 32 << 20,
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keelhaul_protocol::{
     Io, Message, Role, Time,
+    archive::ArchiveMessage,
     log::LogIndex,
     resolve::{Progress, ResolveMessage},
     speculate::{Beat, SpeculateMessage},
@@ -18,6 +19,9 @@ const WORK_SLICE: Duration = Duration::from_micros(700);
 const STEP_TRANSACTIONS: u64 = 64;
 const BEAT_PERIOD: Duration = Duration::from_millis(15);
 const PROGRESS_PERIOD: Duration = Duration::from_millis(50);
+const OFFER_PERIOD: Duration = Duration::from_millis(100);
+/// How many entries behind a resolver may be and still offer its blocks: some 100 ms of a busy log.
+const OFFER_LAG_MAX: u64 = 128;
 /// A resolver is current once it reaches within this time what was the end of the log.
 const CATCH_UP_LAP: Duration = Duration::from_millis(500);
 /// How long every archive may lack what the shelf no longer has, before the resolver goes back for them.
@@ -33,6 +37,7 @@ pub(super) enum Readiness {
 pub(super) struct Rhythm {
     beat: Every,
     progress: Every,
+    offer: Every,
     /// How far the archives had come when they were last seen to be able to go on.
     archives_moved: (LogIndex, Time),
 }
@@ -40,7 +45,12 @@ pub(super) struct Rhythm {
 impl Rhythm {
     pub fn new() -> Self {
         let archives_moved = (LogIndex(0), Time::ZERO);
-        Self { beat: Every::new(BEAT_PERIOD), progress: Every::new(PROGRESS_PERIOD), archives_moved }
+        Self {
+            beat: Every::new(BEAT_PERIOD),
+            progress: Every::new(PROGRESS_PERIOD),
+            offer: Every::new(OFFER_PERIOD),
+            archives_moved,
+        }
     }
 }
 
@@ -129,7 +139,20 @@ impl Resolver {
                 self.tell(Role::Poster, &progress, io);
             }
         }
+        if self.rhythm.offer.due(now) {
+            self.offer_blocks(io);
+        }
         self.rescue_archives(now);
+    }
+
+    /// Spares the resolver on duty three copies of every block.
+    fn offer_blocks(&self, io: &mut dyn Io) {
+        let (now, finished) = (io.now(), self.pipeline.finished());
+        if self.duty.lead(now).is_some_and(|lead| lead.beat.finished.0 <= finished.0 + OFFER_LAG_MAX) {
+            let within_reach =
+                self.copier.archives(now).filter(|(_, held)| held.stored.index >= self.shelf.after());
+            within_reach.for_each(|(archive, _)| io.send(archive, ArchiveMessage::Offer.into()));
+        }
     }
 
     fn tell(&self, role: Role, message: &Message, io: &mut dyn Io) {

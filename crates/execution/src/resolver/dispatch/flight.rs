@@ -9,7 +9,7 @@ use keelhaul_protocol::{
 };
 
 use super::{Cut, Dispatcher, Flight, FlightState};
-use crate::resolver::{judge::Judge, pipeline::Pipeline};
+use crate::resolver::{Reads, judge::Judge, pipeline::Pipeline};
 
 /// The least allowance for the network and the fetch.
 const SLACK_MIN: Duration = Duration::from_millis(12);
@@ -63,7 +63,7 @@ impl Dispatcher {
             let predicted = |&seq| scout.predictions(seq).iter().map(move |&(key, cell)| (seq, key, cell));
             return cut.seqs.iter().flat_map(predicted).collect();
         }
-        if self.out <= self.roster.usable() * 3 / 4 {
+        if self.settings.reads == Reads::Fetched {
             return Packed::default();
         }
         let (state, mut keys) = (&pipeline.state, Vec::new());
