@@ -6,6 +6,7 @@
 use std::{fmt, time::Duration};
 
 use keelhaul_clearing::{AccountId, Transaction};
+use keelhaul_execution::Reads;
 use keelhaul_protocol::{NodeId, Role, Topology};
 use keelhaul_workload::{Params, Workload, conflict};
 use rand::{Rng, seq::IndexedRandom};
@@ -71,6 +72,7 @@ impl Shape {
                 speculation_cost_min: pick(dice, &[0, 0, 0, 2_000]),
                 chunk_cost_min: pick(dice, &[1_000, 100_000, 10_000_000]),
                 shelf_bytes: pick(dice, &[0, 16 << 10, 32 << 20]),
+                reads: pick(&mut dice.clone(), &[Reads::Enclosed, Reads::Fetched]),
                 ..Default::default()
             },
             archive: archive(dice),

@@ -2,10 +2,12 @@
 //!
 //! It costs the resolver's one thread some time for every transaction, so it starts only when stale reads
 //! cost more. It is given up if rules have become too cheap to matter, or if most are re-run all the same,
-//! as they are when each depends on the verdict before it.
+//! as they are when each depends on the verdict before it. Speculation itself is then futile, and only a
+//! sample goes out, to tell when that changes.
 
 use std::time::Duration;
 
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::Time;
 
 use super::{judge::Costs, scout::SCOUTING_COST};
@@ -19,6 +21,11 @@ const EVIDENCE_COST: u64 = 40_000_000;
 /// The rest after a failure, which doubles with each in a row.
 const REST_MIN: Duration = Duration::from_millis(250);
 const REST_MAX: Duration = Duration::from_secs(8);
+/// Speculation is futile when stale traces outweigh those that held by this much.
+const FUTILE_RATIO: u64 = 8;
+/// The sample is one run of so many transactions in every so many.
+const SAMPLE_RUN: u64 = 32;
+const SAMPLE_PERIOD: u64 = 512;
 
 #[derive(Default)]
 pub(super) struct Tactic {
@@ -30,6 +37,8 @@ pub(super) struct Tactic {
     reviewed: (Costs, Time),
     resting_until: Time,
     rest: Duration,
+    /// During a rest, whether the last sample showed that speculating is no use.
+    futile: bool,
 }
 
 impl Tactic {
@@ -37,8 +46,14 @@ impl Tactic {
     pub fn scouts(&mut self, costs: Costs, tolerance: u64, now: Time) -> bool {
         let new = costs.since(std::mem::replace(&mut self.seen, costs));
         if now < self.resting_until {
+            let sample = costs.since(self.reviewed.0);
+            if sample.transactions >= SAMPLE_PERIOD {
+                self.futile = sample.stale > sample.upheld * FUTILE_RATIO;
+                self.reviewed.0 = costs;
+            }
             return false;
         }
+        self.futile = false;
         self.loss = (self.loss + new.stale).saturating_sub(new.transactions * SCOUTING_COST);
         if self.loss > tolerance {
             if now >= self.scouting_until {
@@ -52,6 +67,11 @@ impl Tactic {
             self.reviewed = (costs, now + REVIEW_PERIOD);
         }
         now < self.scouting_until
+    }
+
+    /// Whether a transaction with a dear rule should go to an executor.
+    pub fn speculates_on(&self, seq: Seq) -> bool {
+        !self.futile || seq.0 % SAMPLE_PERIOD < SAMPLE_RUN
     }
 
     fn review(&mut self, period: Costs, tolerance: u64, now: Time) {

@@ -13,8 +13,8 @@ use keelhaul_protocol::{
 use super::Resolver;
 use crate::{loader::Loader, pace::Every};
 
-/// Messages wait this long at most, or for one rule.
-const WORK_SLICE: Duration = Duration::from_micros(700);
+/// Messages wait this long at most, or for one rule. Every turn costs a system call for each busy link.
+const WORK_SLICE: Duration = Duration::from_millis(2);
 /// Transactions between two looks at the clock.
 const STEP_TRANSACTIONS: u64 = 64;
 const BEAT_PERIOD: Duration = Duration::from_millis(15);

@@ -61,6 +61,20 @@ fn scouting_is_given_up_where_every_rule_depends_on_the_verdict_before() {
 }
 
 #[test]
+fn futile_speculation_stops_and_starts_again_with_other_traffic() {
+    let (mut rig, workload) = venue("storm", Reruns::Parallel, 2);
+    rig.send(workload.traffic().take(20_000), 50);
+    rig.check();
+    let (dispatched, in_place) = (rig.total("dispatched_total"), rig.total("rules_unspeculated_total"));
+    assert!(dispatched < in_place, "{dispatched} went out and {in_place} did not");
+
+    let calm = Workload::new(Params { param: Some(100), ..Params::named("close", 2000, 2) });
+    rig.send(calm.reset().into_iter().chain(calm.traffic().take(20_000)), 50);
+    rig.check();
+    assert!(rig.total("rules_unspeculated_total") - in_place < 2_000);
+}
+
+#[test]
 fn without_conflicts_there_is_no_scouting() {
     let (mut rig, workload) = venue("close", Reruns::Parallel, 3);
     rig.send(workload.traffic().take(5000), 50);

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_archive::Archive;
 use keelhaul_clearing::{Outcome, Packed, Seq, Transaction};
-use keelhaul_execution::{Executor, Reruns, Resolver, Settings};
+use keelhaul_execution::{Executor, Reads, Reruns, Resolver, Settings};
 use keelhaul_protocol::{
     Fatal, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Looked, Lookup},
@@ -89,6 +89,7 @@ impl Node for Feeder {
 pub struct Rig {
     pub world: World,
     topology: Topology,
+    reads: Reads,
     reruns: Reruns,
     log: Vec<Transaction>,
 }
@@ -98,6 +99,7 @@ impl Rig {
         Self::with(seed, executors, Settings::default().reruns)
     }
 
+    /// An odd seed has executors fetch what they read, and an even one has it enclosed.
     pub fn with(seed: u64, executors: u16, reruns: Reruns) -> Self {
         let counts =
             [(Role::Sequencer, 3), (Role::Resolver, 2), (Role::Executor, executors), (Role::Archive, 3)];
@@ -106,7 +108,9 @@ impl Rig {
         let nodes = std::iter::once(GATEWAY).chain(nodes).collect();
         let topology =
             Topology { nodes, shards: (executors / 2).clamp(1, 8), slot: Duration::from_millis(1200) };
-        let mut rig = Self { world: World::new(seed), topology: topology.clone(), reruns, log: Vec::new() };
+        let reads = if seed % 2 == 1 { Reads::Fetched } else { Reads::Enclosed };
+        let mut rig =
+            Self { reads, world: World::new(seed), topology: topology.clone(), reruns, log: Vec::new() };
         topology.nodes.iter().for_each(|&id| rig.start(id));
         rig.wait_for("every executor", |rig| rig.total("executors_usable") == 2 * u64::from(executors));
         rig
@@ -130,6 +134,7 @@ impl Rig {
                 let settings = Settings {
                     speculation_cost_min: 0,
                     chunk_cost_min: 100_000,
+                    reads: self.reads,
                     reruns: self.reruns,
                     shelf_bytes: 0,
                     ..Settings::default()

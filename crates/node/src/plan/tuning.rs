@@ -7,14 +7,14 @@ use super::{Plan, count};
 
 const USUAL_SLOT_MS: u64 = 12_000;
 /// A chunk's reads cost a message for each shard, so beyond this many, executors become copies instead.
-const USUAL_SHARDS_MAX: u16 = 8;
+const USUAL_SHARDS_MAX: u16 = 16;
 /// So that a shard survives the loss of any one executor.
 const USUAL_COPIES_MIN: u16 = 2;
 
 /// Changes to a plan. Whatever is left out stays as it was.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Tuning {
-    /// How many shards the executors divide the accounts into [default: half the executors, at most 8]
+    /// How many shards the executors divide the accounts into [default: half the executors, at most 16]
     #[arg(long, value_name = "N")]
     pub shards: Option<u16>,
     /// The base ledger's slot, which also sets its latency and the batch period [default: 12000]

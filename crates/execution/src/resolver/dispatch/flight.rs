@@ -55,9 +55,8 @@ impl Dispatcher {
         transactions.take()
     }
 
-    /// The scout's, if there is one. Otherwise reading is left to whoever has the time. That is the executors
-    /// until nearly all are busy, as a fetch costs them a message for each shard. Then the resolver encloses
-    /// the present values.
+    /// The scout's, if there is one. Otherwise the present values, which spare the executor a round trip and a
+    /// message to every shard.
     fn predictions(&mut self, cut: &Cut, pipeline: &Pipeline, judge: &Judge) -> Packed<(Seq, Key, Cell)> {
         if let Some(scout) = &self.scout {
             let predicted = |&seq| scout.predictions(seq).iter().map(move |&(key, cell)| (seq, key, cell));

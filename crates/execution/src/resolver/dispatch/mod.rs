@@ -192,7 +192,9 @@ impl Dispatcher {
             (self.cursor, *budget) = (seq, *budget - 1);
             let transaction = pipeline.unpacked(seq);
             match judge.forecast.cost(transaction, &pipeline.state) {
-                Some(cost) if cost >= self.settings.speculation_cost_min => {
+                Some(cost)
+                    if cost >= self.settings.speculation_cost_min && self.tactic.speculates_on(seq) =>
+                {
                     self.open.seqs.push(seq);
                     (self.open.first, self.open.last) = (self.open.seqs[0], seq);
                     self.open.cost += cost + TRANSACTION_COST;
