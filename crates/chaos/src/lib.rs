@@ -18,10 +18,10 @@ mod verdict;
 use std::time::{Duration, Instant, SystemTime};
 
 pub use deck::KINDS;
+use keelhaul_bench::Source;
 use keelhaul_history::{FaultKind, Record};
 use keelhaul_manifest::Manifest;
 use keelhaul_node::LocalCluster;
-use keelhaul_workload::Workload;
 pub use report::Report;
 
 use crate::{load::Load, nemesis::Nemesis};
@@ -32,7 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// One run.
 pub struct Trial {
     /// The traffic. Its set-up is applied first, unless the cluster has it.
-    pub workload: Workload,
+    pub source: Source,
     /// Seeds the traffic and the faults.
     pub seed: u64,
     /// Transactions a second.

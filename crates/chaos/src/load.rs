@@ -7,7 +7,6 @@ use std::{
 };
 
 use indicatif::ProgressBar;
-use keelhaul_bench::Source;
 use keelhaul_clearing::{AccountId, Seq};
 use keelhaul_client::{Client, OnRefusal, Options};
 use keelhaul_history::Record;
@@ -34,7 +33,7 @@ pub(crate) struct Load {
 impl Load {
     /// Funds the venue.
     pub fn prepare(trial: &Trial, manifest: &Manifest) -> anyhow::Result<Self> {
-        keelhaul_bench::prepare(manifest, &Source::Workload(trial.workload.clone()), &ProgressBar::hidden())?;
+        keelhaul_bench::prepare(manifest, &trial.source, &ProgressBar::hidden())?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let _inside = runtime.enter();
         let options = Options { patience: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };

@@ -10,12 +10,13 @@ use std::{
     time::{Duration, Instant},
 };
 
+use keelhaul_bench::Source;
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq, Transaction};
 use keelhaul_client::{Client, Failure, Options, Stream};
 use keelhaul_history::{Due, Exchange, Question, Submit};
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::log::StreamId;
-use keelhaul_workload::{Lane, Traffic};
+use keelhaul_workload::Lane;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -37,7 +38,7 @@ pub(crate) struct Sender {
     start: Instant,
     name: String,
     dice: ChaCha8Rng,
-    traffic: Traffic,
+    traffic: Box<dyn Iterator<Item = Transaction> + Send>,
     rate: u32,
     read_rate: u32,
     writer: Client,
@@ -64,7 +65,10 @@ impl Sender {
         Ok(Self {
             streams: (0..STREAMS).map(|index| open(stream_id(format!("{name}-{index}")))).collect(),
             dice: ChaCha8Rng::seed_from_u64(trial.seed),
-            traffic: trial.workload.lane(Lane::WHOLE, trial.seed),
+            traffic: match &trial.source {
+                Source::Workload(workload) => Box::new(workload.lane(Lane::WHOLE, trial.seed)),
+                Source::File { traffic, .. } => Box::new(traffic.clone().into_iter().cycle()),
+            },
             rate: trial.rate,
             read_rate: trial.read_rate,
             echoes: Vec::new(),

@@ -9,15 +9,18 @@ use std::{
 
 use anyhow::{Context, ensure};
 use clap::{builder::TypedValueParser, value_parser};
+use keelhaul_bench::Source;
 use keelhaul_chaos::{KINDS, Report, Subject, Trial};
 use keelhaul_history::{FaultKind, Record};
 use keelhaul_manifest::Manifest;
 use keelhaul_node::{LocalCluster, Options, Tuning};
 use keelhaul_protocol::Role;
-use keelhaul_workload::{Name, Params, Workload};
+use keelhaul_workload::{Name, Params, Workload, conflict};
 
 /// Short enough that the ledger keeps up with the load, and that a minute sees several checkpoints.
 const SLOT_MS: u64 = 300;
+/// After so many, conflicting traffic starts over.
+const CONFLICTS: usize = 200_000;
 
 /// Runs a cluster under load while its nodes fail, and checks all that clients saw against the five promises
 ///
@@ -39,6 +42,9 @@ pub struct Args {
     /// The traffic
     #[arg(long, value_name = "NAME", default_value = "close")]
     workload: Name,
+    /// Send random traffic among two dozen poor accounts instead, where nearly everything conflicts
+    #[arg(long, conflicts_with_all = ["workload", "accounts"])]
+    conflicts: bool,
     /// How many accounts there are
     #[arg(long, default_value_t = 20_000)]
     accounts: u32,
@@ -88,10 +94,8 @@ fn fault_kind() -> impl TypedValueParser<Value = FaultKind> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let params = Params { name: args.workload, ..Params::named("close", args.accounts, 1) };
-    params.check()?;
     let trial = Trial {
-        workload: Workload::new(params),
+        source: source(&args)?,
         seed: args.seed,
         rate: args.rate,
         read_rate: args.reads,
@@ -114,6 +118,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (trial.narrate)(&format!("The record, and the nodes' disks and logs, are in {}.", dir.display()));
     }
     conclude(&args, &record, report)
+}
+
+fn source(args: &Args) -> anyhow::Result<Source> {
+    if args.conflicts {
+        return Source::file(conflict::random(args.seed, CONFLICTS), true);
+    }
+    let params = Params { name: args.workload, ..Params::named("close", args.accounts, 1) };
+    params.check()?;
+    Ok(Source::Workload(Workload::new(params)))
 }
 
 impl Own {

@@ -1,0 +1,44 @@
+# Faults on real processes
+
+**Problem.** The simulation runs the roles, but not the sockets, files, threads and client around them, nor the time
+that work takes. [`keelhaul chaos`](../docs/chaos.md) has to cover those, for anyone, with no privileges.
+
+**Choices.**
+
+- *Rounds, each followed by healing.* A steady rain of faults would soon damage a majority of disks, and could not say
+  which fault cost what. Rounds keep within the fault model, and make "heals by itself" a check.
+- *Nothing is undone.* With faults that overlap, undoing one would restart a node that another wants dead. So at every
+  tick the state of each node and link is worked out afresh from the harms in force.
+- *Cuts are made by the nodes themselves,* which drop their own messages. A firewall needs root. The price is that a
+  cut begins up to 200 ms late, and that connections stay open.
+- *The simulation's record and checker,* so that one set of planted bugs vouches for both.
+
+**Wrong guesses.**
+
+- *Faults of up to 2.5 s are past every timeout.* They are not past a request's 5 s, nor the 3 s after which a shard is
+  given to another executor. One in five now lasts five times as long.
+- *A round is healed when a new request succeeds.* Old ones were still waiting, and their delay was blamed on the next fault.
+- *The usual workloads are enough.* With `skip-a-validation` planted, a run of `storm` passed. The bug needs a `holds`
+  whose answer changes. Hence `--conflicts`.
+- *Short runs find what there is.* The worst [bug](bugs-found.md) showed only in a run of several minutes at 60,000 a second.
+
+**Measured,** with development builds on a shared machine whose load was up to three times its cores. So no delay is quoted.
+
+RESULTS
+
+- **The wall clock.** No role reads it; only log lines and TLS do. A run of `chaos --tls --seconds 30` under libfaketime,
+  with the wall clock of every process jumping every 1.3 s to between 8 years back and 20 ahead, kept all promises.
+- **Full disks.** Three sequencers and three archives shared a tmpfs of 3 MB. All six stopped with "No space left on device",
+  and submits got `unavailable`. With the tmpfs enlarged and the six started again, `chaos --no-faults` found all promises kept.
+- **Pruning.** `bench --workload plain --accounts 100000 --rate 50000` ran for ten minutes, with `--slot-ms 600` and the archives'
+  three `history_` limits at 0. One node of each role below was killed and started every minute. Only the ledger, which is the
+  history, grew on disk.
+
+  | after minute | 2 | 4 | 6 | 8 | 10 |
+  |---|---|---|---|---|---|
+  | transactions, in millions | 6 | 12 | 18 | 24 | 30 |
+  | sequencer: MB on disk, s to be ready | 28, 0.06 | 24, 0.07 | 10, 0.07 | 20, 0.07 | 12, 0.04 |
+  | archive | 74, 0.36 | 97, 0.12 | 172, 0.10 | 209, 0.14 | 78, 0.31 |
+  | ledger | 22, 0.05 | 46, 0.10 | 70, 0.06 | 95, 0.07 | 119, 0.11 |
+  | resolver: s to be ready | 2.9 | 1.4 | 1.0 | 1.4 | 1.6 |
+  | executor | 0.41 | 0.31 | 0.17 | 0.18 | 0.28 |
