@@ -31,8 +31,8 @@ a stall that it could not see: everything came back at the end, and a node that 
 | longer faults, and some nodes kept away after the storm | 1,500 | 0 |
 | and two faults in three on one role, drawn for each seed | 2,500 | 4, all [the stranded resolver](bugs-found.md#between-the-roles) |
 
-Where faults fall mattered more than how many there were. The other bug that reading found, the late answer, no seed
-reached: it has a scripted test.
+The first version could not have found it. The second could, and the counts are too small to say how much the third
+helped. The other bug that reading found, the late answer, no seed reached: it has a scripted test.
 
 ## Two faults of the simulation itself
 
@@ -44,7 +44,8 @@ reached: it has a scripted test.
 ## The long run
 
 `keelhaul simulate --seeds 10000`, in the development build so that overflow is checked, at commit 977220e:
-**10,000 passed and none failed**, in 338 s on a busy shared machine of 32 cores.
+**10,000 passed and none failed**, in 338 s on a busy shared machine of 32 cores. The table is of that run.
+The next 10,000 (`--from 10000`) passed too, at commit 25b3a20.
 
 | in all | |
 |---|---|
