@@ -1,0 +1,113 @@
+package main
+
+// The verdict. Each claim counts how often it was put to the test, so one that was never tested shows as such.
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+)
+
+const examplesMax = 4
+
+type tally struct {
+	tested, broken int
+	examples       []string
+}
+
+type checker struct {
+	*Record
+	claims  map[string]*tally
+	counts  map[string]int
+	place   []uint64 // each chunk's first sequence number, or 0
+	order   []int    // the chunks, in the log's order
+	acks    []ack    // by time; seq is the highest so far
+	headers []header
+}
+
+type ack struct {
+	at  time.Duration
+	seq uint64
+}
+
+func check(record *Record) *checker {
+	c := &checker{Record: record, claims: map[string]*tally{}, counts: map[string]int{}}
+	c.hold("1 the cluster heals by itself, and settlement catches up", len(c.Failures) == 0, "%q", c.Failures)
+	c.placeChunks()
+	c.checkAcknowledgements()
+	c.checkOrder()
+	c.checkChain()
+	c.replay()
+	c.checkFreshness()
+	c.checkStatuses()
+	c.checkAnswers()
+	c.checkLostMajorities()
+	return c
+}
+
+// hold puts a claim to the test. Its name begins with the promise that it belongs to.
+func (c *checker) hold(claim string, kept bool, evidence string, values ...any) bool {
+	t := c.claims[claim]
+	if t == nil {
+		t = &tally{}
+		c.claims[claim] = t
+	}
+	if t.tested++; !kept {
+		if t.broken++; t.broken <= examplesMax {
+			t.examples = append(t.examples, fmt.Sprintf("%.600s", fmt.Sprintf(evidence, values...)))
+		}
+	}
+	return kept
+}
+
+func (c *checker) acknowledgedBefore(moment time.Duration) uint64 {
+	if i := sort.Search(len(c.acks), func(i int) bool { return c.acks[i].at >= moment }); i > 0 {
+		return c.acks[i-1].seq
+	}
+	return 0
+}
+
+func (c *checker) broken() (claims []string) {
+	for claim, t := range c.claims {
+		if t.broken > 0 {
+			claims = append(claims, claim)
+		}
+	}
+	return claims
+}
+
+func (c *Call) describe() string {
+	return fmt.Sprintf("[%v, server %d: %d %s %s]", c.Span, c.Server, c.HTTP, c.Code, c.Message)
+}
+
+func (c *checker) report() (kept bool) {
+	for _, fault := range c.Faults {
+		c.counts["fault: "+fault.Kind]++
+	}
+	for name, peak := range c.Peaks {
+		c.counts["peak: "+name] = peak
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.counts)) {
+		fmt.Printf("%10d  %s\n", c.counts[name], name)
+	}
+	fmt.Printf("\n%10s  %-7s claim\n", "tested", "broken")
+	for _, claim := range slices.Sorted(maps.Keys(c.claims)) {
+		t := c.claims[claim]
+		fmt.Printf("%10d  %-7d %s\n", t.tested, t.broken, claim)
+		for _, example := range t.examples {
+			fmt.Printf("%20s! %s\n", "", example)
+		}
+	}
+	if seconds := (c.Load.End - c.Load.Start).Seconds(); seconds > 0 {
+		fmt.Printf("\n%d transactions in %.0f s (%.0f a second), %d batches, %d faults of its own; time 0 is Unix time %.3f\n",
+			len(c.Log), seconds, float64(len(c.Log))/seconds, len(c.headers), len(c.Faults), float64(c.Began.UnixMilli())/1000)
+	}
+	if broken := c.broken(); len(broken) > 0 {
+		fmt.Printf("BROKEN: %q\n", broken)
+		return false
+	}
+	fmt.Println("ALL KEPT")
+	return true
+}

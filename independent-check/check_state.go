@@ -1,0 +1,153 @@
+package main
+
+// Promises 2 and 4: the model executes the log, and at each point must agree with every result, read and root.
+
+import (
+	"slices"
+
+	"keelhaul/independent-check/model"
+)
+
+// stops lists what to compare with the state after each sequence number.
+func (c *checker) stops() map[uint64][]func(*model.State) {
+	stops := map[uint64][]func(*model.State){}
+	at := func(seq uint64, compare func(*model.State)) {
+		if c.hold("4 nothing that was shown lies beyond the last log", seq <= uint64(len(c.Log)), "%d", seq) {
+			stops[seq] = append(stops[seq], compare)
+		}
+	}
+	for _, q := range c.Queries {
+		if q.Code == "ok" {
+			at(q.Seq, func(state *model.State) { c.compareQuery(&q, state) })
+		}
+	}
+	for _, h := range c.headers {
+		at(h.last, func(state *model.State) {
+			root := state.Root()
+			c.hold("3 every root on the ledger is the model's", root == h.root, "batch %d has %x, not %x", h.number, h.root, root)
+		})
+	}
+	for _, p := range c.Proofs {
+		if p.Code == "ok" && p.Batch > 0 && c.hold("3 a proof names a batch on the ledger", p.Batch <= uint64(len(c.headers)), "%+v", p) {
+			at(c.headers[p.Batch-1].last, func(state *model.State) {
+				c.hold("4 a proof's amount is the balance after its batch", p.Amount == state.Balance(p.Account, p.Asset), "%+v", p)
+			})
+		}
+	}
+	return stops
+}
+
+func (c *checker) compareQuery(q *Query, state *model.State) {
+	const claim = "4 a query shows the state after exactly its seq"
+	for _, account := range q.Accounts {
+		if got, listed := q.Holdings[account]; !listed || !slices.Equal(got, state.Holdings(account)) {
+			c.hold(claim, false, "account %d at %d: %v, not %v %s", account, q.Seq, got, state.Holdings(account), q.describe())
+			return
+		}
+	}
+	c.hold(claim, true, "")
+}
+
+func (c *checker) replay() {
+	state, stops := model.Genesis(), c.stops()
+	audience := make([]uint64, 0, len(c.Log))
+	var seq uint64
+	var text []byte
+	for _, id := range c.order {
+		for _, t := range c.transactions(id, &c.Chunks[id]) {
+			entry := &c.Log[seq]
+			seq++
+			text = t.AppendJSON(text[:0], true)
+			status, amount := state.Apply(&t)
+			c.counts["result: "+status]++
+			audience = append(audience, 1<<t.By|audienceOf(&t, state))
+			c.hold("1 the log has each transaction as it was sent", entry.Seq == seq && entry.Fingerprint == model.Fingerprint(text), "%d should be %s", seq, text)
+			c.hold("2 every result is the model's", entry.Status == status && entry.Amount == amount, "%s gave %+v, not %s %d", text, entry, status, amount)
+			for _, compare := range stops[seq] {
+				compare(state)
+			}
+		}
+	}
+	for _, page := range c.Pages {
+		if page.Code == "ok" {
+			c.comparePage(&page, audience)
+		}
+	}
+}
+
+// maybeAnyone marks a transaction that names an account which did not exist yet, and whose broker is thus open.
+const maybeAnyone = 1 << 63
+
+// audienceOf has a bit for each broker whose accounts a transaction names.
+func audienceOf(t *tx, state *model.State) (audience uint64) {
+	named := []uint32{t.From, t.To, t.Buyer, t.Seller, t.Account, t.Issuer}
+	for i := range t.Count {
+		named = append(named, t.First+i)
+	}
+	for _, account := range named {
+		if broker, open := state.Carrier(account); open {
+			audience |= 1 << broker
+		} else {
+			audience |= maybeAnyone
+		}
+	}
+	for i := range t.Txs {
+		audience |= audienceOf(&t.Txs[i], state)
+	}
+	return audience
+}
+
+func (c *checker) comparePage(page *Page, audience []uint64) {
+	const claim = "4 a page of the log is what its broker may see of the last log"
+	rest := page.Entries
+	for seq := page.From; seq < page.Next; seq++ {
+		shown := len(rest) > 0 && rest[0].Seq == seq
+		if seq > uint64(len(audience)) || shown && rest[0] != c.Log[seq-1] {
+			c.hold(claim, false, "%d differs %s", seq, page.describe())
+			return
+		}
+		due := page.Broker == 0 || audience[seq-1]>>page.Broker&1 == 1
+		if shown != due && (due || audience[seq-1]&maybeAnyone == 0) {
+			c.hold(claim, false, "%d to broker %d: shown is %t %s", seq, page.Broker, shown, page.describe())
+			return
+		}
+		if shown {
+			rest = rest[1:]
+		}
+	}
+	c.hold(claim, len(rest) == 0, "entries out of place: %v %s", rest, page.describe())
+}
+
+func (c *checker) checkFreshness() {
+	for _, q := range c.Queries {
+		if before := c.acknowledgedBefore(q.Start); q.Code == "ok" && q.MinSeq == 0 {
+			c.hold("4 a query covers all that was acknowledged before it", q.Seq >= before, "%d, not %d %s", q.Seq, before, q.describe())
+		} else if q.Code == "ok" {
+			c.hold("4 a query covers its min_seq", q.Seq >= q.MinSeq, "%d, not %d %s", q.Seq, q.MinSeq, q.describe())
+		}
+	}
+	for _, p := range c.Positions {
+		if p.Code == "ok" {
+			c.hold("4 a stream's next covers its writer's acknowledgements", p.Next == p.Expected, "%d, not %d %s", p.Next, p.Expected, p.describe())
+		}
+	}
+	for _, page := range c.Pages {
+		if page.Code == "ok" {
+			c.holdIfCalm("log", page.Call, page.Next > page.From, page.From-1)
+		}
+	}
+	for _, status := range c.Statuses {
+		if status.Code == "ok" {
+			c.holdIfCalm("status", status.Call, status.Executed >= c.acknowledgedBefore(status.Start), status.Executed)
+		}
+	}
+}
+
+// holdIfCalm is for the log and the status, which docs/api.md lets lag while no majority is in reach.
+func (c *checker) holdIfCalm(what string, call Call, fresh bool, reached uint64) {
+	if !slices.ContainsFunc(c.Troubled, call.overlaps) {
+		c.hold("4 with no fault, the log and the status cover all that was acknowledged", fresh, "the %s ends at %d %s", what, reached, call.describe())
+	} else if !fresh {
+		c.counts["the "+what+" lagged during a fault"]++
+	}
+}

@@ -1,0 +1,185 @@
+package main
+
+// Promises 1 and 5: what was acknowledged is in the log, once and in order, and what was refused is not.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keelhaul/independent-check/model"
+)
+
+// placeChunks finds each chunk's marker in the log. The replay compares the rest of its transactions.
+func (c *checker) placeChunks() {
+	markers := map[uint64]int{}
+	for id, chunk := range c.Chunks {
+		first := marker(id, chunk.Broker)
+		markers[model.Fingerprint(first.AppendJSON(nil, true))] = id
+	}
+	c.place = make([]uint64, len(c.Chunks))
+	for i := 0; i < len(c.Log); {
+		id, sent := markers[c.Log[i].Fingerprint]
+		whole := sent && i+c.Chunks[id].Count <= len(c.Log)
+		if !c.hold("1 the log is made of whole requests that were sent", whole, "at %d: %+v", i+1, c.Log[i]) {
+			return
+		}
+		c.hold("1 nothing is applied twice", c.place[id] == 0, "chunk %d is at %d and %d", id, c.place[id], i+1)
+		c.place[id], c.order = uint64(i+1), append(c.order, id)
+		i += c.Chunks[id].Count
+	}
+}
+
+func (c *checker) checkAcknowledgements() {
+	answered := make([]bool, len(c.Chunks))
+	for _, attempt := range c.Attempts {
+		if c.counts["submit: "+attempt.Code]++; attempt.Code != "ok" {
+			continue
+		}
+		c.acks = append(c.acks, ack{attempt.End, attempt.lastSeq()})
+		var logged []Result
+		for _, id := range attempt.Chunks {
+			for i := 0; i < c.Chunks[id].Count && c.place[id] > 0; i++ {
+				logged = append(logged, c.Log[int(c.place[id])-1+i].Result)
+			}
+		}
+		claim, id := "1 an acknowledgement is in the last log, with the same numbers and results", attempt.Chunks[0]
+		if answered[id] {
+			claim = "1 a repeat gets the original results"
+		}
+		for _, id := range attempt.Chunks {
+			answered[id] = true
+		}
+		c.hold(claim, len(logged) > 0 && slices.Equal(logged, attempt.Results),
+			"chunks %v, logged at %d, acknowledged up to %d %s", attempt.Chunks, c.place[id], attempt.lastSeq(), attempt.describe())
+	}
+	slices.SortFunc(c.acks, func(a, b ack) int { return cmp.Compare(a.at, b.at) })
+	for i := 1; i < len(c.acks); i++ {
+		c.acks[i].seq = max(c.acks[i].seq, c.acks[i-1].seq)
+		if gap := c.acks[i].at - c.acks[i-1].at; c.acks[i].at < c.Load.End {
+			c.counts["longest wait for any acknowledgement, ms"] = max(c.counts["longest wait for any acknowledgement, ms"], int(gap.Milliseconds()))
+		}
+	}
+}
+
+// earliestAttempts gives, for each chunk, the first attempt that passes the test.
+func (c *checker) earliestAttempts(test func(*Attempt) bool) []*Attempt {
+	earliest := make([]*Attempt, len(c.Chunks))
+	for i := range c.Attempts {
+		attempt := &c.Attempts[i]
+		for _, id := range attempt.Chunks {
+			if test(attempt) && (earliest[id] == nil || attempt.Start < earliest[id].Start) {
+				earliest[id] = attempt
+			}
+		}
+	}
+	return earliest
+}
+
+func (c *checker) checkOrder() {
+	for id, attempt := range c.earliestAttempts(func(a *Attempt) bool { return !a.refused() }) {
+		chunk, place := c.Chunks[id], c.place[id]
+		switch {
+		case chunk.Kind != "traffic" && chunk.Kind != "set-up":
+			c.hold("1 a wrong request adds nothing", place == 0, "chunk %d %+v is at %d", id, chunk, place)
+		case attempt == nil:
+			c.hold("5 a refused request is never sequenced", place == 0, "chunk %d %+v is at %d", id, chunk, place)
+		case place > 0:
+			before := c.acknowledgedBefore(attempt.Start)
+			c.hold("1 a request comes after all that was acknowledged before it", place > before,
+				"chunk %d is at %d, though %d was acknowledged before %s", id, place, before, attempt.describe())
+		}
+	}
+	used := map[Chunk]uint64{}
+	for _, id := range c.order {
+		if chunk := c.Chunks[id]; chunk.Stream != "" {
+			stream := Chunk{Broker: chunk.Broker, Stream: chunk.Stream}
+			c.hold("1 a stream's numbers are applied in order, without gaps", chunk.First == used[stream]+1, "chunk %d %+v follows number %d", id, chunk, used[stream])
+			used[stream] = chunk.First + uint64(chunk.Count) - 1
+		}
+	}
+}
+
+// Any request may get these, with these HTTP statuses.
+var passingTroubles = map[string]int{"overloaded": 429, "settlement_backlog": 429, "unavailable": 503, "outcome_unknown": 504, notConnected: 0, noAnswer: 0}
+
+var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409}
+
+func (c *checker) checkAnswer(what string, call *Call, expected string) {
+	const deadline = 5 * time.Second
+	status, passing := passingTroubles[call.Code]
+	if !passing && c.Pruning {
+		status, passing = map[string]int{"already_applied": 409, "pruned": 410}[call.Code]
+	}
+	c.hold("5 every answer is the right one, or a documented refusal", passing && call.HTTP == status || call.Code == expected && call.HTTP == answerStatuses[expected],
+		"%s should get %s: %s", what, expected, call.describe())
+	// An absence may be noticed a little after it began.
+	around := Span{call.Start - time.Second, call.End + time.Second}
+	if slices.ContainsFunc(c.Absences[call.Server], around.overlaps) {
+		c.counts["calls to a gateway that was away"]++
+		return
+	}
+	c.hold("5 a running gateway answers within 5 s", call.HTTP != 0 && call.End-call.Start <= deadline, "%s %s", what, call.describe())
+}
+
+func (c *checker) checkAnswers() {
+	for _, attempt := range c.Attempts {
+		expected := c.Chunks[attempt.Chunks[0]].Kind
+		if expected == "traffic" || expected == "set-up" {
+			expected = "ok"
+		}
+		c.checkAnswer("a submission", &attempt.Call, expected)
+	}
+	for _, q := range c.Queries {
+		c.counts["query: "+q.Code]++
+		c.checkAnswer("a query", &q.Call, map[bool]string{false: "ok", true: "forbidden"}[q.Trespasses])
+	}
+	for _, page := range c.Pages {
+		c.counts["log page: "+page.Code]++
+		c.checkAnswer("a page of the log", &page.Call, "ok")
+	}
+	for _, position := range c.Positions {
+		c.checkAnswer("a stream's position", &position.Call, "ok")
+	}
+	for _, status := range c.Statuses {
+		c.checkAnswer("the status", &status.Call, "ok")
+	}
+	for _, proof := range c.Proofs {
+		// Just after the set-up there may be no batch yet.
+		if c.counts["proof: "+proof.Code]++; proof.Code != "not_found" || proof.Start > c.Load.Start+5*time.Second {
+			c.checkAnswer("a proof", &proof.Call, "ok")
+		}
+	}
+}
+
+// checkLostMajorities looks at the times when a majority of the sequencers was dead, and nothing else was wrong.
+func (c *checker) checkLostMajorities() {
+	const noticed = 2 * time.Second // docs/api.md: "no majority for over a second"
+	firsts := c.earliestAttempts(func(*Attempt) bool { return true })
+	for _, fault := range c.Faults {
+		if fault.Kind != "lost-majority" {
+			continue
+		}
+		within := func(call Call, after time.Duration) bool {
+			return call.Start > fault.Start+after && call.Start < fault.End-time.Second
+		}
+		for _, attempt := range c.Attempts {
+			id := attempt.Chunks[len(attempt.Chunks)-1]
+			isNew := firsts[id].Start > fault.Start && c.Chunks[id].Kind == "traffic"
+			if isNew && attempt.End < fault.End {
+				c.hold("5 nothing new is acknowledged without a majority", attempt.Code != "ok", "chunk %d %s", id, attempt.describe())
+			}
+			if isNew && within(firsts[id].Call, noticed) && within(attempt.Call, noticed) && attempt.End < fault.End {
+				c.hold("5 without a majority, new requests are refused outright", attempt.HTTP == 503 || attempt.HTTP == 429, "chunk %d %s", id, attempt.describe())
+			}
+			if place := c.place[id]; place > 0 && place <= c.acknowledgedBefore(fault.Start) && within(attempt.Call, 0) {
+				c.hold("5 without a majority, a repeat gets its results", attempt.Code == "ok", "chunk %d at %d %s", id, place, attempt.describe())
+			}
+		}
+		for _, q := range c.Queries {
+			if q.MinSeq > 0 && q.MinSeq <= c.acknowledgedBefore(fault.Start) && !q.Trespasses && within(q.Call, 0) {
+				c.hold("4 without a majority, a query with min_seq works", q.Code == "ok", "min_seq %d %s", q.MinSeq, q.describe())
+			}
+		}
+	}
+}

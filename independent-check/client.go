@@ -1,0 +1,158 @@
+package main
+
+// A plain HTTP client. It never sends anything again by itself, so the record has every attempt.
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const patience = 8 * time.Second // well past the promised 5
+
+type node struct {
+	Name, Role, URL string
+	Pid             int
+	DataDir         string `json:"data_dir"`
+	Command         []string
+}
+
+type clusterFile struct {
+	Gateways, Ledgers []string
+	Keys              map[uint32]string
+	LedgerToken       string `json:"ledger_token"`
+	Nodes             []*node
+}
+
+// A run is a cluster, and the record that is being made of it.
+type run struct {
+	clusterFile
+	path, program string
+	client        *http.Client
+	acknowledged  atomic.Uint64 // the highest sequence number so far
+	stopping      atomic.Bool
+	lock          sync.Mutex // guards record
+	record        *Record
+}
+
+func newRun(path, program string, world World) (*run, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{path: path, program: program}
+	var fields map[string]any
+	if err := errors.Join(json.Unmarshal(text, &r.clusterFile), json.Unmarshal(text, &fields)); err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	for _, value := range fields { // the documents do not name the certificate's field
+		if pem, isText := value.(string); isText {
+			authorities.AppendCertsFromPEM([]byte(pem))
+		}
+	}
+	r.client = &http.Client{Timeout: patience, Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		TLSClientConfig:     &tls.Config{RootCAs: authorities},
+		MaxIdleConnsPerHost: 256,
+		IdleConnTimeout:     time.Second, // so that no connection outlives a machine that lost power
+	}}
+	r.record = &Record{World: world, Began: time.Now(), Seen: map[[32]byte]LedgerEntry{}, Absences: map[int][]Span{}, Peaks: map[string]int{}}
+	return r, nil
+}
+
+func (r *run) now() time.Duration { return time.Since(r.record.Began) }
+
+func (r *run) say(format string, values ...any) {
+	fmt.Printf("%7.2f  %s\n", r.now().Seconds(), fmt.Sprintf(format, values...))
+}
+
+// keep adds to one of the record's lists, and gives the index.
+func keep[T any](r *run, list *[]T, item T) int {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	*list = append(*list, item)
+	return len(*list) - 1
+}
+
+func (r *run) fail(format string, values ...any) {
+	r.say("FAILURE: "+format, values...)
+	keep(r, &r.record.Failures, fmt.Sprintf("at %.1f s: ", r.now().Seconds())+fmt.Sprintf(format, values...))
+}
+
+func (r *run) anyGateway() int { return rand.IntN(len(r.Gateways)) }
+
+func (r *run) ask(gateway int, broker uint32, path string, body []byte, answer any) Call {
+	call := r.exchange(r.Gateways[gateway]+path, r.Keys[broker], body, answer)
+	call.Server = gateway
+	return call
+}
+
+// exchange is a POST if there is a body, and otherwise a GET.
+func (r *run) exchange(url, key string, body []byte, answer any) Call {
+	request, _ := http.NewRequest("GET", url, nil)
+	if body != nil {
+		request, _ = http.NewRequest("POST", url, bytes.NewReader(body))
+		request.GetBody = nil
+		request.Header.Set("Content-Type", "application/json")
+	}
+	if key != "" {
+		request.Header.Set("Authorization", "Bearer "+key)
+	}
+	call := Call{Span: Span{Start: r.now()}, Code: "ok"}
+	var text []byte
+	response, err := r.client.Do(request)
+	if err == nil {
+		text, err = io.ReadAll(response.Body)
+		response.Body.Close()
+	}
+	call.End = r.now()
+	var network *net.OpError
+	var refusal struct {
+		Error struct{ Code, Message string }
+	}
+	switch {
+	case errors.As(err, &network) && network.Op == "dial":
+		call.Code = notConnected
+	case err != nil:
+		call.Code, call.Message = noAnswer, err.Error()
+	case response.StatusCode == 200:
+		if call.HTTP = 200; answer != nil && json.Unmarshal(text, answer) != nil {
+			call.Code, call.Message = garbled, fmt.Sprintf("%.200s", text)
+		}
+	default:
+		call.HTTP, call.Code, call.Message = response.StatusCode, garbled, fmt.Sprintf("%.200s", text)
+		if json.Unmarshal(text, &refusal) == nil && (call.HTTP != 429 || response.Header.Get("Retry-After") != "") {
+			call.Code, call.Message = intern(refusal.Error.Code), intern(refusal.Error.Message)
+		}
+	}
+	return call
+}
+
+// eventually waits for a condition, and says whether it came in time.
+func eventually(limit time.Duration, condition func() bool) bool {
+	for deadline := time.Now().Add(limit); !condition(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// repeat does something again and again, until the load stops.
+func (r *run) repeat(gap time.Duration, action func()) {
+	for ; !r.stopping.Load(); time.Sleep(gap) {
+		action()
+	}
+}

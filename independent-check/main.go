@@ -1,0 +1,130 @@
+// Checks Keelhaul's promises from its documents and its public interface alone. See README.md.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const usage = `usage: independent-check local --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
+       independent-check remote --cluster FILE --seconds S --quiet S [--keelhaul PROGRAM]
+       independent-check surface --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
+       independent-check recheck --record FILE
+       independent-check tamper --record FILE
+It exits with 0 if all was kept, 1 if not, and 2 if it could not check.`
+
+var (
+	program    = flag.String("keelhaul", "", "the program; remote needs it only for the audit")
+	folder     = flag.String("dir", "", "local: where to put the cluster")
+	rounds     = flag.Int("rounds", 20, "local: rounds of faults; 20 play every kind once")
+	cluster    = flag.String("cluster", "cluster.json", "remote: the file of a new cluster")
+	seconds    = flag.Int("seconds", 120, "remote: how long the load runs")
+	quiet      = flag.Int("quiet", 30, "remote: no fault is in force in this many last seconds of the load")
+	drain      = flag.Bool("drain", false, "remote: wait until every body is final, and not only every header")
+	pruning    = flag.Bool("pruning", false, "the archives are set to keep little, so old results may be gone, and the log is exported")
+	rate       = flag.Float64("rate", 40000, "transactions offered a second, besides the bursts")
+	accounts   = flag.Uint("accounts", 20000, "a multiple of 20,000, up to 600,000")
+	seed       = flag.Uint64("seed", 1, "fixes each request's contents, and the order of the rounds")
+	recordPath = flag.String("record", "", "the record's file")
+)
+
+func main() {
+	modes := map[string]func() (bool, error){"local": local, "remote": remote, "recheck": recheck, "surface": surface,
+		"tamper": func() (bool, error) { return tamper(*recordPath), nil }}
+	if len(os.Args) < 2 || modes[os.Args[1]] == nil {
+		fmt.Println(usage)
+		flag.PrintDefaults()
+		os.Exit(2)
+	}
+	flag.CommandLine.Parse(os.Args[2:])
+	if kept, err := modes[os.Args[1]](); err != nil {
+		fmt.Println("could not check:", err)
+		os.Exit(2)
+	} else if !kept {
+		os.Exit(1)
+	}
+}
+
+func begin(path string) (*run, error) {
+	r, err := newRun(path, *program, World{*seed, uint32(max(*accounts/20000, 1) * 500)})
+	if err != nil {
+		return nil, err
+	}
+	r.record.Pruning = *pruning
+	return r, r.setUp()
+}
+
+// conclude gives the verdict first, so that a record which cannot be saved does not cost it.
+func conclude(record *Record) (bool, error) {
+	kept := check(record).report()
+	if *recordPath != "" {
+		return kept, record.save(*recordPath)
+	}
+	return kept, nil
+}
+
+func recheck() (bool, error) {
+	record, err := loadRecord(*recordPath)
+	if err != nil {
+		return false, err
+	}
+	return check(record).report(), nil
+}
+
+// launch starts `keelhaul up`, which ends when this program does.
+func launch() (*run, error) {
+	up := exec.Command(*program, append([]string{"up", "--dir", *folder}, flag.Args()...)...)
+	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := up.Start(); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(*folder, "cluster.json")
+	if !eventually(recoveryLimit, func() bool { _, err := os.Stat(path); return err == nil }) {
+		return nil, errors.New("`keelhaul up` wrote no cluster.json")
+	}
+	return begin(path)
+}
+
+func local() (bool, error) {
+	r, err := launch()
+	if err != nil {
+		return false, err
+	}
+	s := newSaboteur(r)
+	r.load(*rate, func() { s.play(*rounds) })
+	// What is read back must come from the disks.
+	s.round(card{func() { s.crash("kill-everything", s.all, nil) }, true})
+	r.collect(true)
+	s.expectAlive(s.all)
+	kill(s.all...)
+	return conclude(r.record)
+}
+
+func remote() (bool, error) {
+	r, err := begin(*cluster)
+	if err != nil {
+		return false, err
+	}
+	var over atomic.Bool
+	for gateway := range r.Gateways {
+		go r.watchGateway(gateway, over.Load)
+	}
+	r.load(*rate, func() {
+		time.Sleep(time.Duration(*seconds-*quiet) * time.Second)
+		r.say("FAULTS MUST BE OVER")
+		// Half of the quiet time is left for recovery.
+		r.record.Troubled = []Span{{0, r.now() + time.Duration(*quiet)*time.Second/2}}
+		time.Sleep(time.Duration(*quiet) * time.Second)
+	})
+	r.collect(*drain)
+	over.Store(true)
+	r.lock.Lock() // a last look at a gateway must not write while the record is read
+	return conclude(r.record)
+}

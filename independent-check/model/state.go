@@ -1,0 +1,255 @@
+package model
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+)
+
+const maxAmount = math.MaxInt64
+
+// Holding is one balance above zero.
+type Holding struct {
+	Asset  uint32
+	Amount uint64
+}
+
+type account struct {
+	broker, class uint32
+	frozen, dirty bool
+	authorities   []uint32  // sorted
+	holdings      []Holding // sorted by asset
+}
+
+// An asset is its listing, in which Price, Rule and Param are kept current.
+type asset struct {
+	Tx
+	supply uint64
+}
+
+type oldBalance struct {
+	account, asset uint32
+	amount         uint64
+}
+
+// State executes transactions one at a time.
+type State struct {
+	date     int64
+	accounts map[uint32]*account
+	assets   map[uint32]*asset
+	rules    map[uint32]string // the module, in base64
+	undo     []oldBalance
+	dirty    []uint32
+	tree     [levels + 1]map[uint32]Hash
+	losses   map[lossKey]uint64
+}
+
+// Genesis is the state before any transaction.
+func Genesis() *State {
+	s := &State{accounts: map[uint32]*account{0: {}}, assets: map[uint32]*asset{},
+		rules: map[uint32]string{}, losses: map[lossKey]uint64{}}
+	for level := range s.tree {
+		s.tree[level] = map[uint32]Hash{}
+	}
+	s.touch(0)
+	return s
+}
+
+// touch gives an account that is about to change.
+func (s *State) touch(id uint32) *account {
+	a := s.accounts[id]
+	if !a.dirty {
+		a.dirty = true
+		s.dirty = append(s.dirty, id)
+	}
+	return a
+}
+
+// Holdings lists an account's balances above zero, by asset.
+func (s *State) Holdings(id uint32) []Holding {
+	if a := s.accounts[id]; a != nil {
+		return a.holdings
+	}
+	return nil
+}
+
+func find(holdings []Holding, asset uint32) (int, bool) {
+	return slices.BinarySearchFunc(holdings, asset, func(h Holding, asset uint32) int { return int(h.Asset) - int(asset) })
+}
+
+// Balance is 0 for what does not exist.
+func (s *State) Balance(id, asset uint32) uint64 {
+	holdings := s.Holdings(id)
+	if i, found := find(holdings, asset); found {
+		return holdings[i].Amount
+	}
+	return 0
+}
+
+func (s *State) setBalance(id, asset uint32, amount uint64) {
+	a := s.touch(id)
+	switch i, found := find(a.holdings, asset); {
+	case found && amount == 0:
+		a.holdings = slices.Delete(a.holdings, i, i+1)
+	case found:
+		a.holdings[i].Amount = amount
+	case amount > 0:
+		a.holdings = slices.Insert(a.holdings, i, Holding{asset, amount})
+	}
+}
+
+// mulDiv is a*b/c, or maxAmount+1 if that is more than maxAmount.
+func mulDiv(a, b, c uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	if high >= c {
+		return maxAmount + 1
+	}
+	quotient, _ := bits.Div64(high, low, c)
+	return min(quotient, maxAmount+1)
+}
+
+// Apply executes one well-formed transaction, and gives its result.
+func (s *State) Apply(t *Tx) (status string, amount uint64) {
+	s.undo = s.undo[:0]
+	switch t.Op {
+	case "transfer", "sweep", "trade", "subscribe", "redeem":
+		status, amount = s.move(t, t.By)
+	case "atomic":
+		status = "ok"
+		for i := 0; i < len(t.Txs) && status == "ok"; i++ {
+			status, _ = s.move(&t.Txs[i], t.By)
+		}
+	case "set_authority":
+		status = s.setAuthority(t)
+	default:
+		status = s.administer(t)
+	}
+	if status == "ok" {
+		return status, amount
+	}
+	for _, old := range slices.Backward(s.undo) {
+		s.setBalance(old.account, old.asset, old.amount)
+	}
+	return status, 0
+}
+
+func (s *State) setAuthority(t *Tx) string {
+	if s.accounts[t.Account] == nil {
+		return "unknown_account"
+	}
+	a := s.touch(t.Account)
+	if t.By != 0 && t.By != a.broker {
+		return "not_permitted"
+	}
+	if i, found := slices.BinarySearch(a.authorities, t.Broker); t.Allowed && !found {
+		a.authorities = slices.Insert(a.authorities, i, t.Broker)
+	} else if !t.Allowed && found {
+		a.authorities = slices.Delete(a.authorities, i, i+1)
+	}
+	return "ok"
+}
+
+func (s *State) countOpen(t *Tx) (open uint32) {
+	for i := range t.Count {
+		if s.accounts[t.First+i] != nil {
+			open++
+		}
+	}
+	return open
+}
+
+func (s *State) administer(t *Tx) string {
+	if t.By != 0 {
+		return "not_permitted"
+	}
+	switch t.Op {
+	case "open_accounts":
+		if s.countOpen(t) > 0 {
+			return "already_exists"
+		}
+		for i := range t.Count {
+			s.accounts[t.First+i] = &account{broker: t.Broker, class: t.Class}
+			s.touch(t.First + i)
+		}
+	case "list_asset":
+		return s.list(t)
+	case "set_date":
+		if t.Date < s.date {
+			return "date_in_past"
+		}
+		s.date = t.Date
+	case "set_frozen":
+		if s.accounts[t.Account] == nil {
+			return "unknown_account"
+		}
+		s.touch(t.Account).frozen = t.Frozen
+	case "install_rule":
+		if s.rules[t.Rule] != "" {
+			return "already_exists"
+		}
+		s.rules[t.Rule] = t.Wasm
+	default:
+		return s.changeAsset(t)
+	}
+	return "ok"
+}
+
+func (s *State) list(t *Tx) string {
+	switch cash := s.assets[t.Cash]; {
+	case s.assets[t.Asset] != nil:
+		return "already_exists"
+	case t.Kind == "cash":
+	case cash == nil:
+		return "unknown_asset"
+	case cash.Kind != "cash":
+		return "wrong_kind"
+	case s.accounts[t.Issuer] == nil:
+		return "unknown_account"
+	}
+	s.assets[t.Asset] = &asset{Tx: *t}
+	return "ok"
+}
+
+func (s *State) changeAsset(t *Tx) string {
+	a := s.assets[t.Asset]
+	switch {
+	case a == nil:
+		return "unknown_asset"
+	case t.Op == "issue":
+		total := mulDiv(uint64(t.Count), t.Amount, 1)
+		if s.countOpen(t) < t.Count {
+			return "unknown_account"
+		} else if a.supply+total > maxAmount {
+			return "overflow"
+		}
+		a.supply += total
+		for i := range t.Count {
+			s.setBalance(t.First+i, t.Asset, s.Balance(t.First+i, t.Asset)+t.Amount)
+		}
+	case t.Op == "retire":
+		if s.accounts[t.Account] == nil {
+			return "unknown_account"
+		} else if s.Balance(t.Account, t.Asset) < t.Amount {
+			return "insufficient_funds"
+		}
+		a.supply -= t.Amount
+		s.setBalance(t.Account, t.Asset, s.Balance(t.Account, t.Asset)-t.Amount)
+	case a.Kind == "cash":
+		return "wrong_kind"
+	case t.Op == "set_price":
+		a.Price = t.Price
+	case t.Rule != 0 && s.rules[t.Rule] == "":
+		return "unknown_rule"
+	default:
+		a.Rule, a.Param = t.Rule, t.Param
+	}
+	return "ok"
+}
+
+// Carrier gives an account's broker, and whether the account is open.
+func (s *State) Carrier(id uint32) (uint32, bool) {
+	if a := s.accounts[id]; a != nil {
+		return a.broker, true
+	}
+	return 0, false
+}

@@ -1,0 +1,118 @@
+// Package model is docs/transactions.md and docs/state-root.md, written again from those pages alone.
+package model
+
+import (
+	"fmt"
+	"time"
+)
+
+// Tx has the fields of every operation. Each operation uses a few.
+type Tx struct {
+	Op, Symbol, Kind, Wasm                           string
+	By, Broker, Class, First, Count, Account         uint32
+	From, To, Buyer, Seller, Asset, Cash, Issuer     uint32
+	Rule, BandBps, FeeBps, CouponBps, Frequency      uint32
+	Amount, Keep, Quantity, CashAmount, Units, Price uint64
+	Param                                            uint64
+	Date, Maturity                                   int64 // days since 1970-01-01
+	Frozen, Allowed                                  bool
+	Txs                                              []Tx
+}
+
+const secondsPerDay = 86400
+
+// Day is the number of a calendar date. Months out of range carry into the year.
+func Day(year int, month time.Month, day int) int64 {
+	return time.Date(year, month, day, 0, 0, 0, 0, time.UTC).Unix() / secondsPerDay
+}
+
+func calendar(day int64) time.Time { return time.Unix(day*secondsPerDay, 0).UTC() }
+
+func dateText(day int64) string { return calendar(day).Format(time.DateOnly) }
+
+// AppendJSON writes the transaction with all its optional fields.
+func (t *Tx) AppendJSON(out []byte, withBy bool) []byte {
+	out = append(append(append(out, `{"op":"`...), t.Op...), `",`...)
+	put := func(format string, values ...any) { out = fmt.Appendf(out, format, values...) }
+	if withBy {
+		put(`"by":%d,`, t.By)
+	}
+	switch t.Op {
+	case "transfer":
+		put(`"from":%d,"to":%d,"asset":%d,"amount":%d`, t.From, t.To, t.Asset, t.Amount)
+	case "sweep":
+		put(`"from":%d,"to":%d,"asset":%d,"keep":"%d"`, t.From, t.To, t.Asset, t.Keep)
+	case "trade":
+		put(`"buyer":%d,"seller":%d,"asset":%d,"quantity":%d,"price":%d`, t.Buyer, t.Seller, t.Asset, t.Quantity, t.Price)
+	case "subscribe":
+		put(`"account":%d,"asset":%d,"cash_amount":%d`, t.Account, t.Asset, t.CashAmount)
+	case "redeem":
+		put(`"account":%d,"asset":%d,"units":%d`, t.Account, t.Asset, t.Units)
+	case "atomic":
+		put(`"txs":[`)
+		for i := range t.Txs {
+			out = append(t.Txs[i].AppendJSON(out, false), ',')
+		}
+		out[len(out)-1] = ']'
+	case "open_accounts":
+		put(`"first":%d,"count":%d,"broker":%d,"class":%d`, t.First, t.Count, t.Broker, t.Class)
+	case "list_asset":
+		put(`"asset":%d,"symbol":%q,"kind":%q`, t.Asset, t.Symbol, t.Kind)
+		if t.Kind != "cash" {
+			put(`,"cash":%d,"issuer":%d,"price":%d,"band_bps":%d,"fee_bps":%d`, t.Cash, t.Issuer, t.Price, t.BandBps, t.FeeBps)
+		}
+		if t.Kind == "bond" {
+			put(`,"coupon_bps":%d,"frequency":%d,"maturity":%q`, t.CouponBps, t.Frequency, dateText(t.Maturity))
+		}
+	case "issue":
+		put(`"asset":%d,"first":%d,"count":%d,"amount":%d`, t.Asset, t.First, t.Count, t.Amount)
+	case "retire":
+		put(`"asset":%d,"account":%d,"amount":%d`, t.Asset, t.Account, t.Amount)
+	case "set_price":
+		put(`"asset":%d,"price":%d`, t.Asset, t.Price)
+	case "set_date":
+		put(`"date":%q`, dateText(t.Date))
+	case "set_frozen":
+		put(`"account":%d,"frozen":%t`, t.Account, t.Frozen)
+	case "set_authority":
+		put(`"account":%d,"broker":%d,"allowed":%t`, t.Account, t.Broker, t.Allowed)
+	case "install_rule":
+		put(`"rule":%d,"wasm":%q`, t.Rule, t.Wasm)
+	case "set_rule":
+		put(`"asset":%d,"rule":%d,"param":%d`, t.Asset, t.Rule, t.Param)
+	}
+	return append(out, '}')
+}
+
+// Fingerprint digests a transaction's JSON, whatever the order of its fields and whether its
+// integers are quoted. It lets a record of many millions be compared with the log in little memory.
+func Fingerprint(text []byte) uint64 {
+	const offset, prime = 14695981039346656037, 1099511628211
+	var sum, member uint64
+	field, depth := uint64(offset), 0
+	for _, c := range text {
+		switch c {
+		case '"', ' ':
+			continue
+		case '{':
+			if depth++; depth > 1 {
+				member++
+			}
+		case '}', ',', '[', ']':
+		default:
+			field = (field ^ uint64(c)) * prime
+			continue
+		}
+		if field != offset {
+			if depth > 1 {
+				field += member * prime
+			}
+			field = (field ^ field>>31) * 0x9e3779b97f4a7c15
+			sum += field ^ field>>29
+		}
+		if field = offset; c == '}' {
+			depth--
+		}
+	}
+	return sum
+}

@@ -1,0 +1,98 @@
+package main
+
+// "The bytes" of docs/settlement.md, and the entry hash of docs/base-ledger.md.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+
+	"github.com/zeebo/blake3"
+
+	"keelhaul/independent-check/model"
+)
+
+func (e *LedgerEntry) hash() model.Hash {
+	parent, _ := hex.DecodeString(e.Parent)
+	author := map[string]byte{"venue": 0, "public": 2}[e.Author]
+	text := append(append(binary.LittleEndian.AppendUint64(nil, e.Height), parent...), author)
+	return blake3.Sum256(append(text, e.Payload...))
+}
+
+func hexOf(hash model.Hash) string { return hex.EncodeToString(hash[:]) }
+
+type header struct {
+	number, first, last                              uint64
+	parent, previousRoot, root, transactions, result model.Hash
+}
+
+func (h *header) hash() model.Hash {
+	text := binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(nil, h.number), h.first), h.last)
+	for _, part := range []model.Hash{h.parent, h.previousRoot, h.root, h.transactions, h.result} {
+		text = append(text, part[:]...)
+	}
+	return blake3.Sum256(text)
+}
+
+type boundary struct{ batch, seq uint64 }
+
+type cursor struct{ offset, crc uint64 }
+
+type mark struct {
+	anchored           boundary
+	headerHash         model.Hash
+	published, segment boundary
+	segmentStart, end  cursor
+}
+
+// A posting is one of the venue's entries.
+type posting struct {
+	headers []header
+	mark    mark
+	body    []byte
+}
+
+type scanner struct {
+	rest   []byte
+	broken bool
+}
+
+func (s *scanner) number() uint64 {
+	value, length := binary.Uvarint(s.rest)
+	if length <= 0 {
+		s.broken = true
+		return 0
+	}
+	s.rest = s.rest[length:]
+	return value
+}
+
+func (s *scanner) hash() (hash model.Hash) {
+	length := copy(hash[:], s.rest)
+	s.rest, s.broken = s.rest[length:], s.broken || length < len(hash)
+	return hash
+}
+
+func (s *scanner) boundary() boundary { return boundary{s.number(), s.number()} }
+
+func (s *scanner) cursor() cursor { return cursor{s.number(), s.number()} }
+
+func parsePosting(payload []byte) (p posting, err error) {
+	rest, ours := bytes.CutPrefix(payload, []byte("KEEL\x01"))
+	s := scanner{rest, !ours}
+	if s.number() == 1 {
+		h := header{s.number(), s.number(), s.number(), s.hash(), s.hash(), s.hash(), s.hash(), s.hash()}
+		p.headers = append(p.headers, h)
+		for successors := s.number(); successors > 0 && !s.broken; successors-- {
+			h = header{h.number + 1, h.last + 1, h.last + s.number(), h.hash(), h.root, s.hash(), s.hash(), s.hash()}
+			p.headers = append(p.headers, h)
+		}
+	}
+	p.mark = mark{s.boundary(), s.hash(), s.boundary(), s.boundary(), s.cursor(), s.cursor()}
+	p.body = s.rest
+	if s.broken {
+		return p, errors.New("it does not have the documented form")
+	}
+	return p, nil
+}

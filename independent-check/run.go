@@ -1,0 +1,167 @@
+package main
+
+// One run: set-up, load, and then reading back what the cluster and the ledger kept.
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"keelhaul/independent-check/model"
+)
+
+const settlementLimit = 5 * time.Minute
+
+func (r *run) setUp() error {
+	var status Status
+	if !eventually(recoveryLimit, func() bool { status = r.readStatus(); return status.Code == "ok" }) {
+		return fmt.Errorf("no status from the gateways: %s %s", status.Code, status.Message)
+	} else if status.Sequenced > 0 {
+		return errors.New("the cluster must be new: it has transactions already")
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	chunk := r.newChunk(Chunk{"set-up", "set-up", 0, 1, 1 + len(r.record.setUp())})
+	if !eventually(recoveryLimit, func() bool { seq, _ := r.settle(&calls, chunk); return seq > 0 }) {
+		return errors.New("the set-up was not acknowledged")
+	}
+	return nil
+}
+
+// load runs the clients for as long as meanwhile takes.
+func (r *run) load(rate float64, meanwhile func()) {
+	var calls sync.WaitGroup
+	r.record.Load.Start = r.now()
+	r.say("LOAD BEGINS at Unix time %d", time.Now().Unix())
+	r.startWriters(&calls, rate)
+	r.startReaders(&calls)
+	calls.Go(func() {
+		for !eventually(10*time.Second, r.stopping.Load) {
+			r.say("%d acknowledged", r.acknowledged.Load())
+		}
+	})
+	meanwhile()
+	r.stopping.Store(true)
+	r.record.Load.End = r.now()
+	calls.Wait()
+	r.say("the load is over, with %d acknowledged", r.acknowledged.Load())
+}
+
+// collect reads back the log, every balance and the ledger. With drain, it waits until all is final.
+func (r *run) collect(drain bool) {
+	var calls sync.WaitGroup
+	var last uint64
+	closing := r.newChunk(Chunk{"traffic", "closing", 0, 1, 2})
+	eventually(recoveryLimit, func() bool { last, _ = r.settle(&calls, closing); return last > 0 })
+	if last == 0 {
+		r.fail("the cluster takes no transactions after the faults")
+	}
+	last = r.acknowledged.Load()
+	r.record.Drained = drain
+	calls.Go(func() { r.collectLedger(last, drain) })
+	if r.record.Pruning {
+		r.exportLog()
+	} else {
+		r.collectLog(last)
+	}
+	r.collectBalances()
+	calls.Wait()
+}
+
+func (r *run) collectLog(last uint64) {
+	const readers, pageMax = 4, 20000
+	r.record.Log = make([]Entry, last)
+	var group sync.WaitGroup
+	for i := range uint64(readers) {
+		group.Go(func() {
+			for from, end := 1+last*i/readers, last*(i+1)/readers; from <= end; {
+				var page Page
+				if !eventually(recoveryLimit, func() bool { page = r.readPage(0, from, min(pageMax, end-from+1)); return len(page.Entries) > 0 }) {
+					r.fail("the log cannot be read at %d: %s %s", from, page.Code, page.Message)
+					return
+				}
+				from += uint64(copy(r.record.Log[from-1:], page.Entries))
+			}
+		})
+	}
+	group.Wait()
+	if beyond := r.readPage(0, last+1, 10); len(beyond.Entries) > 0 {
+		r.fail("transaction %d was sequenced after every request had long ended", last+1)
+	}
+	r.say("read the log")
+}
+
+// exportLog is for a log whose beginning only the base ledger still has.
+func (r *run) exportLog() {
+	log, results := r.path+".log", r.path+".results"
+	var group sync.WaitGroup
+	for what, path := range map[string]string{"log": log, "results": results} {
+		defer os.Remove(path)
+		group.Go(func() {
+			if output, err := exec.Command(r.program, "export", what, path, "--cluster", r.path).CombinedOutput(); err != nil {
+				r.fail("export %s: %s", what, output)
+				os.WriteFile(path, nil, 0o600)
+			}
+		})
+	}
+	group.Wait()
+	for line := range strings.Lines(readFile(results)) {
+		fields := strings.Fields(line)
+		seq, _ := strconv.ParseUint(fields[0], 10, 64)
+		amount, _ := strconv.ParseUint(fields[2], 10, 64)
+		r.record.Log = append(r.record.Log, Entry{Result: Result{seq, amount, intern(fields[1])}})
+	}
+	lines := strings.Split(readFile(log), "\n")
+	for i := range min(len(lines), len(r.record.Log)) {
+		r.record.Log[i].Fingerprint = model.Fingerprint([]byte(lines[i]))
+	}
+	r.say("exported the log")
+}
+
+func (r *run) collectBalances() {
+	for first := uint32(0); first < r.record.hotAccount(brokers+1); first += 5000 {
+		var q Query
+		for i := range uint32(5000) {
+			q.Accounts = append(q.Accounts, first+i)
+		}
+		if !eventually(recoveryLimit, func() bool { return r.send(q, 0) }) {
+			r.fail("balances cannot be read after the faults")
+			return
+		}
+	}
+}
+
+// collectLedger reads the final chain, until it holds the header of the last transaction.
+func (r *run) collectLedger(last uint64, drain bool) {
+	var reached mark
+	if !eventually(settlementLimit, func() bool {
+		head, entries := r.readLedger(uint64(len(r.record.Chain)) + 1)
+		for _, entry := range entries {
+			if entry.Height <= head.Finalized.Height {
+				r.record.Chain = append(r.record.Chain, entry)
+				if posting, err := parsePosting(entry.Payload); entry.Author == "venue" && err == nil {
+					reached = posting.mark
+				}
+			}
+		}
+		return reached.anchored.seq >= last && (!drain || reached.published.seq >= last)
+	}) {
+		r.fail("after %v the final chain anchors %d and publishes %d of %d", settlementLimit, reached.anchored.seq, reached.published.seq, last)
+	}
+	r.say("read the ledger: %d anchored and %d published for good", reached.anchored.seq, reached.published.seq)
+	if r.program == "" {
+		return
+	}
+	output, err := exec.Command(r.program, "audit", "--json", "--cluster", r.path).Output()
+	r.record.Audit = &Audit{}
+	if json.Unmarshal(output, r.record.Audit) != nil || err != nil {
+		r.record.Audit.Ok, r.record.Audit.Reason = false, fmt.Sprintf("%s (%v)", output, err)
+	}
+	r.say("the audit is done")
+}

@@ -1,0 +1,220 @@
+package main
+
+// The clients that submit: on streams, without them, in bursts, and wrongly on purpose.
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	streamWriters, looseWriters = 46, 10
+	writeGap                    = 40 * time.Millisecond
+	chunkMax                    = 1500
+	hedgeAfter                  = 700 * time.Millisecond
+	recoveryLimit               = 120 * time.Second // docs/chaos.md gives a cluster two minutes to heal
+)
+
+// A submission is a chunk and its id.
+type submission struct {
+	Chunk
+	id int
+}
+
+func (r *run) newChunk(chunk Chunk) submission {
+	return submission{chunk, keep(r, &r.record.Chunks, chunk)}
+}
+
+// submit makes one attempt.
+func (r *run) submit(gateway int, parts ...submission) Attempt {
+	var attempt Attempt
+	head, body := parts[0], []byte("{")
+	if head.Stream != "" {
+		body = fmt.Appendf(body, `"stream":%q,"first":%d,`, head.Stream, head.First)
+	}
+	body = append(body, `"txs":[`...)
+	for _, part := range parts {
+		attempt.Chunks = append(attempt.Chunks, part.id)
+		for _, t := range r.record.transactions(part.id, &part.Chunk) {
+			body = append(t.AppendJSON(body, part.id%2 == 0), ',')
+		}
+	}
+	switch head.Kind {
+	case "malformed":
+		body = append(body, `{"op":"transfer","from":7,"to":7,"asset":1,"amount":1},`...)
+	case "forbidden":
+		body = append(body, `{"op":"transfer","by":0,"from":1,"to":2,"asset":1,"amount":1},`...)
+	}
+	var answer struct{ Results []Result }
+	attempt.Call = r.ask(gateway, head.Broker, "/v1/transactions", append(body[:len(body)-1], "]}"...), &answer)
+	for i := range answer.Results {
+		answer.Results[i].Status = intern(answer.Results[i].Status)
+	}
+	attempt.Results = answer.Results
+	for last, known := attempt.lastSeq(), r.acknowledged.Load(); last > known; known = r.acknowledged.Load() {
+		r.acknowledged.CompareAndSwap(known, last)
+	}
+	keep(r, &r.record.Attempts, attempt)
+	return attempt
+}
+
+func (a *Attempt) lastSeq() uint64 {
+	if len(a.Results) == 0 {
+		return 0
+	}
+	return a.Results[len(a.Results)-1].Seq
+}
+
+// settle sends a stream's request until it has results, or every attempt was refused. A slow attempt is
+// left running beside the next. It gives the last sequence number, or 0, and whether the outcome is known.
+func (r *run) settle(calls *sync.WaitGroup, parts ...submission) (uint64, bool) {
+	answers, over := make(chan Attempt), make(chan struct{})
+	defer close(over)
+	gateway, open, inDoubt := r.anyGateway(), 0, false
+	send := func() {
+		gateway, open = (gateway+1)%len(r.Gateways), open+1
+		to := gateway
+		calls.Go(func() {
+			select {
+			case answers <- r.submit(to, parts...):
+			case <-over:
+			}
+		})
+	}
+	if send(); rand.IntN(25) == 0 {
+		send() // a race through two gateways
+	}
+	for deadline := r.now() + recoveryLimit; r.now() < deadline; {
+		select {
+		case answer := <-answers:
+			if open--; answer.Code == "ok" {
+				return answer.lastSeq(), true
+			}
+			if inDoubt = inDoubt || !answer.refused(); open == 0 && !inDoubt && answer.Code != notConnected {
+				return 0, true
+			}
+			if open == 0 {
+				time.Sleep(writeGap)
+				send()
+			}
+		case <-time.After(hedgeAfter):
+			send()
+		}
+	}
+	r.fail("chunk %d had no outcome after %v", parts[0].id, recoveryLimit)
+	return 0, false
+}
+
+// A pacer says how many transactions have come due.
+type pacer struct {
+	rate float64
+	last time.Time
+}
+
+func (p *pacer) due() int {
+	count := int(time.Since(p.last).Seconds()*p.rate + rand.Float64())
+	p.last = time.Now()
+	return min(max(count, 2), chunkMax)
+}
+
+// writeStream is one broker's desk. After a refusal it gives the same numbers to other transactions.
+func (r *run) writeStream(calls *sync.WaitGroup, broker uint32, name string, rate float64) {
+	pace, next := pacer{rate, time.Now()}, uint64(1)
+	var done []submission
+	for ; !r.stopping.Load(); time.Sleep(writeGap) {
+		fresh := r.newChunk(Chunk{"traffic", name, broker, next, pace.due()})
+		parts := []submission{fresh}
+		if len(done) > 0 && rand.IntN(25) == 0 {
+			parts = []submission{done[len(done)-1], fresh} // partly used, and partly new
+		}
+		seq, known := r.settle(calls, parts...)
+		if !known {
+			return
+		} else if seq == 0 {
+			continue
+		}
+		done, next = append(done, fresh), next+uint64(fresh.Count)
+		old := done[rand.IntN(len(done))]
+		switch draw := rand.IntN(100); {
+		case draw < 25:
+			calls.Go(func() { r.query(broker, seq*uint64(draw%2)) })
+		case draw < 27:
+			r.readPosition(broker, name, next)
+		case draw < 30:
+			calls.Go(func() { r.submit(r.anyGateway(), old) })
+		case draw < 32:
+			calls.Go(func() { r.misbehave(old.Chunk) })
+		}
+	}
+}
+
+// misbehave sends a request that must be refused whole.
+func (r *run) misbehave(used Chunk) {
+	wrong := used
+	switch draw := rand.IntN(4); {
+	case draw == 0:
+		wrong.Kind, wrong.First = "out_of_order", 1<<40
+	case draw == 1:
+		wrong.Kind, wrong.Stream = "malformed", ""
+	case draw == 2 && used.Broker != 0:
+		wrong.Kind, wrong.Stream = "forbidden", ""
+	default:
+		wrong.Kind = "stream_conflict"
+	}
+	r.submit(r.anyGateway(), r.newChunk(wrong))
+}
+
+// writeLoose is open loop and has no stream, so it sends each request once.
+func (r *run) writeLoose(calls *sync.WaitGroup, rate float64) {
+	pace := pacer{rate, time.Now()}
+	r.repeat(writeGap, func() {
+		chunk := r.newChunk(Chunk{Kind: "traffic", Broker: rand.Uint32N(brokers + 1), Count: pace.due()})
+		calls.Go(func() { r.submit(r.anyGateway(), chunk) })
+	})
+}
+
+// repeatOld sends acknowledged requests again, also while every desk is stuck.
+func (r *run) repeatOld(calls *sync.WaitGroup) {
+	r.repeat(writeGap, func() {
+		r.lock.Lock()
+		defer r.lock.Unlock()
+		attempt := r.record.Attempts[rand.IntN(len(r.record.Attempts))]
+		old := submission{r.record.Chunks[attempt.Chunks[0]], attempt.Chunks[0]}
+		if attempt.Code == "ok" && old.Stream != "" {
+			calls.Go(func() { r.submit(r.anyGateway(), old) })
+		}
+	})
+}
+
+// burst offers four seconds' worth of transactions within a quarter of a second.
+func (r *run) burst(calls *sync.WaitGroup, rate float64) {
+	const requests = 64
+	for range requests {
+		chunk := r.newChunk(Chunk{Kind: "traffic", Broker: rand.Uint32N(brokers + 1), Count: min(8000, 2+int(4*rate/requests))})
+		calls.Go(func() { r.submit(r.anyGateway(), chunk) })
+		time.Sleep(4 * time.Millisecond)
+	}
+}
+
+func (r *run) startWriters(calls *sync.WaitGroup, rate float64) {
+	const burstGap = 13 * time.Second
+	each := rate / (streamWriters + looseWriters)
+	for i := range uint32(streamWriters) {
+		broker, name := i+1, "desk" // brokers share a name, which must not mix their streams
+		if broker > brokers {
+			broker, name = 0, fmt.Sprint("venue-", i)
+		}
+		calls.Go(func() { r.writeStream(calls, broker, name, each) })
+	}
+	for range looseWriters {
+		calls.Go(func() { r.writeLoose(calls, each) })
+	}
+	calls.Go(func() { r.repeatOld(calls) })
+	calls.Go(func() {
+		for !eventually(burstGap, r.stopping.Load) {
+			r.burst(calls, rate)
+		}
+	})
+}
