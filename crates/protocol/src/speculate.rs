@@ -68,7 +68,7 @@ pub struct Beat {
     pub executed: Seq,
     /// It can hand over the blocks after this one.
     pub shelved_after: LogIndex,
-    /// How many executors it can use.
+    /// How many executors it can hear.
     pub executors: u16,
 }
 

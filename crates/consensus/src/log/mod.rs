@@ -24,6 +24,10 @@ use crate::Settings;
 
 /// Old files kept in memory: one each for a few readers that are catching up.
 const LOADED_SEGMENTS_MAX: usize = 4;
+/// A sync takes several times as long if the file has grown, so it is grown with zeros, this much at a time.
+const ZEROS_BYTES: u64 = 256 << 10;
+/// Writes as large as this would use the zeros up too soon to be worth writing everything twice.
+const LARGE_WRITE_BYTES: usize = 32 << 10;
 
 /// Names an entry: two with the same position are equal, and so is all before them. Of two logs, the
 /// one whose last position is greater is the more up to date.
@@ -47,6 +51,8 @@ pub struct Log {
     segments: BTreeMap<u64, u64>,
     last_index: u64,
     last_segment_bytes: u64,
+    /// Where the zeros after the last file's entries end, if there are any.
+    zeros_end: u64,
     committed: u64,
     recent: Recent,
     loaded: VecDeque<Segment>,
@@ -68,6 +74,7 @@ impl Log {
             segments: firsts.map(|first| (first.index, first.term)).collect(),
             last_index: head.pruned.index,
             last_segment_bytes: 0,
+            zeros_end: 0,
             committed: head.pruned.index,
             recent: Recent::new(settings.recent_bytes_max),
             loaded: VecDeque::new(),
@@ -231,11 +238,14 @@ impl Log {
         Ok(())
     }
 
-    /// Reads a file, notes its holes, and renews its worn headers.
+    /// Reads a file, notes its holes, and renews its worn headers and its zeros.
     fn inspect(&mut self, first: Position) -> io::Result<Segment> {
         let mut segment = Segment::read(&mut *self.disk, first)?;
         let end =
             self.segments.range(first.index + 1..).next().map_or(self.last_index + 1, |(&next, _)| next);
+        if segment.end_index() == end {
+            segment.clear_tail(&mut *self.disk)?;
+        }
         segment.slots.truncate(end.saturating_sub(first.index) as usize);
         // Beyond a lost header nothing can be found, so what is missing there is mended one by one.
         let start = first.index.max(self.head.pruned.index + 1);
@@ -270,7 +280,7 @@ impl Log {
         let first = self.segment_of(start.index).filter(|last| has_room && last.term == start.term);
         let first = first.unwrap_or_else(|| {
             self.segments.insert(start.index, start.term);
-            self.last_segment_bytes = 0;
+            (self.last_segment_bytes, self.zeros_end) = (0, 0);
             start
         });
         let mut bytes = Vec::with_capacity(run.iter().map(|entry| segment::size(&entry.payload)).sum());
@@ -278,10 +288,15 @@ impl Log {
             segment::append(&mut bytes, entry.position.index, committed, &entry.payload);
             self.recent.push(entry.payload.clone());
         }
-        let name = segment::name(first);
-        self.disk.write(&name, self.last_segment_bytes, &bytes)?;
+        let (name, offset) = (segment::name(first), self.last_segment_bytes);
+        let end = offset + bytes.len() as u64;
+        if offset > 0 && end > self.zeros_end && bytes.len() < LARGE_WRITE_BYTES {
+            self.zeros_end = (end + ZEROS_BYTES).min(self.segment_bytes).max(end);
+            bytes.resize((self.zeros_end - offset) as usize, 0);
+        }
+        self.disk.write(&name, offset, &bytes)?;
         self.disk.sync(&name)?;
-        self.last_segment_bytes += bytes.len() as u64;
+        self.last_segment_bytes = end;
         self.last_index += run.len() as u64;
         Ok(())
     }
@@ -308,7 +323,7 @@ impl Log {
         self.holes.retain(|&hole| hole < end);
         let Some(segment) = last else { return Ok(()) };
         self.committed = self.committed.max(segment.slot(end - 1).map_or(0, |slot| slot.committed));
-        self.last_segment_bytes = segment.offset(end);
+        (self.last_segment_bytes, self.zeros_end) = (segment.offset(end), 0);
         self.disk.truncate(&segment::name(segment.first), self.last_segment_bytes)?;
         self.disk.sync(&segment::name(segment.first))?;
         self.inspect(segment.first).map(drop)

@@ -2,7 +2,7 @@
 //!
 //! The file's name gives its first index and its term, so the folder's listing is the log's whole index.
 //! Each entry is a [`twin`] header and then its payload. A damaged payload thus leaves a *hole* of known
-//! place and size, and the entries after it can still be read.
+//! place and size, and the entries after it can still be read. The last entry may be followed by zeros.
 
 use std::io;
 
@@ -55,6 +55,8 @@ pub struct Segment {
     pub slots: Vec<Slot>,
     /// Where the entry after the last slot belongs.
     pub end_offset: u64,
+    /// How far beyond that the last byte lies that is not zero.
+    stray_bytes: usize,
 }
 
 impl Segment {
@@ -73,7 +75,9 @@ impl Segment {
             slots.push(Slot { offset: offset as u64, committed, payload, worn: !sound });
             offset = end;
         }
-        Ok(Self { first, slots, end_offset: offset as u64 })
+        let tail = bytes.get(offset..).unwrap_or_default();
+        let stray_bytes = tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        Ok(Self { first, slots, end_offset: offset as u64, stray_bytes })
     }
 
     /// The index after the last slot.
@@ -88,6 +92,15 @@ impl Segment {
     /// Where an entry starts, or for any beyond the last slot, where that ends.
     pub fn offset(&self, index: u64) -> u64 {
         self.slot(index).map_or(self.end_offset, |slot| slot.offset)
+    }
+
+    /// Restores the zeros after the last slot, which must be the file's last entry.
+    pub fn clear_tail(&self, disk: &mut dyn Disk) -> io::Result<()> {
+        if self.stray_bytes == 0 {
+            return Ok(());
+        }
+        disk.write(&name(self.first), self.end_offset, &vec![0; self.stray_bytes])?;
+        disk.sync(&name(self.first))
     }
 
     /// Writes an entry over its damaged self.

@@ -13,6 +13,7 @@ mod intake;
 mod judge;
 mod overlay;
 mod pipeline;
+mod pressure;
 mod roster;
 mod scout;
 mod shelf;
@@ -62,6 +63,8 @@ pub enum Reads {
     Fetched,
     /// The resolver encloses them.
     Enclosed,
+    /// The resolver encloses them while it has the time, and the executor fetches them when it has not.
+    Adaptive,
 }
 
 /// How work is divided. Costs are in a rule's instructions, of which a core runs some 4,000 a microsecond.
@@ -88,7 +91,7 @@ impl Default for Settings {
             speculation_cost_min: 2_000,
             chunk_cost_min: 10_000_000,
             chunk_cost_max: 90_000_000,
-            reads: Reads::Enclosed,
+            reads: Reads::Adaptive,
             reruns: Reruns::Parallel,
             shelf_bytes: 32 << 20,
         }

@@ -95,6 +95,11 @@ impl Roster {
         }
     }
 
+    /// How many executors can be heard, fit for work or not.
+    pub fn heard(&self, now: Time) -> usize {
+        self.members.values().filter(|member| now < member.heard + SILENCE_MAX).count()
+    }
+
     pub fn usable(&self) -> usize {
         self.copies.iter().map(Vec::len).sum()
     }

@@ -13,7 +13,8 @@ use keelhaul_protocol::{
 
 /// With this much that no archive has safe, the resolver stops and gateways come to refuse.
 const FULL_BYTES: usize = 256 << 20;
-const REPLY_BYTES_MAX: usize = 1 << 20;
+/// A reader has one reply on its way at a time, so this must cover some 50 ms at the highest rate.
+const REPLY_BYTES_MAX: usize = 3 << 20;
 /// Readers are in no hurry, and fewer messages leave more time for executing.
 const REPLY_GAP: Duration = Duration::from_millis(8);
 const BLOCK_OVERHEAD_BYTES: usize = 400;

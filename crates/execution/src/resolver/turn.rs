@@ -64,7 +64,7 @@ impl Resolver {
             && self.copier.poll(self.duty.lead(now), &self.pipeline, io);
         if self.is_current() || !copying_archive {
             self.follower.poll(&self.pipeline, io);
-            self.duty.review(self.dispatcher.roster.usable(), now);
+            self.duty.review(self.dispatcher.roster.heard(now), now);
         }
         let mut wake = Time::MAX;
         if self.duty.term().is_some() {
@@ -74,6 +74,8 @@ impl Resolver {
         if self.work(now + WORK_SLICE, io) {
             wake = now;
         }
+        let worked_until = io.now();
+        self.dispatcher.pressure.note(now, worked_until, worked_until >= now + WORK_SLICE);
         if self.is_current() {
             wake = wake.min(self.desk.serve(&self.pipeline, io));
         }
@@ -120,7 +122,7 @@ impl Resolver {
                 finished: self.pipeline.finished(),
                 executed: self.pipeline.executed(),
                 shelved_after: self.shelf.after(),
-                executors: self.dispatcher.roster.usable() as u16,
+                executors: self.dispatcher.roster.heard(now) as u16,
             };
             self.tell(Role::Resolver, &SpeculateMessage::Beat(beat).into(), io);
         }

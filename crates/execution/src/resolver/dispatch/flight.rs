@@ -62,7 +62,12 @@ impl Dispatcher {
             let predicted = |&seq| scout.predictions(seq).iter().map(move |&(key, cell)| (seq, key, cell));
             return cut.seqs.iter().flat_map(predicted).collect();
         }
-        if self.settings.reads == Reads::Fetched {
+        let is_fetched = match self.settings.reads {
+            Reads::Fetched => true,
+            Reads::Enclosed => false,
+            Reads::Adaptive => self.pressure.is_high() && self.out < self.roster.usable() * 3 / 2,
+        };
+        if is_fetched {
             return Packed::default();
         }
         let (state, mut keys) = (&pipeline.state, Vec::new());

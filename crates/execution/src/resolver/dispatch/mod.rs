@@ -15,6 +15,7 @@ use super::{
     Settings,
     judge::Judge,
     pipeline::Pipeline,
+    pressure::Pressure,
     roster::Roster,
     scout::{self, Scout},
     tactic::Tactic,
@@ -57,6 +58,7 @@ pub(super) struct Dispatcher {
     id: NodeId,
     settings: Settings,
     pub roster: Roster,
+    pub pressure: Pressure,
     /// The last transaction that was looked at.
     cursor: Seq,
     open: Cut,
@@ -93,6 +95,7 @@ impl Dispatcher {
             id,
             settings,
             roster: Roster::new(shards),
+            pressure: Pressure::default(),
             cursor: Seq(0),
             open: Cut::default(),
             sent: Seq(0),
