@@ -30,6 +30,10 @@ None of these gave a wrong answer.
 One more was found by reading, and was a wrong answer: a gateway that was cut off gave `/v1/log` as it had last heard of it, so an
 acknowledged transaction could seem not to exist. It now asks a resolver, or refuses.
 
+The independent check found one. A repeat that was proposed in the instant that the majority was lost ended in `outcome_unknown`,
+though the archives had its results. A gateway now looks for repeats among the requests that it gives up:
+`a_repeat_that_was_sent_just_as_the_majority_was_lost_gets_its_results`.
+
 ## In the archive
 
 Both were found by `random_faults_cost_time_but_never_an_answer`, which now always runs their seeds. Neither gave a wrong answer.

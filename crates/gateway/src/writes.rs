@@ -23,6 +23,8 @@ use crate::{
 
 /// A connected gateway whose oldest request has waited this long is overloaded, whatever else it has seen.
 const WAIT_MAX: Duration = Duration::from_secs(1);
+/// In an outage the line is given up this much sooner, so that the repeats in it can still be recalled.
+const LAST_RECALL: Duration = Duration::from_millis(600);
 /// How often the clock is looked at while jobs wait.
 const TICK: Duration = Duration::from_millis(50);
 /// Admission bounds the submissions. This bounds the reads that wait for a barrier.
@@ -77,8 +79,10 @@ impl<Ticket> Gateway<Ticket> {
     pub(crate) fn advance_line(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
         let is_connected = self.cluster.is_connected(now);
+        let can_only_recall = self.cluster.outage(now).is_some() && self.cluster.has_resolver(now);
+        let patience = if can_only_recall { PATIENCE - LAST_RECALL } else { PATIENCE };
         match self.line.oldest_arrival().map(|arrived_at| now - arrived_at) {
-            Some(wait) if wait >= PATIENCE => self.abandon_channel(),
+            Some(wait) if wait >= patience => self.abandon_channel(io),
             Some(wait) if wait >= WAIT_MAX && is_connected => self.admission.start_shedding(now),
             _ => {}
         }
@@ -95,7 +99,7 @@ impl<Ticket> Gateway<Ticket> {
         bundle_at.into_iter().chain(retry_at).fold(now + TICK, Time::min)
     }
 
-    fn abandon_channel(&mut self) {
+    fn abandon_channel(&mut self, io: &mut dyn Io) {
         self.cluster.await_resolvers();
         for job in self.line.abandon() {
             self.release(&job);
@@ -103,7 +107,7 @@ impl<Ticket> Gateway<Ticket> {
                 Task::Barrier(_) => Code::Unavailable.because("the cluster did not answer in time"),
                 _ => outcome_unknown(),
             };
-            self.fail(job.ticket, failure);
+            self.refuse_unless_repeated(job, failure, io);
         }
     }
 
@@ -157,7 +161,7 @@ impl<Ticket> Gateway<Ticket> {
                 return self.reply(job.ticket, Reply::Results(recalled));
             }
             Disposition::KeySet => return self.reply(job.ticket, Reply::Reached(reached)),
-            Disposition::Repeat { next } => return self.recall(job, next, io),
+            Disposition::Repeat { next } => return self.recall(job, next, repeats_too_much(), io),
             Disposition::OutOfOrder { next } => {
                 Code::OutOfOrder.because(format_args!("the stream expects number {next}")).with_next(next)
             }
@@ -171,19 +175,21 @@ impl<Ticket> Gateway<Ticket> {
     pub(crate) fn resume_refusal(&mut self, job: Job<Ticket>, failure: Failure, next: u64, io: &mut dyn Io) {
         match &job.task {
             Task::Submit { submission: Submission { stream: Some((_, first)), .. }, .. } if *first < next => {
-                self.recall(job, next, io);
+                // What was sent may not be refused, even for want of room.
+                let was_sent = failure.code == Code::OutcomeUnknown;
+                self.recall(job, next, if was_sent { failure } else { repeats_too_much() }, io);
             }
             _ => self.fail(job.ticket, failure),
         }
     }
 
-    fn recall(&mut self, job: Job<Ticket>, next: u64, io: &mut dyn Io) {
+    fn recall(&mut self, job: Job<Ticket>, next: u64, if_full: Failure, io: &mut dyn Io) {
         let submission @ Submission { stream: Some((stream, first)), transactions, .. } = repeated(&job)
         else {
             panic!("only a submission on a stream can be a repeat");
         };
         if !self.recalls.begin(submission) {
-            return self.fail(job.ticket, Code::Overloaded.because("this broker repeats too much at once"));
+            return self.fail(job.ticket, if_full);
         }
         let count = (next - first).min(transactions.len() as u64) as u32;
         let question = Question::Lookup(Lookup::Recall { stream: stream.clone(), first: *first, count });
@@ -248,6 +254,10 @@ fn numbered(first: Seq, outcomes: impl Iterator<Item = Outcome>) -> impl Iterato
 
 fn halted() -> Failure {
     Code::Halted.because("a challenge was upheld, and the venue takes no more transactions")
+}
+
+fn repeats_too_much() -> Failure {
+    Code::Overloaded.because("this broker repeats too much at once")
 }
 
 fn outcome_unknown() -> Failure {

@@ -86,6 +86,14 @@ fn without_a_majority_what_was_sent_is_unknown_and_the_rest_is_refused() {
 }
 
 #[test]
+fn a_repeat_that_was_sent_just_as_the_majority_was_lost_gets_its_results() {
+    let scene = &mut scene();
+    submit(scene, 0, 1, &[10]).unwrap();
+    scene.model.borrow_mut().leader = None;
+    assert_eq!(submit(scene, 0, 1, &[10]), Ok(vec![1]));
+}
+
+#[test]
 fn a_restarted_gateway_knows_no_key_until_it_knows_the_revocations() {
     let scene = &mut scene();
     let knows_key = |scene: &Scene| {
