@@ -79,3 +79,14 @@ Neither gave a wrong answer. [Simulating the cluster](simulating-the-cluster.md)
 - **A late answer.** A resend with a new tail waits for an archive, and then joins the line behind younger requests. Only
   the front of the line had its deadline watched, so it could go unanswered for well over 5 s. Found by reading, and shown
   by `a_new_tail_that_was_long_in_being_recalled_is_still_answered_in_time`. The oldest request now counts wherever it is.
+
+## In the resolvers' duty
+
+None gave a wrong answer. The tests are in `crates/execution/src/resolver/duty.rs` and `crates/execution/tests/engine/duty.rs`.
+
+- **Giving way to a laggard.** Both resolvers were killed for 12 s, at 40,000 a second. One was back and serving when the other
+  finished loading, took its own pause for the first one's silence, and went on duty 300,000 transactions behind. The first gave
+  way, and nothing was answered for 4 s while the laggard executed them all again. Now a resolver does not count the time that it
+  was away, nobody gives way to one that is far behind, and that one copies from the archives.
+- **Two cuts, each one way.** If the spare could not reach the resolver on duty, it went on asking it for blocks, and never an
+  archive. If the gateways could hear only the spare, nothing was answered. Found by reading. The spare now turns to an archive.

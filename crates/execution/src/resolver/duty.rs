@@ -2,16 +2,21 @@
 //!
 //! No consensus is needed: two on duty at once reach the same results, and only waste the executors' time.
 //! So a resolver that stands by takes over on mere suspicion, and the one with the lower term gives way.
+//! But none gives way to one that is far behind it, which would hold everything up while it caught up.
 
 use std::time::Duration;
 
-use keelhaul_protocol::{NodeId, Time, speculate::Beat};
+use keelhaul_protocol::{NodeId, Time, log::LogIndex, speculate::Beat};
 
+/// How many entries behind another a resolver may be and still count as level: some 100 ms of a busy log.
+pub(super) const LAG_MAX: u64 = 128;
 /// How long the one on duty may be silent. It may be stuck for twice as long.
 const PATIENCE: Duration = Duration::from_millis(60);
 /// Patience doubles with each recent takeover, so that a slow machine does not make them trade places for ever.
 const DOUBLINGS_MAX: u32 = 5;
 const CALM_PERIOD: Duration = Duration::from_secs(3);
+/// Two beats. A resolver that looks less often was itself away, and does not hold that time against the other.
+const REVIEW_GAP_MAX: Duration = Duration::from_millis(30);
 
 /// Another resolver that is on duty.
 #[derive(Clone, Copy)]
@@ -30,12 +35,14 @@ pub(super) struct Duty {
     lead: Option<Lead>,
     doublings: u32,
     changed: Time,
+    reviewed: Time,
     takeovers: u64,
 }
 
 impl Duty {
     pub fn new(id: NodeId) -> Self {
-        Self { id, term: 0, on_duty: false, lead: None, doublings: 0, changed: Time::ZERO, takeovers: 0 }
+        let (changed, reviewed) = (Time::ZERO, Time::ZERO);
+        Self { id, term: 0, on_duty: false, lead: None, doublings: 0, changed, reviewed, takeovers: 0 }
     }
 
     /// This resolver's term, if it is on duty.
@@ -56,9 +63,11 @@ impl Duty {
         PATIENCE * 2u32.pow(self.doublings) + PATIENCE / 8 * self.id.index.into()
     }
 
-    /// Takes in a beat, given whether the log is known to go beyond it.
-    pub fn hear(&mut self, node: NodeId, beat: Beat, work_waiting: bool, now: Time) {
-        if beat.term < self.term || (beat.term == self.term && self.on_duty && self.id < node) {
+    /// Takes in a beat, given the last entries that were finished and taken in here.
+    pub fn hear(&mut self, node: NodeId, beat: Beat, (finished, taken): (LogIndex, LogIndex), now: Time) {
+        let is_outranked =
+            beat.term < self.term || (beat.term == self.term && self.on_duty && self.id < node);
+        if is_outranked || beat.finished.0 + LAG_MAX < finished.0 {
             return;
         }
         if beat.term > self.term {
@@ -66,7 +75,8 @@ impl Duty {
         }
         self.on_duty = false;
         let stuck = self.lead.filter(|last| {
-            work_waiting && (last.beat.finished, last.beat.executed) == (beat.finished, beat.executed)
+            taken > beat.finished
+                && (last.beat.finished, last.beat.executed) == (beat.finished, beat.executed)
         });
         self.lead = Some(Lead { node, beat, heard: now, moved: stuck.map_or(now, |last| last.moved) });
     }
@@ -80,6 +90,10 @@ impl Duty {
 
     /// Takes over if the one on duty is silent, stuck, or cut off from most of the `executors` seen from here.
     pub fn review(&mut self, executors: usize, now: Time) {
+        let absence = (now - std::mem::replace(&mut self.reviewed, now)).saturating_sub(REVIEW_GAP_MAX);
+        if let Some(lead) = &mut self.lead {
+            (lead.heard, lead.moved) = (now.min(lead.heard + absence), now.min(lead.moved + absence));
+        }
         if self.doublings > 0 && now > self.changed + CALM_PERIOD {
             (self.doublings, self.changed) = (self.doublings - 1, now);
         }
@@ -98,5 +112,47 @@ impl Duty {
 
     pub fn stand_down(&mut self) {
         self.on_duty = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_clearing::Seq;
+    use keelhaul_protocol::Role;
+
+    use super::*;
+
+    const OTHER: NodeId = NodeId { role: Role::Resolver, index: 1 };
+
+    fn duty() -> Duty {
+        Duty::new(NodeId { role: Role::Resolver, index: 0 })
+    }
+
+    /// The other is heard to have finished an entry, while entry 1,000 is the last here.
+    fn hear(duty: &mut Duty, finished: u64, now: Time) {
+        let (finished, shelved_after) = (LogIndex(finished), LogIndex(0));
+        let beat = Beat { term: 9, finished, executed: Seq(0), shelved_after, executors: 0 };
+        duty.hear(OTHER, beat, (LogIndex(1_000), LogIndex(1_000)), now);
+    }
+
+    #[test]
+    fn nobody_gives_way_to_a_resolver_that_is_far_behind() {
+        let (mut duty, now) = (duty(), Time::from_secs(1));
+        duty.review(0, now);
+        hear(&mut duty, 100, now);
+        assert!(duty.term().is_some());
+        hear(&mut duty, 990, now);
+        assert!(duty.term().is_none());
+    }
+
+    #[test]
+    fn a_resolver_does_not_take_its_own_pause_for_the_others_silence() {
+        let (mut duty, now) = (duty(), Time::from_secs(1));
+        hear(&mut duty, 1_000, now);
+        duty.review(0, now);
+        duty.review(0, now * 2);
+        assert!(duty.term().is_none());
+        (3..6).for_each(|pauses| duty.review(0, now * pauses));
+        assert!(duty.term().is_some(), "however slow it is, it takes over from one that is dead");
     }
 }

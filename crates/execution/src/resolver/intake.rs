@@ -126,7 +126,7 @@ pub(super) struct Copier {
     archives: BTreeMap<NodeId, (Holding, Time)>,
     /// Whom it last asked, for what, and when.
     asked: Option<(NodeId, LogIndex, Time)>,
-    /// An archive that let it down, to be passed over for a while.
+    /// A source that let it down, to be passed over for a while.
     silent: Option<(NodeId, Time)>,
 }
 
@@ -149,19 +149,19 @@ impl Copier {
     /// Asks for the next blocks if anyone has them. True if it is an archive that is ahead.
     pub fn poll(&mut self, lead: Option<Lead>, pipeline: &Pipeline, io: &mut dyn Io) -> bool {
         let (now, after) = (io.now(), pipeline.made_through());
-        let lead = lead.filter(|lead| lead.beat.shelved_after <= after).map(|lead| lead.node);
-        let passed_over =
-            |archive| self.silent.is_some_and(|(silent, until)| silent == archive && now < until);
+        let passed_over = |source| self.silent.is_some_and(|(silent, until)| silent == source && now < until);
         let ahead =
             self.archives(now).filter(|&(archive, held)| held.stored.index > after && !passed_over(archive));
         let archive = ahead
             .map(|(archive, _)| archive)
             .min_by_key(|&archive| self.asked.is_none_or(|it| it.0 != archive));
+        let lead = lead.filter(|lead| lead.beat.shelved_after <= after).map(|lead| lead.node);
+        let lead = lead.filter(|&lead| archive.is_none() || !passed_over(lead));
         let Some(source) = lead.or(archive) else { return false };
         let repeated = self.asked.filter(|&(node, wanted, _)| (node, wanted) == (source, after));
         match repeated {
             Some((_, _, asked)) if now < asked + BLOCK_PATIENCE => {}
-            Some(_) if lead.is_none() => {
+            Some(_) if archive.is_some() => {
                 (self.silent, self.asked) = (Some((source, now + BLOCK_PATIENCE * 2)), None);
             }
             // Blocks are applied as fast as they can be, and no more than one reply waits.

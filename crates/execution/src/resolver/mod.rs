@@ -209,7 +209,7 @@ impl Resolver {
                 io.send(from, SpeculateMessage::Fetched { id, cells }.into());
             }
             SpeculateMessage::Beat(beat) => {
-                self.duty.hear(from, beat, self.pipeline.taken() > beat.finished, now)
+                self.duty.hear(from, beat, (self.pipeline.finished(), self.pipeline.taken()), now)
             }
             _ => {}
         }

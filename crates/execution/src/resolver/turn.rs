@@ -10,7 +10,7 @@ use keelhaul_protocol::{
     speculate::{Beat, SpeculateMessage},
 };
 
-use super::Resolver;
+use super::{Resolver, duty::LAG_MAX};
 use crate::{loader::Loader, pace::Every};
 
 /// Messages wait this long at most, or for one rule. Every turn costs a system call for each busy link.
@@ -20,8 +20,6 @@ const STEP_TRANSACTIONS: u64 = 64;
 const BEAT_PERIOD: Duration = Duration::from_millis(15);
 const PROGRESS_PERIOD: Duration = Duration::from_millis(50);
 const OFFER_PERIOD: Duration = Duration::from_millis(100);
-/// How many entries behind a resolver may be and still offer its blocks: some 100 ms of a busy log.
-const OFFER_LAG_MAX: u64 = 128;
 /// A resolver is current once it reaches within this time what was the end of the log.
 const CATCH_UP_LAP: Duration = Duration::from_millis(500);
 /// How long every archive may lack what the shelf no longer has, before the resolver goes back for them.
@@ -57,9 +55,10 @@ impl Rhythm {
 impl Resolver {
     pub(super) fn turn(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
-        // One that went on duty after an absence may lack entries that the sequencers have pruned.
-        let is_overtaken =
-            self.copier.archives(now).any(|(_, held)| held.stored.index > self.pipeline.taken());
+        // One that went on duty after an absence may lack entries that the sequencers have pruned. And if
+        // it is far behind, copying is much quicker than executing.
+        let reach = self.pipeline.taken().min(LogIndex(self.pipeline.finished().0 + LAG_MAX));
+        let is_overtaken = self.copier.archives(now).any(|(_, held)| held.stored.index > reach);
         let copying_archive = (self.duty.term().is_none() || is_overtaken)
             && self.copier.poll(self.duty.lead(now), &self.pipeline, io);
         if self.is_current() || !copying_archive {
@@ -150,7 +149,7 @@ impl Resolver {
     /// Spares the resolver on duty three copies of every block.
     fn offer_blocks(&self, io: &mut dyn Io) {
         let (now, finished) = (io.now(), self.pipeline.finished());
-        if self.duty.lead(now).is_some_and(|lead| lead.beat.finished.0 <= finished.0 + OFFER_LAG_MAX) {
+        if self.duty.lead(now).is_some_and(|lead| lead.beat.finished.0 <= finished.0 + LAG_MAX) {
             let within_reach =
                 self.copier.archives(now).filter(|(_, held)| held.stored.index >= self.shelf.after());
             within_reach.for_each(|(archive, _)| io.send(archive, ArchiveMessage::Offer.into()));

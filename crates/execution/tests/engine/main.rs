@@ -1,5 +1,6 @@
 //! The parallel engine against the serial one.
 
+mod duty;
 mod reruns;
 mod rig;
 

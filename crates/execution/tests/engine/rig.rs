@@ -91,6 +91,8 @@ pub struct Rig {
     topology: Topology,
     reads: Reads,
     reruns: Reruns,
+    /// For resolvers that are started from now on.
+    pub shelf_bytes: usize,
     log: Vec<Transaction>,
 }
 
@@ -109,8 +111,14 @@ impl Rig {
         let topology =
             Topology { nodes, shards: (executors / 2).clamp(1, 8), slot: Duration::from_millis(1200) };
         let reads = if seed % 2 == 1 { Reads::Fetched } else { Reads::Enclosed };
-        let mut rig =
-            Self { reads, world: World::new(seed), topology: topology.clone(), reruns, log: Vec::new() };
+        let mut rig = Self {
+            reads,
+            world: World::new(seed),
+            topology: topology.clone(),
+            reruns,
+            shelf_bytes: 0,
+            log: Vec::new(),
+        };
         topology.nodes.iter().for_each(|&id| rig.start(id));
         rig.wait_for("every executor", |rig| rig.total("executors_usable") == 2 * u64::from(executors));
         rig
@@ -136,7 +144,7 @@ impl Rig {
                     chunk_cost_min: 100_000,
                     reads: self.reads,
                     reruns: self.reruns,
-                    shelf_bytes: 0,
+                    shelf_bytes: self.shelf_bytes,
                     ..Settings::default()
                 };
                 self.world.start(id, Resolver::new(id, topology, settings));
