@@ -30,7 +30,10 @@ None of these gave a wrong answer.
 One more was found by reading, and was a wrong answer: a gateway that was cut off gave `/v1/log` as it had last heard of it, so an
 acknowledged transaction could seem not to exist. It now asks a resolver, or refuses.
 
-The independent check found one. A repeat that was proposed in the instant that the majority was lost ended in `outcome_unknown`,
+That was not enough, as the independent check showed: in a partition the resolver can be cut off along with the gateway. Only a
+majority may now say where the log ends: `without_a_majority_writes_are_refused_and_reads_of_a_prefix_go_on`.
+
+The same check found another. A repeat that was proposed in the instant that the majority was lost ended in `outcome_unknown`,
 though the archives had its results. A gateway now looks for repeats among the requests that it gives up:
 `a_repeat_that_was_sent_just_as_the_majority_was_lost_gets_its_results`.
 

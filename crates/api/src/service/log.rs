@@ -26,7 +26,7 @@ const CARRIES_ACCOUNTS_MAX: u32 = 32_768;
 impl Service {
     pub async fn log(&self, broker: BrokerId, request: rpc::LogRequest) -> Result<rpc::LogReply, Failure> {
         let began = Instant::now();
-        let end = self.executed().await?;
+        let end = self.executed(Seq(request.from.max(1))).await?;
         let service = self.in_turn(broker, Work::Lookup).await?;
         let limit = request.limit.unwrap_or(LIMIT_DEFAULT).min(PAGE_ENTRIES_MAX) as usize;
         let (mut reply, mut bytes) = (rpc::LogReply { entries: Vec::new(), next: request.from.max(1) }, 0);
@@ -58,7 +58,7 @@ impl Service {
     ) -> Result<rpc::TransactionReply, Failure> {
         let seq = Seq(request.seq);
         let not_found = || Code::NotFound.because(format_args!("this broker has no transaction {seq}"));
-        if seq == Seq(0) || seq > self.executed().await? {
+        if seq == Seq(0) || seq > self.executed(seq).await? {
             return Err(not_found());
         }
         let service = self.in_turn(broker, Work::Lookup).await?;

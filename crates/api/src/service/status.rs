@@ -24,19 +24,23 @@ const HEADER_WAIT_MAX: Duration = Duration::from_millis(300);
 const STATUS_WORK: Work = Work::Reading(64);
 
 impl Service {
-    /// The last executed transaction, which covers all that were acknowledged before this call. Without a
-    /// majority nothing new is acknowledged, and the resolvers' own word has to do.
-    pub(super) async fn executed(&self) -> Result<Seq, Failure> {
+    /// The last executed transaction, which covers all that were acknowledged before this call. Out of reach
+    /// of a majority, a resolver's word has to do, but only if it goes as far as `wanted`: the resolver may be
+    /// cut off too, and cannot vouch that nothing comes later.
+    pub(super) async fn executed(&self, wanted: Seq) -> Result<Seq, Failure> {
         if let Ok(Ok(Reply::Reached(seq))) = timeout(BARRIER_WAIT_MAX, self.call(Call::Barrier)).await {
             return Ok(seq);
         }
-        // A gateway that is cut off must fail here, and not pass off what it last heard as the end.
         let heard = self.overview().await?.progress.executed;
-        Ok(self.read(Read::Accounts(Vec::new()), Some(heard)).await?.0)
+        let (reached, _) = self.read(Read::Accounts(Vec::new()), Some(heard)).await?;
+        if reached < wanted {
+            return Err(Code::Unavailable.because("only a majority can say where the log ends"));
+        }
+        Ok(reached)
     }
 
     pub async fn status(&self, broker: BrokerId, _: rpc::StatusRequest) -> Result<rpc::StatusReply, Failure> {
-        let reached = timeout(BARRIER_WAIT_MAX, self.executed()).await.ok().and_then(Result::ok);
+        let reached = timeout(BARRIER_WAIT_MAX, self.executed(Seq(0))).await.ok().and_then(Result::ok);
         let service = self.in_turn(broker, STATUS_WORK).await?;
         let overview = service.overview().await?;
         let (progress, settled) = (&overview.progress, &overview.settled);

@@ -106,6 +106,10 @@ async fn without_a_majority_writes_are_refused_and_reads_of_a_prefix_go_on() {
     let read = broker.post("/v1/query", json!({"accounts": [10], "min_seq": "5"})).await.unwrap();
     assert_eq!(read["accounts"][0]["balances"]["1"], "995");
     assert_eq!(broker.get("/v1/log?from=5").await.unwrap()["entries"][0]["amount"], "5");
+    // The gateway cannot tell this from a partition, on whose other side the log goes on.
+    for path in ["/v1/log?from=6", "/v1/transactions/6"] {
+        assert_refused(broker.call_once(Method::GET, path, String::new()).await, 503, "unavailable");
+    }
     assert_eq!(broker.submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap(), acknowledged);
 
     sequencers.iter().for_each(|&id| venue.cluster.resume(id).unwrap());
