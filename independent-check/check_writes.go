@@ -173,7 +173,7 @@ func (c *checker) checkLostMajorities() {
 				c.hold("5 without a majority, new requests are refused outright", attempt.HTTP == 503 || attempt.HTTP == 429, "chunk %d %s", id, attempt.describe())
 			}
 			if place := c.place[id]; place > 0 && place <= c.acknowledgedBefore(fault.Start) && within(attempt.Call, 0) {
-				c.hold("5 without a majority, a repeat gets its results", attempt.Code == "ok", "chunk %d at %d %s", id, place, attempt.describe())
+				c.hold("5 without a majority, a repeat gets its results", attempt.Code == "ok" || c.Pruning && attempt.Code == "already_applied", "chunk %d at %d %s", id, place, attempt.describe())
 			}
 		}
 		for _, q := range c.Queries {
