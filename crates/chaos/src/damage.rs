@@ -1,4 +1,5 @@
-//! What can happen to a node's files. It knows nothing of their formats.
+//! What can happen to a node's files. It knows nothing of their formats, but that zeros at the end of one
+//! may be room for what is to come. Damage is aimed at what lies before them.
 
 use std::{
     fs::{self, File},
@@ -14,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 const TEAR_BYTES_MAX: u64 = 4096;
 /// So that one fault is likely to touch a log, a checkpoint and history alike.
 const FLIPS: usize = 4;
+const SCAN_BYTES: u64 = 64 << 10;
 
 /// The numbers are seeds.
 #[derive(Clone, Copy)]
@@ -85,16 +87,32 @@ fn swap(disk: &Path, copy: &Path) -> io::Result<()> {
     fs::rename(aside, copy)
 }
 
-/// The files that are not empty, with their lengths, and the one written last at the end.
+/// The files that are not empty, with their [`filled_bytes`], and the one written last at the end.
 fn files_by_age(folder: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-        if let Some(about) = entry.metadata().ok().filter(|about| about.len() > 0) {
-            files.push((about.modified()?, entry.path(), about.len()));
+        if let (Ok(about), Ok(filled @ 1..)) = (entry.metadata(), filled_bytes(&entry.path())) {
+            files.push((about.modified()?, entry.path(), filled));
         }
     }
     files.sort();
     Ok(files.into_iter().map(|(_, path, length)| (path, length)).collect())
+}
+
+/// A file's length without the zeros at its end.
+fn filled_bytes(path: &Path) -> io::Result<u64> {
+    let file = File::open(path)?;
+    let mut end = file.metadata()?.len();
+    while end > 0 {
+        let start = end.saturating_sub(SCAN_BYTES);
+        let mut bytes = vec![0; (end - start) as usize];
+        file.read_exact_at(&mut bytes, start)?;
+        if let Some(last) = bytes.iter().rposition(|&byte| byte != 0) {
+            return Ok(start + last as u64 + 1);
+        }
+        end = start;
+    }
+    Ok(0)
 }
 
 fn flip(path: &Path, bit: u64) -> io::Result<()> {
@@ -114,5 +132,29 @@ fn unless_gone(result: io::Result<()>) -> io::Result<()> {
             Ok(())
         }
         result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_is_not_wasted_on_the_zeros_at_the_end_of_a_file() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let (path, entries) = (data_dir.path().join("disk/log"), [7; 10_000]);
+        fs::create_dir(data_dir.path().join("disk")).unwrap();
+        let after = |damage: Damage| {
+            fs::write(&path, [&entries[..], &[0; 256 << 10]].concat()).unwrap();
+            damage.inflict(data_dir.path()).unwrap();
+            fs::read(&path).unwrap()
+        };
+        for seed in 0..20 {
+            assert!(after(Damage::Torn(seed)).len() < entries.len());
+            assert!(!after(Damage::Flipped(seed)).starts_with(&entries));
+            let half_written = after(Damage::HalfWritten(seed));
+            let next_header = half_written.strip_prefix(&entries).expect("nothing synced is lost");
+            assert_ne!(next_header[..8], [0; 8]);
+        }
     }
 }

@@ -262,9 +262,9 @@ impl Nemesis {
 
 /// Every file is as likely as any other, or the small ones that say what the rest mean would never be hit.
 fn flip_bit(id: NodeId, dice: &mut Dice, cluster: &mut Cluster) {
-    let disk = &mut cluster.drive(id).disk;
+    let disk = &cluster.drive(id).disk;
     if let Some(name) = disk.list().unwrap_or_default().choose(dice) {
-        let bits = 8 * disk.length(name).unwrap_or_default();
+        let bits = 8 * disk.filled_bytes(name);
         disk.flip_bit_in(name, dice.random_range(0..=bits));
     }
 }

@@ -127,12 +127,13 @@ impl SimulatedDisk {
         self.device().files = image.0.clone();
     }
 
-    /// Flips one bit, drawn evenly from all that are stored, and names its file.
+    /// Flips one bit, drawn evenly from all files' [filled bytes](Self::filled_bytes), and names its file.
     pub fn flip_bit(&self, seed: u64) -> Option<String> {
-        let bits = self.used_bytes() * 8;
+        let names = self.list().ok()?;
+        let bits: u64 = names.iter().map(|name| self.filled_bytes(name) * 8).sum();
         let mut bit = (bits > 0).then(|| ChaCha8Rng::seed_from_u64(seed).random_range(0..bits))?;
-        for name in self.list().ok()? {
-            let bits = self.device().files[&name].contents.len() as u64 * 8;
+        for name in names {
+            let bits = self.filled_bytes(&name) * 8;
             if bit < bits {
                 self.flip_bit_in(&name, bit);
                 return Some(name);
@@ -161,6 +162,14 @@ impl SimulatedDisk {
     /// Makes every write that needs more room fail, or work again.
     pub fn set_full(&self, full: bool) {
         self.device().full = full;
+    }
+
+    /// A file's length without the zeros at its end. Those may be room that was made ahead of need, and
+    /// damage there would test nothing.
+    pub fn filled_bytes(&self, name: &str) -> u64 {
+        let device = self.device();
+        let last = device.files.get(name).and_then(|file| file.contents.iter().rposition(|&byte| byte != 0));
+        last.map_or(0, |last| last as u64 + 1)
     }
 
     /// The length of all files together.

@@ -7,6 +7,8 @@
 mod head;
 mod recent;
 mod segment;
+#[cfg(test)]
+mod tests;
 mod twin;
 
 use std::{

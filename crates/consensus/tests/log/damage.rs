@@ -18,7 +18,7 @@ fn scrubbing_finds_and_repairs_any_flipped_bit_in_an_entry() {
         let (mut disk, names) = (cluster.disks[round % 3].clone(), segments(&cluster, round % 3));
         let name = &names[round / 3 % names.len()];
         let sound = disk.read(name, 0, usize::MAX).unwrap();
-        disk.flip_bit_in(name, cluster.world.rng().random_range(0..sound.len() as u64 * 8));
+        disk.flip_bit_in(name, cluster.world.rng().random_range(0..disk.filled_bytes(name) * 8));
         cluster.until("it was repaired", |_| disk.clone().read(name, 0, usize::MAX).unwrap() == sound);
     }
     assert_eq!(cluster.elections(), 1);
@@ -29,7 +29,7 @@ fn scrubbing_finds_and_repairs_any_flipped_bit_in_an_entry() {
 fn damage_in_the_last_file_of_every_replica_at_once_loses_nothing() {
     for seed in 0..40 {
         let mut cluster = Cluster::new(3, seed);
-        while cluster.disks[0].clone().length(segments(&cluster, 0).last().unwrap()).unwrap() < 3000 {
+        while cluster.disks[0].filled_bytes(segments(&cluster, 0).last().unwrap()) < 3000 {
             cluster.load_for(2);
         }
         cluster.all().for_each(|index| cluster.cut_power(index));
