@@ -101,20 +101,47 @@ fn earlier_work(log: &Log) -> Option<Exchange<Submit, Vec<(Seq, Outcome)>>> {
 fn check_lost_majorities(record: &Record) -> Result<(), Violation> {
     for incident in record.incidents.iter().filter(|incident| incident.kind == FaultKind::LostMajority) {
         let outage = incident.began + KILL_TIME_MAX..incident.ended;
-        let within = record
-            .submits
-            .iter()
-            .filter(|each| outage.contains(&each.sent) && outage.contains(&each.returned));
-        for submit in within.filter(|submit| submit.answer.is_ok()) {
-            if !record
-                .submits
-                .iter()
-                .any(|first| first.sent < outage.start && first.request == submit.request)
-            {
-                return Err(Check::Durable
-                    .fails(format!("a submit of {:?} was acknowledged in {incident}", submit.sent)));
-            }
+        let is_echo = |request: &Submit| {
+            record.submits.iter().any(|first| first.sent < outage.start && first.request == *request)
+        };
+        let acknowledged = record.submits.iter().filter(|submit| submit.answer.is_ok());
+        let mut within =
+            acknowledged.filter(|each| outage.contains(&each.sent) && outage.contains(&each.returned));
+        if let Some(Exchange { sent, .. }) = within.find(|submit| !is_echo(&submit.request)) {
+            return Err(Check::Durable.fails(format!("a submit of {sent:?} was acknowledged in {incident}")));
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_clearing::{BrokerId, Packed};
+    use keelhaul_protocol::log::StreamId;
+
+    use super::*;
+
+    /// Whether acknowledged submits pass, with the majority lost from second 10 to 20. Each is given as its
+    /// number in a stream and the second in which it was sent and answered.
+    fn passes(submits: &[(u64, u64)]) -> bool {
+        let stream = StreamId { broker: BrokerId::VENUE, name: "desk".into() };
+        let submit = |&(number, second)| Exchange {
+            request: Submit { stream: Some((stream.clone(), number)), transactions: Packed::default() },
+            sent: Time::from_secs(second),
+            returned: Time::from_secs(second),
+            due: Due::Nothing,
+            answer: Ok(Vec::new()),
+        };
+        let (began, ended) = (Time::from_secs(10), Time::from_secs(20));
+        let incidents = vec![Incident { kind: FaultKind::LostMajority, nodes: Vec::new(), began, ended }];
+        let record = Record { submits: submits.iter().map(submit).collect(), incidents, ..Record::default() };
+        check_lost_majorities(&record).is_ok()
+    }
+
+    #[test]
+    fn without_a_majority_only_an_echo_from_before_may_be_acknowledged() {
+        assert!(passes(&[(1, 5), (1, 15), (2, 25)]));
+        assert!(!passes(&[(1, 5), (2, 15)]), "a new request");
+        assert!(!passes(&[(1, 12), (1, 15)]), "an echo of a new request");
+    }
 }

@@ -72,7 +72,7 @@ impl Shape {
                 speculation_cost_min: pick(dice, &[0, 0, 0, 2_000]),
                 chunk_cost_min: pick(dice, &[1_000, 100_000, 10_000_000]),
                 shelf_bytes: pick(dice, &[0, 16 << 10, 32 << 20]),
-                reads: pick(&mut dice.clone(), &[Reads::Enclosed, Reads::Fetched]),
+                reads: pick(dice, &[Reads::Adaptive, Reads::Enclosed, Reads::Fetched]),
                 ..Default::default()
             },
             archive: archive(dice),

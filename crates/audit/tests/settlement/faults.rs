@@ -114,13 +114,19 @@ fn strike(stage: &mut Stage) {
     }
 }
 
-/// A seed takes seconds, nearly all in the codec. `SETTLEMENT_SEEDS=100` runs more.
+fn size_from_environment(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |size| size.parse().unwrap())
+}
+
+/// A seed takes seconds, nearly all in the codec, so the full size is kept for a soak:
+///
+///     SETTLEMENT_SEEDS=8 SETTLEMENT_TRANSACTIONS=80000 cargo test -p keelhaul-audit two_posters
 #[test]
 fn two_posters_share_a_backlog_through_crashes_pauses_outages_and_rewrites() {
     let sizes = [1, 14_000, 7, 1024, 2048].into_iter().chain(repeat(500));
-    let history = Rc::new(History::new(bulky_traffic(36_000), sizes));
-    let seeds = std::env::var("SETTLEMENT_SEEDS").map_or(2, |count| count.parse().unwrap());
-    for seed in 0..seeds {
+    let transactions = bulky_traffic(size_from_environment("SETTLEMENT_TRANSACTIONS", 36_000) as usize);
+    let history = Rc::new(History::new(transactions, sizes));
+    for seed in 0..size_from_environment("SETTLEMENT_SEEDS", 2) {
         let mut stage = Stage::new(seed, history.clone());
         stage.segment_bytes = Some(200_000);
         stage.world.set_weather(Weather::ROUGH);

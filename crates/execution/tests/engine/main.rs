@@ -1,6 +1,7 @@
 //! The parallel engine against the serial one.
 
 mod duty;
+mod pressure;
 mod reruns;
 mod rig;
 

@@ -44,9 +44,9 @@ fn repairs_that_are_lost_late_or_repeated_change_no_result() {
         rig.check();
         rig.total("repairs_total")
     };
-    // In groups the scout is seldom wrong, and in one chain it always is.
-    let in_groups: u64 = (0..4).map(|seed| repairs("storm-groups", seed)).sum();
-    assert!(in_groups > 0 || (4..32).any(|seed| repairs("storm-groups", seed) > 0));
+    // In groups the scout is wrong in about one run of three, and in one chain it always is.
+    let with_repairs = (0..32).filter(|&seed| repairs("storm-groups", seed) > 0);
+    assert_eq!(with_repairs.take(4).count(), 4, "too few runs in groups had a repair");
     assert!((0..4).all(|seed| repairs("storm", seed) > 0));
 }
 

@@ -89,9 +89,9 @@ impl Node for Feeder {
 pub struct Rig {
     pub world: World,
     topology: Topology,
-    reads: Reads,
     reruns: Reruns,
-    /// For resolvers that are started from now on.
+    /// This and the next are for resolvers that are started from now on.
+    pub reads: Reads,
     pub shelf_bytes: usize,
     log: Vec<Transaction>,
 }
@@ -101,7 +101,7 @@ impl Rig {
         Self::with(seed, executors, Settings::default().reruns)
     }
 
-    /// An odd seed has executors fetch what they read, and an even one has it enclosed.
+    /// An odd seed has executors fetch what they read. The even ones take turns with the other two ways.
     pub fn with(seed: u64, executors: u16, reruns: Reruns) -> Self {
         let counts =
             [(Role::Sequencer, 3), (Role::Resolver, 2), (Role::Executor, executors), (Role::Archive, 3)];
@@ -110,7 +110,7 @@ impl Rig {
         let nodes = std::iter::once(GATEWAY).chain(nodes).collect();
         let topology =
             Topology { nodes, shards: (executors / 2).clamp(1, 8), slot: Duration::from_millis(1200) };
-        let reads = if seed % 2 == 1 { Reads::Fetched } else { Reads::Enclosed };
+        let reads = [Reads::Enclosed, Reads::Fetched, Reads::Adaptive, Reads::Fetched][seed as usize % 4];
         let mut rig = Self {
             reads,
             world: World::new(seed),
@@ -137,18 +137,7 @@ impl Rig {
                     Archive::new(id, topology, keelhaul_archive::Settings::small(), disk).unwrap(),
                 );
             }
-            // Even the cheapest rule is speculated on, in chunks of a few transactions.
-            Role::Resolver => {
-                let settings = Settings {
-                    speculation_cost_min: 0,
-                    chunk_cost_min: 100_000,
-                    reads: self.reads,
-                    reruns: self.reruns,
-                    shelf_bytes: self.shelf_bytes,
-                    ..Settings::default()
-                };
-                self.world.start(id, Resolver::new(id, topology, settings));
-            }
+            Role::Resolver => self.world.start(id, self.resolver(id)),
             Role::Executor => self.world.start(id, Executor::new(id, topology)),
             _ => {
                 let (topology, bundles, answers) = (topology.clone(), Vec::new(), BTreeMap::new());
@@ -159,6 +148,19 @@ impl Rig {
                 );
             }
         }
+    }
+
+    /// Even the cheapest rule is speculated on, in chunks of a few transactions.
+    pub fn resolver(&self, id: NodeId) -> Resolver {
+        let settings = Settings {
+            speculation_cost_min: 0,
+            chunk_cost_min: 100_000,
+            reads: self.reads,
+            reruns: self.reruns,
+            shelf_bytes: self.shelf_bytes,
+            ..Settings::default()
+        };
+        Resolver::new(id, &self.topology, settings)
     }
 
     fn feeder(&self) -> &Feeder {
