@@ -64,7 +64,7 @@ impl ClusterArgs {
             transaction.check()?;
             for (seq, outcome) in client.new_stream().submit([transaction].into_iter().collect()).await? {
                 ensure!(outcome.status == Status::Ok, "transaction {seq} failed: {}", outcome.status.name());
-                println!("Transaction {seq}: ok, amount {}", outcome.amount);
+                say!("Transaction {seq}: ok, amount {}", outcome.amount);
             }
             Ok(())
         })

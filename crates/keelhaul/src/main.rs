@@ -1,9 +1,14 @@
 //! The `keelhaul` program. Each command is one file in [`commands`], and the work is done in other crates.
 
+// `println!` and its kin panic on a closed pipe, so `output` has others.
+#![warn(clippy::print_stdout, clippy::print_stderr)]
+
+#[macro_use]
+mod output;
+
 mod cluster;
 mod commands;
 mod ledger;
-mod output;
 
 use std::process::{ExitCode, Termination};
 
@@ -28,7 +33,7 @@ fn main() -> ExitCode {
 fn conclude(result: anyhow::Result<impl Termination>) -> ExitCode {
     result.map_or_else(
         |error| {
-            eprintln!("keelhaul: {error:#}");
+            remark!("keelhaul: {error:#}");
             ExitCode::FAILURE
         },
         Termination::report,

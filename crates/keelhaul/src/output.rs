@@ -1,8 +1,8 @@
-//! Where commands write: files, and a progress bar.
+//! Where commands write: the terminal, files, and a progress bar.
 
 use std::{
     fs::File,
-    io::{BufWriter, Write},
+    io::{self, BufWriter, Write},
     path::Path,
 };
 
@@ -11,6 +11,34 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 /// Files are read and written in pieces of this size.
 pub const BUFFER_BYTES: usize = 1 << 18;
+
+/// What a shell reports for a program that a closed pipe has ended.
+const CLOSED_PIPE_EXIT_CODE: i32 = 141;
+
+/// Prints a line of the command's result.
+macro_rules! say {
+    ($($line:tt)*) => { $crate::output::print(&(format!($($line)*) + "\n")) };
+}
+
+/// Prints a line on standard error, if anybody is there to read it.
+macro_rules! remark {
+    ($($line:tt)*) => {{
+        use std::io::Write;
+        _ = writeln!(std::io::stderr(), $($line)*);
+    }};
+}
+
+/// Prints the command's result. If the reader has gone, as `head` does, the program ends in silence.
+pub fn print(text: &str) {
+    match io::stdout().write_all(text.as_bytes()) {
+        Ok(()) => {}
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(CLOSED_PIPE_EXIT_CODE),
+        Err(error) => {
+            remark!("keelhaul: cannot print: {error}");
+            std::process::exit(1)
+        }
+    }
+}
 
 /// A bar that counts transactions. It shows only on a terminal.
 pub fn progress_bar(total: Option<u64>) -> ProgressBar {
@@ -35,7 +63,7 @@ impl<'a> Output<'a> {
     pub fn write_all<T>(
         &mut self,
         mut lines: impl Iterator<Item = T>,
-        write: impl Fn(&mut BufWriter<File>, T) -> std::io::Result<()>,
+        write: impl Fn(&mut BufWriter<File>, T) -> io::Result<()>,
     ) -> anyhow::Result<()> {
         let written =
             lines.try_for_each(|line| write(&mut self.writer, line)).and_then(|()| self.writer.flush());

@@ -38,7 +38,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(check(&args).unwrap_or_else(|error| {
-        eprintln!("keelhaul: {error:#}");
+        remark!("keelhaul: {error:#}");
         ExitCode::from(2)
     }))
 }
@@ -58,7 +58,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
                 show(&summary, Some(fault), args.json);
                 return Ok(ExitCode::FAILURE);
             }
-            Err(error) if args.follow => eprintln!("keelhaul: {error}; trying again"),
+            Err(error) if args.follow => remark!("keelhaul: {error}; trying again"),
             Err(error) => return Err(error.into()),
             Ok(()) => {
                 let has_ended = args.batch.map_or(!args.follow, |batch| summary.batches >= batch);
@@ -77,7 +77,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         }
         thread::sleep(POLL);
         if let Err(error) = audit.refresh() {
-            eprintln!("keelhaul: {error}; trying again");
+            remark!("keelhaul: {error}; trying again");
         }
     }
 }
@@ -108,21 +108,19 @@ fn show(summary: &Summary, fault: Option<Fault>, as_json: bool) {
             line["wrong_batch"] = json!(fault.batch);
             line["reason"] = json!(fault.flaw.to_string());
         }
-        println!("{line}");
+        say!("{line}");
     } else {
         let Summary { batches, transactions, bytes, root, .. } = summary;
-        println!(
-            "{batches} batches hold: {transactions} transactions, {bytes} ledger bytes, state root {root}"
-        );
+        say!("{batches} batches hold: {transactions} transactions, {bytes} ledger bytes, state root {root}");
         let (more, pending) = (
             summary.anchored_batches.saturating_sub(*batches),
             summary.anchored_transactions.saturating_sub(*transactions),
         );
         if more > 0 {
-            println!("{more} more batches, of {pending} transactions, are anchored and not yet checked");
+            say!("{more} more batches, of {pending} transactions, are anchored and not yet checked");
         }
     }
     if let Some(fault) = fault {
-        eprintln!("keelhaul: {fault}; put it on record with `keelhaul challenge --batch {}`", fault.batch.0);
+        remark!("keelhaul: {fault}; put it on record with `keelhaul challenge --batch {}`", fault.batch.0);
     }
 }

@@ -1,8 +1,6 @@
 //! `keelhaul balance`.
 
-use std::io::{Write, stdout};
-
-use keelhaul_clearing::AccountId;
+use keelhaul_clearing::{AccountId, Seq};
 
 use crate::cluster::ClusterArgs;
 
@@ -22,19 +20,15 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let accounts: Vec<_> = args.accounts.into_iter().map(AccountId).collect();
     args.cluster.run(async |client, status| {
-        let reply = client.query_at(&accounts, Some(keelhaul_clearing::Seq(status.executed))).await?;
-        let mut out = stdout().lock();
+        let reply = client.query_at(&accounts, Some(Seq(status.executed))).await?;
         if args.json {
-            return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&reply)?)?);
+            say!("{}", serde_json::to_string_pretty(&reply)?);
+            return Ok(());
         }
-        writeln!(
-            out,
-            "After transaction {}:\n{:>10} {:>10} {:>20}",
-            reply.seq, "account", "asset", "amount"
-        )?;
+        say!("After transaction {}:\n{:>10} {:>10} {:>20}", reply.seq, "account", "asset", "amount");
         for held in reply.accounts {
             for (asset, amount) in held.balances {
-                writeln!(out, "{:>10} {asset:>10} {amount:>20}", held.account)?;
+                say!("{:>10} {asset:>10} {amount:>20}", held.account);
             }
         }
         Ok(())

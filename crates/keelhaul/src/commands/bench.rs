@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{BufReader, Write},
+    io::BufReader,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -107,7 +107,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // The figures are printed even if the check fails.
     let report = Report { check: checked.as_ref().ok().cloned().flatten(), trials, ..Report::new(&record) };
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
-    std::io::stdout().write_all(text.as_bytes())?;
+    crate::output::print(&text);
     checked.map(drop)
 }
 
@@ -117,7 +117,7 @@ fn offer(args: &Args, seconds: u32) -> anyhow::Result<(Record, Vec<keelhaul_benc
     let Prepared { executed_before, failed } =
         keelhaul_bench::prepare(&manifest, &source, &bar("setting up"))?;
     if failed > 0 && args.workload.is_some() {
-        eprintln!(
+        remark!(
             "warning: {failed} transactions of the set-up failed, as this cluster already holds another venue"
         );
     }
@@ -135,7 +135,7 @@ fn offer(args: &Args, seconds: u32) -> anyhow::Result<(Record, Vec<keelhaul_benc
     let found = keelhaul_bench::highest_rate(seconds, |rate, seconds| {
         let mut record = run(vec![rate], seconds, seed.wrapping_add(trials.len() as u64))?;
         let summary = Report::new(&record).whole;
-        eprintln!("{seconds} s at {summary}");
+        remark!("{seconds} s at {summary}");
         latest.iter_mut().for_each(|earlier| record.adopt_receipts(earlier));
         latest = Some(record);
         trials.push(summary.clone());

@@ -37,7 +37,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Reply::Rejected(rejection) => bail!("the ledger did not take the challenge: {rejection}"),
         _ => bail!("the ledger gave no answer to the challenge"),
     };
-    eprintln!("The challenge is on record as note {number}. It is decided once batch {} is final.", batch.0);
+    remark!("The challenge is on record as note {number}. It is decided once batch {} is final.", batch.0);
     if args.no_wait {
         return Ok(());
     }
@@ -49,12 +49,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     if args.json {
         let (upheld, reason) = (verdict.wrong.is_some(), verdict.reason);
-        println!(
-            "{}",
-            json!({"batch": batch, "upheld": upheld, "wrong_batch": verdict.wrong, "reason": reason})
-        );
+        say!("{}", json!({"batch": batch, "upheld": upheld, "wrong_batch": verdict.wrong, "reason": reason}));
     } else {
-        println!("{}: {}", if verdict.wrong.is_some() { "Upheld" } else { "Rejected" }, verdict.reason);
+        say!("{}: {}", if verdict.wrong.is_some() { "Upheld" } else { "Rejected" }, verdict.reason);
     }
     Ok(())
 }

@@ -102,7 +102,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         duration: Duration::from_secs(args.seconds.into()),
         kinds: if args.faults.is_empty() { KINDS.into() } else { args.faults.clone() },
         has_deadlines: !args.no_deadlines,
-        narrate: |line| _ = writeln!(std::io::stderr(), "{line}"),
+        narrate: |line| remark!("{line}"),
     };
     if let Some(path) = &args.cluster {
         let (record, report) = trial.run(Subject::Foreign(Manifest::read(path)?))?;
@@ -141,7 +141,7 @@ impl Own {
 
 fn conclude(args: &Args, record: &Record, report: Report) -> anyhow::Result<()> {
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
-    std::io::stdout().write_all(text.as_bytes())?;
+    crate::output::print(&text);
     args.record.iter().try_for_each(|path| save(record, path))?;
     Ok(report.verdict.map(drop)?)
 }

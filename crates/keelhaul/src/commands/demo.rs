@@ -11,7 +11,7 @@ use keelhaul_node::{LocalCluster, interrupt_flag};
 use keelhaul_workload::{Lane, Params, Workload};
 use tokio::net::TcpListener;
 
-use super::up::{self, say, watch};
+use super::up::{self, announce, watch};
 
 /// Funded in a moment, and no burden on a laptop's memory.
 const ACCOUNTS: u32 = 100_000;
@@ -70,7 +70,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         };
         anyhow::Ok((listener.local_addr()?, keelhaul_demo::front(listener, manifest)?))
     })?;
-    say(&welcome(&cluster, &format!("http://{address}/"), args.rate, args.minutes));
+    announce(&welcome(&cluster, &format!("http://{address}/"), args.rate, args.minutes));
     watch(&mut cluster, &interrupted, |cluster| orders.carry_out(cluster));
     Ok(())
 }

@@ -55,7 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 .export(&client, status.broker)
                 .await?;
         }
-        eprintln!("Wrote {}, up to transaction {last}.", args.out.display());
+        remark!("Wrote {}, up to transaction {last}.", args.out.display());
         Ok(())
     })
 }

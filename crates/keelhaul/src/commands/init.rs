@@ -32,14 +32,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let plan = keelhaul_node::init(&args.machines, &args.dir, args.base_port, &args.tuning)?;
     for node in plan.manifest().nodes {
-        println!("{:<14}{}", node.name, node.url);
+        say!("{:<14}{}", node.name, node.url);
     }
     let dir = args.dir.display();
-    println!(
-        "\nCopy {dir}/config/NAME.toml to each node's machine, and run `keelhaul node --config NAME.toml`."
-    );
-    println!(
-        "Clients take --cluster {dir}/cluster.json. Keep {dir}/plan.json secret, and keep a copy of it."
-    );
+    say!("\nCopy {dir}/config/NAME.toml to each node's machine, and run `keelhaul node --config NAME.toml`.");
+    say!("Clients take --cluster {dir}/cluster.json. Keep {dir}/plan.json secret, and keep a copy of it.");
     Ok(())
 }

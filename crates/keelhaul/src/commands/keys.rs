@@ -1,7 +1,5 @@
 //! `keelhaul keys`.
 
-use std::io::{Write, stdout};
-
 use keelhaul_clearing::BrokerId;
 
 use crate::cluster::ClusterArgs;
@@ -36,17 +34,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         match args.action {
             Action::Add { broker } => {
                 let key = client.add_key(BrokerId(broker)).await?;
-                println!("broker {broker}\nid {}\nkey {}", key.id, key.key());
+                say!("broker {broker}\nid {}\nkey {}", key.id, key.key());
             }
             Action::Revoke { id } => {
-                println!("Revoked a key of broker {}.", client.revoke_key(&id).await?.broker)
+                say!("Revoked a key of broker {}.", client.revoke_key(&id).await?.broker)
             }
             Action::List => {
-                client
-                    .keys()
-                    .await?
-                    .iter()
-                    .try_for_each(|key| writeln!(stdout(), "{:>5} {}", key.broker, key.id))?;
+                client.keys().await?.iter().for_each(|key| say!("{:>5} {}", key.broker, key.id));
             }
         }
         Ok(())

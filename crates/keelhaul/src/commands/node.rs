@@ -30,7 +30,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     if args.check {
         let config = Config::read(&args.config)?;
-        println!("{} is a good configuration for {}", args.config.display(), config.name);
+        say!("{} is a good configuration for {}", args.config.display(), config.name);
         return Ok(());
     }
     let _lock = args.lock_file.as_deref().map(keelhaul_node::hold_lock).transpose()?;

@@ -54,11 +54,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let report = serde_json::json!({
             "rate": rate, "transactions": transactions, "ok": succeeded, "seconds": seconds, "peak_memory_bytes": memory_bytes,
         });
-        println!("{report}");
+        say!("{report}");
     } else {
-        println!("{rate} transactions/s: {transactions} in {seconds:.2} s, of which {succeeded} ok");
+        say!("{rate} transactions/s: {transactions} in {seconds:.2} s, of which {succeeded} ok");
         memory_bytes
-            .inspect(|bytes| println!("{} MiB of memory at the peak, the generator's included", bytes >> 20));
+            .inspect(|bytes| say!("{} MiB of memory at the peak, the generator's included", bytes >> 20));
     }
     Ok(())
 }

@@ -43,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // The gateway's header is not used. The root comes from the ledger.
     let batch = BatchNumber(reply.batch);
     let claim = Claim { account, asset, amount: reply.amount.to_string(), batch, proof: reply.proof };
-    eprintln!("Waiting for batch {} on the base ledger.", batch.0);
+    remark!("Waiting for batch {} on the base ledger.", batch.0);
     claim.check(&mut Remote::new(args.ledger.client()?)?, args.until_final)?;
     if let Some(path) = args.out {
         let text = serde_json::to_string_pretty(&claim)? + "\n";

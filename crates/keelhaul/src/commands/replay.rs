@@ -1,10 +1,6 @@
 //! `keelhaul replay`: the right answer for a file, with no cluster.
 
-use std::{
-    fs::File,
-    io::{BufReader, Write},
-    path::PathBuf,
-};
+use std::{fs::File, io::BufReader, path::PathBuf};
 
 use anyhow::Context;
 use keelhaul_clearing::{Seq, Transaction, files};
@@ -54,5 +50,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             files::write_balance(out, account, asset, amount)
         })?;
     }
-    Ok(writeln!(std::io::stdout(), "{}", hex::encode(serial.root()))?)
+    say!("{}", hex::encode(serial.root()));
+    Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, BufReader},
+    io::BufReader,
     path::{Path, PathBuf},
 };
 
@@ -74,12 +74,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     if let Some(id) = args.install {
         let operation = Operation::InstallRule { rule: RuleId(id), module: Box::new(Module(wasm.into())) };
-        return Ok(files::write_transaction(
-            &mut io::stdout(),
-            &Transaction { by: BrokerId::VENUE, operation },
-        )?);
+        let mut line = Vec::new();
+        files::write_transaction(&mut line, &Transaction { by: BrokerId::VENUE, operation })?;
+        crate::output::print(str::from_utf8(&line)?);
+        return Ok(());
     }
-    println!("a valid rule of {} bytes", wasm.len());
+    say!("a valid rule of {} bytes", wasm.len());
     call(&wasm, &args)
 }
 
@@ -90,19 +90,19 @@ fn call(wasm: &[u8], args: &Args) -> anyhow::Result<()> {
     let mut host = |question: Question| {
         let given = args.answer.iter().rfind(|(import, _)| import == question.import());
         let value = given.map_or_else(|| answer(venue.state(), question), |&(_, value)| value);
-        println!("  {question} = {value}");
+        say!("  {question} = {value}");
         Some(value)
     };
 
-    println!("check({op}, {from}, {to}, {asset}, {quantity}, {price}, {param})");
+    say!("check({op}, {from}, {to}, {asset}, {quantity}, {price}, {param})");
     let arguments = Arguments { op, from, to, asset, quantity, price, param };
     let Returned { result, cost } = keelhaul_rules::explain(wasm, &arguments, &mut host)?
         .map_err(|failure| anyhow!("rule_failed: {failure}"))?;
     match result {
-        ..0 => println!("rule_denied: it returned {result}"),
-        0.. => println!("ok: the charge is {result}"),
+        ..0 => say!("rule_denied: it returned {result}"),
+        0.. => say!("ok: the charge is {result}"),
     }
-    println!("cost {cost} of {COST_MAX}");
+    say!("cost {cost} of {COST_MAX}");
     Ok(())
 }
 

@@ -40,13 +40,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             passed += 1;
             return true;
         };
-        bar.suspend(|| println!("seed {}: {failure}", outcome.seed));
+        bar.suspend(|| say!("seed {}: {failure}", outcome.seed));
         failed.push(outcome.seed);
         !args.fail_fast
     });
     bar.finish_and_clear();
-    tally.iter().for_each(|(name, times)| println!("{times:>12}  {name}"));
-    println!("{passed} passed and {} failed in {:.1?}", failed.len(), began.elapsed());
+    tally.iter().for_each(|(name, times)| say!("{times:>12}  {name}"));
+    say!("{passed} passed and {} failed in {:.1?}", failed.len(), began.elapsed());
     match failed.iter().min() {
         Some(seed) => anyhow::bail!("a seed failed: replay it with `keelhaul simulate --seed {seed}`"),
         None => Ok(()),
@@ -54,11 +54,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn describe(outcome: &Outcome) {
-    println!("seed {}: {}", outcome.seed, outcome.shape);
-    outcome.incidents.iter().for_each(|incident| println!("{incident}"));
+    say!("seed {}: {}", outcome.seed, outcome.shape);
+    outcome.incidents.iter().for_each(|incident| say!("{incident}"));
     for (id, report) in outcome.reports.iter().filter(|_| outcome.failure.is_some()) {
         let metrics: Vec<_> = report.metrics.iter().map(|(name, value)| format!("{name}={value}")).collect();
-        println!("{id}: ready={} leader={} {}", report.ready, report.leader, metrics.join(" "));
+        say!("{id}: ready={} leader={} {}", report.ready, report.leader, metrics.join(" "));
     }
-    println!("fingerprint {:x}", outcome.fingerprint);
+    say!("fingerprint {:x}", outcome.fingerprint);
 }

@@ -64,7 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         progress.finish_and_clear();
         let (confirmed, seconds) = (progress.position(), began.elapsed().as_secs_f64());
-        println!("Confirmed {confirmed} transactions in {seconds:.1} s; {succeeded} were ok.");
+        say!("Confirmed {confirmed} transactions in {seconds:.1} s; {succeeded} were ok.");
         Ok(())
     })
 }

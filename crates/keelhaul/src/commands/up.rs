@@ -80,7 +80,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let interrupted = interrupt_flag()?;
     let mut cluster = args.start(interrupted.clone())?;
     let manifest = cluster.manifest();
-    say(&format!(
+    announce(&format!(
         "Keelhaul is up, with {} nodes. Ctrl-C stops it.\n  gateways  {}\n  ledgers   {}\n  keys      {}",
         manifest.nodes.len(),
         manifest.gateways.join("  "),
@@ -96,13 +96,13 @@ pub fn watch(cluster: &mut LocalCluster, interrupted: &AtomicBool, mut tend: imp
     while !interrupted.load(Ordering::Relaxed) {
         tend(cluster);
         for (id, status) in cluster.ended() {
-            say(&format!("{id} ended with {status}; see {}", cluster.log_path(id).display()));
+            announce(&format!("{id} ended with {status}; see {}", cluster.log_path(id).display()));
         }
         std::thread::sleep(WATCH_PERIOD);
     }
 }
 
-/// Unlike `println!`, this does not take the cluster down when nobody reads the output any more.
-pub fn say(text: &str) {
+/// Unlike `say!`, this does not take the cluster down when nobody reads the output any more.
+pub fn announce(text: &str) {
     _ = writeln!(std::io::stdout(), "{text}");
 }

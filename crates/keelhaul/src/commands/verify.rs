@@ -60,16 +60,9 @@ impl Claim {
         };
         let proven = proof.verify(&header.root).context("the proof does not lead to the anchored root")?;
         ensure!(proven.to_string() == *amount, "the proof shows {proven}, not {amount}");
-        println!(
-            "Proven: account {account} held {amount} of asset {asset} after transaction {}.",
-            header.last
-        );
+        say!("Proven: account {account} held {amount} of asset {asset} after transaction {}.", header.last);
         let depth = if is_final { "final" } else { "not yet final" };
-        println!(
-            "Batch {batch} has root {} in ledger entry {} ({depth}).",
-            hex::encode(header.root),
-            height.0
-        );
+        say!("Batch {batch} has root {} in ledger entry {} ({depth}).", hex::encode(header.root), height.0);
         Ok(())
     }
 }
