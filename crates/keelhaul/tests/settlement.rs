@@ -1,10 +1,10 @@
 //! Settlement on real processes: audits, proofs and challenges through the command line.
 
+mod common;
+
 use std::{
     path::Path,
     process::{Command, Output},
-    thread,
-    time::{Duration, Instant},
 };
 
 use keelhaul_audit::{Remote, Source};
@@ -23,9 +23,9 @@ use keelhaul_workload::{Params, Workload};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
+use crate::common::until;
+
 const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul");
-/// Only a cluster that is stuck takes this long.
-const PATIENCE: Duration = Duration::from_secs(120);
 
 struct Venue {
     cluster: LocalCluster,
@@ -37,14 +37,6 @@ struct Venue {
     serial: Serial,
     submitted: u64,
     folder: tempfile::TempDir,
-}
-
-fn wait_for(what: &str, mut done: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !done() {
-        assert!(Instant::now() < deadline, "gave up waiting for {what}");
-        thread::sleep(Duration::from_millis(20));
-    }
 }
 
 impl Venue {
@@ -74,7 +66,7 @@ impl Venue {
 
     fn wait_until_final(&self) {
         let status = || self.runtime.block_on(self.client.status());
-        wait_for("finality", || status().is_ok_and(|status| status.r#final == self.submitted));
+        until("all is final", || status().is_ok_and(|status| status.r#final == self.submitted));
     }
 
     /// Runs a command in the test's folder, knowing the ledger's addresses and nothing else.
@@ -119,7 +111,7 @@ impl Venue {
         self.ledger
             .ask(Request::Append(Append { height: tip.height.next(), parent: tip.hash, payload }))
             .unwrap();
-        wait_for("the forgery", || self.ledger.head().unwrap().finalized.height > tip.height);
+        until("the forgery is final", || self.ledger.head().unwrap().finalized.height > tip.height);
         header.number.0
     }
 }
@@ -137,7 +129,7 @@ fn the_ledger_alone_proves_all_that_was_executed_through_kills_and_rewrites() {
         let victim = NodeId { role, index: round % 2 };
         venue.cluster.kill(victim).unwrap();
         let rewrite = Request::Rewrite(Rewrite { depth: 1 + round as u8 % 2, replace: round < 2 });
-        wait_for("an entry to rewrite", || {
+        until("there is an entry to rewrite", || {
             venue.submit(traffic.by_ref().take(200));
             venue
                 .ledger
@@ -182,7 +174,7 @@ fn a_false_challenge_changes_nothing_and_an_upheld_one_halts_the_venue() {
     assert_eq!(audit["wrong_batch"], forged);
     assert_eq!(audit["reason"], "re-execution gives another state root");
     assert_eq!(venue.json(&format!("challenge --batch {forged}"), 0)["upheld"], true);
-    wait_for("the halt", || {
+    until("the venue halts", || {
         venue.try_submit(&[traffic.next().unwrap()]).is_err_and(|failure| failure.code == Code::Halted)
     });
 }

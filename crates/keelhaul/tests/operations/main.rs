@@ -4,6 +4,8 @@
 mod broker;
 mod changes;
 mod chaos;
+#[path = "../common/mod.rs"]
+mod common;
 mod deployment;
 mod equivalence;
 mod limits;
@@ -11,20 +13,16 @@ mod process;
 mod strangers;
 mod up;
 
-use std::{
-    path::Path,
-    thread,
-    time::{Duration, Instant},
-};
+use std::path::Path;
 
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::NodeId;
 use tempfile::TempDir;
 
+use crate::common::{PATIENCE, until};
+
 const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul");
 const SLOT_MS: u64 = 600;
-/// Only a broken cluster takes this long, however busy the machine.
-const PATIENCE: Duration = Duration::from_secs(120);
 
 fn start(dir: &TempDir, options: Options) -> LocalCluster {
     LocalCluster::start(
@@ -37,13 +35,4 @@ fn start(dir: &TempDir, options: Options) -> LocalCluster {
 
 fn node(name: &str) -> NodeId {
     name.parse().unwrap()
-}
-
-#[track_caller]
-fn until(what: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !condition() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        thread::sleep(Duration::from_millis(20));
-    }
 }
