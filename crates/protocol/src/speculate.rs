@@ -37,9 +37,25 @@ pub struct Chunk {
     /// rules, which the executor's own state may not show yet.
     pub transactions: Packed<(Seq, Transaction)>,
     /// What the resolver expects keys to hold just before a transaction, in order. These need no fetch.
+    /// Values that are merely enclosed bear a number from before the chunk, and its own legs then change them.
     pub predictions: Packed<(Seq, Key, Cell)>,
     /// Whom to read each shard from.
     pub sources: Vec<NodeId>,
+}
+
+/// An executor's answer to a [`Chunk`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Traces {
+    /// The chunk's [`first`](Chunk::first).
+    pub first: Seq,
+    /// The chunk's [`repair`](Chunk::repair).
+    pub repair: u32,
+    /// The traces, in order.
+    pub traces: Packed<Trace>,
+    /// How long they took to make.
+    pub busy_us: u32,
+    /// How many times a transaction had to run again.
+    pub repeated: u32,
 }
 
 /// The unit of reading: one balance, which brings its account's record along.
@@ -78,8 +94,8 @@ pub struct Beat {
 pub enum SpeculateMessage {
     /// Work for an executor.
     Chunk(Chunk),
-    /// A chunk's traces in order, how long they took to make, and how many transactions ran twice or more.
-    Traces { first: Seq, repair: u32, traces: Packed<Trace>, busy_us: u32, repeated: u32 },
+    /// What came of it.
+    Traces(Traces),
     /// Asks for the newest values that transaction `before` may see.
     Fetch { id: u64, before: Seq, keys: Packed<Key> },
     /// The values, in the order asked.

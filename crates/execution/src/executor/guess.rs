@@ -1,6 +1,6 @@
-//! The state as a chunk sees it: what was fetched, with the chunk's own changes on top.
+//! The state as a chunk sees it: what was enclosed or fetched, with the chunk's own changes on top.
 //!
-//! It never waits. A read of something that was not fetched is answered with a guess and noted as a *miss*.
+//! It never waits. A read of anything else is answered with a guess and noted as a *miss*.
 //! It is also hopeful: every leg succeeds and every authority is granted, as only the resolver can know,
 //! and a trace that turns out needless costs less than one that is lacking.
 

@@ -1,11 +1,12 @@
-//! One chunk on its way through an executor: fetch, run, and fetch again for whatever missed.
+//! One chunk on its way through an executor: fetch what did not come with it, run, and fetch again for
+//! whatever missed.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_clearing::{Packed, RuleId, Seq, Transaction, execute};
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
-    speculate::{Cell, Chunk, Key, SpeculateMessage, Trace},
+    speculate::{Cell, Chunk, Key, SpeculateMessage, Trace, Traces},
 };
 use keelhaul_rules::Runner;
 use rustc_hash::FxHashSet;
@@ -91,7 +92,7 @@ impl Job {
             repeated: 0,
         };
         for movement in job.again.iter().flat_map(|(_, transaction)| transaction.movements()) {
-            let rule = held.catalog().asset(movement.asset()).map_or(RuleId(0), |asset| asset.rule);
+            let rule = held.catalog().asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
             shop.habits.predict(rule, movement, |key| _ = job.wanted.insert(key));
         }
         for &(_, key, cell) in &job.predictions {
@@ -179,7 +180,7 @@ impl Job {
         self.traces.sort_by_key(|trace| trace.seq);
         let (traces, busy_us) = (self.traces.iter().collect(), self.busy.as_micros() as u32);
         let (first, repair, repeated) = (self.first, self.repair, self.repeated);
-        let done = SpeculateMessage::Traces { first, repair, traces, busy_us, repeated };
+        let done = SpeculateMessage::Traces(Traces { first, repair, traces, busy_us, repeated });
         io.send(self.resolver, done.into());
         true
     }

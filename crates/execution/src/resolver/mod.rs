@@ -3,6 +3,10 @@
 //! Entries of the log go through the `pipeline`. On `duty`, the resolver has the `dispatch`er send their
 //! rules to executors, and executes them with the `judge`. Standing by, it applies the blocks of the one
 //! that is. Either way, answers leave by the `desk` and blocks by the `shelf`.
+//!
+//! The rest only decides who does which work, and can change no result. The `forecast` says which rules are
+//! dear enough to send away, and the `roster` to whom. The `pressure` says who reads for them. The `tactic`
+//! says when to send the `scout` ahead, and when to speculate on a sample only.
 
 mod desk;
 mod dispatch;
@@ -19,8 +23,6 @@ mod scout;
 mod shelf;
 mod tactic;
 mod turn;
-
-use std::time::Duration;
 
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Shard, Time, Topology,
@@ -63,7 +65,7 @@ pub enum Reads {
     Fetched,
     /// The resolver encloses them.
     Enclosed,
-    /// The resolver encloses them while it has the time, and the executor fetches them when it has not.
+    /// The resolver encloses them, unless it is short of time and the executors are not.
     Adaptive,
 }
 
@@ -200,10 +202,7 @@ impl Resolver {
         let now = io.now();
         match message {
             SpeculateMessage::Standing(standing) => self.dispatcher.roster.hear(from, standing, now),
-            SpeculateMessage::Traces { first, repair, traces, busy_us, repeated } => {
-                let busy = Duration::from_micros(busy_us.into());
-                self.dispatcher.on_traces(from, (first, repair), traces, (busy, repeated), now);
-            }
+            SpeculateMessage::Traces(traces) => self.dispatcher.on_traces(from, traces, now),
             SpeculateMessage::Fetch { id, keys, .. } if self.is_loaded() => {
                 let cells = keys.iter().map(|key| crate::cell(&self.pipeline.state, key)).collect();
                 io.send(from, SpeculateMessage::Fetched { id, cells }.into());

@@ -1,4 +1,7 @@
 //! Whether the resolver's one thread is what holds the cluster back.
+//!
+//! Enclosing a chunk's reads spares an executor its fetches, but is work for that thread. So it is worth
+//! knowing when the thread has none to spare: when turns that used their whole slice fill a third of its time.
 
 use std::time::Duration;
 
@@ -10,8 +13,8 @@ const PERIOD: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct Pressure {
     since: Time,
-    /// The time spent in turns that ended with work left over.
-    behind: Duration,
+    /// The time spent since then in turns that used their whole slice.
+    full: Duration,
     is_high: bool,
 }
 
@@ -19,11 +22,11 @@ impl Pressure {
     /// Notes a turn that took from `began` to `now`, and whether it used up its whole slice.
     pub fn note(&mut self, began: Time, now: Time, was_full: bool) {
         if was_full {
-            self.behind += now - began;
+            self.full += now - began;
         }
         if now >= self.since + PERIOD {
-            *self =
-                Self { since: now, behind: Duration::ZERO, is_high: self.behind > (now - self.since) / 3 };
+            let is_high = self.full > (now - self.since) / 3;
+            *self = Self { since: now, full: Duration::ZERO, is_high };
         }
     }
 

@@ -65,7 +65,7 @@ impl Roster {
 
     /// Works out again who is fit for work.
     pub fn review(&mut self, now: Time) {
-        let alive = || self.members.iter().filter(|(_, member)| now < member.heard + SILENCE_MAX);
+        let alive = || self.members.iter().filter(|(_, member)| member.is_heard(now));
         let best = alive().filter_map(|(_, member)| member.standing.head).max().unwrap_or_default();
         if self.sample.due(now) {
             self.best_heads = [self.best_heads[1], best];
@@ -97,7 +97,7 @@ impl Roster {
 
     /// How many executors can be heard, fit for work or not.
     pub fn heard(&self, now: Time) -> usize {
-        self.members.values().filter(|member| now < member.heard + SILENCE_MAX).count()
+        self.members.values().filter(|member| member.is_heard(now)).count()
     }
 
     pub fn usable(&self) -> usize {
@@ -177,6 +177,10 @@ impl Roster {
 }
 
 impl Member {
+    fn is_heard(&self, now: Time) -> bool {
+        now < self.heard + SILENCE_MAX
+    }
+
     fn time_for(&self, cost: u64) -> Duration {
         Duration::from_micros((cost as f64 / self.speed.max(100.0)) as u64)
     }

@@ -1,4 +1,4 @@
-//! Finished blocks, kept until the archives have them safe.
+//! Finished blocks, kept until the archives have them safe, and handed to archives and the other resolver.
 
 use std::{
     collections::{BTreeMap, VecDeque},

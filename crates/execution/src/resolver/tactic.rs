@@ -1,9 +1,10 @@
-//! When scouting pays.
+//! When scouting pays, and when speculation does not.
 //!
-//! It costs the resolver's one thread some time for every transaction, so it starts only when stale reads
-//! cost more. It is given up if rules have become too cheap to matter, or if most are re-run all the same,
-//! as they are when each depends on the verdict before it. Speculation itself is then futile, and only a
-//! sample goes out, to tell when that changes.
+//! Scouting costs the resolver's one thread some time for every transaction, so it starts only when stale
+//! reads cost more. It is given up if rules have become too cheap to matter, or if most are re-run all the
+//! same, as they are when each depends on the verdict before it. Such a failure is followed by a *rest*. If
+//! hardly a trace holds during the rest, speculation itself is futile, and only a sample goes out, to tell
+//! when that changes.
 
 use std::time::Duration;
 
@@ -33,8 +34,9 @@ pub(super) struct Tactic {
     /// What stale reads have lately cost beyond what scouting would have.
     loss: u64,
     scouting_until: Time,
-    /// The costs at the last review, and when the next is.
-    reviewed: (Costs, Time),
+    /// The costs at the last review, or during a rest at the last sample.
+    reviewed: Costs,
+    review_at: Time,
     resting_until: Time,
     rest: Duration,
     /// During a rest, whether the last sample showed that speculating is no use.
@@ -46,10 +48,10 @@ impl Tactic {
     pub fn scouts(&mut self, costs: Costs, tolerance: u64, now: Time) -> bool {
         let new = costs.since(std::mem::replace(&mut self.seen, costs));
         if now < self.resting_until {
-            let sample = costs.since(self.reviewed.0);
+            let sample = costs.since(self.reviewed);
             if sample.transactions >= SAMPLE_PERIOD {
                 self.futile = sample.stale > sample.upheld * FUTILE_RATIO;
-                self.reviewed.0 = costs;
+                self.reviewed = costs;
             }
             return false;
         }
@@ -57,14 +59,15 @@ impl Tactic {
         self.loss = (self.loss + new.stale).saturating_sub(new.transactions * SCOUTING_COST);
         if self.loss > tolerance {
             if now >= self.scouting_until {
-                self.reviewed = (costs, now + REVIEW_PERIOD);
+                (self.reviewed, self.review_at) = (costs, now + REVIEW_PERIOD);
             }
             (self.loss, self.scouting_until) = (0, now + STINT);
         }
-        let (period, due) = (costs.since(self.reviewed.0), self.reviewed.1);
-        if now < self.scouting_until && (now >= due || period.stale > period.upheld + EVIDENCE_COST) {
+        let period = costs.since(self.reviewed);
+        let is_due = now >= self.review_at || period.stale > period.upheld + EVIDENCE_COST;
+        if now < self.scouting_until && is_due {
             self.review(period, tolerance, now);
-            self.reviewed = (costs, now + REVIEW_PERIOD);
+            (self.reviewed, self.review_at) = (costs, now + REVIEW_PERIOD);
         }
         now < self.scouting_until
     }

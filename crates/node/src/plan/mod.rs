@@ -47,7 +47,7 @@ impl Place {
     /// How many ports a node takes.
     pub const PORTS: u16 = 2;
 
-    pub fn http_address(&self) -> String {
+    fn http_address(&self) -> String {
         self.with_port(self.port)
     }
 

@@ -55,19 +55,23 @@ impl Dispatcher {
         transactions.take()
     }
 
-    /// The scout's, if there is one. Otherwise the present values, which spare the executor a round trip and a
-    /// message to every shard.
+    /// Enclosing spares the executor a round trip and a message to every shard. So even a pressed resolver
+    /// does it when the executors have nearly all the chunks that they can take.
+    fn encloses_reads(&self) -> bool {
+        match self.settings.reads {
+            Reads::Fetched => false,
+            Reads::Enclosed => true,
+            Reads::Adaptive => !self.pressure.is_high() || self.out >= self.roster.usable() * 3 / 2,
+        }
+    }
+
+    /// The scout's, if there is one. Otherwise the present values, if they are to be enclosed.
     fn predictions(&mut self, cut: &Cut, pipeline: &Pipeline, judge: &Judge) -> Packed<(Seq, Key, Cell)> {
         if let Some(scout) = &self.scout {
             let predicted = |&seq| scout.predictions(seq).iter().map(move |&(key, cell)| (seq, key, cell));
             return cut.seqs.iter().flat_map(predicted).collect();
         }
-        let is_fetched = match self.settings.reads {
-            Reads::Fetched => true,
-            Reads::Enclosed => false,
-            Reads::Adaptive => self.pressure.is_high() && self.out < self.roster.usable() * 3 / 2,
-        };
-        if is_fetched {
+        if !self.encloses_reads() {
             return Packed::default();
         }
         let (state, mut keys) = (&pipeline.state, Vec::new());

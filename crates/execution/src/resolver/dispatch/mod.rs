@@ -9,7 +9,10 @@ mod repair;
 use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Operation, Packed, Seq, Transaction};
-use keelhaul_protocol::{Io, NodeId, Time, speculate::Trace};
+use keelhaul_protocol::{
+    Io, NodeId, Time,
+    speculate::{Trace, Traces},
+};
 
 use super::{
     Settings,
@@ -67,7 +70,9 @@ pub(super) struct Dispatcher {
     sent_at: Time,
     /// In the order of their first transactions.
     flights: VecDeque<Flight>,
+    /// How many of them are not back.
     out: usize,
+    /// The latest changes of prices, dates and rules.
     news: VecDeque<(Seq, Transaction)>,
     /// A running mean of how much later than their work alone chunks come back.
     lateness: Duration,
@@ -222,22 +227,17 @@ impl Dispatcher {
         self.news.push_back((seq, transaction.clone()));
     }
 
-    fn place(&self, name: (Seq, u32)) -> Result<usize, usize> {
-        self.flights.binary_search_by_key(&name, |flight| (flight.cut.first, flight.cut.repair))
+    /// Where the flight of this name is, or belongs.
+    fn place(&self, first: Seq, repair: u32) -> Result<usize, usize> {
+        self.flights.binary_search_by_key(&(first, repair), |flight| (flight.cut.first, flight.cut.repair))
     }
 
-    pub fn on_traces(
-        &mut self,
-        from: NodeId,
-        (first, repair): (Seq, u32),
-        traces: Packed<Trace>,
-        work: (Duration, u32),
-        now: Time,
-    ) {
-        let (busy, repeated) = work;
+    pub fn on_traces(&mut self, from: NodeId, returned: Traces, now: Time) {
+        let Traces { first, repair, traces, busy_us, repeated } = returned;
+        let busy = Duration::from_micros(busy_us.into());
         self.roster.pardon(from);
         self.counts.speculated_again += u64::from(repeated);
-        let Ok(place) = self.place((first, repair)) else { return };
+        let Ok(place) = self.place(first, repair) else { return };
         let flight = &mut self.flights[place];
         let cost = flight.cut.cost;
         if let FlightState::Out { executor, expected, .. } =

@@ -30,7 +30,7 @@ impl Dispatcher {
             && let Some(cut) = self.cut_repair()
         {
             let state = self.send(executor, &cut, pipeline, judge, io);
-            let (Ok(place) | Err(place)) = self.place((cut.first, cut.repair));
+            let (Ok(place) | Err(place)) = self.place(cut.first, cut.repair);
             self.flights.insert(place, Flight { cut, state, hedged: false });
             self.out += 1;
         }
