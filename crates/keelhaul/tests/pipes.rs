@@ -10,7 +10,7 @@ fn a_closed_pipe_is_no_reason_to_panic_or_complain() {
         &["one-core", "--workload", "close", "--accounts", "2000", "--txs", "100"],
         &["replay", VECTOR],
         &["simulate", "--seed", "1"],
-        &["workload", "close", "--accounts", "2000"],
+        &["workload", "close", "--accounts", "2000", "--txs", "100"],
     ];
     for arguments in commands {
         let (_, writer) = std::io::pipe().unwrap();
