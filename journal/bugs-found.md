@@ -91,5 +91,9 @@ None gave a wrong answer. The tests are in `crates/execution/src/resolver/duty.r
   finished loading, took its own pause for the first one's silence, and went on duty 300,000 transactions behind. The first gave
   way, and nothing was answered for 4 s while the laggard executed them all again. Now a resolver does not count the time that it
   was away, nobody gives way to one that is far behind, and that one copies from the archives.
+- **Half an entry.** One request of 8,000 groups, each with 16 calls to a rule of 10,000,000 instructions, made the resolvers trade
+  places. The one that stood down could not use the other's block for an entry that it had begun, and ran the rest of its rules alone.
+  Then it took over again, still far from done. It now applies the part of the block that it lacks, and one that
+  only repeats the other's work is relieved.
 - **Two cuts, each one way.** If the spare could not reach the resolver on duty, it went on asking it for blocks, and never an
   archive. If the gateways could hear only the spare, nothing was answered. Found by reading. The spare now turns to an archive.

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{NodeId, Time, log::LogIndex, speculate::Beat};
 
 /// How many entries behind another a resolver may be and still count as level: some 100 ms of a busy log.
@@ -26,6 +27,13 @@ pub(super) struct Lead {
     heard: Time,
     /// When it last had nothing to do, or got something done.
     moved: Time,
+}
+
+/// How far this resolver has come.
+pub(super) struct Own {
+    pub taken: LogIndex,
+    pub finished: LogIndex,
+    pub executed: Seq,
 }
 
 pub(super) struct Duty {
@@ -63,11 +71,10 @@ impl Duty {
         PATIENCE * 2u32.pow(self.doublings) + PATIENCE / 8 * self.id.index.into()
     }
 
-    /// Takes in a beat, given the last entries that were finished and taken in here.
-    pub fn hear(&mut self, node: NodeId, beat: Beat, (finished, taken): (LogIndex, LogIndex), now: Time) {
+    pub fn hear(&mut self, node: NodeId, beat: Beat, own: Own, now: Time) {
         let is_outranked =
             beat.term < self.term || (beat.term == self.term && self.on_duty && self.id < node);
-        if is_outranked || beat.finished.0 + LAG_MAX < finished.0 {
+        if is_outranked || beat.finished.0 + LAG_MAX < own.finished.0 {
             return;
         }
         if beat.term > self.term {
@@ -75,9 +82,11 @@ impl Duty {
         }
         self.on_duty = false;
         let stuck = self.lead.filter(|last| {
-            taken > beat.finished
+            own.taken > beat.finished
                 && (last.beat.finished, last.beat.executed) == (beat.finished, beat.executed)
         });
+        // To repeat what was done here is no progress either, and one entry may take minutes.
+        let stuck = stuck.or(self.lead.filter(|_| beat.executed < own.executed));
         self.lead = Some(Lead { node, beat, heard: now, moved: stuck.map_or(now, |last| last.moved) });
     }
 
@@ -117,7 +126,6 @@ impl Duty {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_clearing::Seq;
     use keelhaul_protocol::Role;
 
     use super::*;
@@ -131,8 +139,9 @@ mod tests {
     /// The other is heard to have finished an entry, while entry 1,000 is the last here.
     fn hear(duty: &mut Duty, finished: u64, now: Time) {
         let (finished, shelved_after) = (LogIndex(finished), LogIndex(0));
-        let beat = Beat { term: 9, finished, executed: Seq(0), shelved_after, executors: 0 };
-        duty.hear(OTHER, beat, (LogIndex(1_000), LogIndex(1_000)), now);
+        let beat = Beat { term: 9, finished, executed: Seq(finished.0), shelved_after, executors: 0 };
+        let own = Own { taken: LogIndex(1_000), finished: LogIndex(1_000), executed: Seq(1_000) };
+        duty.hear(OTHER, beat, own, now);
     }
 
     #[test]
@@ -143,6 +152,17 @@ mod tests {
         assert!(duty.term().is_some());
         hear(&mut duty, 990, now);
         assert!(duty.term().is_none());
+    }
+
+    #[test]
+    fn one_that_stays_a_little_behind_is_relieved() {
+        let mut duty = duty();
+        for step in 1..20 {
+            let now = Time::from_millis(1_000 + 15 * step);
+            hear(&mut duty, 900 + step, now);
+            duty.review(0, now);
+        }
+        assert!(duty.term().is_some());
     }
 
     #[test]

@@ -38,7 +38,7 @@ use serde::{Deserialize, Serialize};
 use self::{
     desk::{Desk, Reading},
     dispatch::Dispatcher,
-    duty::Duty,
+    duty::{Duty, Own},
     intake::{Copier, Follower},
     judge::Judge,
     pipeline::Pipeline,
@@ -208,7 +208,8 @@ impl Resolver {
                 io.send(from, SpeculateMessage::Fetched { id, cells }.into());
             }
             SpeculateMessage::Beat(beat) => {
-                self.duty.hear(from, beat, (self.pipeline.finished(), self.pipeline.taken()), now)
+                let (taken, finished) = (self.pipeline.taken(), self.pipeline.finished());
+                self.duty.hear(from, beat, Own { taken, finished, executed: self.pipeline.executed() }, now);
             }
             _ => {}
         }

@@ -1,7 +1,7 @@
 //! The committed entries that have no block yet, and the exact state at their front.
 //!
 //! An entry is finished in one of two ways: by executing it, or by applying the block that another resolver
-//! made of it. Both give the same state, so a resolver can change from one to the other between any two.
+//! made of it. Both give the same state, so a resolver can change from one to the other at any time.
 
 use std::collections::VecDeque;
 
@@ -39,7 +39,6 @@ pub(super) struct Pipeline {
     /// What has come of the front entry so far, if it is begun.
     outcomes: Packer<Outcome>,
     writes: Packer<Write>,
-    begun: bool,
 }
 
 impl Pipeline {
@@ -55,7 +54,6 @@ impl Pipeline {
             unpacked: position.index,
             outcomes: Packer::default(),
             writes: Packer::default(),
-            begun: false,
         }
     }
 
@@ -117,11 +115,6 @@ impl Pipeline {
         &self.transactions[(seq.0 - self.executed.0 - 1) as usize]
     }
 
-    /// The last transaction of an entry that is half executed, and so cannot be finished from a block.
-    pub fn begun_through(&self) -> Option<Seq> {
-        self.entries.front().filter(|_| self.begun).map(|entry| entry.last)
-    }
-
     /// Executes up to `limit` transactions of the front entry, none after `through`, stopping early after a
     /// rule has run. False if there was none to execute.
     pub fn execute(&mut self, through: Seq, limit: u64, judge: &mut Judge) -> bool {
@@ -130,7 +123,6 @@ impl Pipeline {
         if through <= self.executed {
             return false;
         }
-        self.begun = true;
         self.transaction(through);
         let rules_run = judge.rules_run();
         while self.executed < through && judge.rules_run() == rules_run {
@@ -151,15 +143,19 @@ impl Pipeline {
         let (outcomes, writes) = if front.last == self.executed {
             (self.outcomes.take(), self.writes.take())
         } else {
-            let (outcomes, writes) = front.made.take_if(|_| !self.begun)?;
-            assert_eq!(self.executed.0 + outcomes.len() as u64, front.last.0, "a block fits its entry");
-            self.state.apply_all(writes.iter());
-            self.transactions.drain(..outcomes.len().min(self.transactions.len()));
+            let (outcomes, writes) = front.made.take()?;
+            // Whatever was executed here already is the beginning of the block.
+            let left = outcomes.len() - self.outcomes.take().len();
+            assert_eq!(self.executed.0 + left as u64, front.last.0, "a block fits its entry");
+            let mut unapplied = writes.iter();
+            unapplied.by_ref().take(self.writes.take().len()).for_each(drop);
+            self.state.apply_all(unapplied);
+            self.transactions.drain(..left.min(self.transactions.len()));
             self.executed = front.last;
             (outcomes, writes)
         };
         let Entry { index, command, admitted, last, .. } = self.entries.pop_front()?;
-        (self.finished, self.unpacked, self.begun) = (index, self.unpacked.max(index), false);
+        (self.finished, self.unpacked) = (index, self.unpacked.max(index));
         let answer = match (&command, admitted) {
             (Command::Bundle(bundle), Admitted::Bundle(dispositions)) => {
                 let (channel, number, outcomes) = (bundle.channel, bundle.number, outcomes.clone());

@@ -95,10 +95,8 @@ impl Resolver {
                     self.desk.file(answer, self.is_current());
                 }
             } else {
-                let through = match self.duty.term() {
-                    Some(_) => self.dispatcher.release(self.pipeline.executed(), &mut self.judge),
-                    None => self.pipeline.begun_through().unwrap_or_default(),
-                };
+                let Some(_) = self.duty.term() else { break };
+                let through = self.dispatcher.release(self.pipeline.executed(), &mut self.judge);
                 if !self.pipeline.execute(through, STEP_TRANSACTIONS, &mut self.judge) {
                     break;
                 }

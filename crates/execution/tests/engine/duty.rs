@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Transaction};
 use keelhaul_protocol::{NodeId, Role};
 use keelhaul_workload::Params;
 
@@ -62,4 +63,29 @@ fn one_that_is_far_behind_copies_from_the_archives_what_it_could_execute() {
     rig.send(workload.traffic().take(5), 5);
     rig.check();
     assert!(executed(&rig) - before < 3000);
+}
+
+#[test]
+fn one_that_stands_down_in_the_middle_of_an_entry_takes_the_rest_from_the_others_block() {
+    let (mut rig, workload) = venue(Params::named("close", 2000, 2), 2);
+    let (on_duty, other) = resolvers(&mut rig);
+    let metric = |rig: &Rig, name| rig.world.report(on_duty).unwrap().metric(name);
+    let before = metric(&rig, "transactions_total");
+    // A credit is the one write that must not be applied twice.
+    let (idle, asset) = (AccountId(5000), AssetId(1));
+    let open = Operation::OpenAccounts { first: idle, count: 1, broker: BrokerId(1), class: 0 };
+    let credit = Operation::Issue { asset, first: idle, count: 1, amount: Amount(7) };
+    let by_venue = |operation| Transaction { by: BrokerId::VENUE, operation };
+    rig.send([open, credit].map(by_venue).into_iter().chain(workload.traffic().take(3998)), 4000);
+    rig.wait_for("a beginning", |rig| metric(rig, "transactions_total") > before + 100);
+    rig.world.set_paused(on_duty, true);
+    rig.wait_for_answers();
+    rig.world.set_paused(on_duty, false);
+    rig.check();
+    assert!(metric(&rig, "transactions_total") < before + 4000);
+    // Back on duty, it shows that its state is right.
+    rig.world.kill(other);
+    let sweep = Movement::Sweep { from: idle, to: AccountId(4), asset, keep: Amount(0) };
+    rig.send([by_venue(Operation::Move(sweep))], 1);
+    rig.check();
 }
