@@ -132,22 +132,14 @@ func (c *checker) checkFreshness() {
 		}
 	}
 	for _, page := range c.Pages {
-		if page.Code == "ok" {
-			c.holdIfCalm("log", page.Call, page.Next > page.From, page.From-1)
+		if page.Code == "ok" { // every page was asked for from an acknowledged transaction
+			c.hold("4 the log never ends before what was acknowledged", page.Next > page.From, "it ends before %d %s", page.From, page.describe())
 		}
 	}
 	for _, status := range c.Statuses {
-		if status.Code == "ok" {
-			c.holdIfCalm("status", status.Call, status.Executed >= c.acknowledgedBefore(status.Start), status.Executed)
+		// docs/api.md lets the status be old while no majority is in reach.
+		if before := c.acknowledgedBefore(status.Start); status.Code == "ok" && !slices.ContainsFunc(c.Troubled, status.overlaps) {
+			c.hold("4 with no fault, the status covers all that was acknowledged", status.Executed >= before, "%d, not %d %s", status.Executed, before, status.describe())
 		}
-	}
-}
-
-// holdIfCalm is for the log and the status, which docs/api.md lets lag while no majority is in reach.
-func (c *checker) holdIfCalm(what string, call Call, fresh bool, reached uint64) {
-	if !slices.ContainsFunc(c.Troubled, call.overlaps) {
-		c.hold("4 with no fault, the log and the status cover all that was acknowledged", fresh, "the %s ends at %d %s", what, reached, call.describe())
-	} else if !fresh {
-		c.counts["the "+what+" lagged during a fault"]++
 	}
 }

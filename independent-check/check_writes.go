@@ -128,6 +128,9 @@ func (c *checker) checkAnswers() {
 		if expected == "traffic" || expected == "set-up" {
 			expected = "ok"
 		}
+		if place := c.place[attempt.Chunks[len(attempt.Chunks)-1]]; place > 0 && place <= c.acknowledgedBefore(attempt.Start) {
+			c.hold("5 a backlog does not refuse a repeat", attempt.Code != "settlement_backlog", "at %d %s", place, attempt.describe())
+		}
 		c.checkAnswer("a submission", &attempt.Call, expected)
 	}
 	for _, q := range c.Queries {
@@ -173,7 +176,8 @@ func (c *checker) checkLostMajorities() {
 				c.hold("5 without a majority, new requests are refused outright", attempt.HTTP == 503 || attempt.HTTP == 429, "chunk %d %s", id, attempt.describe())
 			}
 			if place := c.place[id]; place > 0 && place <= c.acknowledgedBefore(fault.Start) && within(attempt.Call, 0) {
-				c.hold("5 without a majority, a repeat gets its results", attempt.Code == "ok" || c.Pruning && attempt.Code == "already_applied", "chunk %d at %d %s", id, place, attempt.describe())
+				excused := attempt.Code == "overloaded" || c.Pruning && attempt.Code == "already_applied" // as docs/api.md says
+				c.hold("5 without a majority, a repeat gets its results", attempt.Code == "ok" || excused, "chunk %d at %d %s", id, place, attempt.describe())
 			}
 		}
 		for _, q := range c.Queries {

@@ -69,21 +69,34 @@ func (r *run) readPosition(broker uint32, stream string, expected uint64) {
 	keep(r, &r.record.Positions, Position{call, answer.Next, expected})
 }
 
+type loggedEntry struct {
+	Result
+	Tx json.RawMessage
+}
+
+func (e loggedEntry) digest() Entry {
+	return Entry{Result{e.Seq, e.Amount, intern(e.Status)}, model.Fingerprint(e.Tx)}
+}
+
 func (r *run) readPage(broker uint32, from, limit uint64) Page {
 	var answer struct {
 		Next    uint64 `json:",string"`
-		Entries []struct {
-			Result
-			Tx json.RawMessage
-		}
+		Entries []loggedEntry
 	}
 	call := r.ask(r.anyGateway(), broker, fmt.Sprintf("/v1/log?from=%d&limit=%d", from, limit), nil, &answer)
 	page := Page{call, broker, from, answer.Next, nil}
 	for _, entry := range answer.Entries {
-		entry.Status = intern(entry.Status)
-		page.Entries = append(page.Entries, Entry{entry.Result, model.Fingerprint(entry.Tx)})
+		page.Entries = append(page.Entries, entry.digest())
 	}
 	return page
+}
+
+// lookUp reads one acknowledged transaction, and records it as a page of one entry.
+func (r *run) lookUp() {
+	var answer struct{ Entry loggedEntry }
+	seq := r.acknowledged.Load()
+	call := r.ask(r.anyGateway(), 0, fmt.Sprint("/v1/transactions/", seq), nil, &answer)
+	keep(r, &r.record.Pages, Page{call, 0, seq, seq + 1, []Entry{answer.Entry.digest()}})
 }
 
 // These show which parts of the system a run has reached.
@@ -146,6 +159,7 @@ func (r *run) startReaders(calls *sync.WaitGroup) {
 	every(100*time.Millisecond, func() { r.query(0, 1+rand.Uint64N(r.acknowledged.Load()+2000)) })
 	every(200*time.Millisecond, func() { r.readStatus() })
 	every(200*time.Millisecond, r.readProof)
+	every(200*time.Millisecond, r.lookUp)
 	every(60*time.Millisecond, func() {
 		newest := r.acknowledged.Load()
 		from := [...]uint64{newest, 1 + rand.Uint64N(newest)}[rand.IntN(2)]
