@@ -34,6 +34,20 @@ that work takes. [`keelhaul chaos`](../docs/chaos.md) has to cover those, for an
   with the wall clock of every process jumping every 1.3 s to between 8 years back and 20 ahead, kept all promises.
 - **Full disks.** Three sequencers and three archives shared a tmpfs of 3 MB. All six stopped with "No space left on device",
   and submits got `unavailable`. With the tmpfs enlarged and the six started again, `chaos --no-faults` found all promises kept.
+- **Coming back.** Under `chaos --no-faults --rate 40000 --accounts 3000000`, with six executors, nodes were killed and started again,
+  and the gateways' metrics read twice a second. This is the time from the start until transactions were confirmed again, in
+  release builds.
+
+  | killed | for | runs | seconds |
+  |---|---|---|---|
+  | every node | 0.5 s | 2 | 1.1 and 2.1 |
+  | both resolvers | 0.5 s, 12 s | 4 | 1.5 to 2.0 |
+  | two sequencers of three | 10 s | 1 | 0.5 |
+  | every archive | 0.5 s | 1 | no gap |
+  | an executor, which has no disk | 0.3 s | 1 | no gap; it had work again after 1.0 |
+
+  One earlier run with both resolvers killed took 9 s, and showed [a bug](bugs-found.md#in-the-resolvers-duty). `chaos --seed 310`
+  once took 11 s longer than its outage of 12 s. Four more runs of it took 0.5 to 1.3 s longer, so that cause is not known for certain.
 - **Pruning.** `bench --workload plain --accounts 100000 --rate 50000` ran for ten minutes, with `--slot-ms 600` and the archives'
   three `history_` limits at 0. One node of each role below was killed and started every minute. Only the ledger, which is the
   history, grew on disk.
