@@ -15,6 +15,13 @@ None of these lost or changed an entry.
   followers' figures that were one older, and resigned. Found by `commit_latency` on real disks. Followers now
   report their slowest.
 
+## In the tests themselves
+
+- **Faults that hit nothing.** Once the log's files were grown with up to 256 KiB of zeros, every test still passed, and several no
+  longer tested much. Chaos tore at most 4 KiB off the end of a file, the simulation drew its flipped bits from the whole length, and
+  `damage_in_the_last_file_of_every_replica_at_once_loses_nothing` waited for a length that the zeros gave it at once. Found by
+  reading. They now aim at what lies before the zeros, and `crates/consensus/src/log/tests.rs` tears writes inside them.
+
 ## In the gateway
 
 None of these gave a wrong answer.

@@ -62,4 +62,5 @@ Each poster held 86 MB when we looked, halfway.
   transactions, so early in the real run the status promised 4,710 s for a backlog that took under 500. The rate now comes from
   the poster's own complete batches.
 - The storm test first had 8 seeds of 80,000 incompressible transactions. It passed, but took two minutes of processor time, nearly
-  all in the codec. It now has 2 seeds of 36,000, and `SETTLEMENT_SEEDS` gives more. 60 seeds passed.
+  all in the codec. It now has 2 seeds of 36,000, and `SETTLEMENT_SEEDS` gives more. 60 seeds passed. The first size is a soak,
+  which passed in 80 s on a busy machine: `SETTLEMENT_SEEDS=8 SETTLEMENT_TRANSACTIONS=80000 cargo test -p keelhaul-audit two_posters`.

@@ -47,7 +47,7 @@ impl Date {
     pub const MAX: Self = Self(84_005);
 
     /// That day, if it exists and lies from 1970 to 2199.
-    pub fn from_calendar(year: u32, month: u32, day: u32) -> Option<Self> {
+    fn from_calendar(year: u32, month: u32, day: u32) -> Option<Self> {
         if !(1970..=2199).contains(&year) || !(1..=12).contains(&month) {
             return None;
         }

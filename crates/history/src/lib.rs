@@ -91,7 +91,7 @@ fn conclude(
 }
 
 /// The part of [`check`] that needs no ledger: promises 1, 2, 4 and 5.
-pub fn check_answers(record: &Record, log: &Log) -> Result<(), Violation> {
+fn check_answers(record: &Record, log: &Log) -> Result<(), Violation> {
     check_with_roots(record, log, &[])
 }
 

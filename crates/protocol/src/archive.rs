@@ -1,7 +1,7 @@
 //! The conversations with archives: blocks in; state, history and batches out.
 //!
-//! Everything is pulled. A request that cannot be answered yet is held for up to a second, and the asker
-//! turns to another node when it hears nothing.
+//! All but a shard's roots is pulled. A request that cannot be answered yet is held for up to a second, and
+//! the asker turns to another node when it hears nothing.
 
 use bytes::Bytes;
 use keelhaul_clearing::{AccountId, AssetId, Outcome, Packed, Seq, Transaction, Write};

@@ -154,7 +154,7 @@ impl State {
     }
 
     /// Writes that rebuild one partition from genesis.
-    pub fn partition_writes(&self, partition: u16) -> impl Iterator<Item = Write> {
+    fn partition_writes(&self, partition: u16) -> impl Iterator<Item = Write> {
         self.partition_writes_from(partition, AccountId(0))
     }
 

@@ -98,7 +98,7 @@ impl Judge {
         self.filed.get(&seq).map_or(&[], Vec::as_slice)
     }
 
-    /// Forgets the traces and costs of an earlier turn of duty.
+    /// Forgets the traces and the forecast of an earlier turn of duty.
     pub fn forget(&mut self) {
         self.traces.clear();
         self.filed.clear();

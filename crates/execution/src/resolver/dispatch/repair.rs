@@ -22,7 +22,8 @@ impl Dispatcher {
         }
     }
 
-    /// Has the scout, if there is one, catch up with the cutting, and sends its repairs. False if it is not there yet.
+    /// Has the scout, if there is one, catch up with the cutting, and sends its repairs.
+    /// False if it is not there yet.
     pub(super) fn scout(&mut self, pipeline: &Pipeline, judge: &Judge, io: &mut dyn Io) -> bool {
         let Some(scout) = &mut self.scout else { return true };
         let there = scout.advance(self.cursor, self.sent, pipeline, judge);
