@@ -153,12 +153,7 @@ impl State {
         [Write::Date(self.catalog.date())].into_iter().chain(rules).chain(assets)
     }
 
-    /// Writes that rebuild one partition from genesis.
-    fn partition_writes(&self, partition: u16) -> impl Iterator<Item = Write> {
-        self.partition_writes_from(partition, AccountId(0))
-    }
-
-    /// The same for its accounts from `first` on. Each account's writes begin with its record.
+    /// Writes that rebuild a partition's accounts from `first` on. Each account's writes begin with its record.
     pub fn partition_writes_from(&self, partition: u16, first: AccountId) -> impl Iterator<Item = Write> {
         self.accounts.open(partition..partition + 1, first).flat_map(|(account, slot)| {
             let record = slot.record.map(|record| Write::Accounts { first: account, count: 1, record });
@@ -173,8 +168,9 @@ impl State {
 
     /// Writes that rebuild all of it from genesis. Equal states give equal writes.
     pub fn writes(&self) -> impl Iterator<Item = Write> {
-        self.catalog_writes()
-            .chain(self.shard.partitions().flat_map(|partition| self.partition_writes(partition)))
+        self.catalog_writes().chain(
+            self.shard.partitions().flat_map(|partition| self.partition_writes_from(partition, AccountId(0))),
+        )
     }
 
     #[inline]
