@@ -74,7 +74,8 @@ against 1.46 to 1.55, as a run of 10 s holds all the early, frequent trials. `he
   re-runs and 2,500 repaired transactions in 584,000. A rule that often denies, or charges much, will need more repairs.
   That is not measured.
 - **We meant to stop speculating where it is hopeless.** But executors run each rule once, at the resolver's pace, so all 64
-  together waste one core. Stopping would save that, and stall the cluster when the storm ends. It was not built.
+  together waste one core. Stopping would save that, and stall the cluster when the storm ends. It was not built then. It turned out that the useless traces
+  also cost the resolver a fifth of its time, so it now [sends out only a sample](where-the-time-went.md#7-futile-speculation).
 - **`storm` stays serial.** The market maker's cash depends on each charge that it pays, to the unit.
 - Scouting that works leaves no sign that it is needed, so it lapses after 5 s and is started again by the next conflicts.
   Each time, the chunks then in flight need a repair.
