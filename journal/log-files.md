@@ -11,6 +11,8 @@ reads the listing and the last file. A 400 MB log opened in 20 to 29 ms on a bus
 and at most one message of them goes to followers in a turn. A replica that is recovering copies from a
 follower where it can.
 
+A file grows by a stretch of zeros at a time, as that makes its fsync [several times cheaper](where-the-time-went.md#2-the-logs-fsync).
+
 **Damage.** The usual rule, that the log ends at the first bad checksum, loses committed entries as soon as
 each replica has one flipped bit in its last file. `damage_in_the_last_file_of_every_replica_at_once_loses_nothing`
 fails under that rule. Instead, as in protocol-aware recovery (Alagappan and others, 2018):
