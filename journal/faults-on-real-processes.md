@@ -41,6 +41,7 @@ that work takes. [`keelhaul chaos`](../docs/chaos.md) has to cover those, for an
   | killed | for | runs | seconds |
   |---|---|---|---|
   | every node | 0.5 s | 2 | 1.1 and 2.1 |
+  | every node (a development build) | 12 s | 4 | 1.2 to 2.7; what clients had held was cleared after 2.0 to 4.8 |
   | both resolvers | 0.5 s, 12 s | 4 | 1.5 to 2.0 |
   | two sequencers of three | 10 s | 1 | 0.5 |
   | every archive | 0.5 s | 1 | no gap |
