@@ -42,7 +42,9 @@ majority may now say where the log ends: `without_a_majority_writes_are_refused_
 
 The same check found another. A repeat that was proposed in the instant that the majority was lost ended in `outcome_unknown`,
 though the archives had its results. A gateway now looks for repeats among the requests that it gives up:
-`a_repeat_that_was_sent_just_as_the_majority_was_lost_gets_its_results`.
+`a_repeat_that_was_sent_just_as_the_majority_was_lost_gets_its_results`. That fix brought a wrong answer of its own, which 2 of
+10,000 seeds found: a request that had itself been applied, and then pruned, was told `already_applied`. It now stays in doubt:
+`a_request_that_was_given_up_is_not_refused_for_the_numbers_that_it_used_itself`.
 
 ## In the archive
 

@@ -131,7 +131,7 @@ impl<Ticket> Gateway<Ticket> {
             }
             Call::Ping => return self.reply(ticket, Reply::Connected(self.is_connected(now))),
         };
-        self.admit(Job { ticket, task, arrived_at: now }, io);
+        self.admit(Job { ticket, task, arrived_at: now, is_in_doubt: false }, io);
     }
 
     /// The calls that have ended since this was last asked.

@@ -33,6 +33,8 @@ pub(crate) struct Job<Ticket> {
     pub ticket: Ticket,
     pub task: Task,
     pub arrived_at: Time,
+    /// It was in a bundle that was given up, and so may itself be what used its numbers.
+    pub is_in_doubt: bool,
 }
 
 pub(crate) enum Task {
@@ -277,7 +279,7 @@ impl<Ticket> Line<Ticket> {
     /// Leaves the channel, and gives back all its jobs. Their bundles may still be committed.
     pub fn abandon(&mut self) -> Vec<Job<Ticket>> {
         (self.channel, self.next_number, self.first_uncommitted) = (None, 0, 0);
-        self.sent.drain(..).flat_map(|sent| sent.jobs).collect()
+        self.sent.drain(..).flat_map(|sent| sent.jobs).map(|job| Job { is_in_doubt: true, ..job }).collect()
     }
 
     pub fn metrics(&self) -> [(&'static str, u64); 2] {

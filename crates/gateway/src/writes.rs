@@ -161,7 +161,7 @@ impl<Ticket> Gateway<Ticket> {
                 return self.reply(job.ticket, Reply::Results(recalled));
             }
             Disposition::KeySet => return self.reply(job.ticket, Reply::Reached(reached)),
-            Disposition::Repeat { next } => return self.recall(job, next, repeats_too_much(), io),
+            Disposition::Repeat { next } => return self.recall(job, next, io),
             Disposition::OutOfOrder { next } => {
                 Code::OutOfOrder.because(format_args!("the stream expects number {next}")).with_next(next)
             }
@@ -175,26 +175,28 @@ impl<Ticket> Gateway<Ticket> {
     pub(crate) fn resume_refusal(&mut self, job: Job<Ticket>, failure: Failure, next: u64, io: &mut dyn Io) {
         match &job.task {
             Task::Submit { submission: Submission { stream: Some((_, first)), .. }, .. } if *first < next => {
-                // What was sent may not be refused, even for want of room.
-                let was_sent = failure.code == Code::OutcomeUnknown;
-                self.recall(job, next, if was_sent { failure } else { repeats_too_much() }, io);
+                self.recall(job, next, io);
             }
             _ => self.fail(job.ticket, failure),
         }
     }
 
-    fn recall(&mut self, job: Job<Ticket>, next: u64, if_full: Failure, io: &mut dyn Io) {
+    fn recall(&mut self, job: Job<Ticket>, next: u64, io: &mut dyn Io) {
         let submission @ Submission { stream: Some((stream, first)), transactions, .. } = repeated(&job)
         else {
             panic!("only a submission on a stream can be a repeat");
         };
         if !self.recalls.begin(submission) {
-            return self.fail(job.ticket, if_full);
+            return self.refuse_repeat(job, Code::Overloaded.because("this broker repeats too much at once"));
         }
         let count = (next - first).min(transactions.len() as u64) as u32;
         let question = Question::Lookup(Lookup::Recall { stream: stream.clone(), first: *first, count });
         let deadline = job.arrived_at + PATIENCE;
         self.ask(question, Purpose::Recall(job, next), deadline, io);
+    }
+
+    fn refuse_repeat(&mut self, job: Job<Ticket>, failure: Failure) {
+        self.fail(job.ticket, if job.is_in_doubt { outcome_unknown() } else { failure });
     }
 
     /// Ends a repeat that no archive has spoken of in time.
@@ -212,7 +214,7 @@ impl<Ticket> Gateway<Ticket> {
         let Looked::Recall(runs) = looked else {
             let failure =
                 Code::AlreadyApplied.because("these numbers are used, and their results are no longer kept");
-            return self.fail(job.ticket, failure.with_next(next));
+            return self.refuse_repeat(job, failure.with_next(next));
         };
         if !runs.iter().all(|run| strip(submission, run)) {
             let failure = Code::StreamConflict.because("these numbers were used for other transactions");
@@ -254,10 +256,6 @@ fn numbered(first: Seq, outcomes: impl Iterator<Item = Outcome>) -> impl Iterato
 
 fn halted() -> Failure {
     Code::Halted.because("a challenge was upheld, and the venue takes no more transactions")
-}
-
-fn repeats_too_much() -> Failure {
-    Code::Overloaded.because("this broker repeats too much at once")
 }
 
 fn outcome_unknown() -> Failure {

@@ -1,7 +1,10 @@
 //! What a request on a stream is told, case by case.
 
 use keelhaul_gateway::{Call, Gateway, Reply, Settings, key_hash};
-use keelhaul_protocol::{NodeId, Role, api::Code, log::Command, settle::BatchNumber};
+use keelhaul_protocol::{
+    Message, NodeId, Role, api::Code, log::Command, resolve::ResolveMessage, settle::BatchNumber,
+};
+use keelhaul_simulator::Fate;
 
 use crate::{Scene, gateway, ms, submission};
 
@@ -91,6 +94,22 @@ fn a_repeat_that_was_sent_just_as_the_majority_was_lost_gets_its_results() {
     submit(scene, 0, 1, &[10]).unwrap();
     scene.model.borrow_mut().leader = None;
     assert_eq!(submit(scene, 0, 1, &[10]), Ok(vec![1]));
+}
+
+#[test]
+fn a_request_that_was_given_up_is_not_refused_for_the_numbers_that_it_used_itself() {
+    let scene = &mut scene();
+    scene.model.borrow_mut().forgetful = vec![0, 1, 2];
+    scene.world.set_filter(|_, _, message| match message {
+        Message::Resolve(ResolveMessage::Answers(_)) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    scene.call(0, 1, submission(7, Some(1), [10]));
+    scene.world.run_for(ms(20));
+    scene.model.borrow_mut().leader = None;
+    let (_, reply) = (0..5_000).find_map(|_| scene.step().pop()).unwrap();
+    assert_eq!(scene.model.borrow().marks, [10]);
+    assert_eq!(reply.unwrap_err().code, Code::OutcomeUnknown);
 }
 
 #[test]
