@@ -25,6 +25,8 @@ type checker struct {
 	order   []int    // the chunks, in the log's order
 	acks    []ack    // by time; seq is the highest so far
 	headers []header
+
+	batchTransactions, batchResults []byte // encoded, since the last header that the replay passed
 }
 
 type ack struct {

@@ -5,6 +5,8 @@ package main
 import (
 	"slices"
 
+	"github.com/zeebo/blake3"
+
 	"keelhaul/independent-check/model"
 )
 
@@ -25,6 +27,9 @@ func (c *checker) stops() map[uint64][]func(*model.State) {
 		at(h.last, func(state *model.State) {
 			root := state.Root()
 			c.hold("3 every root on the ledger is the model's", root == h.root, "batch %d has %x, not %x", h.number, h.root, root)
+			same := blake3.Sum256(c.batchTransactions) == h.transactions && blake3.Sum256(c.batchResults) == h.result
+			c.hold("3 every header has the hashes of what was sent, and of the model's results", same, "batch %d", h.number)
+			c.batchTransactions, c.batchResults = c.batchTransactions[:0], c.batchResults[:0]
 		})
 	}
 	for _, p := range c.Proofs {
@@ -59,6 +64,7 @@ func (c *checker) replay() {
 			seq++
 			text = t.AppendJSON(text[:0], true)
 			status, amount := state.Apply(&t)
+			c.batchTransactions, c.batchResults = t.AppendCanonical(c.batchTransactions), model.AppendResult(c.batchResults, status, amount)
 			c.counts["result: "+status]++
 			audience = append(audience, 1<<t.By|audienceOf(&t, state))
 			c.hold("1 the log has each transaction as it was sent", entry.Seq == seq && entry.Fingerprint == model.Fingerprint(text), "%d should be %s", seq, text)

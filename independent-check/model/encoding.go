@@ -1,0 +1,97 @@
+package model
+
+// The canonical encodings of docs/encodings.md, over which a header's two hashes are taken.
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+)
+
+var (
+	movements  = []string{"transfer", "sweep", "trade", "subscribe", "redeem"}
+	operations = []string{"", "atomic", "set_authority", "open_accounts", "list_asset", "issue", "retire",
+		"set_price", "set_date", "set_frozen", "install_rule", "set_rule"}
+	statuses = []string{"ok", "not_permitted", "already_exists", "unknown_asset", "unknown_account", "unknown_rule", "wrong_kind", "overflow",
+		"insufficient_funds", "date_in_past", "frozen", "matured", "off_market", "too_small", "rule_denied", "rule_failed"}
+)
+
+func numbers[T uint32 | uint64 | int64 | int](out []byte, values ...T) []byte {
+	for _, value := range values {
+		out = binary.AppendUvarint(out, uint64(value))
+	}
+	return out
+}
+
+func flag(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// AppendResult encodes a result.
+func AppendResult(out []byte, status string, amount uint64) []byte {
+	return numbers(numbers(out, slices.Index(statuses, status)), amount)
+}
+
+// AppendCanonical encodes a transaction.
+func (t *Tx) AppendCanonical(out []byte) []byte {
+	out = numbers(numbers(out, t.By), max(0, slices.Index(operations, t.Op)))
+	switch t.Op {
+	case "atomic":
+		out = numbers(out, len(t.Txs))
+		for i := range t.Txs {
+			out = t.Txs[i].appendMovement(out)
+		}
+		return out
+	case "set_authority":
+		return append(numbers(out, t.Account, t.Broker), flag(t.Allowed))
+	case "open_accounts":
+		return append(numbers(out, t.First, t.Count, t.Broker), byte(t.Class))
+	case "list_asset":
+		return t.appendKind(append(numbers(out, t.Asset, uint32(len(t.Symbol))), t.Symbol...))
+	case "issue":
+		return numbers(numbers(out, t.Asset, t.First, t.Count), t.Amount)
+	case "retire":
+		return numbers(numbers(out, t.Asset, t.Account), t.Amount)
+	case "set_price":
+		return numbers(numbers(out, t.Asset), t.Price)
+	case "set_date":
+		return numbers(out, t.Date)
+	case "set_frozen":
+		return append(numbers(out, t.Account), flag(t.Frozen))
+	case "install_rule":
+		module, _ := base64.StdEncoding.DecodeString(t.Wasm)
+		return append(numbers(out, t.Rule, uint32(len(module))), module...)
+	case "set_rule":
+		return numbers(numbers(out, t.Asset, t.Rule), t.Param)
+	}
+	return t.appendMovement(out)
+}
+
+func (t *Tx) appendKind(out []byte) []byte {
+	if t.Kind == "cash" {
+		return append(out, 0)
+	}
+	out = numbers(numbers(numbers(out, 1, t.Cash, t.Issuer), t.Price), t.BandBps, t.FeeBps)
+	if t.Kind == "fund" {
+		return append(out, 0)
+	}
+	return numbers(append(numbers(out, 1, t.CouponBps), byte(t.Frequency)), t.Maturity)
+}
+
+func (t *Tx) appendMovement(out []byte) []byte {
+	out = numbers(out, slices.Index(movements, t.Op))
+	switch t.Op {
+	case "transfer":
+		return numbers(numbers(out, t.From, t.To, t.Asset), t.Amount)
+	case "sweep":
+		return numbers(numbers(out, t.From, t.To, t.Asset), t.Keep)
+	case "trade":
+		return numbers(numbers(out, t.Buyer, t.Seller, t.Asset), t.Quantity, t.Price)
+	case "subscribe":
+		return numbers(numbers(out, t.Account, t.Asset), t.CashAmount)
+	}
+	return numbers(numbers(out, t.Account, t.Asset), t.Units)
+}
