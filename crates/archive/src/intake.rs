@@ -42,6 +42,20 @@ impl Intake {
     pub fn note_offer(&mut self, resolver: NodeId, now: Time) {
         self.offer = Some((resolver, now + BLOCKS_PATIENCE));
     }
+
+    /// Whom to ask next, now that `last` has delivered. A resolver that stops offering may have fallen
+    /// behind, and is left even though it still delivers.
+    fn source_after(
+        &mut self,
+        last: NodeId,
+        mut resolvers: impl Iterator<Item = NodeId>,
+        now: Time,
+    ) -> NodeId {
+        match self.offer.take_if(|&mut (_, until)| now >= until) {
+            Some((lapsed, _)) if lapsed == last => resolvers.find(|&other| other != last).unwrap_or(last),
+            _ => self.offer.map_or(last, |(resolver, _)| resolver),
+        }
+    }
 }
 
 impl Archive {
@@ -63,8 +77,8 @@ impl Archive {
         let after = last.index;
         self.intake.blocks_due = io.now() + BLOCKS_PATIENCE;
         if from.role == Role::Resolver {
-            let offer = self.intake.offer.filter(|&(_, until)| io.now() < until);
-            send(io, offer.map_or(from, |(resolver, _)| resolver), ArchiveMessage::WantBlocks { after });
+            let source = self.intake.source_after(from, self.topology.of(Role::Resolver), io.now());
+            send(io, source, ArchiveMessage::WantBlocks { after });
         } else if self.peers.that(|peer| peer.stored.index > after).contains(&from) {
             send(io, from, ArchiveMessage::WantBlocks { after });
         } else {
@@ -128,4 +142,15 @@ impl Archive {
             self.tell(&[Role::Executor], &ArchiveMessage::WantRoots(batch), io);
         }
     }
+}
+
+#[test]
+fn an_archive_follows_an_offer_only_while_it_stands() {
+    let [on_duty, spare] = [0, 1].map(|index| NodeId { role: Role::Resolver, index });
+    let mut intake = Intake::default();
+    intake.note_offer(spare, Time::ZERO);
+    let mut next = |last, now| intake.source_after(last, [on_duty, spare].into_iter(), now);
+    assert_eq!(next(on_duty, Time::ZERO), spare);
+    assert_eq!(next(spare, BLOCKS_PATIENCE), on_duty);
+    assert_eq!(next(on_duty, BLOCKS_PATIENCE), on_duty);
 }
