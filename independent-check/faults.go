@@ -190,6 +190,16 @@ func (s *saboteur) loseMajority() {
 	start(victims...)
 }
 
+// outlastCalls stops all service for about as long as a call may take, so that calls resume at every point of their wait.
+func (s *saboteur) outlastCalls() {
+	resolvers := s.role("resolver")
+	kill(resolvers...)
+	began := s.now()
+	time.Sleep(4 * time.Second)
+	s.note("long-outage", began, resolvers)
+	start(resolvers...)
+}
+
 func (s *saboteur) rewrite() {
 	body := fmt.Appendf(nil, `{"depth":%d,"replace":%t}`, 1+rand.IntN(2), rand.IntN(2) == 0)
 	if call := s.exchange(s.Ledgers[rand.IntN(len(s.Ledgers))]+"/v1/rewrite", s.LedgerToken, body, nil); call.Code == "ok" {
@@ -313,7 +323,7 @@ func (s *saboteur) round(c card) bool {
 	return healed
 }
 
-// play goes through the shuffled deck, again if need be, for a number of rounds.
+// play goes through the shuffled deck, again if need be, for a number of rounds. It ends with one long outage.
 func (s *saboteur) play(rounds int) {
 	time.Sleep(2 * time.Second)
 	for _, p := range s.all {
@@ -327,4 +337,5 @@ func (s *saboteur) play(rounds int) {
 		}
 		time.Sleep(700 * time.Millisecond)
 	}
+	s.round(card{s.outlastCalls, true})
 }

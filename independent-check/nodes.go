@@ -3,7 +3,9 @@ package main
 // The means to hurt a local cluster: signals, files, and the [faults] table of docs/operations.md.
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -85,13 +87,14 @@ func (p *process) oldDisk() {
 	must(os.CopyFS(p.DataDir, os.DirFS(p.DataDir+".old")))
 }
 
-// eachFile opens the node's files that hold something.
+// eachFile opens the node's files that hold something. Zeros at the end do not count, as damage there would be wasted.
 func (p *process) eachFile(damage func(file *os.File, size int64)) {
 	p.damaged = true
 	filepath.WalkDir(p.DataDir, func(path string, _ fs.DirEntry, _ error) error {
 		if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
-			if info, err := file.Stat(); err == nil && info.Size() > 0 {
-				damage(file, info.Size())
+			contents, _ := io.ReadAll(file)
+			if size := len(bytes.TrimRight(contents, "\x00")); size > 0 {
+				damage(file, int64(size))
 			}
 			file.Close()
 		}
