@@ -30,7 +30,10 @@ impl Service {
         let service = self.in_turn(broker, Work::Lookup).await?;
         let limit = request.limit.unwrap_or(LIMIT_DEFAULT).min(PAGE_ENTRIES_MAX) as usize;
         let (mut reply, mut bytes) = (rpc::LogReply { entries: Vec::new(), next: request.from.max(1) }, 0);
-        while reply.next <= end.0 && reply.entries.len() < limit && began.elapsed() < SEARCH_TIME_MAX {
+        // A page that does not move says that the log ends here, so the first run is read however late it is.
+        let start = reply.next;
+        let has_time = |next| next == start || began.elapsed() < SEARCH_TIME_MAX;
+        while reply.next <= end.0 && reply.entries.len() < limit && has_time(reply.next) {
             // Only the venue sees everything, and so knows how far to read. Others' strides double.
             let missing = (limit - reply.entries.len()) as u64;
             let stride = (reply.next - request.from).max(LIMIT_DEFAULT);
