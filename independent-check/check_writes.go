@@ -122,13 +122,20 @@ func (c *checker) checkAnswer(what string, call *Call, expected string) {
 	c.hold("5 a running gateway answers within 5 s", call.HTTP != 0 && call.End-call.Start <= deadline, "%s %s", what, call.describe())
 }
 
+// noResolver says whether every resolver was dead or paused. docs/api.md promises a repeat its results only if one is in reach.
+func (c *checker) noResolver(during Span) bool {
+	return slices.ContainsFunc(c.Faults, func(f Fault) bool {
+		return slices.Contains(f.Nodes, "resolver-0") && slices.Contains(f.Nodes, "resolver-1") && f.overlaps(during)
+	})
+}
+
 func (c *checker) checkAnswers() {
 	for _, attempt := range c.Attempts {
 		expected := c.Chunks[attempt.Chunks[0]].Kind
 		if expected == "traffic" || expected == "set-up" {
 			expected = "ok"
 		}
-		if place := c.place[attempt.Chunks[len(attempt.Chunks)-1]]; place > 0 && place <= c.acknowledgedBefore(attempt.Start) {
+		if place := c.place[attempt.Chunks[len(attempt.Chunks)-1]]; place > 0 && place <= c.acknowledgedBefore(attempt.Start) && !c.noResolver(attempt.Span) {
 			c.hold("5 a backlog does not refuse a repeat", attempt.Code != "settlement_backlog", "at %d %s", place, attempt.describe())
 		}
 		c.checkAnswer("a submission", &attempt.Call, expected)

@@ -190,7 +190,7 @@ func (s *saboteur) loseMajority() {
 	start(victims...)
 }
 
-// outlastCalls stops all service for about as long as a call may take, so that calls resume at every point of their wait.
+// outlastCalls stops all service until calls have given up waiting.
 func (s *saboteur) outlastCalls() {
 	resolvers := s.role("resolver")
 	kill(resolvers...)
@@ -198,6 +198,21 @@ func (s *saboteur) outlastCalls() {
 	time.Sleep(4 * time.Second)
 	s.note("long-outage", began, resolvers)
 	start(resolvers...)
+}
+
+// stallCalls lets calls gather in the gateways, and wakes them when most of their time has gone.
+func (s *saboteur) stallCalls() {
+	for _, role := range []string{"resolver", "sequencer"} {
+		gateways := s.role("gateway")
+		var asleep sync.WaitGroup
+		s.pauseDuring(s.role(role), func() {
+			time.Sleep(400 * time.Millisecond)
+			asleep.Go(func() { s.pauseDuring(gateways, func() { time.Sleep(2500 * time.Millisecond) }) })
+			time.Sleep(50 * time.Millisecond)
+		})
+		asleep.Wait()
+		time.Sleep(time.Second)
+	}
 }
 
 func (s *saboteur) rewrite() {
@@ -323,7 +338,8 @@ func (s *saboteur) round(c card) bool {
 	return healed
 }
 
-// play goes through the shuffled deck, again if need be, for a number of rounds. It ends with one long outage.
+// play goes through the shuffled deck, again if need be, for a number of rounds. It ends with outages that last
+// about as long as calls are willing to wait.
 func (s *saboteur) play(rounds int) {
 	time.Sleep(2 * time.Second)
 	for _, p := range s.all {
@@ -338,4 +354,6 @@ func (s *saboteur) play(rounds int) {
 		time.Sleep(700 * time.Millisecond)
 	}
 	s.round(card{s.outlastCalls, true})
+	time.Sleep(time.Second)
+	s.round(card{s.stallCalls, true})
 }
