@@ -106,3 +106,11 @@ None gave a wrong answer. The tests are in `crates/execution/src/resolver/duty.r
   only repeats the other's work is relieved.
 - **Two cuts, each one way.** If the spare could not reach the resolver on duty, it went on asking it for blocks, and never an
   archive. If the gateways could hear only the spare, nothing was answered. Found by reading. The spare now turns to an archive.
+
+## Found on separate machines, and by the independent check
+
+- **A false end of the log.** A page's time for searching began before the wait for the log's end. After an outage of 2.5 to 3 s none
+  was left, and the page came back empty, which means "the end". The first run of a page is now always read.
+- **An archive that stayed with a slow resolver.** It followed the spare's offer of blocks for as long as anything came, even once the
+  spare had fallen behind and stopped offering. Found by reading.
+- The faults that cost only speed are in [where-the-time-went.md](where-the-time-went.md).

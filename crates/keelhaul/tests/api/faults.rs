@@ -142,3 +142,21 @@ async fn a_gateway_that_cannot_hear_of_revocations_does_not_hand_out_the_state()
     venue.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap();
     until(async || first_page().await.err().filter(|status| status.message().contains("no resolver"))).await;
 }
+
+#[tokio::test]
+async fn a_page_of_the_log_that_had_to_wait_is_not_empty() {
+    let venue = Venue::funded().await;
+    let broker = venue.broker(0, 0);
+    let resolvers = [0, 1].map(|index| NodeId { role: Role::Resolver, index });
+    resolvers.iter().for_each(|&id| venue.cluster.pause(id).unwrap());
+    // The outage is longer than a search may take, and shorter than a gateway's patience.
+    let outage = async {
+        tokio::time::sleep(std::time::Duration::from_millis(2_700)).await;
+        resolvers.iter().for_each(|&id| venue.cluster.resume(id).unwrap());
+    };
+    let (page, ()) = tokio::join!(broker.call_once(Method::GET, "/v1/log?from=1", String::new()), outage);
+    match page {
+        Ok(page) => assert_eq!(page["entries"][0]["seq"], "1"),
+        refused => assert_refused(refused, 503, "unavailable"),
+    }
+}
