@@ -157,6 +157,6 @@ async fn a_page_of_the_log_that_had_to_wait_is_not_empty() {
     let (page, ()) = tokio::join!(broker.call_once(Method::GET, "/v1/log?from=1", String::new()), outage);
     match page {
         Ok(page) => assert_eq!(page["entries"][0]["seq"], "1"),
-        refused => assert_refused(refused, 503, "unavailable"),
+        refused => drop(assert_refused(refused, 503, "unavailable")),
     }
 }
