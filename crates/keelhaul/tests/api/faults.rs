@@ -1,12 +1,14 @@
 //! What clients are told while gateways and sequencers fail.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::Duration};
 
+use futures_util::future::join_all;
 use keelhaul_client::rpc::{StateRequest, keelhaul_client::KeelhaulClient};
 use keelhaul_node::{Cut, Faults};
 use keelhaul_protocol::{NodeId, Role};
 use reqwest::Method;
 use serde_json::json;
+use tokio::time::sleep;
 
 use crate::{PROGRAM, Refused, Venue, assert_refused, transfer, until};
 
@@ -143,20 +145,31 @@ async fn a_gateway_that_cannot_hear_of_revocations_does_not_hand_out_the_state()
     until(async || first_page().await.err().filter(|status| status.message().contains("no resolver"))).await;
 }
 
+/// Calls gather in a gateway, which then sleeps for longer than a search of the log may take. A call that is
+/// refused shows nothing, so this goes on until one is served.
 #[tokio::test]
 async fn a_page_of_the_log_that_had_to_wait_is_not_empty() {
+    const GATHERING: Duration = Duration::from_millis(200);
+    const SLEEP: Duration = Duration::from_millis(2_600);
     let venue = Venue::funded().await;
-    let broker = venue.broker(0, 0);
-    let resolvers = [0, 1].map(|index| NodeId { role: Role::Resolver, index });
-    resolvers.iter().for_each(|&id| venue.cluster.pause(id).unwrap());
-    // The outage is longer than a search may take, and shorter than a gateway's patience.
-    let outage = async {
-        tokio::time::sleep(std::time::Duration::from_millis(2_700)).await;
-        resolvers.iter().for_each(|&id| venue.cluster.resume(id).unwrap());
+    let (broker, gateway) = (venue.broker(0, 0), NodeId { role: Role::Gateway, index: 0 });
+    let sequencers = [0, 1, 2].map(|index| NodeId { role: Role::Sequencer, index });
+    let first_page = || broker.call_once(Method::GET, "/v1/log?from=1", String::new());
+    let stall = async || {
+        sequencers.iter().for_each(|&id| venue.cluster.pause(id).unwrap());
+        sleep(GATHERING).await;
+        venue.cluster.pause(gateway).unwrap();
+        sequencers.iter().for_each(|&id| venue.cluster.resume(id).unwrap());
+        sleep(SLEEP).await;
+        venue.cluster.resume(gateway).unwrap();
     };
-    let (page, ()) = tokio::join!(broker.call_once(Method::GET, "/v1/log?from=1", String::new()), outage);
-    match page {
-        Ok(page) => assert_eq!(page["entries"][0]["seq"], "1"),
-        refused => drop(assert_refused(refused, 503, "unavailable")),
-    }
+    until(async || {
+        until(async || first_page().await.ok()).await;
+        let ((), answers) = tokio::join!(biased; stall(), join_all((0..8).map(|_| first_page())));
+        let (pages, refusals): (Vec<_>, Vec<_>) = answers.into_iter().partition(Result::is_ok);
+        refusals.into_iter().for_each(|refused| drop(assert_refused(refused, 503, "unavailable")));
+        pages.iter().flatten().for_each(|page| assert_eq!(page["entries"][0]["seq"], "1", "{page}"));
+        (!pages.is_empty()).then_some(())
+    })
+    .await;
 }
