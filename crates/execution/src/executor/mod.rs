@@ -115,7 +115,9 @@ impl Executor {
         self.jobs.retain(|job| !job.is_expired(now));
         let Some(held) = self.feed.versions() else { return Time::MAX };
         let runnable = (0..self.jobs.len()).filter(|&place| self.jobs[place].is_runnable());
-        if let Some(next) = runnable.min_by_key(|&place| self.jobs[place].first) {
+        // What the shard already reflects comes from a resolver that was away, and must not hold up the other.
+        let urgency = |job: &Job| (job.first <= held.head().seq, job.first);
+        if let Some(next) = runnable.min_by_key(|&place| urgency(&self.jobs[place])) {
             io.flush();
             if self.jobs[next].run(SPECULATION_SLICE, held, &mut self.shop, io) {
                 self.jobs.remove(next);
