@@ -98,11 +98,10 @@ impl Judge {
         self.filed.get(&seq).map_or(&[], Vec::as_slice)
     }
 
-    /// Forgets the traces and the forecast of an earlier turn of duty.
+    /// Forgets the traces of an earlier turn of duty. The forecast stays: without it, chunks start out tiny.
     pub fn forget(&mut self) {
         self.traces.clear();
         self.filed.clear();
-        self.forecast = Forecast::default();
     }
 
     /// Turns to the next transaction.

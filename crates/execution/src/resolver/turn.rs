@@ -66,7 +66,8 @@ impl Resolver {
             self.duty.review(self.dispatcher.roster.heard(now), now);
         }
         let mut wake = Time::MAX;
-        if self.duty.term().is_some() {
+        // Blocks that are at hand would overtake any chunk, which would then be cut and sent all over again.
+        if self.duty.term().is_some() && self.pipeline.made_through() == self.pipeline.finished() {
             wake = self.dispatcher.poll(&mut self.pipeline, &mut self.judge, io);
             io.flush();
         }
