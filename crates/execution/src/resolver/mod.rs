@@ -5,7 +5,7 @@
 //! that is. Either way, answers leave by the `desk` and blocks by the `shelf`.
 //!
 //! The rest only decides who does which work, and can change no result. The `forecast` says which rules are
-//! dear enough to send away, and the `roster` to whom. The `pressure` says who reads for them. The `tactic`
+//! dear enough to send away, and the `roster` to whom. The `pressure` may say who reads for them. The `tactic`
 //! says when to send the `scout` ahead, and when to speculate on a sample only.
 
 mod desk;
