@@ -114,3 +114,5 @@ None gave a wrong answer. The tests are in `crates/execution/src/resolver/duty.r
 - **An archive that stayed with a slow resolver.** It followed the spare's offer of blocks for as long as anything came, even once the
   spare had fallen behind and stopped offering. Found by reading.
 - The faults that cost only speed are in [where-the-time-went.md](where-the-time-went.md).
+- **A refusal that only one end saw.** A node with the wrong secret could hang up before it had sent its own proof, so the other end
+  logged nothing, and a test that waits for that failed now and then. The proof now goes out first.

@@ -79,3 +79,13 @@ against 1.46 to 1.55, as a run of 10 s holds all the early, frequent trials. `he
 - **`storm` stays serial.** The market maker's cash depends on each charge that it pays, to the unit.
 - Scouting that works leaves no sign that it is needed, so it lapses after 5 s and is started again by the next conflicts.
   Each time, the chunks then in flight need a repair.
+
+## On 64 machines, and the choice
+
+| | one at a time | in parallel |
+|---|---|---|
+| `storm-groups` | 7,687; 8,798; 8,180 confirmed of 20,000 offered | highest rate 176,537; 169,123; 189,958 |
+| `storm` | not run | highest rate 5,400; 5,179; 4,977 |
+
+Parallel is some twenty times as fast where conflicts fall into groups, at 1.002 executions a transaction, and `storm` stays near one
+core. It is the default. The loser is [a setting](../experiments/shards-and-reads/README.md).

@@ -68,6 +68,11 @@ On `storm` the resolver spent a fifth of its time on messages and traces that we
 a second, against 5.8 on the same machine alone. It now sends out only a sample while nearly all traces fail, and takes turns of
 2 ms instead of 0.7. That gave 5.0 billion, and executions a transaction fell from 1.6 to 1.2.
 
+## Two collapses that only the final runs showed
+
+A resolver that came back from a pause sent the executors chunks that were long settled, and they ran those first, as the oldest. That
+caused refusals after 3 of 9 pauses and cuts of the resolver on duty, and after none of 7 once such chunks went last. The other is in [shards-and-reads.md](shards-and-reads.md).
+
 ## What is left
 
 - The archives are 80 to 100% busy at 1,000,000 a second. In a profile 30% of that was the kernel finding fresh pages for its cache.

@@ -166,6 +166,8 @@ impl Links {
             } else if let Err(error) = self.read(token, arrivals) {
                 if error.kind() == ErrorKind::InvalidData {
                     self.note_refusal(token, &error, now);
+                    // Our half of the greeting still goes out, so that the other end can log the reason too.
+                    self.connections.entry(token).and_modify(|connection| _ = connection.flush());
                 }
                 self.close(token, &error);
             }
