@@ -49,7 +49,8 @@ and costs 0.6 to 1% more executions. **We could not show a gain in p99 above the
 ## 5. Cache misses on both resolvers
 
 At 900,000 a second of `plain` the spare was 98% busy, two thirds of it in `State::apply`, and the one on duty 91%. Applying writes in
-handfuls with prefetching, and prefetching the directory too, brought them to 75% and 59% at 1,000,000. Huge pages were our first
+handfuls with prefetching, and prefetching the directory too, brought them to 75% and 59% at 1,000,000. That overstates the gain on duty, as in
+the second run the archives happened to ask the spare (see 6). Huge pages were our first
 guess, and were in use already. A longer delay before the allocator returns memory made no difference that we could see.
 
 We also found `plain` sending 39,000 transactions a second to executors when it followed `heavy` on one cluster. The forecast
