@@ -57,6 +57,36 @@ busy and other rules interpreted meanwhile, but change no result.
 
 **Still costly:** checking types takes as long as the values passed, so `validate` needs 0.2-0.4 s for the worst module found.
 
+## The libraries' limits are not the contract's
+
+For a while we called some valid rules malformed, and only said so in the guide. We then read every limit in `wasmparser` 0.254.
+A module of 64 KiB can reach these:
+
+| the library refuses | the contract | now |
+|---|---|---|
+| a type with over 1,000 parameters or results | allows 1,024 in use, and any number in a type that is never run | we read the types ourselves |
+| exports whose types add up to a million values | has no such limit | it sees only blank types there |
+| an element written as `ref.func` or `ref.null` | allows it, as part of bulk memory | reference types are on outside the code, and we refuse what else they bring |
+
+Its other limits start at 100,000 entries or bytes, or at 50,000 locals, or concern features that are off.
+
+We thought of rewriting wide functions to pass their last values through globals. But that needs the types of the operands, so the
+module would have to be validated first. A patched copy of the library would have to be kept up for ever. Neither was built.
+The library checks code against a trait, so `crates/rules/src/signatures.rs` gives it the real types there, and blank ones elsewhere.
+Wasmtime still refuses a wide type, and such a rule stays with the interpreter, as any does that cannot be compiled.
+
+Lifting the limit would have let three bytes of unreachable code check 30,000 values. So only a type's last 1,025 are kept,
+which changes no verdict.
+
+Reading Wasmtime turned up one more: when the system refuses memory, `memory.grow` gives -1, and one machine's verdict would differ
+from the others'. Now any refusal hands the call to the interpreter. The tests reach that path by passing the maximum, not by running short.
+
+`crates/rules/tests/rules/extremes.rs` tests each of these, and fills modules with each kind of entry, nesting and branch, from 16
+until they pass 64 KiB. That found no further departure. It is also our only guard against a panic in the compiler, which would
+end a release build's process.
+
+**Still lenient:** `wasmparser` takes a few spellings from later versions of WebAssembly, such as a `declare` segment. We take them too.
+
 ## How we know that the two agree
 
 Every test of a limit runs both ways, against costs counted by hand. `wasm-smith` modules must give the same verdict, cost and questions:

@@ -8,7 +8,7 @@
 //! - *Native code* comes from a copy of the module that has been rewritten to count for itself.
 //!
 //! A [`Runner`] interprets a rule until it has proved busy, and has it compiled in the background. A module
-//! that would cost the compiler too much is interpreted for ever.
+//! that would cost the compiler too much, or that it refuses, is interpreted for ever.
 
 mod call;
 mod compiler;
@@ -21,6 +21,7 @@ mod native;
 mod numeric;
 mod program;
 mod runner;
+mod signatures;
 
 pub use call::{Arguments, Failure, Host, Module, Question, Returned, Run, Verdict};
 pub use imports::import_names;

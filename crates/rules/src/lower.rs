@@ -3,12 +3,13 @@
 //! The free instructions leave no step behind, but for two jumps. Every other instruction is one step,
 //! so the list is never longer than the code.
 
-use wasmparser::{BlockType, FrameKind, FuncValidator, FunctionBody, Operator, ValidatorResources};
+use wasmparser::{BlockType, FrameKind, FuncValidator, FunctionBody, Operator};
 
 use crate::{
     limits::{LOCALS_MAX, OPERANDS_MAX},
     numeric,
     program::{InvalidRule, Program},
+    signatures::Resources,
 };
 
 /// A jump that keeps the top `carried` operands, and leaves `height` others beneath them.
@@ -104,14 +105,14 @@ struct Open {
 
 struct Lowering<'a> {
     program: &'a Program,
-    validator: FuncValidator<ValidatorResources>,
+    validator: FuncValidator<Resources<'a>>,
     open: Vec<Open>,
     body: Body,
 }
 
 pub(crate) fn body(
     program: &Program,
-    mut validator: FuncValidator<ValidatorResources>,
+    mut validator: FuncValidator<Resources<'_>>,
     code: &FunctionBody<'_>,
 ) -> Result<Body, InvalidRule> {
     let function = validator.index();
@@ -220,7 +221,7 @@ impl Lowering<'_> {
             BlockType::Empty => (0, 0),
             BlockType::Type(_) => (0, 1),
             BlockType::FuncType(index) => {
-                let signature = &self.program.types[index as usize];
+                let signature = self.program.type_at(index);
                 (signature.params().len(), signature.results().len())
             }
         };

@@ -7,7 +7,10 @@
 
 use std::sync::LazyLock;
 
-use wasmtime::{Caller, Config, Engine, Global, InstancePre, Linker, Memory, Store, Trap, TypedFunc};
+use wasmtime::{
+    Caller, Config, Engine, Global, InstancePre, Linker, Memory, Store, StoreLimits, StoreLimitsBuilder,
+    Trap, TypedFunc,
+};
 
 use crate::{
     Arguments, Failure, Host, Returned, Run,
@@ -35,6 +38,8 @@ scoped_tls_hkt::scoped_thread_local! {
 struct Asked {
     answers: Vec<i64>,
     abandoned: bool,
+    /// Kept here because Wasmtime looks for them nowhere else.
+    limits: StoreLimits,
 }
 
 static LINKER: LazyLock<Linker<Asked>> = LazyLock::new(|| linker().expect("the engine's settings are valid"));
@@ -150,7 +155,10 @@ impl Native {
 
 impl Instance {
     fn new(code: &Code, changes: Changes) -> wasmtime::Result<Box<Self>> {
-        let mut store = Store::new(LINKER.engine(), Asked::default());
+        // A machine short of memory must not make `memory.grow` give -1. So the interpreter decides every refusal.
+        let limits = StoreLimitsBuilder::new().trap_on_grow_failure(true).build();
+        let mut store = Store::new(LINKER.engine(), Asked { limits, ..Asked::default() });
+        store.limiter(|asked| &mut asked.limits);
         let instance = code.0.instantiate(&mut store)?;
         let check = instance.get_typed_func(&mut store, ENTRY)?;
         let fuel = instance.get_global(&mut store, meter::FUEL).expect("a metered module exports its fuel");

@@ -6,14 +6,16 @@
 use std::collections::HashMap;
 
 use wasmparser::{
-    ConstExpr, Data, DataKind, Element, ElementItems, ElementKind, ExternalKind, FuncType, Global, Operator,
-    Parser, Payload, TypeRef, ValType, ValidPayload, Validator, WasmFeatures,
+    BinaryReader, ConstExpr, Data, DataKind, Element, ElementItems, ElementKind, ExternalKind,
+    FuncToValidate, FuncType, FunctionBody, Global, Operator, Parser, Payload, SubType, TypeRef,
+    TypeSectionReader, ValType, ValidPayload, Validator, ValidatorResources, WasmFeatures,
 };
 
 use crate::{
     imports::{self, IMPORTS, Import},
     limits::{LOCALS_MAX, MEMORY_PAGES_MAX, MODULE_BYTES_MAX, OPERANDS_MAX, TABLE_ELEMENTS_MAX},
     lower::{self, Body},
+    signatures::{self, Resources},
 };
 
 /// WebAssembly 1.0 without floating point, and with three extensions.
@@ -22,6 +24,10 @@ const FEATURES: WasmFeatures = WasmFeatures::WASM1
     .union(WasmFeatures::SIGN_EXTENSION)
     .union(WasmFeatures::MULTI_VALUE)
     .union(WasmFeatures::BULK_MEMORY);
+/// Bulk memory lets an element be written as `ref.func` or `ref.null`, but `wasmparser` counts those as reference
+/// types. Outside the code, they bring only a second table and a `funcref` global with them, which we refuse.
+const SECTION_FEATURES: WasmFeatures =
+    FEATURES.union(WasmFeatures::REFERENCE_TYPES).difference(WasmFeatures::GC_TYPES);
 
 pub(crate) const PAGE_BYTES: usize = 65_536;
 pub(crate) const ENTRY: &str = "check";
@@ -34,6 +40,8 @@ pub enum InvalidRule {
     TooLarge(usize),
     #[error("not WebAssembly that a rule may use: {0}")]
     Wasm(String),
+    #[error("type {0} is not that of a function on i32 and i64")]
+    Type(u32),
     #[error("function {function} uses {instruction}, and a rule may not use floating point")]
     Instruction { function: u32, instruction: String },
     #[error("the module has a start function, and a rule may not")]
@@ -42,6 +50,8 @@ pub enum InvalidRule {
     Locals(u32),
     #[error("the operand stack of function {0} gets deeper than {OPERANDS_MAX}")]
     Operands(u32),
+    #[error("the module has more than one table")]
+    Tables,
     #[error("the table starts at {0} elements, and a rule's may start at {TABLE_ELEMENTS_MAX}")]
     Table(u64),
     #[error("the memory starts at {0} pages, and a rule's may start at {MEMORY_PAGES_MAX}")]
@@ -77,7 +87,7 @@ pub(crate) struct Pages {
 /// A valid rule. An i32 is kept in a `u64`, with its upper half 0.
 #[derive(Default)]
 pub(crate) struct Program {
-    pub types: Vec<FuncType>,
+    pub types: Vec<SubType>,
     /// For each type, the first that equals it.
     pub canonical_types: Vec<u32>,
     /// The type of each function. Imports come first, and then `bodies`.
@@ -99,14 +109,16 @@ impl Program {
         }
         let mut program = Self::default();
         let mut check = None;
-        let mut validator = Validator::new_with_features(FEATURES);
+        let mut validator = Validator::new_with_features(SECTION_FEATURES);
         let mut parser = Parser::new(0);
         parser.set_features(FEATURES);
         for payload in parser.parse_all(wasm) {
             let payload = payload?;
-            if let ValidPayload::Func(function, code) = validator.payload(&payload)? {
-                let body = lower::body(&program, function.into_validator(Default::default()), &code)?;
-                program.bodies.push(body);
+            if let Payload::TypeSection(section) = payload {
+                let range = section.range();
+                program.add_types(BinaryReader::new(&wasm[range.clone()], range.start), &mut validator)?;
+            } else if let ValidPayload::Func(function, code) = validator.payload(&payload)? {
+                program.add_body(function, &code)?;
             } else if let Payload::ExportSection(exports) = payload {
                 let mut exports = exports.into_iter().flatten();
                 check = exports.find(|export| export.name == ENTRY && export.kind == ExternalKind::Func);
@@ -122,27 +134,46 @@ impl Program {
     }
 
     pub fn signature(&self, function: u32) -> &FuncType {
-        &self.types[self.function_types[function as usize] as usize]
+        self.type_at(self.function_types[function as usize])
+    }
+
+    pub fn type_at(&self, index: u32) -> &FuncType {
+        self.types[index as usize].unwrap_func()
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.memory.map_or(0, |pages| pages.initial as usize * PAGE_BYTES)
     }
 
+    fn add_types(&mut self, section: BinaryReader<'_>, validator: &mut Validator) -> Result<(), InvalidRule> {
+        self.types = signatures::read(section)?;
+        let mut first = HashMap::new();
+        let numbered = self.types.iter().zip(0..);
+        self.canonical_types = numbered.map(|(ty, index)| *first.entry(ty).or_insert(index)).collect();
+        let blank = signatures::blank(self.types.len());
+        Ok(validator.type_section(&TypeSectionReader::new(BinaryReader::new(&blank, 0))?)?)
+    }
+
+    fn add_body(
+        &mut self,
+        FuncToValidate { resources, index, ty, .. }: FuncToValidate<ValidatorResources>,
+        code: &FunctionBody<'_>,
+    ) -> Result<(), InvalidRule> {
+        let resources = Resources { types: &self.types, rest: resources };
+        let function = FuncToValidate { resources, index, ty, features: FEATURES };
+        let body = lower::body(self, function.into_validator(Default::default()), code)?;
+        self.bodies.push(body);
+        Ok(())
+    }
+
     /// Takes in a section that `wasmparser` has already validated.
     fn add_section(&mut self, payload: Payload<'_>) -> Result<(), InvalidRule> {
         match payload {
-            Payload::TypeSection(types) => {
-                self.types = types.into_iter_err_on_gc_types().collect::<Result<_, _>>()?;
-                let mut first = HashMap::new();
-                let numbered = self.types.iter().zip(0..);
-                self.canonical_types =
-                    numbered.map(|(ty, index)| *first.entry(ty).or_insert(index)).collect();
-            }
             Payload::ImportSection(imports) => {
                 imports.into_imports().try_for_each(|import| self.add_import(import?))?;
             }
             Payload::FunctionSection(types) => self.function_types.extend(types.into_iter().flatten()),
+            Payload::TableSection(tables) if tables.count() > 1 => return Err(InvalidRule::Tables),
             Payload::TableSection(tables) => {
                 let elements = tables.into_iter().flatten().next().map_or(0, |table| table.ty.initial);
                 if elements > TABLE_ELEMENTS_MAX {
@@ -181,7 +212,7 @@ impl Program {
             });
         };
         match import.ty {
-            TypeRef::Func(ty) if takes_and_returns_i64(&self.types[ty as usize], operands) => {
+            TypeRef::Func(ty) if takes_and_returns_i64(self.type_at(ty), operands) => {
                 self.function_types.push(ty);
                 self.imports.push(known);
                 Ok(())
@@ -207,7 +238,7 @@ fn constant(expression: &ConstExpr<'_>) -> Result<u64, InvalidRule> {
     match expression.get_operators_reader().read()? {
         Operator::I32Const { value } => Ok(u64::from(value as u32)),
         Operator::I64Const { value } => Ok(value as u64),
-        other => Err(InvalidRule::Wasm(format!("{other:?} is not a constant"))),
+        other => Err(InvalidRule::Wasm(format!("{other:?} is not an integer constant"))),
     }
 }
 

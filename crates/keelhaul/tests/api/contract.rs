@@ -1,5 +1,6 @@
 //! The shapes and the errors that docs/api.md promises.
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use keelhaul_client::rpc::{self, keelhaul_client::KeelhaulClient, transaction::Operation};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -15,6 +16,7 @@ async fn the_api_keeps_to_its_description() {
     typed_grpc_means_the_same_as_json(&there).await;
     a_transaction_becomes_final_and_its_balance_provable(&here).await;
     every_reference_in_the_description_resolves(&here).await;
+    the_widest_rule_is_installed_and_charges(&venue.broker(0, 0)).await;
 }
 
 async fn streams_apply_each_number_once(here: &Caller, there: &Caller) {
@@ -91,4 +93,29 @@ async fn every_reference_in_the_description_resolves(caller: &Caller) {
         let pointer = reference.split('"').next().unwrap();
         assert!(description.pointer(pointer).is_some(), "{pointer}");
     }
+}
+
+async fn the_widest_rule_is_installed_and_charges(venue: &Caller) {
+    // The charge is the quantity, once it has been through the last of so many parameters.
+    let install = |parameters: usize| {
+        let wasm = wat::parse_str(format!(
+            r#"(module (func $last (param {}) (result i64) (local.get {}))
+              (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) {} (call $last)))"#,
+            "i64 ".repeat(parameters),
+            parameters - 1,
+            "(local.get 4)".repeat(parameters),
+        ));
+        json!({"op": "install_rule", "rule": 1, "wasm": BASE64_STANDARD.encode(wasm.unwrap())})
+    };
+    assert_refused(venue.submit("wide", 1, json!([install(1025)])).await, 400, "malformed");
+    let txs = json!([
+        install(1024),
+        {"op": "list_asset", "asset": 2, "symbol": "FUND", "kind": "fund", "cash": 1, "issuer": 29, "price": 1},
+        {"op": "issue", "asset": 2, "first": 27, "amount": 50},
+        {"op": "set_rule", "asset": 2, "rule": 1},
+        {"op": "transfer", "from": 27, "to": 28, "asset": 2, "amount": 50},
+    ]);
+    let last = &venue.submit("wide", 1, txs).await.unwrap()["results"][4];
+    let found = venue.post("/v1/query", json!({"accounts": [27], "min_seq": last["seq"]})).await.unwrap();
+    assert_eq!(found["accounts"][0]["balances"], json!({"1": "950"}));
 }

@@ -2,15 +2,11 @@
 
 use keelhaul_rules::{Question, Run, Runner, Verdict, limits::COST_MAX};
 
-use crate::{Both, arguments, module};
+use crate::{Both, arguments, charge, module};
 
 const DATE: &str = r#"(import "keelhaul" "date" (func $date (result i64)))"#;
 /// Counts `$n` down to 0, at a cost of 7 a turn.
 const AGAIN: &str = "(br_if 0 (i64.ne (local.tee $n (i64.sub (local.get $n) (i64.const 1))) (i64.const 0)))";
-
-fn charge(amount: u64, cost: u64) -> Run {
-    Run { verdict: Verdict::Charge(amount), cost }
-}
 
 #[test]
 fn the_sign_of_the_result_decides_between_a_charge_and_a_denial() {

@@ -1,11 +1,12 @@
 //! Every test of a call makes it both in the interpreter and as native code, and demands that they agree.
 
 mod differential;
+mod extremes;
 mod isolation;
 mod limits;
 mod validation;
 
-use keelhaul_rules::{Arguments, Module, Question, Run, Runner, explain};
+use keelhaul_rules::{Arguments, InvalidRule, Module, Question, Run, Runner, Verdict, explain, validate};
 
 const CHECK: &str =
     r#"func $check (export "check") (param i64 i64 i64 i64) (param $n i64) (param i64 i64) (result i64)"#;
@@ -19,6 +20,14 @@ fn arguments(quantity: i64) -> Arguments {
     Arguments { op: 1, from: 2, to: 3, asset: 4, quantity, price: 6, param: 7 }
 }
 
+fn charge(amount: u64, cost: u64) -> Run {
+    Run { verdict: Verdict::Charge(amount), cost }
+}
+
+fn validity(fields: &str) -> Result<(), InvalidRule> {
+    validate(&module(fields, "(i64.const 0)").0)
+}
+
 struct Both {
     module: Module,
     runner: Runner,
@@ -26,8 +35,14 @@ struct Both {
 
 impl Both {
     fn new(module: Module) -> Self {
+        let mut both = Self::compiled_if_possible(module);
+        assert!(both.runner.compile(1, &both.module));
+        both
+    }
+
+    fn compiled_if_possible(module: Module) -> Self {
         let mut runner = Runner::new();
-        assert!(runner.compile(1, &module));
+        runner.compile(1, &module);
         Self { module, runner }
     }
 

@@ -4,26 +4,22 @@ use keelhaul_rules::{InvalidRule, explain, validate};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Both, arguments, differential::rounds, module};
-
-fn verdict(fields: &str) -> Result<(), InvalidRule> {
-    validate(&module(fields, "(i64.const 0)").0)
-}
+use crate::{Both, arguments, differential::rounds, module, validity};
 
 #[test]
 fn each_size_is_allowed_up_to_its_limit() {
-    let locals = |count: usize| verdict(&format!("(func (param i32) (local {}))", "i64 ".repeat(count - 1)));
+    let locals = |count: usize| validity(&format!("(func (param i32) (local {}))", "i64 ".repeat(count - 1)));
     assert_eq!([1024, 1025].map(locals), [Ok(()), Err(InvalidRule::Locals(0))]);
     let operands = |count: usize| {
-        verdict(&format!(
+        validity(&format!(
             "(func (i32.const 0) (block {} (return)) (drop))",
             "(i32.const 0)".repeat(count - 1)
         ))
     };
     assert_eq!([1024, 1025].map(operands), [Ok(()), Err(InvalidRule::Operands(0))]);
-    let table = |count| verdict(&format!("(table {count} 100000 funcref)"));
+    let table = |count| validity(&format!("(table {count} 100000 funcref)"));
     assert_eq!([65_536, 65_537].map(table), [Ok(()), Err(InvalidRule::Table(65_537))]);
-    let memory = |pages| verdict(&format!("(memory {pages} 65536)"));
+    let memory = |pages| validity(&format!("(memory {pages} 65536)"));
     assert_eq!([16, 17].map(memory), [Ok(()), Err(InvalidRule::Memory(17))]);
 
     let padded =
@@ -60,6 +56,18 @@ fn everything_else_is_refused() {
         "(func (unreachable) (i32.trunc_sat_f32_s) (drop))",
         "(func (local v128))",
         "(func (local funcref))",
+        "(type (func (result funcref)))",
+        "(type (struct))",
+        "(rec (type (func)))",
+        "(global funcref (ref.null func))",
+        "(global (mut funcref) (ref.func 0))",
+        "(elem externref (ref.null extern))",
+        "(elem (ref func) (ref.func 0))",
+        "(elem funcref (ref.func 9))",
+        "(elem funcref (item (i32.const 0)))",
+        "(elem func 0) (func (drop (ref.func 0)))",
+        "(func (drop (ref.null func)))",
+        "(func (type 9))",
         "(table 1 externref)",
         "(table 1 funcref) (func (drop (table.size)))",
         "(func (drop (select (result i32) (i32.const 0) (i32.const 0) (i32.const 0))))",
@@ -79,7 +87,7 @@ fn everything_else_is_refused() {
         r#"(import "keelhaul" "holds" (func (param i64 i64) (result i64)))"#,
         r#"(import "keelhaul" "memory" (memory 1))"#,
     ] {
-        assert!(verdict(fields).is_err(), "{fields}");
+        assert!(validity(fields).is_err(), "{fields}");
     }
     assert!(validate(b"\0asm\x0d\0\x01\0").is_err(), "a component");
 }
