@@ -79,6 +79,7 @@ fn sixty_four_frames_fit_with_1024_parameters_each() {
             width - 1,
         );
         let mut rule = rule(&fields, &format!("(local.get $n) {} (call $down)", count_up(width - 1)), 1);
+        assert!(width > 1000 || rule.runner.compile(1, &rule.module), "native frames are tried too");
         let cost = 63 * (width as u64 + 8) + 4;
         assert_eq!(rule.call(63), charge(width as u64 - 1, cost));
         assert_eq!(rule.call(64).verdict, Verdict::Failed);

@@ -3,6 +3,7 @@
 use keelhaul_rules::{InvalidRule, explain, validate};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use wasmparser::{Validator, WasmFeatures};
 
 use crate::{Both, arguments, differential::rounds, module, validity};
 
@@ -102,6 +103,8 @@ fn check_must_be_exported_with_its_signature() {
 
 #[test]
 fn damaged_modules_are_refused_or_run_but_never_panic() {
+    let extensions = WasmFeatures::SIGN_EXTENSION | WasmFeatures::MULTI_VALUE | WasmFeatures::BULK_MEMORY;
+    let features = WasmFeatures::WASM1.difference(WasmFeatures::FLOATS) | extensions;
     let stress = wat::parse_str(include_str!("../../../../rules/stress-charge.wat")).unwrap();
     let fields = r#"(memory 1) (data (i32.const 1) "ab") (table 2 funcref) (elem (i32.const 0) 0) (elem func 0)
         (global (mut i32) (i32.const 1))"#;
@@ -120,7 +123,14 @@ fn damaged_modules_are_refused_or_run_but_never_panic() {
                 _ => wasm[at] = random.random(),
             }
         }
-        survivors += u64::from(explain(&wasm, &arguments(1), &mut |_| Some(0)).is_ok());
+        let ending = explain(&wasm, &arguments(1), &mut |_| Some(0));
+        survivors += u64::from(ending.is_ok());
+        // We read the types ourselves, so `wasmparser` alone is a second opinion.
+        match (ending, Validator::new_with_features(features).validate_all(&wasm)) {
+            (Ok(_), Err(error)) => assert!(error.message().contains("reference types"), "{seed}: {error}"),
+            (Err(error @ (InvalidRule::Wasm(_) | InvalidRule::Type(_))), Ok(_)) => panic!("{seed}: {error}"),
+            _ => {}
+        }
     }
     assert!(survivors > rounds(), "only {survivors} were still valid");
 }
