@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     NodeId, Role, Topology,
     ledger::{Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite},
 };
-use keelhaul_runtime::{Faults, Identity, Runtime, Surroundings};
+use keelhaul_runtime::{Faults, Identity, Runtime, Sockets, Surroundings};
 use keelhaul_storage::SimulatedDisk;
 use serde_json::{Value, json};
 
@@ -25,9 +25,13 @@ async fn start(slot: Duration) -> Vec<String> {
     let mut urls = Vec::new();
     for (id, listener) in listeners {
         let topology = surroundings.topology.clone();
-        let (runtime, handle) =
-            Runtime::new(Identity { id, secret: [1; 32], tls: None }, surroundings.clone(), listener)
-                .unwrap();
+        let (runtime, handle) = Runtime::new(
+            Identity { id, secret: [1; 32], tls: None },
+            surroundings.clone(),
+            listener,
+            Sockets::Inline,
+        )
+        .unwrap();
         let settings = Settings { rewrite_one_in: 0, ..Settings::default() };
         std::thread::spawn(move || {
             runtime.run(Ledger::new(id, &topology, settings, Box::new(SimulatedDisk::new()))?)

@@ -1,14 +1,11 @@
 //! How other threads reach a node.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
+use std::sync::Arc;
 
 use keelhaul_protocol::{Io, Report};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::Surroundings;
+use crate::{Surroundings, bed::Bell};
 
 /// About a second of a busy gateway's requests. Beyond it, callers are told at once.
 const QUEUED_ERRANDS_MAX: usize = 65_536;
@@ -36,31 +33,16 @@ pub struct Handle<N> {
 /// The node's end of its handles.
 pub struct Errands<N> {
     queue: mpsc::Receiver<Errand<N>>,
-    bell: Arc<Bell>,
 }
 
-/// Wakes the node's thread with one system call, and with none if it is awake.
-struct Bell {
-    waker: mio::Waker,
-    asleep: AtomicBool,
-}
-
-pub fn pair<N>(waker: mio::Waker) -> (Handle<N>, Errands<N>) {
+pub fn pair<N>(bell: Arc<Bell>) -> (Handle<N>, Errands<N>) {
     let (sender, receiver) = mpsc::channel(QUEUED_ERRANDS_MAX);
-    let bell = Arc::new(Bell { waker, asleep: AtomicBool::new(false) });
-    (Handle { queue: sender, bell: bell.clone() }, Errands { queue: receiver, bell })
+    (Handle { queue: sender, bell }, Errands { queue: receiver })
 }
 
 impl<N> Errands<N> {
-    /// Asks to be woken for the next errand. Returns false if one has come already.
-    pub fn fall_asleep(&self) -> bool {
-        // Both sides swap, so either this sees a caller's errand or that caller sees the flag.
-        self.bell.asleep.swap(true, Ordering::AcqRel);
+    pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
-    }
-
-    pub fn wake(&self) {
-        self.bell.asleep.swap(false, Ordering::AcqRel);
     }
 
     pub fn next(&mut self) -> Option<Errand<N>> {
@@ -109,9 +91,7 @@ impl<N> Handle<N> {
 
     fn ask(&self, errand: Errand<N>) -> Result<(), Busy> {
         self.queue.try_send(errand).map_err(|_| Busy)?;
-        if self.bell.asleep.swap(false, Ordering::AcqRel) {
-            self.bell.waker.wake().expect("a waker that is still open can be woken");
-        }
+        self.bell.ring();
         Ok(())
     }
 }

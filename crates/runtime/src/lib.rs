@@ -3,14 +3,19 @@
 //! One thread does everything, in *turns*: it reads what has arrived, hands that to the node, lets the node
 //! advance, and writes all that the node said with one system call for each peer. A message therefore
 //! reaches the node without a context switch, and the busier the node, the larger its batches.
+//!
+//! A role that is short of time and not of cores can leave its [`Sockets`] to a second thread.
 
+mod bed;
 mod connection;
+mod courier;
 mod faults;
 mod frame;
 mod greeting;
 mod handle;
 mod links;
 mod peer;
+mod post;
 mod tls;
 mod turns;
 mod usage;
@@ -22,7 +27,7 @@ use keelhaul_protocol::{Hash, NodeId, Topology};
 pub use faults::{Cut, Faults};
 pub use handle::{Busy, Handle};
 pub use tls::Tls;
-pub use turns::Runtime;
+pub use turns::{Runtime, Sockets};
 
 /// How a node proves who it is.
 pub struct Identity {

@@ -12,21 +12,20 @@ use std::{
 
 use keelhaul_protocol::{Message, NodeId, Time};
 use mio::{
-    Interest, Registry, Token,
+    Events, Interest, Registry, Token,
     event::Event,
     net::{TcpListener, TcpStream},
 };
 use rustc_hash::FxHashMap;
 
 use crate::{
+    bed::BELL,
     connection::{Arrivals, Connection, Stage},
     greeting::Roster,
     peer::Peer,
 };
 
-/// The token of the waker that other threads ring.
-pub const BELL: Token = Token(0);
-const LISTENER: Token = Token(1);
+const LISTENER: Token = Token(BELL.0 + 1);
 
 /// A peer with this much queued is not keeping up, and further messages to it are dropped.
 const QUEUED_BYTES_MAX: usize = 16 << 20;
@@ -42,7 +41,7 @@ const CROSSED_DIALS: Duration = Duration::from_millis(100);
 const REFUSAL_LOG_PERIOD: Duration = Duration::from_secs(1);
 
 /// What has passed over the links.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Traffic {
     pub messages_sent: u64,
     pub messages_dropped: u64,
@@ -141,8 +140,12 @@ impl Links {
         }
     }
 
-    /// Takes note of what the kernel says about one socket.
-    pub fn notice(&mut self, event: &Event) {
+    /// Takes note of what the kernel says about the sockets.
+    pub fn notice(&mut self, events: &Events) {
+        events.iter().for_each(|event| self.notice_one(event));
+    }
+
+    fn notice_one(&mut self, event: &Event) {
         let token = event.token();
         if event.is_readable() || event.is_error() || event.is_read_closed() {
             self.readable.insert(token);

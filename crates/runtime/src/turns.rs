@@ -1,34 +1,42 @@
 //! The loop that a node's thread runs.
 
 use std::{
-    io::{self, ErrorKind},
+    io,
     net::TcpListener,
     time::{Duration, Instant},
 };
 
 use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology};
-use mio::{Events, Poll, Waker};
 
 use crate::{
     Handle, Identity, Surroundings,
+    bed::Bed,
     connection::Arrivals,
+    courier::Courier,
     faults::Saboteur,
     greeting::Roster,
     handle::{self, Errand, Errands},
-    links::{BELL, Links},
+    links::Links,
+    post::{Post, Wire},
     usage,
 };
 
 const REPORT_PERIOD: Duration = Duration::from_millis(500);
-/// More sockets than a node of the largest cluster has peers. The rest would come a turn later.
-const EVENTS_PER_TURN_MAX: usize = 1024;
 /// Other threads can queue errands faster than they are run, and must not keep the sockets waiting.
 const ERRANDS_PER_TURN_MAX: usize = 1024;
 
+/// Which thread works a node's sockets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sockets {
+    /// The node's own, which costs the least in all.
+    Inline,
+    /// A second one, which leaves the node's own thread the most time.
+    Courier,
+}
+
 /// The sockets and the clock for one node of type `N`.
 pub struct Runtime<N> {
-    poll: Poll,
-    events: Events,
+    bed: Bed,
     errands: Errands<N>,
     topology: Topology,
     world: World,
@@ -43,8 +51,7 @@ pub struct Runtime<N> {
 struct World {
     id: NodeId,
     started: Instant,
-    links: Links,
-    saboteur: Saboteur,
+    post: Box<dyn Post>,
     arrivals: Arrivals,
 }
 
@@ -56,20 +63,13 @@ impl Io for World {
     fn send(&mut self, to: NodeId, message: Message) {
         if to == self.id {
             self.arrivals.push_back((to, message));
-        } else if self.saboteur.is_active() {
-            self.saboteur.take(to, message, self.now());
         } else {
-            self.links.send(to, &message, self.now());
+            self.post.send(to, message, self.now());
         }
     }
 
     fn flush(&mut self) {
-        let now = self.now();
-        while let Some((to, message)) = self.saboteur.release(now) {
-            self.links.send(to, &message, now);
-        }
-        self.links.flush();
-        self.links.upkeep(now);
+        self.post.flush(self.now());
     }
 
     fn random(&mut self) -> u64 {
@@ -83,20 +83,23 @@ impl<N: Node> Runtime<N> {
         identity: Identity,
         surroundings: Surroundings,
         listener: TcpListener,
+        sockets: Sockets,
     ) -> io::Result<(Self, Handle<N>)> {
         let Surroundings { topology, addresses, faults } = surroundings;
-        let poll = Poll::new()?;
-        let (handle, errands) = handle::pair(Waker::new(poll.registry(), BELL)?);
-        let world = World {
-            id: identity.id,
-            started: Instant::now(),
-            saboteur: Saboteur::new(identity.id, faults),
-            links: Links::new(Roster { identity, addresses }, listener, poll.registry().try_clone()?)?,
-            arrivals: Arrivals::new(),
+        let (id, started, mut bed) = (identity.id, Instant::now(), Bed::new()?);
+        let links = Links::new(Roster { identity, addresses }, listener, bed.registry()?)?;
+        let wire = Wire { links, saboteur: Saboteur::new(id, faults) };
+        let post: Box<dyn Post> = match sockets {
+            Sockets::Inline => Box::new(wire),
+            Sockets::Courier => {
+                let beside_sockets = std::mem::replace(&mut bed, Bed::new()?);
+                Box::new(Courier::hire(wire, beside_sockets, bed.bell.clone(), started)?)
+            }
         };
+        let (handle, errands) = handle::pair(bed.bell.clone());
+        let world = World { id, started, post, arrivals: Arrivals::new() };
         let runtime = Self {
-            poll,
-            events: Events::with_capacity(EVENTS_PER_TURN_MAX),
+            bed,
             errands,
             topology,
             world,
@@ -122,26 +125,18 @@ impl<N: Node> Runtime<N> {
     /// Sleeps until there is something to do, and returns the time then.
     fn wait(&mut self) -> io::Result<Time> {
         let before = self.world.now();
-        let due = self
-            .next_advance
-            .min(self.next_report)
-            .min(self.world.links.due())
-            .min(self.world.saboteur.due());
-        let sleeps = due > before && self.world.arrivals.is_empty() && self.errands.fall_asleep();
-        match self.poll.poll(&mut self.events, Some(if sleeps { due - before } else { Duration::ZERO })) {
-            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
-            _ => self.errands.wake(),
-        }
+        self.bed.sleep(|| {
+            let is_idle = self.world.arrivals.is_empty() && self.errands.is_empty();
+            let due = self.next_advance.min(self.next_report).min(self.world.post.due());
+            if is_idle { due.saturating_sub(before) } else { Duration::ZERO }
+        })?;
         let after = self.world.now();
         self.idle += after - before;
         Ok(after)
     }
 
     fn turn(&mut self, node: &mut N, now: Time) -> Result<(), Fatal> {
-        for event in &self.events {
-            self.world.links.notice(event);
-        }
-        self.world.links.receive(&mut self.world.arrivals, now);
+        self.world.post.collect(self.bed.events(), &mut self.world.arrivals, now)?;
         let inputs = self.deliver(node)? + self.run_errands(node);
         if inputs > 0 || now >= self.next_advance {
             self.next_advance = node.advance(&mut self.world)?;
@@ -185,8 +180,7 @@ impl<N: Node> Runtime<N> {
     }
 
     fn reconfigure(&mut self, node: &mut N, Surroundings { topology, addresses, faults }: Surroundings) {
-        self.world.links.readdress(addresses);
-        self.world.saboteur.set(faults);
+        self.world.post.reconfigure(addresses, faults);
         if topology != self.topology {
             node.reconfigure(&topology);
             self.topology = topology;
@@ -194,7 +188,7 @@ impl<N: Node> Runtime<N> {
     }
 
     fn report(&self, node: &N) -> Report {
-        let (traffic, uptime) = (&self.world.links.traffic, self.world.now());
+        let (traffic, uptime) = (self.world.post.traffic(), self.world.now());
         node.report().with([
             ("uptime_ms", uptime.as_millis() as u64),
             ("memory_resident_bytes", usage::resident_bytes().unwrap_or(0)),

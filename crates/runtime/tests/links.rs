@@ -10,7 +10,7 @@ use std::{
 };
 
 use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology};
-use keelhaul_runtime::{Cut, Faults, Handle, Identity, Runtime, Surroundings, Tls};
+use keelhaul_runtime::{Cut, Faults, Handle, Identity, Runtime, Sockets, Surroundings, Tls};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 
 const ANN: NodeId = NodeId { role: Role::Executor, index: 0 };
@@ -103,16 +103,28 @@ struct Network {
     listeners: BTreeMap<NodeId, TcpListener>,
     authority: Option<Authority>,
     faults: Faults,
+    sockets: Sockets,
 }
 
 impl Network {
-    fn new(authority: Option<Authority>) -> Self {
-        let listeners = [ANN, BEN, CAT].map(|id| (id, TcpListener::bind("127.0.0.1:0").unwrap())).into();
-        Self { listeners, authority, faults: Faults::default() }
+    /// One network whose nodes work their own sockets, and one where they have couriers.
+    fn both(signer: fn() -> Option<Authority>) -> [Self; 2] {
+        [Sockets::Inline, Sockets::Courier].map(|sockets| {
+            let listeners = [ANN, BEN, CAT].map(|id| (id, TcpListener::bind("127.0.0.1:0").unwrap())).into();
+            Self { listeners, authority: signer(), faults: Faults::default(), sockets }
+        })
     }
 
-    fn plain_and_tls() -> [Self; 2] {
-        [Self::new(None), Self::new(Some(authority()))]
+    fn plain() -> [Self; 2] {
+        Self::both(|| None)
+    }
+
+    fn tls() -> [Self; 2] {
+        Self::both(|| Some(authority()))
+    }
+
+    fn plain_and_tls() -> impl Iterator<Item = Self> {
+        Self::plain().into_iter().chain(Self::tls())
     }
 
     /// Names, not numbers, so that lookups are tested too.
@@ -135,7 +147,7 @@ impl Network {
 
     fn start_as(&self, identity: Identity) -> Running {
         let listener = self.listeners[&identity.id].try_clone().unwrap();
-        let (runtime, handle) = Runtime::new(identity, self.surroundings(), listener).unwrap();
+        let (runtime, handle) = Runtime::new(identity, self.surroundings(), listener, self.sockets).unwrap();
         let (sender, heard) = mpsc::channel();
         Running { handle, heard, thread: thread::spawn(move || runtime.run(Listener(sender))) }
     }
@@ -169,11 +181,12 @@ fn messages_of_every_size_arrive_whole_and_in_order() {
 
 #[test]
 fn a_reply_uses_the_same_connection() {
-    let network = Network::new(None);
-    let (ann, ben) = (network.start(ANN), network.start(BEN));
-    ann.reach(BEN, &ben, "ping");
-    ben.reach(ANN, &ann, "pong");
-    assert_eq!(ann.metric("connections_opened_total"), 1);
+    for network in Network::plain() {
+        let (ann, ben) = (network.start(ANN), network.start(BEN));
+        ann.reach(BEN, &ben, "ping");
+        ben.reach(ANN, &ann, "pong");
+        assert_eq!(ann.metric("connections_opened_total"), 1);
+    }
 }
 
 #[test]
@@ -192,22 +205,24 @@ fn a_restarted_peer_is_reached_again() {
 
 #[test]
 fn a_peer_that_does_not_listen_costs_a_bounded_queue_and_holds_up_nobody() {
-    let network = Network::new(None);
-    let (ann, ben, cat) = (network.start(ANN), network.start(BEN), network.start(CAT));
-    ann.reach(BEN, &ben, "hello");
-    let (release, stuck) = mpsc::channel::<()>();
-    ben.handle.cast(move |_, _| _ = stuck.recv()).unwrap();
-    (0..100).for_each(|_| ann.say(BEN, vec![0; 1 << 20]));
-    ann.reach(CAT, &cat, "still here");
-    assert!(ann.metric("messages_dropped_total") > 0);
-    drop(release);
-    ann.reach(BEN, &ben, "welcome back");
+    for network in Network::plain() {
+        let (ann, ben, cat) = (network.start(ANN), network.start(BEN), network.start(CAT));
+        ann.reach(BEN, &ben, "hello");
+        let (release, stuck) = mpsc::channel::<()>();
+        ben.handle.cast(move |_, _| _ = stuck.recv()).unwrap();
+        (0..100).for_each(|_| ann.say(BEN, vec![0; 1 << 20]));
+        ann.reach(CAT, &cat, "still here");
+        assert!(ann.metric("messages_dropped_total") > 0);
+        drop(release);
+        ann.reach(BEN, &ben, "welcome back");
+    }
 }
 
 #[test]
 fn a_node_without_the_secret_is_refused() {
-    let network = Network::new(None);
-    network.assert_refused(Identity { secret: [8; 32], ..network.identity(ANN) });
+    for network in Network::plain() {
+        network.assert_refused(Identity { secret: [8; 32], ..network.identity(ANN) });
+    }
 }
 
 #[test]
@@ -216,28 +231,30 @@ fn the_secret_is_not_enough_without_this_nodes_certificate_from_this_cluster() {
     let forgeries: [Forge; 3] =
         [|_| None, |ours| Some(tls(ANN, &authority(), ours)), |ours| Some(tls(CAT, ours, ours))];
     for forge in forgeries {
-        let network = Network::new(Some(authority()));
-        network.assert_refused(Identity {
-            tls: forge(network.authority.as_ref().unwrap()),
-            ..network.identity(ANN)
-        });
+        for network in Network::tls() {
+            network.assert_refused(Identity {
+                tls: forge(network.authority.as_ref().unwrap()),
+                ..network.identity(ANN)
+            });
+        }
     }
 }
 
 #[test]
 fn a_replaced_node_is_shut_out_and_its_successor_is_heard() {
-    let mut network = Network::new(None);
-    let (old_ann, ben) = (network.start(ANN), network.start(BEN));
-    old_ann.reach(BEN, &ben, "hello");
-    network.listeners.insert(ANN, TcpListener::bind("127.0.0.1:0").unwrap());
-    ben.handle.reconfigure(network.surroundings()).unwrap();
-    assert_eq!(ben.metric("connections_refused_total"), 0);
-    ben.heard.try_iter().count();
-    until(|| {
-        old_ann.say(BEN, "I am Ann");
-        ben.metric("connections_refused_total") > 0
-    });
-    assert_eq!(network.start(ANN).reach(BEN, &ben, "no, I am"), []);
+    for mut network in Network::plain() {
+        let (old_ann, ben) = (network.start(ANN), network.start(BEN));
+        old_ann.reach(BEN, &ben, "hello");
+        network.listeners.insert(ANN, TcpListener::bind("127.0.0.1:0").unwrap());
+        ben.handle.reconfigure(network.surroundings()).unwrap();
+        assert_eq!(ben.metric("connections_refused_total"), 0);
+        ben.heard.try_iter().count();
+        until(|| {
+            old_ann.say(BEN, "I am Ann");
+            ben.metric("connections_refused_total") > 0
+        });
+        assert_eq!(network.start(ANN).reach(BEN, &ben, "no, I am"), []);
+    }
 }
 
 #[test]
@@ -255,39 +272,45 @@ fn silent_strangers_are_pushed_out_and_keep_no_member_away() {
 
 #[test]
 fn a_cut_works_one_way_and_can_be_healed() {
-    let mut network = Network::new(None);
-    network.faults.cuts = vec![Cut { from: ANN, to: BEN }];
-    let (ann, ben) = (network.start(ANN), network.start(BEN));
-    ben.reach(ANN, &ann, "ping");
-    ann.say(BEN, "lost");
-    network.faults = Faults::default();
-    ann.handle.reconfigure(network.surroundings()).unwrap();
-    assert_eq!(ann.reach(BEN, &ben, "healed"), []);
+    for mut network in Network::plain() {
+        network.faults.cuts = vec![Cut { from: ANN, to: BEN }];
+        let (ann, ben) = (network.start(ANN), network.start(BEN));
+        ben.reach(ANN, &ann, "ping");
+        ann.say(BEN, "lost");
+        network.faults = Faults::default();
+        ann.handle.reconfigure(network.surroundings()).unwrap();
+        assert_eq!(ann.reach(BEN, &ben, "healed"), []);
+    }
 }
 
 #[test]
 fn faults_drop_repeat_and_reorder_messages() {
-    let mut network = Network::new(None);
-    let (ann, ben) = (network.start(ANN), network.start(BEN));
-    ann.reach(BEN, &ben, "hello");
-    network.faults = Faults { drop_percent: 20, repeat_percent: 20, jitter_ms: 20, ..Faults::default() };
-    ann.handle.reconfigure(network.surroundings()).unwrap();
-    ann.handle.cast(|_, io| (0..200).for_each(|n| io.send(BEN, Message::Consensus(vec![n].into())))).unwrap();
-    // The closing word is held for longer than any of the numbers.
-    network.faults = Faults { delay_ms: 21, ..Faults::default() };
-    ann.handle.reconfigure(network.surroundings()).unwrap();
-    let heard = ann.reach(BEN, &ben, "end");
-    let numbers: Vec<u8> =
-        heard.iter().filter(|(_, bytes)| bytes.len() == 1).map(|(_, bytes)| bytes[0]).collect();
-    let copies = |number| numbers.iter().filter(|&&other| other == number).count();
-    assert!((0..=2).all(|count| (0..200).any(|number| copies(number) == count)));
-    assert!(!numbers.is_sorted());
+    for mut network in Network::plain() {
+        let (ann, ben) = (network.start(ANN), network.start(BEN));
+        ann.reach(BEN, &ben, "hello");
+        network.faults = Faults { drop_percent: 20, repeat_percent: 20, jitter_ms: 20, ..Faults::default() };
+        ann.handle.reconfigure(network.surroundings()).unwrap();
+        ann.handle
+            .cast(|_, io| (0..200).for_each(|n| io.send(BEN, Message::Consensus(vec![n].into()))))
+            .unwrap();
+        // The closing word is held for longer than any of the numbers.
+        network.faults = Faults { delay_ms: 21, ..Faults::default() };
+        ann.handle.reconfigure(network.surroundings()).unwrap();
+        let heard = ann.reach(BEN, &ben, "end");
+        let numbers: Vec<u8> =
+            heard.iter().filter(|(_, bytes)| bytes.len() == 1).map(|(_, bytes)| bytes[0]).collect();
+        let copies = |number| numbers.iter().filter(|&&other| other == number).count();
+        assert!((0..=2).all(|count| (0..200).any(|number| copies(number) == count)));
+        assert!(!numbers.is_sorted());
+    }
 }
 
 #[test]
 fn a_fatal_error_ends_the_run_and_later_calls_are_refused() {
-    let ann = Network::new(None).start(ANN);
-    ann.say(ANN, "fail");
-    assert_eq!(ann.thread.join().unwrap().unwrap_err().to_string(), "told to fail");
-    assert!(ann.handle.cast(|_, _| {}).is_err());
+    for network in Network::plain() {
+        let ann = network.start(ANN);
+        ann.say(ANN, "fail");
+        assert_eq!(ann.thread.join().unwrap().unwrap_err().to_string(), "told to fail");
+        assert!(ann.handle.cast(|_, _| {}).is_err());
+    }
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology};
-use keelhaul_runtime::{Faults, Identity, Runtime, Surroundings};
+use keelhaul_runtime::{Faults, Identity, Runtime, Sockets, Surroundings};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::tcp::{OwnedReadHalf, OwnedWriteHalf},
@@ -70,8 +70,12 @@ fn inline(in_flight: usize) -> io::Result<Duration> {
     };
     let ((done, finished), mut handles) = (channel(), Vec::new());
     for (id, listener) in NODES.into_iter().zip(listeners) {
-        let (runtime, handle) =
-            Runtime::new(Identity { id, secret: [0; 32], tls: None }, surroundings.clone(), listener)?;
+        let (runtime, handle) = Runtime::new(
+            Identity { id, secret: [0; 32], tls: None },
+            surroundings.clone(),
+            listener,
+            Sockets::Inline,
+        )?;
         let echo = Echo { left: ROUNDS, done: done.clone() };
         thread::spawn(move || runtime.run(echo));
         handles.push(handle);

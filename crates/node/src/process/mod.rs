@@ -20,7 +20,7 @@ use std::{
 use anyhow::Context;
 use axum::Router;
 use keelhaul_protocol::{Fatal, Node, Role};
-use keelhaul_runtime::{Handle, Runtime};
+use keelhaul_runtime::{Handle, Runtime, Sockets};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{Config, files::patiently};
@@ -63,7 +63,7 @@ impl Process<'_> {
         let (interface, port) = self.config.endpoint();
         let (peers, clients) = (listen((interface, port))?, listen((interface, self.config.http_port))?);
         let tls = identity.tls.as_ref().map(|tls| tls.public.clone());
-        let (runtime, handle) = Runtime::new(identity, self.config.surroundings(), peers)?;
+        let (runtime, handle) = Runtime::new(identity, self.config.surroundings(), peers, sockets(id.role))?;
 
         let (stopped, stop) = tokio::sync::oneshot::channel();
         let role = thread::Builder::new().name(id.to_string()).stack_size(ROLE_STACK_BYTES);
@@ -127,8 +127,18 @@ fn listen(address: impl Into<SocketAddr>) -> anyhow::Result<TcpListener> {
     Ok(listener)
 }
 
+/// Every transaction's writes pass through one resolver's thread and every archive's, so those get help.
+fn sockets(role: Role) -> Sockets {
+    let is_busy = matches!(role, Role::Resolver | Role::Archive);
+    if is_busy && cores() > 1 { Sockets::Courier } else { Sockets::Inline }
+}
+
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
 fn http_threads(role: Role) -> std::io::Result<tokio::runtime::Runtime> {
-    let threads = thread::available_parallelism().map_or(1, NonZero::get).min(GATEWAY_THREADS_MAX);
+    let threads = cores().min(GATEWAY_THREADS_MAX);
     match role {
         Role::Gateway => {
             tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
