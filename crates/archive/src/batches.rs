@@ -44,13 +44,38 @@ struct Roots {
     catalog: Hash,
 }
 
+/// A hash of many short pieces. BLAKE3 is several times faster on long ones, so they are gathered first.
+#[derive(Default)]
+struct Digest {
+    hasher: blake3::Hasher,
+    gathered: Vec<u8>,
+}
+
+impl Digest {
+    const GATHERED_BYTES: usize = 64 << 10;
+
+    fn update(&mut self, bytes: &[u8]) {
+        self.gathered.extend_from_slice(bytes);
+        let whole_bytes = self.gathered.len() / Self::GATHERED_BYTES * Self::GATHERED_BYTES;
+        if whole_bytes > 0 {
+            self.hasher.update(self.gathered.drain(..whole_bytes).as_slice());
+        }
+    }
+
+    /// The hash of all since the last.
+    fn take(&mut self) -> Hash {
+        let Self { mut hasher, gathered } = std::mem::take(self);
+        hasher.update(&gathered).finalize().into()
+    }
+}
+
 pub(crate) struct Batches {
     last: Option<Batch>,
     /// Their parents and roots are zeros. There is one for each seal that the executors are behind.
     drafts: VecDeque<Batch>,
     roots: BTreeMap<BatchNumber, Roots>,
-    transactions: blake3::Hasher,
-    outcomes: blake3::Hasher,
+    transactions: Digest,
+    outcomes: Digest,
     total_bytes: u64,
     /// How many of `total_bytes` are known to be on the base ledger.
     pub published_bytes: u64,
@@ -63,8 +88,8 @@ impl Batches {
             last,
             drafts: VecDeque::new(),
             roots: BTreeMap::new(),
-            transactions: blake3::Hasher::new(),
-            outcomes: blake3::Hasher::new(),
+            transactions: Digest::default(),
+            outcomes: Digest::default(),
             total_bytes: last.map_or(0, |batch| batch.total_bytes),
             published_bytes,
         }
@@ -105,8 +130,8 @@ impl Batches {
                 parent: Hash::default(),
                 previous_root: Hash::default(),
                 root: Hash::default(),
-                transactions_hash: std::mem::take(&mut self.transactions).finalize().into(),
-                results_hash: std::mem::take(&mut self.outcomes).finalize().into(),
+                transactions_hash: self.transactions.take(),
+                results_hash: self.outcomes.take(),
             };
             self.drafts.push_back(Batch { header, total_bytes: self.total_bytes });
         }

@@ -7,12 +7,16 @@
 use std::collections::VecDeque;
 
 use keelhaul_clearing::{AccountId, PARTITIONS, Packed, Packer, Shard, Write};
-use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex};
+use keelhaul_protocol::{
+    archive::{ArchiveFile, Position},
+    log::LogIndex,
+};
 use keelhaul_state::State;
 
 use crate::{
     checkpoint::{Chunk, Manifest},
     files::{self, Fault, Files},
+    segment::Segment,
     split::Split,
     store::{Cut, SYNC_BYTES, Store},
 };
@@ -36,6 +40,9 @@ struct Part {
 }
 
 pub(crate) struct Compaction {
+    base: Manifest,
+    /// From `base` to `cut`.
+    segments: Vec<Segment>,
     cut: Cut,
     /// The parts that are not written yet.
     parts: VecDeque<Part>,
@@ -49,10 +56,11 @@ pub(crate) struct Compaction {
 }
 
 impl Compaction {
-    /// Begins one at the latest cut that has its root, if it is time to.
+    /// Begins one at the latest cut that is durable and has its root, if it is time to.
     pub fn begin_if_due(store: &mut Store) -> Option<Self> {
-        let rooted = store.cuts.partition_point(|cut| cut.position.batch <= store.batches.rooted());
-        store.cuts.drain(..rooted.checked_sub(1)?);
+        let is_ready = |end: Position| end.index <= store.durable && end.batch <= store.batches.rooted();
+        let ready_count = store.cuts.partition_point(|cut| is_ready(cut.position));
+        store.cuts.drain(..ready_count.checked_sub(1)?);
         let (base, end) = (&store.checkpoints.newest, store.cuts[0].position);
         let covered = base.position.index..end.index;
         let segments = || store.finished.iter().filter(|segment| covered.contains(&segment.start.index));
@@ -66,6 +74,8 @@ impl Compaction {
         let passes = writes_bytes.div_ceil(store.settings.compaction_bytes.max(1)).max(1);
         let parts: VecDeque<_> = Part::all(base).collect();
         Some(Self {
+            base: base.clone(),
+            segments: segments().cloned().collect(),
             cut: store.cuts[0].clone(),
             parts_per_pass: parts.len().div_ceil(passes as usize),
             parts,
@@ -76,25 +86,25 @@ impl Compaction {
         })
     }
 
-    /// Does one step, and after the last hands over the durable checkpoint. A failed step can be repeated.
-    pub fn step(&mut self, store: &Store, files: &mut Files) -> Result<Option<Manifest>, Fault> {
-        let base = &store.checkpoints.newest;
-        if self.parts.is_empty() {
-            return self.finish(store, files).map(Some);
-        }
-        if self.parts_in_pass == 0 {
-            (self.parts_in_pass, self.gathered) = (self.parts_per_pass, base.position.index);
-        }
-        if self.gathered < self.cut.position.index {
-            self.gather(store, files)?;
-        } else {
-            self.fold(base, files)?;
-        }
-        Ok(None)
+    /// Whether the whole state file is durable.
+    pub fn is_written(&self) -> bool {
+        self.parts.is_empty()
     }
 
-    fn gather(&mut self, store: &Store, files: &mut Files) -> Result<(), Fault> {
-        let changes: Vec<_> = store.changes(files, self.gathered)?.collect();
+    /// Does one step, if any is left. A failed step can be repeated.
+    pub fn step(&mut self, files: &mut Files) -> Result<(), Fault> {
+        if self.is_written() {
+            return Ok(());
+        }
+        if self.parts_in_pass == 0 {
+            (self.parts_in_pass, self.gathered) = (self.parts_per_pass, self.base.position.index);
+        }
+        if self.gathered < self.cut.position.index { self.gather(files) } else { self.fold(files) }
+    }
+
+    fn gather(&mut self, files: &mut Files) -> Result<(), Fault> {
+        let passed = self.segments.partition_point(|segment| segment.end.position.index <= self.gathered);
+        let changes = self.segments[passed].changes_after(files, self.gathered)?;
         self.gathered = changes.last().expect("the cut lies ahead").end.index;
         let split = Split::new(&changes, PARTITIONS);
         for part in self.parts.iter_mut().take(self.parts_in_pass) {
@@ -107,11 +117,11 @@ impl Compaction {
         Ok(())
     }
 
-    fn fold(&mut self, base: &Manifest, files: &mut Files) -> Result<(), Fault> {
+    fn fold(&mut self, files: &mut Files) -> Result<(), Fault> {
         let part = &mut self.parts[0];
         let partition = part.partition;
         if let Some(chunk) = part.old.front() {
-            let writes = base.read(files, chunk)?;
+            let writes = self.base.read(files, chunk)?;
             part.old.pop_front();
             if part.new.is_empty() {
                 return self.write(files, partition, &writes);
@@ -124,6 +134,9 @@ impl Compaction {
                 self.write(files, partition, &writes)?;
             }
         } else {
+            if self.parts.len() == 1 {
+                files.sync(self.file())?;
+            }
             self.parts.pop_front();
             self.parts_in_pass -= 1;
         }
@@ -152,7 +165,8 @@ impl Compaction {
         Ok(())
     }
 
-    fn finish(&mut self, store: &Store, files: &mut Files) -> Result<Manifest, Fault> {
+    /// Makes the checkpoint count, once it is written.
+    pub fn finish(&mut self, store: &Store, files: &mut Files) -> Result<Manifest, Fault> {
         let position = self.cut.position;
         let batch = store.batches.read(files, position.batch, u32::from(position.batch.0 > 0))?.pop();
         let before = store.finished.iter().take_while(|segment| segment.start.index < position.index);
@@ -164,7 +178,6 @@ impl Compaction {
             chunks: std::mem::take(&mut self.chunks),
             segments: before.cloned().collect(),
         };
-        files.sync(self.file())?;
         files.save(&manifest.name(), &manifest)?;
         Ok(manifest)
     }
@@ -223,7 +236,7 @@ fn chunked(writes: impl Iterator<Item = Write>) -> (Vec<Packed<Write>>, Option<A
         if packer.size_bytes() >= 2 * CHUNK_BYTES {
             chunks.push(packer.take());
         }
-        packer.push(&write);
+        packer.push_write(&write);
     }
     chunks.push(packer.take());
     (chunks, next)

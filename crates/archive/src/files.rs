@@ -9,6 +9,8 @@ use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex};
 use keelhaul_storage::{Disk, record};
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::scribe::Scribe;
+
 /// Why a read gave nothing.
 #[derive(Debug)]
 pub(crate) enum Fault {
@@ -94,21 +96,22 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: Vec<u8>) -> impl Iterator<Item 
 /// The disk, with a meter on it.
 pub(crate) struct Files {
     pub disk: Box<dyn Disk>,
+    pub scribe: Scribe,
     /// Nearly all of an archive's work is in proportion to this, so slices of work are measured by it.
     pub read_bytes: u64,
 }
 
 impl Files {
     pub fn new(disk: Box<dyn Disk>) -> Self {
-        Self { disk, read_bytes: 0 }
+        Self { disk, scribe: Scribe::new(), read_bytes: 0 }
     }
 
     /// The records that begin within the first `reach_bytes` of an extent, up to any damage.
     pub fn intact(&mut self, extent: Extent, reach_bytes: u64) -> io::Result<Vec<u8>> {
-        let (name, available) = (name(extent.file), extent.end.saturating_sub(extent.offset));
+        let available = extent.end.saturating_sub(extent.offset);
         let reach = reach_bytes.min(available) as usize;
         let length = available.min((reach + record::HEADER_BYTES) as u64) as usize;
-        let mut bytes = or_missing(self.disk.read(&name, extent.offset, length))?;
+        let mut bytes = self.read_at(extent.file, extent.offset, length)?;
         let mut wanted = 0;
         while wanted < reach
             && let Some(Ok(size)) = bytes.get(wanted..).map(record::size)
@@ -117,12 +120,19 @@ impl Files {
         }
         if wanted > bytes.len() {
             let offset = extent.offset + bytes.len() as u64;
-            bytes.extend(self.disk.read(&name, offset, wanted - bytes.len())?);
+            bytes.extend(self.read_at(extent.file, offset, wanted - bytes.len())?);
         }
         bytes.truncate(wanted);
         self.read_bytes += bytes.len() as u64;
         bytes.truncate(intact_bytes(&bytes));
         Ok(bytes)
+    }
+
+    fn read_at(&mut self, file: ArchiveFile, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        if self.scribe.owes(file, offset + length as u64) {
+            self.scribe.catch_up(self.disk.as_mut())?;
+        }
+        or_missing(self.disk.read(&name(file), offset, length))
     }
 
     /// The values of all the records that begin within the first `reach_bytes` of an extent.
@@ -148,7 +158,7 @@ impl Files {
     }
 
     pub fn sync(&mut self, file: ArchiveFile) -> io::Result<()> {
-        or_missing(self.disk.sync(&name(file)))
+        sync(self.disk.as_mut(), file)
     }
 
     pub fn length(&mut self, file: ArchiveFile) -> io::Result<u64> {
@@ -167,6 +177,10 @@ impl Files {
         encode(&mut payload, value);
         record::replace(self.disk.as_mut(), name, &payload)
     }
+}
+
+pub(crate) fn sync(disk: &mut dyn Disk, file: ArchiveFile) -> io::Result<()> {
+    or_missing(disk.sync(&name(file)))
 }
 
 /// Treats a missing file as an empty one.

@@ -11,15 +11,12 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     files::{Extent, Fault, Files},
-    segment::{Change, Entry, MARK_SPAN_BYTES, STREAM_SPAN_BYTES},
+    segment::{CHANGES_BYTES, Change, Entry, STREAM_SPAN_BYTES},
     store::{self, Store},
 };
 
 /// How much of a file goes into one answer.
 const ANSWER_BYTES: u64 = 512 << 10;
-/// How many bytes of writes are decoded in one go: under a millisecond's worth.
-const CHANGES_BYTES: u64 = 256 << 10;
-const _: () = assert!(CHANGES_BYTES > MARK_SPAN_BYTES, "a read from a mark reaches the block asked for");
 
 /// About five seconds of history at the market close.
 const SPANS_BYTES_MAX: u64 = 16 << 20;
@@ -58,16 +55,20 @@ impl Store {
         Ok(blocks.skip_while(|block| block.index <= after).collect())
     }
 
-    /// As [`Self::blocks`], but only what they changed. All are of one segment.
-    pub fn changes(
-        &self,
-        files: &mut Files,
-        after: LogIndex,
-    ) -> Result<impl Iterator<Item = Change> + use<>, Fault> {
-        let segment = self.segment(|end| end.index <= after);
-        let mark = segment.mark(files, |position| position.index <= after)?;
-        let changes = files.read::<Change>(segment.changes(mark.writes_offset), CHANGES_BYTES)?;
-        Ok(changes.skip_while(move |change| change.end.index <= after))
+    /// As [`Self::blocks`], but only what they changed. The newest come from memory.
+    pub fn changes(&self, files: &mut Files, after: LogIndex) -> Result<Vec<Change>, Fault> {
+        if self.recent.front().is_none_or(|oldest| oldest.end.index > after.next()) {
+            return self.segment(|end| end.index <= after).changes_after(files, after);
+        }
+        let later = self.recent.range(self.recent.partition_point(|change| change.end.index <= after)..);
+        // They are metered all the same, as the work on them is to come.
+        let limit = files.read_bytes + CHANGES_BYTES;
+        let taken = later.take_while(|change| {
+            let has_room = files.read_bytes < limit;
+            files.read_bytes += if has_room { change.size_bytes() } else { 0 };
+            has_room
+        });
+        Ok(taken.cloned().collect())
     }
 
     /// Up to `limit` transactions from one that is not pruned, and at least one if there is any.

@@ -7,10 +7,14 @@
 //! Archives do not vote or agree on anything. Their files are pure functions of the log, alike to the
 //! byte, so one that lacks something stays silent about it and copies it from another (`repair`, `mend`,
 //! `transfer`).
+//!
+//! Two workers keep the slow things off its thread: one writes and syncs blocks (`scribe`), and one makes
+//! the checkpoints (`compactor`).
 
 mod batches;
 mod checkpoint;
 mod compaction;
+mod compactor;
 mod deltas;
 mod desk;
 mod files;
@@ -21,6 +25,7 @@ mod mend;
 mod peers;
 mod repair;
 mod retention;
+mod scribe;
 mod segment;
 mod settings;
 mod split;
@@ -39,7 +44,7 @@ use keelhaul_storage::Disk;
 pub use settings::Settings;
 
 use crate::{
-    compaction::Compaction,
+    compactor::Compactor,
     deltas::Strides,
     files::{Fault, Files},
     history::Spans,
@@ -47,6 +52,7 @@ use crate::{
     lines::Desk,
     peers::Peers,
     repair::Repair,
+    scribe::POLL_PERIOD,
     store::Store,
 };
 
@@ -68,7 +74,7 @@ pub struct Archive {
     desk: Desk,
     spans: Spans,
     strides: Strides,
-    compaction: Option<Compaction>,
+    compactor: Compactor,
     repair: Repair,
     /// The latest that any poster has reported in this life.
     settled: Option<Settled>,
@@ -94,7 +100,7 @@ impl Archive {
             desk: Desk::default(),
             spans: Spans::default(),
             strides: Strides::default(),
-            compaction: None,
+            compactor: Compactor::new(),
             repair,
             settled: None,
             holding_due: Time::ZERO,
@@ -170,10 +176,7 @@ impl Archive {
     /// Does what is due by the clock, and says when more is.
     fn keep_house(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = io.now();
-        if self.store.sync_due().is_some_and(|due| now >= due) {
-            io.flush();
-            self.store.sync(&mut self.files, now)?;
-        }
+        let writing_due = self.store.write_behind(&mut self.files, now)?;
         if now >= self.holding_due {
             self.holding_due = now + HOLDING_PERIOD;
             self.peers.forget_silent(now);
@@ -193,34 +196,31 @@ impl Archive {
                 }
             }
         }
-        Ok(self.holding_due)
+        Ok(self.holding_due.min(writing_due))
     }
 
-    /// Does a step towards the next checkpoint, and says whether another can follow at once.
-    fn compact(&mut self, now: Time) -> Result<bool, Fatal> {
+    /// Works towards the next checkpoint, and says when to look again.
+    fn compact(&mut self, now: Time) -> Result<Time, Fatal> {
         if self.repair.is_transferring() {
-            self.compaction = None;
-        } else if self.compaction.is_none() {
-            self.compaction = Compaction::begin_if_due(&mut self.store);
+            self.compactor.abandon();
+            return Ok(Time::MAX);
         }
-        let Some(compaction) = &mut self.compaction else { return Ok(false) };
-        match compaction.step(&self.store, &mut self.files) {
-            Ok(None) => return Ok(true),
+        match self.compactor.tend(&mut self.store, &mut self.files) {
+            Ok(None) => {}
             Ok(Some(manifest)) => {
                 self.store.checkpoints.replace(manifest, now);
                 self.checkpoint_count += 1;
-                self.compaction = None;
             }
             Err(fault) => self.suffer(fault)?,
         }
-        Ok(false)
+        Ok(if self.compactor.is_busy() { now + POLL_PERIOD } else { Time::MAX })
     }
 
     /// Starts over from a peer's checkpoint, once all of it is here.
     fn adopt_transfer(&mut self, now: Time) -> Result<(), Fatal> {
         if let Some(transfer) = self.repair.take_transfer() {
+            self.compactor.abandon();
             transfer.complete(&mut self.files)?;
-            self.compaction = None;
             self.store = Store::open(&mut self.files, self.store.settings, now)?;
             self.repair.survey(&self.store, &mut self.files)?;
         }
@@ -248,9 +248,9 @@ impl Node for Archive {
             self.keep_house(io)?,
             self.repair.step(&self.store, &mut self.files, &self.peers.others, io)?,
             Some(self.strides.resting_until).filter(|&until| until > now).unwrap_or(Time::MAX),
+            self.compact(now)?,
         ];
-        let compacting = self.compact(now)?;
-        Ok(if serving || compacting { now } else { due.into_iter().fold(Time::MAX, Time::min) })
+        Ok(if serving { now } else { due.into_iter().fold(Time::MAX, Time::min) })
     }
 
     fn reconfigure(&mut self, topology: &Topology) {

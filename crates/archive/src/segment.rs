@@ -11,7 +11,7 @@ use keelhaul_clearing::{Outcome, Packed, Seq, Transaction, Write};
 use keelhaul_protocol::{
     Time,
     archive::{ArchiveFile, Position},
-    log::{Command, Request, StreamId},
+    log::{Command, LogIndex, Request, StreamId},
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,9 @@ pub(crate) const MARK_SPAN_BYTES: u64 = 64 << 10;
 /// The most that is read in vain to reach a request. It is small, as a gateway's death brings thousands
 /// of repeats at once.
 pub(crate) const STREAM_SPAN_BYTES: u64 = 16 << 10;
+/// How many bytes of writes are dealt with in one go: under a millisecond's worth.
+pub(crate) const CHANGES_BYTES: u64 = 256 << 10;
+const _: () = assert!(CHANGES_BYTES > MARK_SPAN_BYTES, "a read from a mark reaches the block asked for");
 /// Looking for a stream in a segment reads this fraction of its index.
 const BUCKETS: usize = 64;
 
@@ -62,13 +65,20 @@ impl Entry {
 }
 
 /// What a block changed: one record of the writes.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Change {
     /// The log's position after it.
     pub end: Position,
     /// Whether it is the seal of a batch.
     pub sealed: bool,
     pub writes: Packed<Write>,
+}
+
+impl Change {
+    /// The memory that it takes.
+    pub fn size_bytes(&self) -> u64 {
+        (size_of::<Self>() + self.writes.bytes().len()) as u64
+    }
 }
 
 /// A point between two blocks, and where it lies in both files.
@@ -128,6 +138,13 @@ impl Segment {
     /// The changes from an offset on.
     pub fn changes(&self, offset: u64) -> Extent {
         Extent { file: ArchiveFile::Writes(self.start.index), offset, end: self.end.writes_offset }
+    }
+
+    /// What some of the blocks after an entry changed. The next block must be one of this segment's.
+    pub fn changes_after(&self, files: &mut Files, after: LogIndex) -> Result<Vec<Change>, Fault> {
+        let mark = self.mark(files, |position| position.index <= after)?;
+        let changes = files.read::<Change>(self.changes(mark.writes_offset), CHANGES_BYTES)?;
+        Ok(changes.skip_while(|change| change.end.index <= after).collect())
     }
 
     /// The size of its blocks.
@@ -204,13 +221,15 @@ impl Tail {
         }
     }
 
-    /// Writes what was pushed.
+    /// Hands what was pushed to the scribe.
     pub fn flush(&mut self, files: &mut Files) -> io::Result<()> {
-        let pending = [(self.segment.history(), &self.history), (self.segment.changes(0), &self.writes)];
-        for (extent, bytes) in pending {
-            files.write(extent.file, extent.end - bytes.len() as u64, bytes)?;
+        let pending =
+            [(self.segment.history(), &mut self.history), (self.segment.changes(0), &mut self.writes)];
+        for (extent, buffer) in pending {
+            // The next blocks are likely to need about as much room.
+            let bytes = std::mem::replace(buffer, Vec::with_capacity(buffer.len() * 3 / 2));
+            files.scribe.append(files.disk.as_mut(), extent.file, extent.end - bytes.len() as u64, bytes)?;
         }
-        self.assume_flushed();
         Ok(())
     }
 
@@ -220,12 +239,7 @@ impl Tail {
         self.writes.clear();
     }
 
-    pub fn sync(&self, files: &mut Files) -> io::Result<()> {
-        files.sync(self.segment.history().file)?;
-        files.sync(self.segment.changes(0).file)
-    }
-
-    /// Writes the footer, makes the segment durable, and begins the next.
+    /// Adds the footer, and begins the next segment.
     pub fn finish(&mut self, files: &mut Files, now: Time) -> io::Result<Segment> {
         self.flush(files)?;
         let Indexes { marks, buckets } = self.segment.indexes.take().expect("the tail has its indexes");
@@ -237,7 +251,6 @@ impl Tail {
             self.segment.footer.push(start + self.history.len() as u64);
         }
         self.flush(files)?;
-        self.sync(files)?;
         self.segment.finished_at = now;
         Ok(std::mem::replace(self, Self::new(self.segment.end.position)).segment)
     }

@@ -1,6 +1,6 @@
 //! Dealing writes out to shards, once for all of them. At the top rate this is most of an archive's work.
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, Packed, Packer, Shard, Write};
+use keelhaul_clearing::{AccountId, AssetId, Packed, Packer, Shard, Write};
 
 use crate::segment::Change;
 
@@ -55,8 +55,9 @@ impl<'a> Dealer<'a> {
     fn deal_first(&mut self, bytes: &'a [u8]) -> postcard::Result<&'a [u8]> {
         // Nearly all are balances, whose fields are much quicker to read than a whole `Write`.
         if let [BALANCE_TAG, fields @ ..] = bytes {
-            let ((account, asset, _), rest) = postcard::take_from_bytes::<(_, _, Amount)>(fields)?;
-            self.hold(account, asset, &bytes[..bytes.len() - rest.len()]);
+            let (account, asset, fields_bytes) = skim_balance(fields);
+            let (encoded, rest) = bytes.split_at(1 + fields_bytes);
+            self.hold(account, asset, encoded);
             return Ok(rest);
         }
         let (write, rest) = postcard::take_from_bytes(bytes)?;
@@ -109,9 +110,55 @@ impl<'a> Dealer<'a> {
     }
 }
 
+/// The account and the asset of the balance whose fields begin these bytes, and the size of all three fields.
+///
+/// Each is a varint, which ends at the first byte without its high bit. Their sizes are too random to branch
+/// on, so all the ends are found at once.
+#[inline]
+fn skim_balance(fields: &[u8]) -> (AccountId, AssetId, usize) {
+    const WINDOW_BYTES: usize = size_of::<u128>();
+    let padded = || std::array::from_fn(|place| fields.get(place).copied().unwrap_or(0));
+    let window = u128::from_le_bytes(fields.first_chunk().copied().unwrap_or_else(padded));
+    let ends = !window & u128::from_le_bytes([0x80; WINDOW_BYTES]);
+    let without_lowest = |bits: u128| bits & bits.wrapping_sub(1);
+    let fields_bytes = match without_lowest(without_lowest(ends)) {
+        0 => WINDOW_BYTES + fields[WINDOW_BYTES..].iter().take_while(|&&byte| byte >= 0x80).count() + 1,
+        amount_end => amount_end.trailing_zeros() as usize / 8 + 1,
+    };
+    let asset = window >> ((ends as u64).trailing_zeros() + 1);
+    (AccountId(first_varint(window as u64)), AssetId(first_varint(asset as u64)), fields_bytes)
+}
+
+/// The 32-bit varint that begins eight little-endian bytes.
+#[inline]
+fn first_varint(bytes: u64) -> u32 {
+    let ends = !bytes & u64::from_le_bytes([0x80; 8]);
+    let own = bytes & (ends ^ ends.wrapping_sub(1));
+    (0..5).fold(0, |value, group| value | (own >> group) as u32 & (0x7f << (7 * group)))
+}
+
 #[cfg(test)]
 mod tests {
+    use keelhaul_clearing::Amount;
+
     use super::*;
+
+    #[test]
+    fn a_balance_of_any_width_is_skimmed_as_postcard_would_read_it() {
+        let widths =
+            |bits: u32| (0..bits).flat_map(|shift| [(1 << shift) - 1, 1 << shift, u64::MAX >> (63 - shift)]);
+        for (account, asset) in
+            widths(32).flat_map(|one| widths(32).map(move |other| (one as u32, other as u32)))
+        {
+            for amount in widths(64).step_by(5) {
+                let mut fields = postcard::to_stdvec(&(account, asset, amount)).unwrap();
+                let expected = (AccountId(account), AssetId(asset), fields.len());
+                assert_eq!(skim_balance(&fields), expected);
+                fields.extend([0xff; 16]);
+                assert_eq!(skim_balance(&fields), expected);
+            }
+        }
+    }
 
     #[test]
     fn a_hot_balance_is_sent_once_between_credits() {

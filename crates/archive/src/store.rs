@@ -19,12 +19,13 @@ use crate::{
     batches::{self, Batches},
     checkpoint::{Checkpoints, Manifest},
     files::{self, Extent, Files},
+    scribe::POLL_PERIOD,
     segment::{Change, Entry, Segment, Tail},
 };
 
 /// Blocks are synced this often, or sooner once they reach [`SYNC_BYTES`].
 const SYNC_PERIOD: Duration = Duration::from_millis(250);
-/// The most that one fsync should have to write, since the archive does nothing else meanwhile.
+/// The most that one fsync should have to write, since the next blocks and other users of the disk wait for it.
 pub(crate) const SYNC_BYTES: u64 = 4 << 20;
 /// How much of each file a restart reads at a time.
 const REPLAY_BYTES: u64 = 1 << 20;
@@ -49,14 +50,21 @@ pub(crate) struct Store {
     pub finished: VecDeque<Segment>,
     pub cuts: VecDeque<Cut>,
     pub tail: Tail,
+    /// The newest blocks' changes, up to half a segment of them, so that executors are fed without the disk.
+    pub recent: VecDeque<Change>,
+    recent_bytes: u64,
     /// The last block that is synced.
     pub durable: LogIndex,
-    synced_bytes: u64,
+    /// The same once the scribe is idle.
+    syncing: LogIndex,
+    /// The size of the blocks after that one.
+    unsynced_bytes: u64,
     synced_at: Time,
 }
 
 impl Store {
     pub fn open(files: &mut Files, settings: Settings, now: Time) -> io::Result<Self> {
+        files.scribe.catch_up(files.disk.as_mut())?;
         let manifest = Manifest::load_newest(files)?;
         let floor: LogIndex = files.load(FLOOR)?.unwrap_or_default();
         let kept = manifest.segments.iter().filter(|segment| segment.start.index >= floor);
@@ -69,14 +77,19 @@ impl Store {
             finished,
             cuts: VecDeque::new(),
             tail: Tail::new(manifest.position),
+            recent: VecDeque::new(),
+            recent_bytes: 0,
             durable: manifest.position.index,
-            synced_bytes: 0,
+            syncing: manifest.position.index,
+            unsynced_bytes: 0,
             synced_at: now,
             checkpoints: Checkpoints::new(manifest),
         };
         while store.replay(files, now)? {}
         store.batches.recover(files)?;
-        store.sync(files, now)?;
+        files.scribe.catch_up(files.disk.as_mut())?;
+        store.begin_sync(now).into_iter().try_for_each(|file| files.sync(file))?;
+        store.durable = store.syncing;
         store.sweep(files)?;
         Ok(store)
     }
@@ -156,7 +169,10 @@ impl Store {
         let sequenced = dispositions.iter().map(|one| matches!(one, Disposition::Sequenced { .. })).collect();
         let entry = Entry { end, command, sequenced, outcomes };
         let sealed = end.batch > before.batch;
-        self.tail.push(&entry, &Change { end, sealed, writes });
+        let (change, bytes_before) = (Change { end, sealed, writes }, self.tail.segment.block_bytes());
+        self.tail.push(&entry, &change);
+        self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
+        self.remember(change);
         self.batches.take(&entry, sealed);
         let segment = &self.tail.segment;
         entry.command == Command::Seal
@@ -164,26 +180,43 @@ impl Store {
                 || end.batch.0 - segment.start.batch.0 >= self.settings.segment_batches)
     }
 
+    fn remember(&mut self, change: Change) {
+        self.recent_bytes += change.size_bytes();
+        self.recent.push_back(change);
+        while self.recent_bytes > self.settings.segment_bytes / 2
+            && let Some(oldest) = self.recent.pop_front()
+        {
+            self.recent_bytes -= oldest.size_bytes();
+        }
+    }
+
     fn finish_segment(&mut self, files: &mut Files, now: Time) -> io::Result<()> {
         self.finished.push_back(self.tail.finish(files, now)?);
-        (self.durable, self.synced_bytes) = (self.position().index, 0);
         self.cuts.truncate(CUTS_MAX - 1);
         self.cuts.push_back(Cut { position: self.position(), registry: self.registry.encode() });
         Ok(())
     }
 
-    /// When the newest blocks are to be synced, if any are not yet.
-    pub fn sync_due(&self) -> Option<Time> {
-        let unsynced_bytes = self.tail.segment.block_bytes() - self.synced_bytes;
-        let wait = if unsynced_bytes < SYNC_BYTES { SYNC_PERIOD } else { Duration::ZERO };
-        (unsynced_bytes > 0).then_some(self.synced_at + wait)
+    /// Keeps the scribe at work, learns from it what is durable, and says when to look again.
+    pub fn write_behind(&mut self, files: &mut Files, now: Time) -> io::Result<Time> {
+        if !files.scribe.is_idle()? {
+            return Ok(now + POLL_PERIOD);
+        }
+        self.durable = self.syncing;
+        let sync_due = match self.unsynced_bytes {
+            0 => Time::MAX,
+            1..SYNC_BYTES => self.synced_at + SYNC_PERIOD,
+            _ => now,
+        };
+        let to_sync = if now >= sync_due { self.begin_sync(now) } else { Vec::new() };
+        Ok(if files.scribe.start(files.disk.as_ref(), to_sync)? { now + POLL_PERIOD } else { sync_due })
     }
 
-    pub fn sync(&mut self, files: &mut Files, now: Time) -> io::Result<()> {
-        self.tail.sync(files)?;
-        self.durable = self.position().index;
-        (self.synced_bytes, self.synced_at) = (self.tail.segment.block_bytes(), now);
-        Ok(())
+    /// The files that must be synced for all blocks so far to be durable.
+    fn begin_sync(&mut self, now: Time) -> Vec<ArchiveFile> {
+        (self.syncing, self.unsynced_bytes, self.synced_at) = (self.position().index, 0, now);
+        let unsynced = self.segments().rev().take_while(|segment| segment.end.position.index > self.durable);
+        unsynced.flat_map(|segment| [segment.history().file, segment.changes(0).file]).collect()
     }
 
     /// Deletes the files that a checkpoint or pruning has left behind.

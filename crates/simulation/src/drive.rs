@@ -76,4 +76,13 @@ impl Disk for Drive {
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.change()?.remove(name)
     }
+
+    fn share(&self) -> Box<dyn Disk> {
+        let (disk, changes_left) = (self.disk.clone(), self.changes_left.clone());
+        Box::new(Self { disk, backup: DiskImage::default(), changes_left })
+    }
+
+    fn is_simulated(&self) -> bool {
+        true
+    }
 }

@@ -6,6 +6,7 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use crate::Disk;
@@ -16,11 +17,46 @@ const OPEN_FILES_MAX: usize = 64;
 /// A folder on this machine, locked against other processes.
 #[derive(Debug)]
 pub struct FileDisk {
-    path: PathBuf,
-    folder: File,
+    folder: Arc<Folder>,
     open: BTreeMap<String, File>,
-    /// Whether the folder may hold a name that is not durable yet.
-    names_changed: bool,
+}
+
+/// What the handles to one folder share.
+#[derive(Debug)]
+struct Folder {
+    path: PathBuf,
+    file: File,
+    /// Whether it may hold a name that is not durable yet.
+    names_changed: Mutex<bool>,
+}
+
+impl Folder {
+    fn names_changed(&self) -> MutexGuard<'_, bool> {
+        self.names_changed.lock().expect("nothing panics while it holds the folder")
+    }
+
+    fn open(&self, name: &str, create: bool) -> io::Result<File> {
+        let path = self.path.join(name);
+        let open = |create| File::options().read(true).write(true).create(create).truncate(false).open(&path);
+        match open(false) {
+            Err(error) if create && error.kind() == io::ErrorKind::NotFound => {
+                // The lock is held until the name exists, so that no sync comes between the two.
+                let mut names_changed = self.names_changed();
+                *names_changed = true;
+                open(true)
+            }
+            other => other,
+        }
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        let mut names_changed = self.names_changed();
+        if *names_changed {
+            self.file.sync_all()?;
+            *names_changed = false;
+        }
+        Ok(())
+    }
 }
 
 impl FileDisk {
@@ -36,14 +72,13 @@ impl FileDisk {
         if let Some(parent) = path.parent() {
             File::open(parent)?.sync_all()?;
         }
-        Ok(Self { path, folder, open: BTreeMap::new(), names_changed: true })
+        let folder = Arc::new(Folder { path, file: folder, names_changed: Mutex::new(true) });
+        Ok(Self { folder, open: BTreeMap::new() })
     }
 
     fn file(&mut self, name: &str, create: bool) -> io::Result<&File> {
         if !self.open.contains_key(name) {
-            let path = self.path.join(name);
-            self.names_changed |= create && !path.exists();
-            let file = File::options().read(true).write(true).create(create).truncate(false).open(path)?;
+            let file = self.folder.open(name, create)?;
             if self.open.len() == OPEN_FILES_MAX {
                 self.open.pop_first();
             }
@@ -56,7 +91,7 @@ impl FileDisk {
 impl Disk for FileDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in fs::read_dir(&self.folder.path)? {
             let entry = entry?;
             if entry.file_type()?.is_file() {
                 names.extend(entry.file_name().into_string());
@@ -87,17 +122,14 @@ impl Disk for FileDisk {
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
         self.file(name, false)?.sync_data()?;
-        if std::mem::take(&mut self.names_changed) {
-            self.folder.sync_all()?;
-        }
-        Ok(())
+        self.folder.sync_names()
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))?;
+        fs::rename(self.folder.path.join(from), self.folder.path.join(to))?;
         self.open.remove(from);
         self.open.remove(to);
-        self.folder.sync_all()
+        self.folder.file.sync_all()
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -106,9 +138,17 @@ impl Disk for FileDisk {
             other => other?,
         };
         let file = self.open.remove(name);
-        fs::remove_file(self.path.join(name))?;
-        self.names_changed = true;
+        fs::remove_file(self.folder.path.join(name))?;
+        *self.folder.names_changed() = true;
         // The kernel frees a file's blocks at its last close, which for a large file is slow.
         std::thread::Builder::new().spawn(move || drop(file)).map(drop)
+    }
+
+    fn share(&self) -> Box<dyn Disk> {
+        Box::new(Self { folder: self.folder.clone(), open: BTreeMap::new() })
+    }
+
+    fn is_simulated(&self) -> bool {
+        false
     }
 }

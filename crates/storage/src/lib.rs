@@ -1,16 +1,19 @@
 //! Disks, real and simulated, and checksummed [`record`]s on them.
 //!
 //! A role reaches its files only through [`Disk`], so the same code runs on a [`FileDisk`] and on a
-//! [`SimulatedDisk`] that loses power, fills up and flips bits on demand.
+//! [`SimulatedDisk`] that loses power, fills up and flips bits on demand. A [`Worker`] takes slow work off the
+//! role's thread.
 
 mod file;
 pub mod record;
 mod simulated;
+mod worker;
 
 use std::io;
 
 pub use file::FileDisk;
 pub use simulated::{DiskImage, SimulatedDisk};
+pub use worker::Worker;
 
 /// One node's folder of files. Nothing is durable until it has been synced.
 ///
@@ -32,4 +35,9 @@ pub trait Disk: Send {
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
     /// Deletes a file, if it exists. The next sync of any file makes that durable.
     fn remove(&mut self, name: &str) -> io::Result<()>;
+    /// Another handle to the same files, for one job of a [`Worker`]. Neither handle may rename or delete a
+    /// file and then make it anew, as the other could still reach the old one.
+    fn share(&self) -> Box<dyn Disk>;
+    /// Whether it belongs to a simulation, in which nothing may happen on another thread.
+    fn is_simulated(&self) -> bool;
 }

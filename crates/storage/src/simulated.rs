@@ -250,4 +250,12 @@ impl Disk for SimulatedDisk {
         self.device().files.remove(name);
         Ok(())
     }
+
+    fn share(&self) -> Box<dyn Disk> {
+        Box::new(self.clone())
+    }
+
+    fn is_simulated(&self) -> bool {
+        true
+    }
 }

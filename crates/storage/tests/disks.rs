@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io::ErrorKind};
 
 use keelhaul_storage::{
-    Disk, FileDisk, SimulatedDisk,
+    Disk, FileDisk, SimulatedDisk, Worker,
     record::{self, Flaw},
 };
 
@@ -63,4 +63,20 @@ fn every_flipped_bit_is_damage_and_every_cut_is_short() {
         assert_eq!(record::parse(&bytes[..bit / 8]), Err(Flaw::Short));
     }
     assert_eq!(record::parse(&[0; 64]), Err(Flaw::Damaged));
+}
+
+#[test]
+fn a_worker_shares_the_files_and_is_waited_for_when_dropped() -> std::io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let disks: [Box<dyn Disk>; 2] = [Box::new(FileDisk::open(&folder)?), Box::new(SimulatedDisk::new())];
+    for mut disk in disks {
+        let mut worker = Worker::new("test");
+        worker.start(&*disk, |mut disk| disk.sync("missing"))?;
+        assert_eq!(worker.wait().unwrap().unwrap_err().kind(), ErrorKind::NotFound);
+        assert!(!worker.is_busy() && worker.poll().is_none());
+        worker.start(&*disk, |mut disk| disk.write("file", 0, b"behind"))?;
+        drop(worker);
+        assert_eq!(disk.read("file", 0, usize::MAX)?, b"behind");
+    }
+    FileDisk::open(&folder).map(drop)
 }
