@@ -2,10 +2,14 @@
 
 use std::marker::PhantomData;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::Write;
+
+const VARINT_BYTES_MAX: usize = 10;
+/// A buffer that one huge list made larger than this is cut down again.
+const KEPT_BYTES_MAX: usize = 1 << 20;
 
 /// Items in postcard, back to back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +49,15 @@ impl<T> Packed<T> {
 }
 
 impl<T: DeserializeOwned> Packed<T> {
+    /// Decodes the first item and drops it from the list. It panics as [`Packed::iter`] does.
+    #[inline]
+    pub fn pop_front(&mut self) -> Option<T> {
+        self.count = self.count.checked_sub(1)?;
+        let (item, tail) = postcard::take_from_bytes(&self.bytes).expect("a packed list holds whole items");
+        self.bytes.advance(self.bytes.len() - tail.len());
+        Some(item)
+    }
+
     /// Decodes the items.
     ///
     /// # Panics
@@ -76,8 +89,13 @@ impl<T> Default for Packer<T> {
 impl<T: Serialize> Packer<T> {
     /// Appends an item.
     pub fn push(&mut self, item: &T) {
-        let bytes = std::mem::take(&mut self.bytes);
-        self.bytes = postcard::to_extend(item, bytes).expect("encoding into memory cannot fail");
+        self.push_alike(item);
+    }
+
+    /// Appends something that is encoded as an item is, such as a tuple of references to its parts.
+    #[inline]
+    pub fn push_alike(&mut self, item: &impl Serialize) {
+        postcard::serialize_with_flavor(item, Append(&mut self.bytes)).expect("encoding into memory cannot fail");
         self.count += 1;
     }
 
@@ -109,6 +127,41 @@ impl<T: Serialize> Packer<T> {
     /// Hands over what was pushed, and starts again.
     pub fn take(&mut self) -> Packed<T> {
         Packed::from_parts(std::mem::take(&mut self.count), std::mem::take(&mut self.bytes).into())
+    }
+
+    /// As [`Packer::take`], but hands over a copy. The buffer has its size by now, and stays in the cache.
+    pub fn take_copy(&mut self) -> Packed<T> {
+        let packed = Packed::from_parts(std::mem::take(&mut self.count), Bytes::copy_from_slice(&self.bytes));
+        self.bytes.clear();
+        self.bytes.shrink_to(KEPT_BYTES_MAX);
+        packed
+    }
+}
+
+/// Postcard's own way into a `Vec` calls `memcpy` for every integer.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() <= VARINT_BYTES_MAX {
+            bytes.iter().for_each(|&byte| self.0.push(byte));
+        } else {
+            self.0.extend_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 

@@ -6,8 +6,12 @@
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, RuleId, Seq, Transaction};
 use keelhaul_rules::{Arguments, Question, Verdict};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{NodeId, Shard, log::LogIndex};
+
+/// A rule's questions and their answers. Most rules ask few, and those need no allocation.
+pub type Observations = SmallVec<[(Question, i64); 8]>;
 
 /// One run of a rule: what went in, what it asked and was told, and what came out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +23,7 @@ pub struct Trace {
     /// What it was called with.
     pub arguments: Arguments,
     /// Its questions and their answers, in order.
-    pub observations: Vec<(Question, i64)>,
+    pub observations: Observations,
     /// How it ended.
     pub verdict: Verdict,
     /// What it cost, in instructions.

@@ -16,8 +16,6 @@ use crate::{
 
 /// How many transactions before its turn an account is fetched. At about 100 ns each, these cover a miss.
 const LOOKAHEAD_TRANSACTIONS: usize = 8;
-/// Enough to keep the memory busy, and few enough to stay in the nearest cache.
-const HANDFUL_WRITES: usize = 64;
 
 /// A shard's accounts, and the catalog. To a transaction, accounts outside the shard do not exist.
 #[derive(Clone, Debug)]
@@ -30,6 +28,10 @@ pub struct State {
 }
 
 impl State {
+    /// How many accounts to [prefetch](Self::prefetch_all) at once: enough to keep the memory busy, and few
+    /// enough to stay in the nearest cache.
+    pub const HANDFUL: usize = 64;
+
     /// The state before the first transaction.
     pub fn genesis(shard: Shard) -> Self {
         let mut state = Self {
@@ -76,9 +78,9 @@ impl State {
 
     /// Makes many changes, a handful at a time, so that their cache misses overlap.
     pub fn apply_all(&mut self, writes: impl IntoIterator<Item = Write>) {
-        let (mut writes, mut handful) = (writes.into_iter(), Vec::with_capacity(HANDFUL_WRITES));
+        let (mut writes, mut handful) = (writes.into_iter(), Vec::with_capacity(Self::HANDFUL));
         loop {
-            handful.extend(writes.by_ref().take(HANDFUL_WRITES));
+            handful.extend(writes.by_ref().take(Self::HANDFUL));
             if handful.is_empty() {
                 return;
             }
@@ -86,11 +88,16 @@ impl State {
                 Write::Balance { account, .. } => Some(account),
                 _ => None,
             });
-            accounts.clone().for_each(|account| self.accounts.prefetch_entry(account));
-            accounts.clone().for_each(|account| self.prefetch(account));
-            accounts.for_each(|account| self.prefetch_spill(account));
+            self.prefetch_all(accounts);
             handful.drain(..).for_each(|write| self.apply(&write));
         }
+    }
+
+    /// Starts loading some accounts into the cache. Each step tells where the next one's memory is.
+    pub fn prefetch_all(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
+        accounts.clone().for_each(|account| self.accounts.prefetch_entry(account));
+        accounts.clone().for_each(|account| self.prefetch(account));
+        accounts.for_each(|account| self.prefetch_spill(account));
     }
 
     /// Starts loading an account into the cache.

@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, RuleId, Rules, Seq, View, Write,
 };
-use keelhaul_protocol::speculate::{Cell, Key, Trace};
+use keelhaul_protocol::speculate::{Cell, Key, Observations, Trace};
 use keelhaul_rules::{Arguments, Host, Module, Question, Runner, Verdict};
 use keelhaul_state::Catalog;
 use rustc_hash::FxHashMap;
@@ -139,7 +139,7 @@ pub(super) struct Tracer<'a> {
 
 struct Witness<'a, V> {
     view: &'a V,
-    observations: Vec<(Question, i64)>,
+    observations: Observations,
 }
 
 impl<V: View> Host for Witness<'_, V> {
@@ -153,7 +153,7 @@ impl<V: View> Host for Witness<'_, V> {
 impl<V: View> Rules<V> for Tracer<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
         let module = view.rule(rule).expect("an asset's rule is installed");
-        let mut witness = Witness { view, observations: Vec::with_capacity(8) };
+        let mut witness = Witness { view, observations: Observations::new() };
         let run = self.runner.run(rule.0, module, arguments, &mut witness);
         let (seq, observations) = (self.seq, witness.observations);
         self.traces.push(Trace {

@@ -49,7 +49,9 @@ impl Costs {
 
 pub(super) struct Judge {
     runner: Runner,
-    /// In sequence order.
+    /// The traces that are next, in sequence order, as they came. Each is decoded just before its turn.
+    packed: VecDeque<Packed<Trace>>,
+    /// Those of this transaction, and then perhaps one of a later one.
     traces: VecDeque<Trace>,
     /// Traces that came in any order, where the scout can find them.
     filed: BTreeMap<Seq, Vec<Trace>>,
@@ -70,6 +72,7 @@ impl Judge {
     pub fn new() -> Self {
         Self {
             runner: Runner::new(),
+            packed: VecDeque::new(),
             traces: VecDeque::new(),
             filed: BTreeMap::new(),
             seq: Seq(0),
@@ -86,7 +89,7 @@ impl Judge {
 
     /// Takes the traces of the next chunk.
     pub fn admit(&mut self, traces: &Packed<Trace>) {
-        self.traces.extend(traces.iter());
+        self.packed.push_back(traces.clone());
     }
 
     /// Takes those of any chunk.
@@ -100,6 +103,7 @@ impl Judge {
 
     /// Forgets the traces of an earlier turn of duty. The forecast stays: without it, chunks start out tiny.
     pub fn forget(&mut self) {
+        self.packed.clear();
         self.traces.clear();
         self.filed.clear();
     }
@@ -109,8 +113,17 @@ impl Judge {
         self.seq = seq;
         self.costs.transactions += 1;
         self.hottest.sample(seq, transaction);
-        while let Some(trace) = self.traces.pop_front_if(|trace| trace.seq < seq) {
+        while self.traces.back().is_none_or(|trace| trace.seq <= seq)
+            && let Some(packed) = self.packed.front_mut()
+        {
+            match packed.pop_front() {
+                Some(trace) => self.traces.push_back(trace),
+                None => drop(self.packed.pop_front()),
+            }
+        }
+        while let Some(trace) = self.traces.front().filter(|trace| trace.seq < seq) {
             self.forecast.observe(trace.rule, &trace.arguments, trace.cost);
+            self.traces.pop_front();
         }
         while let Some(filed) = self.filed.first_entry().filter(|filed| *filed.key() <= seq) {
             let traces = filed.remove().into_iter().filter(|trace| trace.seq == seq);

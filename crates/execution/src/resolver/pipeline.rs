@@ -141,7 +141,7 @@ impl Pipeline {
     pub fn finish(&mut self) -> Option<(Block, Option<Answer>)> {
         let front = self.entries.front_mut()?;
         let (outcomes, writes) = if front.last == self.executed {
-            (self.outcomes.take(), self.writes.take())
+            (self.outcomes.take_copy(), self.writes.take_copy())
         } else {
             let (outcomes, writes) = front.made.take()?;
             // Whatever was executed here already is the beginning of the block.

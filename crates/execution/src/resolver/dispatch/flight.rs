@@ -7,6 +7,7 @@ use keelhaul_protocol::{
     Io, NodeId, Time,
     speculate::{Cell, Chunk, Key, SpeculateMessage},
 };
+use keelhaul_state::State;
 
 use super::{Cut, Dispatcher, Flight, FlightState};
 use crate::resolver::{Reads, judge::Judge, pipeline::Pipeline};
@@ -50,7 +51,7 @@ impl Dispatcher {
             while let Some(earlier) = news.next_if(|(news_seq, _)| *news_seq < seq) {
                 transactions.push(earlier);
             }
-            transactions.push(&(seq, pipeline.unpacked(seq).clone()));
+            transactions.push_alike(&(seq, pipeline.unpacked(seq)));
         }
         transactions.take()
     }
@@ -79,9 +80,13 @@ impl Dispatcher {
             let rule = state.asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
             judge.habits.predict(rule, movement, |key| keys.push(key));
         }
-        keys.iter().for_each(|&(account, _)| state.prefetch(account));
         self.counts.enclosed += keys.len() as u64;
-        keys.into_iter().map(|key| (pipeline.executed(), key, crate::cell(state, key))).collect()
+        let mut cells = Packer::default();
+        for handful in keys.chunks(State::HANDFUL) {
+            state.prefetch_all(handful.iter().map(|&(account, _)| account));
+            handful.iter().for_each(|&key| cells.push(&(pipeline.executed(), key, crate::cell(state, key))));
+        }
+        cells.take()
     }
 
     /// Deals with overdue chunks, and says when the next will be.
