@@ -17,7 +17,7 @@ best of 40 short rounds; compile times are single runs, and varied twofold.
 | stress-charge, 2,500 | 1,865,024 | 296 | 319 | 298 | **306** | 6,729 |
 | tight loop | 130,001 | 13.6 | 13.6 | 14.9 | **13.6** | 450 |
 | branchy loop | 170,001 | 10.3 | 20.0 | 11.6 | **9.4** | 607 |
-| loop of calls to a 3-instruction function | 130,001 | 10.3 | 22.0 | 12.2 | **24.3** | 597 |
+| loop of calls to a 3-instruction function | 130,001 | 10.3 | 22.0 | 12.2 | **17.2** | 597 |
 | next to nothing | 8 | 0.24 | 0.24 | 1.59 | **0.28** | 4.3 |
 | one store, 1 page | 11 | 0.24 | 0.24 | 15.0 | **2.0** | 6.5 |
 | one store, 16 pages | 11 | 0.24 | 0.24 | 15.1 | **10.5** | 26.7 |
@@ -28,8 +28,20 @@ The interpreted column includes parsing the module, which a runner does only onc
 from a counter in a local, which is tested only at loops, calls and bulk instructions. One instance is reused, and only what the
 module's instructions could change is put back.
 
-The aim was 1.5 times the unmetered time. Real rules take 1.04 times. A loop of tiny calls **misses it, at 2.4 times**, as the
-counters go through memory at every call. Passing them as parameters might cure that, but changes every function's type. It was not tried.
+The aim was 1.5 times the unmetered time. Real rules take 1.04 times. A loop of tiny calls **misses it, at 1.7 times**:
+
+| how a call is counted | loop of calls, three runs | "many callers" of 11 KB compiles in |
+|---|---|---|
+| the fuel goes down and comes back through one global | 24.3, 24.3, 24.3 | not measured |
+| **a function reports what it spent, and reads the fuel only if it must test it** | 17.3, 17.0, 17.2 | 0.26 s |
+| the first way, with `Config::compiler_inlining` | 8.7, 8.7, 8.7 | 2.9 s (measured with the second way) |
+
+Inlining is one line, and beats even the unmetered code. But it multiplies the compiler's work behind the back of the weight (see
+below), so it stays off. Passing the counters as parameters would change every function's type, and was not tried.
+
+The change did not move `keelhaul one-core --workload close --accounts 300000 --txs 200000`: five release runs gave 49,000-58,000 a second
+before and 50,000-56,000 after. Little could. By `perf`, 94% of that run is the rule's own code, and at `--param 0`, which leaves just
+the call and three questions, it does 4,000,000 a second against 5,800,000 with no rule at all.
 
 **A wrong guess:** that copying the memory back always beats a new instance. At 16 pages it took 37 us. It is now done up to 8.
 
@@ -45,7 +57,7 @@ counters go through memory at every call. Passing them as parameters might cure 
 
 The contract does not let us refuse them, and a rule's verdict cannot depend on a time-out. So there is a second way to run a rule:
 an interpreter whose preparation is a single pass. A *weight* estimates the compiler's work, and a heavy module is never compiled.
-The slowest compilation that the weight now lets through, of ten shapes, took 0.5 s, on a background thread that no call waits for.
+The slowest compilation that the weight now lets through, of eleven shapes, took 0.6 s, on a background thread that no call waits for.
 
 We wrote the interpreter, rather than link one, because it then counts each instruction itself and shares nothing with the meter.
 It does three more jobs. It runs a rule until it is compiled. It finishes a call whose native frames outgrow their 256 KiB. And it
@@ -91,7 +103,7 @@ end a release build's process.
 
 Every test of a limit runs both ways, against costs counted by hand. `wasm-smith` modules must give the same verdict, cost and questions:
 10,000 of them did (7,310 calls returned and 12,690 failed), and 1,000,000 damaged modules caused no panic, with
-`KEELHAUL_FUZZ_ROUNDS=10000 cargo test -p keelhaul-rules`. Three faults planted in the meter (no cut at `else`, none at `br_if`, fuel not
+`KEELHAUL_FUZZ_ROUNDS=10000 cargo test -p keelhaul-rules`. Three faults planted in an earlier form of the meter (no cut at `else`, none at `br_if`, fuel not
 saved at a `br_table` that returns) were each caught within the usual 300.
 
 With floating point switched off, `wasmparser` does not look for it in conversions such as `i32.trunc_f32_s`, which unreachable code can hold

@@ -3,10 +3,11 @@
 //! Code is cut into *stretches*, which end at every branch, call and label. Once a stretch begins, all of it
 //! runs or it traps, and a trap is the same verdict as running out. So a stretch pays its whole cost on entry.
 //!
-//! What is left to spend, the *fuel*, lives in a local, where the compiler can keep it in a register. It passes
-//! through a global at calls and returns. It may run below 0 for a while, as it is looked at only where
-//! that matters: at the top of a loop, before a call or a bulk instruction, and by the caller at the end.
-//! The count of frames left travels the same way, but only downwards.
+//! What is left to spend, the *fuel*, lives in a local, where the compiler can keep it in a register. It may run
+//! below 0 for a while, as it is looked at only where that matters: at the top of a loop, and before a call or a
+//! bulk instruction. A call passes down the fuel and the count of frames left, and gets back what it has *spent*,
+//! all through globals. A function that never looks at the fuel counts down from 0 instead, so that it need not
+//! wait for its caller's figure to come through memory.
 
 use wasm_encoder::{
     BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection, GlobalSection,
@@ -16,11 +17,12 @@ use wasmparser::{FunctionBody, Operator, Parser, Payload};
 
 use crate::{
     limits::{COST_MAX, FRAMES_MAX},
+    lower::{Body, Step},
     program::{ENTRY, Program},
 };
 
-/// The names under which the rewritten module exports its fuel and its memory.
-pub(crate) const FUEL: &str = "fuel";
+/// The names under which the rewritten module exports what it spent and its memory.
+pub(crate) const SPENT: &str = "spent";
 pub(crate) const MEMORY: &str = "memory";
 
 /// The metered form of `wasm`, which `program` was parsed from.
@@ -30,8 +32,9 @@ pub(crate) fn rewrite(wasm: &[u8], program: &Program) -> wasmparser::Result<Vec<
     for payload in Parser::new(0).parse_all(wasm) {
         match payload? {
             Payload::CodeSectionEntry(body) => {
-                let locals = program.bodies[code.len() as usize].locals as u32;
-                code.function(&Meter::new(program, locals).function(wasm, &body)?);
+                let lowered = &program.bodies[code.len() as usize];
+                let meter = Meter::new(program, lowered.locals as u32);
+                code.function(&meter.function(wasm, &body, looks_at_fuel(lowered))?);
                 if code.len() as usize == program.bodies.len() {
                     module.section(code.function(&entry(program)));
                 }
@@ -55,6 +58,11 @@ pub(crate) fn rewrite(wasm: &[u8], program: &Program) -> wasmparser::Result<Vec<
     Ok(module.finish())
 }
 
+fn looks_at_fuel(body: &Body) -> bool {
+    let looks = |step: &Step| matches!(step, Step::Call(_) | Step::CallIndirect { .. } | Step::Bulk(_));
+    body.loop_depth_max > 0 || body.steps.iter().any(looks)
+}
+
 /// The module's functions, and then the new entry.
 fn functions(program: &Program) -> FunctionSection {
     let mut section = FunctionSection::new();
@@ -74,11 +82,12 @@ fn memories(program: &Program) -> MemorySection {
     section
 }
 
-/// The module's globals, and then the fuel and the frames left.
+/// The module's globals, and then what was spent, the fuel and the frames left.
 fn globals(program: &Program) -> GlobalSection {
     let mut section = GlobalSection::new();
     let own = program.globals.iter().map(|(ty, value)| (ty.content_type, ty.mutable, *value));
-    let added = [(wasmparser::ValType::I64, true, 0), (wasmparser::ValType::I32, true, 0)];
+    let added = [wasmparser::ValType::I64, wasmparser::ValType::I64, wasmparser::ValType::I32]
+        .map(|ty| (ty, true, 0));
     for (ty, mutable, value) in own.chain(added) {
         let (val_type, value) = match ty {
             wasmparser::ValType::I32 => (ValType::I32, ConstExpr::i32_const(value as i32)),
@@ -92,7 +101,7 @@ fn globals(program: &Program) -> GlobalSection {
 fn exports(program: &Program) -> ExportSection {
     let mut section = ExportSection::new();
     section.export(ENTRY, ExportKind::Func, program.function_types.len() as u32);
-    section.export(FUEL, ExportKind::Global, program.globals.len() as u32);
+    section.export(SPENT, ExportKind::Global, program.globals.len() as u32);
     if program.memory.is_some() {
         section.export(MEMORY, ExportKind::Memory, 0);
     }
@@ -121,8 +130,12 @@ fn entry(program: &Program) -> Function {
 
 /// Rewrites one function.
 struct Meter {
+    imports: u32,
+    spent_global: u32,
     fuel_global: u32,
     frames_global: u32,
+    /// The fuel on entry.
+    granted_local: u32,
     fuel_local: u32,
     frames_local: u32,
     length_local: u32,
@@ -139,11 +152,14 @@ impl Meter {
     fn new(program: &Program, locals: u32) -> Self {
         let globals = program.globals.len() as u32;
         Self {
-            fuel_global: globals,
-            frames_global: globals + 1,
-            fuel_local: locals,
-            frames_local: locals + 1,
-            length_local: locals + 2,
+            imports: program.imports.len() as u32,
+            spent_global: globals,
+            fuel_global: globals + 1,
+            frames_global: globals + 2,
+            granted_local: locals,
+            fuel_local: locals + 1,
+            frames_local: locals + 2,
+            length_local: locals + 3,
             depth: 0,
             done: Vec::new(),
             stretch: Vec::new(),
@@ -152,11 +168,18 @@ impl Meter {
         }
     }
 
-    fn function(mut self, wasm: &[u8], body: &FunctionBody<'_>) -> wasmparser::Result<Function> {
+    fn function(
+        mut self,
+        wasm: &[u8],
+        body: &FunctionBody<'_>,
+        looks_at_fuel: bool,
+    ) -> wasmparser::Result<Function> {
         let mut code = InstructionSink::new(&mut self.done);
         code.global_get(self.frames_global).i32_const(1).i32_sub().local_tee(self.frames_local);
         code.i32_const(0).i32_lt_s().if_(BlockType::Empty).unreachable().end();
-        code.global_get(self.fuel_global).local_set(self.fuel_local);
+        if looks_at_fuel {
+            code.global_get(self.fuel_global).local_tee(self.granted_local).local_set(self.fuel_local);
+        }
 
         let mut operators = body.get_operators_reader()?;
         while !operators.eof() {
@@ -171,7 +194,7 @@ impl Meter {
             _ => (count, ValType::I64),
         });
         let mut function =
-            Function::new(own.chain([(1, ValType::I64), (2, ValType::I32)]).collect::<Vec<_>>());
+            Function::new(own.chain([(2, ValType::I64), (2, ValType::I32)]).collect::<Vec<_>>());
         function.raw(self.done);
         Ok(function)
     }
@@ -180,12 +203,17 @@ impl Meter {
         use Operator::*;
         self.stretch_cost += i64::from(!matches!(operator, Block { .. } | Loop { .. } | Else | End | Nop));
         let may_return = self.may_return(operator);
+        let may_call_import = !matches!(operator, Call { function_index } if *function_index >= self.imports);
         let mut code = InstructionSink::new(&mut self.stretch);
         match operator {
             Call { .. } | CallIndirect { .. } => {
                 trap_if_spent(&mut code, self.fuel_local);
                 code.local_get(self.fuel_local).global_set(self.fuel_global);
                 code.local_get(self.frames_local).global_set(self.frames_global);
+                if may_call_import {
+                    // An import does not say that it spent nothing.
+                    code.i64_const(0).global_set(self.spent_global);
+                }
             }
             MemoryFill { .. }
             | MemoryCopy { .. }
@@ -196,7 +224,12 @@ impl Meter {
                 code.i64_extend_i32_u().i64_sub().local_set(self.fuel_local);
                 trap_if_spent(&mut code, self.fuel_local);
             }
-            _ if may_return => drop(code.local_get(self.fuel_local).global_set(self.fuel_global)),
+            _ if may_return => {
+                code.local_get(self.granted_local)
+                    .local_get(self.fuel_local)
+                    .i64_sub()
+                    .global_set(self.spent_global);
+            }
             _ => {}
         }
     }
@@ -208,7 +241,9 @@ impl Meter {
             End => self.depth = self.depth.saturating_sub(1),
             Call { .. } | CallIndirect { .. } => {
                 InstructionSink::new(&mut self.stretch)
-                    .global_get(self.fuel_global)
+                    .local_get(self.fuel_local)
+                    .global_get(self.spent_global)
+                    .i64_sub()
                     .local_set(self.fuel_local);
             }
             _ => {}

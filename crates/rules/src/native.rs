@@ -13,7 +13,7 @@ use wasmtime::{
 };
 
 use crate::{
-    Arguments, Failure, Host, Returned, Run,
+    Arguments, Host, Returned, Run,
     imports::{self, IMPORTS, Import},
     limits::{COST_MAX, MEMORY_PAGES_MAX, QUESTIONS_MAX},
     lower::{Bulk, Step},
@@ -127,7 +127,7 @@ type Check = TypedFunc<(i64, i64, i64, i64, i64, i64, i64), i64>;
 struct Instance {
     store: Store<Asked>,
     check: Check,
-    fuel: Global,
+    spent: Global,
     /// A memory that can change, and its initial contents.
     memory: Option<(Memory, Vec<u8>)>,
 }
@@ -161,10 +161,10 @@ impl Instance {
         store.limiter(|asked| &mut asked.limits);
         let instance = code.0.instantiate(&mut store)?;
         let check = instance.get_typed_func(&mut store, ENTRY)?;
-        let fuel = instance.get_global(&mut store, meter::FUEL).expect("a metered module exports its fuel");
+        let spent = instance.get_global(&mut store, meter::SPENT).expect("a metered module exports it");
         let memory = instance.get_memory(&mut store, meter::MEMORY).filter(|_| changes == Changes::Memory);
         let memory = memory.map(|memory| (memory, memory.data(&store).to_vec()));
-        Ok(Box::new(Self { store, check, fuel, memory }))
+        Ok(Box::new(Self { store, check, spent, memory }))
     }
 
     fn call(&mut self, arguments: &Arguments, host: &mut dyn Host) -> Result<Run, Unfinished> {
@@ -172,8 +172,8 @@ impl Instance {
         self.store.data_mut().abandoned = false;
         match HOST.set(host, || self.check.call(&mut self.store, arguments.in_order().into())) {
             Ok(result) => {
-                let fuel = u64::try_from(self.fuel.get(&mut self.store).unwrap_i64());
-                Ok(fuel.map(|fuel| Returned { result, cost: COST_MAX - fuel }).or(Err(Failure::Cost)).into())
+                let cost = self.spent.get(&mut self.store).unwrap_i64().cast_unsigned();
+                Ok(if cost > COST_MAX { Run::FAILED } else { Ok(Returned { result, cost }).into() })
             }
             Err(_) if self.store.data().abandoned => Ok(Run::ABANDONED),
             Err(error) => match error.downcast_ref::<Trap>() {

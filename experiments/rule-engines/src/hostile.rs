@@ -9,7 +9,7 @@ use crate::module;
 
 /// Compiling everything stops growing a shape once it takes this long.
 const PATIENCE_MS: u128 = 1000;
-const SHAPES: [&str; 10] = [
+const SHAPES: [&str; 11] = [
     "wide calls",
     "wide loops",
     "wide branches",
@@ -18,6 +18,7 @@ const SHAPES: [&str; 10] = [
     "serial loops",
     "many branches",
     "many functions",
+    "many callers",
     "long chain",
     "many bulk",
 ];
@@ -54,6 +55,11 @@ fn shape(name: &str, size: usize) -> Module {
         "serial loops" => (String::new(), format!("(loop {} (br_if 0 {test}))", mix(0)).repeat(size / 4)),
         "many branches" => (String::new(), format!("(if {test} (then {}))", mix(0)).repeat(size / 4)),
         "many functions" => ("(func)".repeat(size), String::new()),
+        "many callers" => {
+            let ty = "(param i64) (result i64) (local.get 0)";
+            let callee = format!("(func $f {ty} {})", "(i64.mul (local.get 0)) (i64.popcnt)".repeat(800));
+            (callee + &format!("(func {ty} (call $f))").repeat(size / 2), String::new())
+        }
         "long chain" => (
             String::new(),
             "(local.get 0)".to_owned() + &"(i64.mul (i64.popcnt (local.get 1)))".repeat(size) + "return",

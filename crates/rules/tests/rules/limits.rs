@@ -24,6 +24,18 @@ fn a_call_may_cost_ten_million_and_no_more() {
 }
 
 #[test]
+fn what_a_called_function_costs_is_counted_once() {
+    let fields = format!("{DATE} (func $leaf (drop (i32.const 0)))");
+    let rule = |tail: &str| {
+        let body =
+            format!("(loop (call $leaf) {AGAIN}) (call $leaf) (call $date) (call $leaf) (call $leaf) {tail}");
+        Both::new(module(&fields, &body))
+    };
+    assert_eq!(rule("").call(999_999), charge(1, COST_MAX));
+    assert_eq!(rule("(return)").call(999_999).verdict, Verdict::Failed);
+}
+
+#[test]
 fn only_the_path_taken_is_paid_for() {
     let body = "(if (i64.eqz (local.get $n)) (then (nop)) (else (drop (i32.const 1))))
         (block (block (block (br_table 0 1 2 (i32.wrap_i64 (local.get $n))) (drop (i32.const 9)))
