@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_protocol::Message;
+use keelhaul_protocol::{Message, Time};
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,12 @@ pub enum Letter {
     Raft(RaftMessage, Duration),
     /// From the leader of this term: elect another without waiting.
     Resign(u64),
+    /// Asks for an echo of the sender's clock. It may complain that the leader of a term is slow.
+    Sound {
+        sent: Time,
+        complaint: Option<u64>,
+    },
+    Echo(Time),
     /// From a replica that is recovering: where do you stand?
     Survey(Survey),
     Standing(Survey, Standing),

@@ -2,7 +2,7 @@
 //!
 //! Followers take turns to stand, starting with the one after the lost leader, so votes are not split.
 //! Each first asks for pre-votes, which a replica that still hears its leader ignores. A leader that is
-//! not answered, or whose disk is much slower than the others', resigns and says so.
+//! not answered, or whose disk or echoes are much slower than the others', resigns and says so.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -87,8 +87,9 @@ impl Replica {
             self.stand_after(self.timers.timeout() / 2);
             self.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
         }
-        if self.is_leader() && self.should_resign() {
-            tracing::warn!(term = self.raft.term, "resigning: a majority is silent or has faster disks");
+        self.sound_peers(io);
+        if self.is_leader() && (self.is_complained_of() || self.should_resign()) {
+            tracing::warn!(term = self.raft.term, "resigning: a majority is silent, or is much quicker");
             self.broadcast(&Letter::Resign(self.raft.term), io);
             self.raft.become_follower(self.raft.term, INVALID_ID);
             self.change_role(true);
@@ -140,8 +141,7 @@ impl Replica {
         let (timers, own) = (&self.timers, self.outbox.fastest_recent_sync());
         let heard = self.election.followers.values().filter(|(at, _)| timers.now() < *at + timers.timeout());
         let faster = heard.clone().filter(|(_, theirs)| *theirs < own / SLOW_DISK_FACTOR);
-        let replicas = self.peers.len() + 1;
-        let majority = replicas / 2 + 1;
+        let majority = self.majority();
         heard.count() + 1 < majority || (own > timers.heartbeat / 2 && faster.count() >= majority)
     }
 }

@@ -8,6 +8,7 @@ mod persist;
 mod proposals;
 mod recover;
 mod repair;
+mod sounding;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +19,10 @@ use keelhaul_protocol::{Fatal, Io, NodeId, Report, Time, Topology, log::LogIndex
 use keelhaul_storage::Disk;
 use raft::{Raft, StateRole};
 
-use self::{election::Election, persist::Outbox, proposals::Proposals, recover::Witness, repair::Repair};
+use self::{
+    election::Election, persist::Outbox, proposals::Proposals, recover::Witness, repair::Repair,
+    sounding::Sounding,
+};
 use crate::{
     Settings,
     log::Log,
@@ -48,6 +52,7 @@ pub struct Replica {
     recovery: Option<Recovery>,
     timers: Timers,
     election: Election,
+    sounding: Sounding,
     outbox: Outbox,
     witness: Witness,
     repair: Repair,
@@ -86,6 +91,7 @@ impl Replica {
             recovery: Some(Recovery::default()),
             timers: Timers::new(&settings),
             election: Election::default(),
+            sounding: Sounding::default(),
             outbox: Outbox::default(),
             witness: Witness::default(),
             repair: Repair::default(),
@@ -100,13 +106,15 @@ impl Replica {
         let (from, life) = (peer_of(from), self.begin_turn(io));
         match letter {
             // Recover before voting: until then Raft hears nothing, so it neither votes nor acknowledges.
-            Letter::Raft(..) | Letter::Resign(_) if self.recovery.is_some() => {}
+            Letter::Raft(..) | Letter::Resign(_) | Letter::Sound { .. } if self.recovery.is_some() => {}
             Letter::Raft(message, sync_time) => {
                 if let Some(message) = message.unpack(from, self.raft.store()) {
                     self.step(message, sync_time, life);
                 }
             }
             Letter::Resign(term) => self.hear_resignation(term),
+            Letter::Sound { sent, complaint } => self.hear_sound(from, sent, complaint, io),
+            Letter::Echo(sent) => self.hear_echo(from, io.now().saturating_sub(sent)),
             Letter::Survey(survey) => self.hear_survey(from, survey),
             Letter::Standing(survey, standing) if survey.life == life => {
                 self.hear_standing(from, survey.round, standing);
@@ -199,6 +207,10 @@ impl Replica {
 
     fn is_leader(&self) -> bool {
         self.raft.state == StateRole::Leader
+    }
+
+    fn majority(&self) -> usize {
+        self.peers.len().div_ceil(2) + 1
     }
 
     fn log(&self) -> Ref<'_, Log> {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use keelhaul_simulator::Weather;
+use keelhaul_protocol::NodeId;
+use keelhaul_simulator::{Fate, Weather};
 
 use crate::{
     cluster::{Cluster, node},
@@ -62,6 +63,52 @@ fn a_leader_that_cannot_hear_is_replaced() {
 fn a_leader_with_a_slow_disk_is_replaced() {
     assert_quick_failover("30 ms fsync", |cluster, leader| slow_down_disk(cluster, leader, 30));
     assert_quick_failover("300 ms fsync", |cluster, leader| slow_down_disk(cluster, leader, 300));
+}
+
+/// The delay grows so gently that nobody is ever silent for long. `is_slow` is asked about each sender.
+fn creep(cluster: &mut Cluster, is_slow: impl Fn(NodeId) -> bool + Clone + 'static) {
+    for delay in (10..=80).step_by(10).map(Duration::from_millis) {
+        let is_slow = is_slow.clone();
+        cluster
+            .world
+            .set_filter(move |from, _, _| if is_slow(from) { Fate::Delay(delay) } else { Fate::Pass });
+        cluster.load_for(100);
+    }
+}
+
+#[test]
+fn a_leader_that_is_slow_but_steady_is_replaced() {
+    for size in [3, 5] {
+        let mut cluster = Cluster::new(size, 0);
+        let [leader] = cluster.ranks();
+        creep(&mut cluster, move |from| from == node(leader));
+        cluster.load_for(500);
+        assert_ne!(cluster.ranks(), [leader]);
+        cluster.load_for(5_000);
+        assert_eq!(cluster.elections(), 2);
+    }
+}
+
+#[test]
+fn a_leader_stays_when_a_follower_is_slow_or_every_link_is() {
+    for everyone in [false, true] {
+        let mut cluster = Cluster::new(3, 0);
+        let [_, follower] = cluster.ranks();
+        creep(&mut cluster, move |from| everyone || from == node(follower));
+        cluster.load_for(5_000);
+        assert_eq!(cluster.elections(), 1);
+    }
+}
+
+#[test]
+fn elections_grow_rare_when_whoever_leads_is_slow() {
+    let mut cluster = Cluster::new(3, 0);
+    let history = cluster.history.clone();
+    creep(&mut cluster, move |from| history.borrow().leaders.values().last() == Some(&from));
+    cluster.load_for(30_000);
+    let before = cluster.elections();
+    cluster.load_for(20_000);
+    assert!(before > 2 && cluster.elections() <= before + 2, "{before} to {}", cluster.elections());
 }
 
 #[test]
