@@ -3,6 +3,8 @@
 //! Nothing here can make a result wrong. A [`Trace`] is a fact about a rule, true whatever state it was
 //! found on, and the resolver uses it only where the exact state gives the same answers.
 
+use std::time::Duration;
+
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, RuleId, Seq, Transaction};
 use keelhaul_rules::{Arguments, Question, Verdict};
 use serde::{Deserialize, Serialize};
@@ -77,11 +79,13 @@ pub struct Standing {
     pub head: Option<Seq>,
 }
 
-/// The sign of life of the resolver on duty, for those that stand by.
+/// One resolver's sign of life, for another.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Beat {
-    /// Grows with each takeover. The lower term gives way.
-    pub term: u64,
+    /// Its term, if it is on duty. It grows with each takeover, and the lower gives way.
+    pub term: Option<u64>,
+    /// The last entry that it took in.
+    pub taken: LogIndex,
     /// The last entry that it finished.
     pub finished: LogIndex,
     /// The last transaction that it executed.
@@ -90,6 +94,10 @@ pub struct Beat {
     pub shelved_after: LogIndex,
     /// How many executors it can hear.
     pub executors: u16,
+    /// For how long, in all, it has had work but no core.
+    pub absence: Duration,
+    /// How long after taking in an entry it last heard that the receiver had that too.
+    pub your_lateness: Option<Duration>,
 }
 
 /// Between resolvers and executors.

@@ -3,11 +3,15 @@
 //! No consensus is needed: two on duty at once reach the same results, and only waste the executors' time.
 //! So a resolver that stands by takes over on mere suspicion, and the one with the lower term gives way.
 //! But none gives way to one that is far behind it, which would hold everything up while it caught up.
+//!
+//! A takeover throws away the chunks in flight. So one that is only slow is relieved on evidence of `merit`.
 
 use std::time::Duration;
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{NodeId, Time, log::LogIndex, speculate::Beat};
+
+use super::merit::Merit;
 
 /// How many entries behind another a resolver may be and still count as level: some 100 ms of a busy log.
 pub(super) const LAG_MAX: u64 = 128;
@@ -18,6 +22,9 @@ const DOUBLINGS_MAX: u32 = 5;
 const CALM_PERIOD: Duration = Duration::from_secs(3);
 /// Two beats. A resolver that looks less often was itself away, and does not hold that time against the other.
 const REVIEW_GAP_MAX: Duration = Duration::from_millis(30);
+/// The rest after a takeover on merit. It doubles if another soon follows, as the fault may go with the duty.
+const REST_MIN: Duration = Duration::from_secs(2);
+const REST_MAX: Duration = Duration::from_secs(32);
 
 /// Another resolver that is on duty.
 #[derive(Clone, Copy)]
@@ -27,6 +34,8 @@ pub(super) struct Lead {
     heard: Time,
     /// When it last had nothing to do, or got something done.
     moved: Time,
+    /// How this resolver has just shown itself the better.
+    shortcoming: Option<&'static str>,
 }
 
 /// How far this resolver has come.
@@ -37,6 +46,7 @@ pub(super) struct Own {
 }
 
 pub(super) struct Duty {
+    pub merit: Merit,
     id: NodeId,
     term: u64,
     on_duty: bool,
@@ -45,12 +55,25 @@ pub(super) struct Duty {
     changed: Time,
     reviewed: Time,
     takeovers: u64,
+    rest: Duration,
+    rested: Time,
 }
 
 impl Duty {
     pub fn new(id: NodeId) -> Self {
-        let (changed, reviewed) = (Time::ZERO, Time::ZERO);
-        Self { id, term: 0, on_duty: false, lead: None, doublings: 0, changed, reviewed, takeovers: 0 }
+        Self {
+            merit: Merit::default(),
+            id,
+            term: 0,
+            on_duty: false,
+            lead: None,
+            doublings: 0,
+            changed: Time::ZERO,
+            reviewed: Time::ZERO,
+            takeovers: 0,
+            rest: Duration::ZERO,
+            rested: Time::ZERO,
+        }
     }
 
     /// This resolver's term, if it is on duty.
@@ -72,13 +95,14 @@ impl Duty {
     }
 
     pub fn hear(&mut self, node: NodeId, beat: Beat, own: Own, now: Time) {
-        let is_outranked =
-            beat.term < self.term || (beat.term == self.term && self.on_duty && self.id < node);
+        let is_late = self.merit.is_quicker(node, &beat, now);
+        let Some(term) = beat.term else { return };
+        let is_outranked = term < self.term || (term == self.term && self.on_duty && self.id < node);
         if is_outranked || beat.finished.0 + LAG_MAX < own.finished.0 {
             return;
         }
-        if beat.term > self.term {
-            self.begin_term(beat.term, now);
+        if term > self.term {
+            self.begin_term(term, now);
         }
         self.on_duty = false;
         let stuck = self.lead.filter(|last| {
@@ -87,7 +111,11 @@ impl Duty {
         });
         // To repeat what was done here is no progress either, and one entry may take minutes.
         let stuck = stuck.or(self.lead.filter(|_| beat.executed < own.executed));
-        self.lead = Some(Lead { node, beat, heard: now, moved: stuck.map_or(now, |last| last.moved) });
+        let is_starved =
+            self.merit.is_more_present(&beat, now) && own.finished.0 + LAG_MAX >= beat.finished.0;
+        let shortcoming = is_late.then_some("late").or(is_starved.then_some("short of a core"));
+        let moved = stuck.map_or(now, |last| last.moved);
+        self.lead = Some(Lead { node, beat, heard: now, moved, shortcoming });
     }
 
     fn begin_term(&mut self, term: u64, now: Time) {
@@ -95,9 +123,10 @@ impl Duty {
             self.doublings = (self.doublings + 1).min(DOUBLINGS_MAX);
         }
         (self.term, self.changed, self.lead) = (term, now, None);
+        self.merit.begin_term();
     }
 
-    /// Takes over if the one on duty is silent, stuck, or cut off from most of the `executors` seen from here.
+    /// Takes over if there is cause. So many `executors` are heard from here.
     pub fn review(&mut self, executors: usize, now: Time) {
         let absence = (now - std::mem::replace(&mut self.reviewed, now)).saturating_sub(REVIEW_GAP_MAX);
         if let Some(lead) = &mut self.lead {
@@ -106,17 +135,31 @@ impl Duty {
         if self.doublings > 0 && now > self.changed + CALM_PERIOD {
             (self.doublings, self.changed) = (self.doublings - 1, now);
         }
-        let settled = now > self.changed + CALM_PERIOD / 3;
-        let failing = self.lead(now).is_none_or(|lead| {
-            lead.heard > lead.moved + self.patience() * 2
-                || (settled && usize::from(lead.beat.executors) < executors / 2)
-        });
-        if !self.on_duty && failing && now > self.patience() * 2 {
+        if !self.on_duty
+            && now > self.patience() * 2
+            && let Some(cause) = self.failing(executors, now).or_else(|| self.claim_merit(now))
+        {
             self.begin_term(self.term + 1, now);
-            tracing::info!(term = self.term, "taking over");
+            tracing::info!(term = self.term, "taking over, as the other is {cause}");
             self.on_duty = true;
             self.takeovers += 1;
         }
+    }
+
+    fn failing(&self, executors: usize, now: Time) -> Option<&'static str> {
+        let Some(lead) = self.lead(now) else { return Some("silent") };
+        let is_stuck = lead.heard > lead.moved + self.patience() * 2;
+        let is_settled = now > self.changed + CALM_PERIOD / 3;
+        let is_cut_off = is_settled && usize::from(lead.beat.executors) < executors / 2;
+        is_stuck.then_some("stuck").or(is_cut_off.then_some("cut off from most executors"))
+    }
+
+    fn claim_merit(&mut self, now: Time) -> Option<&'static str> {
+        let shortcoming = self.lead?.shortcoming.filter(|_| now >= self.rested)?;
+        let is_soon = now < self.rested + self.rest * 2;
+        self.rest = if is_soon { REST_MAX.min(self.rest * 2) } else { REST_MIN };
+        self.rested = now + self.rest;
+        Some(shortcoming)
     }
 
     pub fn stand_down(&mut self) {
@@ -139,7 +182,16 @@ mod tests {
     /// The other is heard to have finished an entry, while entry 1,000 is the last here.
     fn hear(duty: &mut Duty, finished: u64, now: Time) {
         let (finished, shelved_after) = (LogIndex(finished), LogIndex(0));
-        let beat = Beat { term: 9, finished, executed: Seq(finished.0), shelved_after, executors: 0 };
+        let beat = Beat {
+            term: Some(9),
+            taken: finished,
+            finished,
+            executed: Seq(finished.0),
+            shelved_after,
+            executors: 0,
+            absence: Duration::ZERO,
+            your_lateness: None,
+        };
         let own = Own { taken: LogIndex(1_000), finished: LogIndex(1_000), executed: Seq(1_000) };
         duty.hear(OTHER, beat, own, now);
     }

@@ -63,7 +63,7 @@ pub(super) struct Judge {
     pub forecast: Forecast,
     pub hottest: Hottest,
     pub costs: Costs,
-    cost_run: u64,
+    pub cost_run: u64,
     upheld: u64,
     runs: [u64; 5],
 }

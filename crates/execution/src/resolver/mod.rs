@@ -15,6 +15,7 @@ mod forecast;
 mod hottest;
 mod intake;
 mod judge;
+mod merit;
 mod overlay;
 mod pipeline;
 mod pressure;

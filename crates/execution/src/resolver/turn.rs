@@ -83,7 +83,9 @@ impl Resolver {
         if self.rhythm.beat.due(now) {
             self.beat(io);
         }
-        wake.min(self.rhythm.beat.next())
+        wake = if self.duty.merit.is_auditioning(now) { now } else { wake.min(self.rhythm.beat.next()) };
+        self.duty.merit.note_turn(self.pipeline.taken(), self.judge.cost_run, wake, io.now());
+        wake
     }
 
     /// Finishes entries until `deadline`. True if it got anything done.
@@ -113,16 +115,21 @@ impl Resolver {
         self.shelf
             .trim(self.copier.archives(now).map(|(_, holding)| holding.durable), self.settings.shelf_bytes);
         self.review_readiness(now);
-        if let Some(term) = self.duty.term() {
+        if self.duty.term().is_some() {
             self.dispatcher.roster.rehome_orphans(io);
+        }
+        for other in self.topology.of(Role::Resolver).filter(|&other| other != self.id) {
             let beat = Beat {
-                term,
+                term: self.duty.term(),
+                taken: self.pipeline.taken(),
                 finished: self.pipeline.finished(),
                 executed: self.pipeline.executed(),
                 shelved_after: self.shelf.after(),
                 executors: self.dispatcher.roster.heard(now) as u16,
+                absence: self.duty.merit.absence(),
+                your_lateness: self.duty.merit.lateness_of(other),
             };
-            self.tell(Role::Resolver, &SpeculateMessage::Beat(beat).into(), io);
+            io.send(other, SpeculateMessage::Beat(beat).into());
         }
         if self.is_current() && self.rhythm.progress.due(now) {
             let progress = Progress {
@@ -156,10 +163,7 @@ impl Resolver {
     }
 
     fn tell(&self, role: Role, message: &Message, io: &mut dyn Io) {
-        self.topology
-            .of(role)
-            .filter(|&node| node != self.id)
-            .for_each(|node| io.send(node, message.clone()));
+        self.topology.of(role).for_each(|node| io.send(node, message.clone()));
     }
 
     fn review_readiness(&mut self, now: Time) {
