@@ -68,7 +68,7 @@ pub enum Reply {
     State(StatePage),
     /// What the gateway has heard of the cluster.
     Overview(Box<Overview>),
-    /// Whether a submission would go out now.
+    /// Whether a submission would go out now, and not reach the log much later than from another gateway.
     Connected(bool),
 }
 

@@ -11,6 +11,7 @@ mod admission;
 mod asks;
 mod call;
 mod cluster;
+mod distance;
 mod keys;
 mod line;
 mod meter;
@@ -38,6 +39,7 @@ use crate::{
     admission::Admission,
     asks::{Asks, Question},
     cluster::Cluster,
+    distance::Distance,
     keys::Keys,
     line::{Job, Line, Task},
     reads::Purpose,
@@ -69,6 +71,7 @@ impl Default for Settings {
 /// A gateway whose callers mark their calls with a `Ticket`.
 pub struct Gateway<Ticket = u64> {
     cluster: Cluster,
+    distance: Distance,
     admission: Admission,
     line: Line<Ticket>,
     asks: Asks<Purpose<Ticket>>,
@@ -94,6 +97,7 @@ impl<Ticket> Gateway<Ticket> {
     ) -> Self {
         Self {
             cluster: Cluster::new(topology, settings.backlog_budget_bytes),
+            distance: Distance::new(id),
             admission: Admission::new(
                 Duration::from_millis(settings.queue_delay_ms),
                 topology.of(Role::Gateway).count(),
@@ -129,7 +133,10 @@ impl<Ticket> Gateway<Ticket> {
             Call::Overview => {
                 return self.reply(ticket, Reply::Overview(Box::new(self.cluster.overview(now))));
             }
-            Call::Ping => return self.reply(ticket, Reply::Connected(self.is_connected(now))),
+            Call::Ping => {
+                let is_in_touch = self.is_connected(now) && !self.distance.is_remote(now);
+                return self.reply(ticket, Reply::Connected(is_in_touch));
+            }
         };
         self.admit(Job { ticket, task, arrived_at: now, is_in_doubt: false }, io);
     }
@@ -174,6 +181,8 @@ impl<Ticket> Node for Gateway<Ticket> {
                     self.commits.count(1, delay);
                 }
             }
+            Message::Log(LogMessage::Echo(sent)) => self.distance.hear_echo(sent, now),
+            Message::Log(LogMessage::RoundTrip(theirs)) => self.distance.hear_other(from, theirs, now),
             Message::Resolve(ResolveMessage::Answers(answers)) => {
                 self.cluster.hear_resolver(now);
                 answers.iter().for_each(|answer| self.take_answer(answer, io));
@@ -196,6 +205,7 @@ impl<Ticket> Node for Gateway<Ticket> {
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         self.is_ready = self.is_connected(io.now());
         self.refresh_keys(io);
+        self.distance.poll(&self.cluster, io);
         let line_due = self.advance_line(io);
         Ok(line_due.min(self.advance_asks(io)))
     }

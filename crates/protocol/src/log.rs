@@ -1,9 +1,11 @@
 //! The log, which is the only truth, and the conversations with its sequencers.
 
+use std::time::Duration;
+
 use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, NodeId, settle::BatchNumber};
+use crate::{Hash, NodeId, Time, settle::BatchNumber};
 
 /// An entry's place in the log, from 1. As a position, the state after that many entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -119,4 +121,8 @@ pub enum LogMessage {
     Release(LogIndex),
     /// As `Propose`, for bundles that are sent again. In one message they cannot pass each other.
     Repropose(Vec<Bundle>),
+    /// A gateway's clock, which a sequencer sends straight back.
+    Echo(Time),
+    /// Between gateways: how long that has lately taken.
+    RoundTrip(Duration),
 }

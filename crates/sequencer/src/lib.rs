@@ -104,6 +104,7 @@ impl Node for Sequencer {
             Message::Log(LogMessage::Release(through)) if from.role == Role::Archive => {
                 self.release(from, through)?;
             }
+            echo @ Message::Log(LogMessage::Echo(_)) if from.role == Role::Gateway => io.send(from, echo),
             _ => {}
         }
         Ok(())

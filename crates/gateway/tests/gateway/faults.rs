@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_gateway::{Reply, Settings};
+use keelhaul_gateway::{Call, Reply, Settings};
 use keelhaul_protocol::api::Code;
-use keelhaul_simulator::Weather;
+use keelhaul_simulator::{Fate, Weather};
 use rand::Rng;
 
 use crate::{GATEWAYS, Scene, gateway, ms, submission};
@@ -71,4 +71,23 @@ fn an_acknowledged_request_is_in_the_log_once_and_a_refused_one_never() {
         }
     }
     assert!(codes.contains_key(&Code::OutcomeUnknown) && codes.contains_key(&Code::Unavailable), "{codes:?}");
+}
+
+#[test]
+fn a_gateway_sends_clients_away_only_while_another_is_much_nearer_to_the_log() {
+    let mut scene = Scene::new(0, 100_000, Settings::default());
+    let welcomes = |scene: &mut Scene, index, slow_gateways: &'static [u16]| {
+        let is_slow = |from| slow_gateways.iter().any(|&slow| gateway(slow) == from);
+        scene
+            .world
+            .set_filter(move |from, _, _| if is_slow(from) { Fate::Delay(ms(100)) } else { Fate::Pass });
+        scene.world.run_for(ms(1_000));
+        matches!(scene.ask(index, Call::Ping), Ok(Reply::Connected(true)))
+    };
+    assert!(!welcomes(&mut scene, 0, &[0]) && welcomes(&mut scene, 1, &[0]));
+    assert!(scene.ask(0, submission(1, None, [1])).is_ok(), "it still serves");
+    assert!(welcomes(&mut scene, 0, &[]));
+    assert!(welcomes(&mut scene, 0, &[0, 1]));
+    scene.world.kill(gateway(1));
+    assert!(welcomes(&mut scene, 0, &[0]));
 }

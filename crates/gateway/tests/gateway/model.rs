@@ -129,6 +129,7 @@ impl Node for Part {
                 let propose = |bundle| LogMessage::Propose(Command::Bundle(bundle)).into();
                 return bundles.into_iter().try_for_each(|bundle| self.receive(from, propose(bundle), io));
             }
+            echo @ Message::Log(LogMessage::Echo(_)) => echo,
             Message::Resolve(ResolveMessage::Repeat { channel, from }) => {
                 let wanted =
                     model.answered.iter().filter(|answer| answer.channel == channel && answer.number >= from);
