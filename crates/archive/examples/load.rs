@@ -138,7 +138,10 @@ fn play_tick(tick: u32, rate: u32, log: &mut Log, archive: &mut Archive, outside
         outside.tell(archive, Role::Executor, index, ArchiveMessage::WantDeltas { shard, after });
     }
     loop {
-        outside.now = outside.timed(|io| archive.advance(io)).min(TICK * (tick + 1)).max(outside.now);
+        let wake = outside.timed(|io| archive.advance(io)).min(TICK * (tick + 1)).max(outside.now);
+        // The archive's workers need real time.
+        std::thread::sleep(wake - outside.now);
+        outside.now = wake;
         if outside.now >= TICK * (tick + 1) {
             break;
         }

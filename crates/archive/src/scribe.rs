@@ -103,3 +103,18 @@ impl Scribe {
 fn write(disk: &mut dyn Disk, pieces: Vec<Piece>) -> io::Result<()> {
     pieces.into_iter().try_for_each(|piece| disk.write(&files::name(piece.file), piece.offset, &piece.bytes))
 }
+
+#[test]
+fn a_read_finds_what_is_still_in_line() -> io::Result<()> {
+    let (mut files, file) =
+        (files::Files::new(Box::new(keelhaul_storage::SimulatedDisk::new())), ArchiveFile::Headers);
+    let mut record = Vec::new();
+    files::append(&mut record, &"block");
+    let size_bytes = record.len() as u64;
+    files.scribe.append(files.disk.as_mut(), file, 0, record.clone())?;
+    files.scribe.start(files.disk.as_ref(), Vec::new())?;
+    files.scribe.append(files.disk.as_mut(), file, size_bytes, record.clone())?;
+    assert!(files.scribe.is_idle()? && !files.scribe.owes(file, size_bytes));
+    assert_eq!(files.intact(files::Extent::whole(file, 2 * size_bytes), u64::MAX)?, record.repeat(2));
+    Ok(())
+}

@@ -21,6 +21,7 @@ impl Split {
     /// replaces are left out, so a hot account costs one write.
     pub fn new(changes: &[Change], count: u16) -> Self {
         let mut dealer = Dealer::new(count);
+        dealer.balances.reserve(changes.iter().map(|change| change.writes.len()).sum());
         for change in changes {
             let mut rest = &change.writes.bytes()[..];
             while !rest.is_empty() {
@@ -91,8 +92,9 @@ impl<'a> Dealer<'a> {
 
     /// Only a credit must wait for the balances before it. No other write depends on them.
     fn deal_balances(&mut self) {
-        for (account, _, encoded) in std::mem::take(&mut self.balances) {
-            self.shard(account).push_encoded(encoded);
+        let count = self.shards.len() as u16;
+        for (account, _, encoded) in self.balances.drain(..) {
+            self.shards[usize::from(Shard::of(account, count).index)].push_encoded(encoded);
         }
     }
 
@@ -117,8 +119,7 @@ impl<'a> Dealer<'a> {
 #[inline]
 fn skim_balance(fields: &[u8]) -> (AccountId, AssetId, usize) {
     const WINDOW_BYTES: usize = size_of::<u128>();
-    let padded = || std::array::from_fn(|place| fields.get(place).copied().unwrap_or(0));
-    let window = u128::from_le_bytes(fields.first_chunk().copied().unwrap_or_else(padded));
+    let window = fields.first_chunk().map_or_else(|| padded(fields), |&bytes| u128::from_le_bytes(bytes));
     let ends = !window & u128::from_le_bytes([0x80; WINDOW_BYTES]);
     let without_lowest = |bits: u128| bits & bits.wrapping_sub(1);
     let fields_bytes = match without_lowest(without_lowest(ends)) {
@@ -127,6 +128,12 @@ fn skim_balance(fields: &[u8]) -> (AccountId, AssetId, usize) {
     };
     let asset = window >> ((ends as u64).trailing_zeros() + 1);
     (AccountId(first_varint(window as u64)), AssetId(first_varint(asset as u64)), fields_bytes)
+}
+
+/// If this is inlined, the compiler loads every window a byte at a time.
+#[inline(never)]
+fn padded(bytes: &[u8]) -> u128 {
+    bytes.iter().rev().fold(0, |window, &byte| window << 8 | u128::from(byte))
 }
 
 /// The 32-bit varint that begins eight little-endian bytes.

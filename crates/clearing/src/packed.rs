@@ -95,7 +95,8 @@ impl<T: Serialize> Packer<T> {
     /// Appends something that is encoded as an item is, such as a tuple of references to its parts.
     #[inline]
     pub fn push_alike(&mut self, item: &impl Serialize) {
-        postcard::serialize_with_flavor(item, Append(&mut self.bytes)).expect("encoding into memory cannot fail");
+        postcard::serialize_with_flavor(item, Append(&mut self.bytes))
+            .expect("encoding into memory cannot fail");
         self.count += 1;
     }
 

@@ -28,7 +28,9 @@ use crate::{
 /// Other executors' reads wait this long at most, or for one rule.
 const SPECULATION_SLICE: Duration = Duration::from_millis(1);
 /// Accounts hashed in one turn: a fraction of the slice above, as nobody waits for a root.
-const HASHING_SLICE: usize = 200;
+const HASHING_SLICE: usize = 100;
+/// Folding and hashing give way to chunks until they are this late. Then the two take turns.
+const UPKEEP_PATIENCE: Duration = Duration::from_millis(200);
 const JOBS_MAX: usize = 8;
 const STANDING_PERIOD: Duration = Duration::from_millis(100);
 const HOMING_PERIOD: Duration = Duration::from_secs(20);
@@ -130,7 +132,8 @@ impl Executor {
         let Some(held) = self.feed.versions_mut() else { return Time::MAX };
         self.notary.prove(held, io);
         let mut roots = None;
-        if held.next_work().is_some_and(|due| due <= io.now()) {
+        let patience = if self.jobs.iter().any(Job::is_runnable) { UPKEEP_PATIENCE } else { Duration::ZERO };
+        if held.next_work().is_some_and(|due| due + patience <= io.now()) {
             io.flush();
             roots = held.work(HASHING_SLICE);
             self.notary.prove(held, io);
@@ -181,5 +184,61 @@ impl Node for Executor {
             ("fetches_total", counts.fetches),
             ("fetches_hedged_total", counts.fetches_hedged),
         ])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_clearing::{Packed, Seq};
+    use keelhaul_protocol::{
+        archive::{CheckpointPage, Position},
+        speculate::Chunk,
+    };
+
+    use super::*;
+
+    /// Notes the roles that were sent traces or roots.
+    struct Audience(Time, Vec<Role>);
+
+    impl Io for Audience {
+        fn now(&self) -> Time {
+            self.0
+        }
+
+        fn send(&mut self, to: NodeId, message: Message) {
+            if let Message::Speculate(SpeculateMessage::Traces(_))
+            | Message::Archive(ArchiveMessage::Roots(_)) = message
+            {
+                self.1.push(to.role);
+            }
+        }
+
+        fn random(&mut self) -> u64 {
+            0
+        }
+    }
+
+    /// The order in which an executor serves two chunks and a batch that has waited so long to be hashed.
+    fn order_of_service(waited: Duration) -> Vec<Role> {
+        let nodes = [Role::Executor, Role::Archive, Role::Resolver].map(|role| NodeId { role, index: 0 });
+        let ([id, archive, resolver], io) = (nodes, &mut Audience(waited, Vec::new()));
+        let mut executor =
+            Executor::new(id, &Topology { nodes: nodes.into(), shards: 1, slot: Duration::from_secs(1) });
+        let (position, writes, registry) = (Position::default(), Packed::default(), Default::default());
+        let page = CheckpointPage { position, page: 0, last: true, writes, registry };
+        executor.on_archive(archive, ArchiveMessage::Checkpoint(Shard::WHOLE, page), io);
+        for first in [Seq(1), Seq(2)] {
+            let (transactions, predictions) = Default::default();
+            let chunk = Chunk { first, repair: 0, transactions, predictions, sources: vec![id] };
+            executor.on_speculate(resolver, SpeculateMessage::Chunk(chunk), io);
+        }
+        while executor.advance(io).unwrap() <= waited {}
+        std::mem::take(&mut io.1)
+    }
+
+    #[test]
+    fn chunks_go_ahead_of_hashing_until_it_is_late() {
+        assert_eq!(order_of_service(Duration::ZERO), [Role::Resolver, Role::Resolver, Role::Archive]);
+        assert_eq!(order_of_service(UPKEEP_PATIENCE), [Role::Resolver, Role::Archive, Role::Resolver]);
     }
 }

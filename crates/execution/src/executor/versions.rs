@@ -1,10 +1,11 @@
 //! One shard's multi-version state.
 //!
-//! Recent writes wait in a queue, where each balance's versions are chained newest first, so a reader gets
-//! the last value from before its own transaction. As they age they are folded into the *base*, which stops
-//! at every seal to be hashed. So hashing sees a still picture while reads keep moving.
+//! Recent writes wait in a queue, where the balances that hash alike are *chained* newest first, so a reader
+//! gets the last value from before its own transaction. As they age they are folded into the *base*, which
+//! stops at every seal to be hashed. So hashing sees a still picture while reads keep moving. Nothing is ever
+//! unlinked: a chain ends where it leads out of the queue.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, hash::BuildHasher, time::Duration};
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Seq, Write};
 use keelhaul_protocol::{
@@ -14,21 +15,24 @@ use keelhaul_protocol::{
     speculate::{Cell, Key},
 };
 use keelhaul_state::{Catalog, Commitment, PartitionPath, State};
-use rustc_hash::FxHashMap;
+use rustc_hash::FxBuildHasher;
 
 /// How long a version stays apart: longer than any chunk is in flight.
 const VERSION_LIFE: Duration = Duration::from_millis(150);
 /// Past this many waiting writes, none waits for its age and no more are asked for.
 const QUEUE_MAX: usize = 200_000;
+/// Their heads stay in the cache, and even a full queue has only six versions in each.
+const CHAINS: usize = 1 << 15;
 
-/// A write's place among all that were ever queued.
+/// A write's place among all that were ever queued, from 1.
 type Slot = u64;
 
 struct Version {
     write: Write,
     /// It is the value after this transaction.
     seq: Seq,
-    older: Option<Slot>,
+    /// The next in its chain.
+    older: Slot,
 }
 
 /// The end of one delta in the queue.
@@ -48,7 +52,8 @@ pub(super) struct Versions {
     head: Position,
     queue: VecDeque<Version>,
     front: Slot,
-    newest: FxHashMap<Key, Slot>,
+    /// The head of each chain.
+    newest: Vec<Slot>,
     marks: VecDeque<Mark>,
     /// The date, assets and rules as of `head`.
     catalog: Catalog,
@@ -57,7 +62,7 @@ pub(super) struct Versions {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     /// The base stands at a seal, and its tree is being brought up to date.
-    Hashing,
+    Hashing { since: Time },
     /// The base still stands there, and the tree matches it.
     Hashed,
     /// The base has moved on.
@@ -72,11 +77,11 @@ impl Versions {
             base: State::genesis(shard),
             commitment: Commitment::new(shard),
             batch: position.batch,
-            phase: Phase::Hashing,
+            phase: Phase::Hashing { since: Time::ZERO },
             head: position,
             queue: VecDeque::new(),
-            front: 0,
-            newest: FxHashMap::default(),
+            front: 1,
+            newest: vec![0; CHAINS],
             marks: VecDeque::new(),
             catalog: Catalog::default(),
         }
@@ -93,16 +98,15 @@ impl Versions {
     pub fn push(&mut self, delta: &Delta, now: Time) {
         let mut ripe = now + VERSION_LIFE;
         for write in delta.writes.iter() {
-            self.catalog.apply(&write);
-            let older = match write {
-                Write::Balance { account, asset, .. } => self.newest.insert((account, asset), self.end()),
-                // These have no versions, and show once they are in the base.
-                Write::Credit { .. } | Write::Accounts { .. } => {
-                    ripe = now;
-                    None
+            let (slot, mut older) = (self.end(), 0);
+            match write {
+                Write::Balance { account, asset, .. } => {
+                    older = std::mem::replace(&mut self.newest[chain((account, asset))], slot);
                 }
-                _ => None,
-            };
+                // These have no versions, and show once they are in the base.
+                Write::Credit { .. } | Write::Accounts { .. } => ripe = now,
+                _ => self.catalog.apply(&write),
+            }
             self.queue.push_back(Version { write, seq: delta.end.seq, older });
         }
         self.marks.push_back(Mark { slot: self.end(), position: delta.end, ripe });
@@ -136,27 +140,32 @@ impl Versions {
     }
 
     fn version(&self, key: Key, before: Seq) -> Option<Amount> {
-        let mut slot = *self.newest.get(&key)?;
+        let mut slot = self.newest[chain(key)];
         loop {
             let version = &self.queue[slot.checked_sub(self.front)? as usize];
             match version.write {
-                Write::Balance { amount, .. } if version.seq < before => return Some(amount),
-                _ => slot = version.older?,
+                Write::Balance { account, asset, amount }
+                    if (account, asset) == key && version.seq < before =>
+                {
+                    return Some(amount);
+                }
+                _ => slot = version.older,
             }
         }
     }
 
     /// When [`Self::work`] next has something to do.
     pub fn next_work(&self) -> Option<Time> {
-        if self.phase == Phase::Hashing || self.is_full() {
-            return Some(Time::ZERO);
+        match self.phase {
+            _ if self.is_full() => Some(Time::ZERO),
+            Phase::Hashing { since } => Some(since),
+            _ => self.marks.front().map(|mark| mark.ripe),
         }
-        self.marks.front().map(|mark| mark.ripe)
     }
 
     /// Folds or hashes about `budget` accounts, and gives the roots if that finished a batch.
     pub fn work(&mut self, budget: usize) -> Option<ShardRoots> {
-        if self.phase != Phase::Hashing {
+        if !matches!(self.phase, Phase::Hashing { .. }) {
             self.fold(budget * 8);
             return None;
         }
@@ -167,41 +176,47 @@ impl Versions {
         })
     }
 
-    fn fold(&mut self, mut budget: usize) {
+    fn fold(&mut self, budget: usize) {
         let Some(mark) = self.marks.front() else { return };
-        while self.front < mark.slot {
-            if budget == 0 {
-                return;
-            }
-            let Version { write, .. } = self.queue.pop_front().expect("a mark lies within the queue");
-            let weight = match write {
-                Write::Balance { account, asset, .. } => {
-                    if self.newest.get(&(account, asset)) == Some(&self.front) {
-                        self.newest.remove(&(account, asset));
-                    }
-                    1
-                }
-                Write::Credit { count, .. } | Write::Accounts { count, .. } => {
-                    1 + count as usize / usize::from(self.shard.count) / 4
-                }
-                _ => 1,
-            };
-            self.base.apply(&write);
-            self.commitment.touch(&write);
-            self.front += 1;
-            self.phase = Phase::Folding;
-            budget = budget.saturating_sub(weight);
+        let mut spent = 0;
+        let affordable = self.queue.range(..(mark.slot - self.front) as usize).take_while(|version| {
+            let within_budget = spent < budget;
+            spent += self.weight(&version.write);
+            within_budget
+        });
+        let count = affordable.count();
+        if count > 0 {
+            let writes = self.queue.drain(..count).map(|version| version.write);
+            self.base.apply_all(writes.inspect(|write| self.commitment.touch(write)));
+            (self.front, self.phase) = (self.front + count as Slot, Phase::Folding);
+        }
+        if self.front < mark.slot {
+            return;
         }
         if mark.position.batch > self.batch {
-            (self.batch, self.phase) = (mark.position.batch, Phase::Hashing);
+            (self.batch, self.phase) = (mark.position.batch, Phase::Hashing { since: mark.ripe });
         }
         self.marks.pop_front();
+    }
+
+    /// The cost of folding a write, in balances.
+    fn weight(&self, write: &Write) -> usize {
+        match *write {
+            Write::Credit { count, .. } | Write::Accounts { count, .. } => {
+                1 + count as usize / usize::from(self.shard.count) / 4
+            }
+            _ => 1,
+        }
     }
 
     /// A balance's path as of the last seal, while the base still stands there.
     pub fn prove(&self, account: AccountId, asset: AssetId) -> Option<(BatchNumber, PartitionPath)> {
         (self.phase == Phase::Hashed).then(|| (self.batch, self.commitment.prove(&self.base, account, asset)))
     }
+}
+
+fn chain(key: Key) -> usize {
+    FxBuildHasher.hash_one(key) as usize % CHAINS
 }
 
 #[cfg(test)]
@@ -231,6 +246,13 @@ mod tests {
         let versions = shard_after(&[delta(10, 0, 100), delta(20, 0, 200)]);
         let seen = [10, 11, 20, 21].map(|before| versions.read(KEY, Seq(before)).unwrap().1.0);
         assert_eq!(seen, [0, 100, 100, 200]);
+    }
+
+    #[test]
+    fn balances_that_share_a_chain_are_told_apart() {
+        let mut others = (2..).map(|asset| (KEY.0, AssetId(asset)));
+        let other = others.find(|&other| chain(other) == chain(KEY)).unwrap();
+        assert_eq!(shard_after(&[delta(10, 0, 100)]).read(other, Seq(11)).unwrap().1, Amount(0));
     }
 
     #[test]

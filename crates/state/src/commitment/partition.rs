@@ -4,7 +4,7 @@
 //! *family*, the four neighbouring accounts under one lowest node, which are all hashed if one has changed.
 
 use keelhaul_clearing::{AccountId, AssetId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::{
     Hash, PartitionPath,
@@ -48,8 +48,9 @@ pub(super) struct PartitionTree {
     levels: [Level; PARTITION_LEVELS - 1],
     /// The hashes within accounts that have, or once had, more than a bucket of balances.
     wide: FxHashMap<AccountId, ListTree>,
-    /// The places of the families touched since `queue` was last filled.
-    touched: FxHashSet<u32>,
+    /// The places of the families touched since `queue` was last filled, as one bit each in words of 64.
+    /// That is small enough to stay in the cache, which a set of places is not.
+    touched: FxHashMap<u32, u64>,
     /// Stale families in order, so that neighbours share the work on their ancestors.
     queue: Vec<u32>,
 }
@@ -61,7 +62,8 @@ impl PartitionTree {
 
     #[inline]
     pub fn touch(&mut self, account: AccountId, asset: Option<AssetId>) {
-        self.touched.insert(quad::place(account) / 4);
+        let family = quad::place(account) / 4;
+        *self.touched.entry(family / u64::BITS).or_default() |= 1 << (family % u64::BITS);
         if let Some(asset) = asset
             && let Some(tree) = self.wide.get_mut(&account)
         {
@@ -74,9 +76,7 @@ impl PartitionTree {
         let mut hasher = LeafHasher::default();
         let mut changed = Vec::new();
         if self.queue.is_empty() && !self.touched.is_empty() && *budget > 0 {
-            self.queue.extend(self.touched.drain());
-            self.queue.sort_unstable();
-            self.touched.shrink_to(SPARE_FAMILIES);
+            self.queue_touched();
         }
         let families = self.queue.split_off(self.queue.len().saturating_sub(*budget));
         *budget -= families.len();
@@ -114,6 +114,18 @@ impl PartitionTree {
             quad::siblings(&children, child)
         });
         PartitionPath { account, asset, leaf: open(account), siblings: Box::new(siblings) }
+    }
+
+    fn queue_touched(&mut self) {
+        let mut words = Vec::from_iter(self.touched.drain());
+        words.sort_unstable();
+        for (word, mut bits) in words {
+            while bits != 0 {
+                self.queue.push(word * u64::BITS + bits.trailing_zeros());
+                bits &= bits - 1;
+            }
+        }
+        self.touched.shrink_to(SPARE_FAMILIES / u64::BITS as usize);
     }
 
     fn is_fresh(&self) -> bool {
