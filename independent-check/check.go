@@ -34,8 +34,17 @@ type ack struct {
 	seq uint64
 }
 
-func check(record *Record) *checker {
+// observed begins a verdict with the claims that were judged while the cluster ran.
+func observed(record *Record) *checker {
 	c := &checker{Record: record, claims: map[string]*tally{}, counts: map[string]int{}}
+	for _, o := range record.Observations {
+		c.hold(o.Claim, o.Kept, "%s", o.Evidence)
+	}
+	return c
+}
+
+func check(record *Record) *checker {
+	c := observed(record)
 	c.hold("1 the cluster heals by itself, and settlement catches up", len(c.Failures) == 0, "%q", c.Failures)
 	c.placeChunks()
 	c.checkAcknowledgements()
@@ -46,6 +55,7 @@ func check(record *Record) *checker {
 	c.checkStatuses()
 	c.checkAnswers()
 	c.checkLostMajorities()
+	c.checkChanges()
 	return c
 }
 

@@ -42,9 +42,15 @@ func (c *checker) checkChain() {
 	c.checkRewritten(hashes, stream)
 	c.checkHeads(hashes)
 	if a := c.Audit; a != nil {
-		agrees := a.Ok && a.Batches >= reached.published.batch && c.isBoundary(boundary{a.Batches, a.Transactions})
-		c.hold("3 `keelhaul audit` gets the same root from the bodies", agrees && (a.Batches == 0 || a.Root == hexOf(c.headers[a.Batches-1].root)), "%+v", *a)
+		c.hold("3 `keelhaul audit` gets the same root from the bodies", a.Batches >= reached.published.batch && c.agrees(a), "%+v", *a)
 	}
+	for i, a := range c.Followed {
+		c.hold("3 `audit --follow` gets each root, and never goes back", c.agrees(&a) && a.Batches >= c.Followed[max(i-1, 0)].Batches, "%+v", a)
+	}
+}
+
+func (c *checker) agrees(a *Audit) bool {
+	return a.Ok && c.isBoundary(boundary{a.Batches, a.Transactions}) && (a.Batches == 0 || a.Root == hexOf(c.headers[a.Batches-1].root))
 }
 
 func (c *checker) extend(headers []header) {

@@ -36,8 +36,14 @@ func (c *checker) stops() map[uint64][]func(*model.State) {
 		if p.Code == "ok" && p.Batch > 0 && c.hold("3 a proof names a batch on the ledger", p.Batch <= uint64(len(c.headers)), "%+v", p) {
 			at(c.headers[p.Batch-1].last, func(state *model.State) {
 				c.hold("4 a proof's amount is the balance after its batch", p.Amount == state.Balance(p.Account, p.Asset), "%+v", p)
+				c.hold("4 a proof's bytes lead from its amount to the root on the ledger", p.leadsTo(c.headers[p.Batch-1].root), "%+v", p)
 			})
 		}
+	}
+	for _, e := range c.Exports {
+		at(e.Seq, func(state *model.State) {
+			c.hold("4 `export balances` writes the state after exactly its seq", blake3.Sum256(state.BalancesFile()) == e.Digest, "%d %v", e.Seq, e.Span)
+		})
 	}
 	return stops
 }
@@ -131,6 +137,10 @@ func (c *checker) checkFreshness() {
 		} else if q.Code == "ok" {
 			c.hold("4 a query covers its min_seq", q.Seq >= q.MinSeq, "%d, not %d %s", q.Seq, q.MinSeq, q.describe())
 		}
+	}
+	for _, e := range c.Exports {
+		before := c.acknowledgedBefore(e.Start)
+		c.hold("4 `export balances` covers all that was acknowledged before it", e.Seq >= before, "%d, not %d %v", e.Seq, before, e.Span)
 	}
 	for _, p := range c.Positions {
 		if p.Code == "ok" {

@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"keelhaul/independent-check/model"
@@ -105,6 +106,11 @@ var passingTroubles = map[string]int{"overloaded": 429, "settlement_backlog": 42
 
 var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409}
 
+// away says whether a call's gateway was down, paused or out of reach. That may be noticed a little after it began.
+func (c *checker) away(call *Call) bool {
+	return slices.ContainsFunc(c.Absences[call.Server], Span{call.Start - time.Second, call.End + time.Second}.overlaps)
+}
+
 func (c *checker) checkAnswer(what string, call *Call, expected string) {
 	const deadline = 5 * time.Second
 	status, passing := passingTroubles[call.Code]
@@ -113,9 +119,10 @@ func (c *checker) checkAnswer(what string, call *Call, expected string) {
 	}
 	c.hold("5 every answer is the right one, or a documented refusal", passing && call.HTTP == status || call.Code == expected && call.HTTP == answerStatuses[expected],
 		"%s should get %s: %s", what, expected, call.describe())
-	// An absence may be noticed a little after it began.
-	around := Span{call.Start - time.Second, call.End + time.Second}
-	if slices.ContainsFunc(c.Absences[call.Server], around.overlaps) {
+	if call.Server == library {
+		return
+	}
+	if c.away(call) {
 		c.counts["calls to a gateway that was away"]++
 		return
 	}
@@ -158,6 +165,20 @@ func (c *checker) checkAnswers() {
 		// Just after the set-up there may be no batch yet.
 		if c.counts["proof: "+proof.Code]++; proof.Code != "not_found" || proof.Start > c.Load.Start+5*time.Second {
 			c.checkAnswer("a proof", &proof.Call, "ok")
+		}
+	}
+}
+
+// checkChanges looks at the times when the cluster was being changed as docs/operations.md says, and nothing else was wrong.
+func (c *checker) checkChanges() {
+	for _, fault := range c.Faults {
+		if !strings.HasPrefix(fault.Kind, "change-") {
+			continue
+		}
+		for _, a := range c.Attempts {
+			if a.overlaps(fault.Span) && a.Server != library && !c.away(&a.Call) {
+				c.hold("changes need no stop: no request finds the cluster unavailable", a.HTTP < 500, "%s: %s", fault.Kind, a.describe())
+			}
 		}
 	}
 }

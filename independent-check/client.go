@@ -14,6 +14,8 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +25,7 @@ const patience = 8 * time.Second // well past the promised 5
 
 type node struct {
 	Name, Role, URL string
+	Address         string
 	Pid             int
 	DataDir         string `json:"data_dir"`
 	Command         []string
@@ -39,19 +42,20 @@ type clusterFile struct {
 type run struct {
 	clusterFile
 	path, program string
-	client        *http.Client
+	up            *exec.Cmd // if `keelhaul up` runs the cluster
+	client, http2 *http.Client
 	acknowledged  atomic.Uint64 // the highest sequence number so far
 	stopping      atomic.Bool
-	lock          sync.Mutex // guards record
+	lock          sync.Mutex // guards record, and Ledgers, as one may be replaced
 	record        *Record
 }
 
-func newRun(path, program string, world World) (*run, error) {
+func newRun(path string) (*run, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	r := &run{path: path, program: program}
+	r := &run{path: path, program: *program}
 	var fields map[string]any
 	if err := errors.Join(json.Unmarshal(text, &r.clusterFile), json.Unmarshal(text, &fields)); err != nil {
 		return nil, err
@@ -68,7 +72,13 @@ func newRun(path, program string, world World) (*run, error) {
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     time.Second, // so that no connection outlives a machine that lost power
 	}}
-	r.record = &Record{World: world, Began: time.Now(), Seen: map[[32]byte]LedgerEntry{}, Absences: map[int][]Span{}, Peaks: map[string]int{}}
+	multiplexed := r.client.Transport.(*http.Transport).Clone()
+	multiplexed.Protocols = &http.Protocols{}
+	multiplexed.Protocols.SetHTTP2(true)
+	multiplexed.Protocols.SetUnencryptedHTTP2(true)
+	r.http2 = &http.Client{Transport: multiplexed}
+	r.record = &Record{World: World{*seed, uint32(max(*accounts/20000, 1) * 500)}, Pruning: *pruning,
+		Began: time.Now(), Seen: map[[32]byte]LedgerEntry{}, Absences: map[int][]Span{}, Peaks: map[string]int{}}
 	return r, nil
 }
 
@@ -89,6 +99,16 @@ func keep[T any](r *run, list *[]T, item T) int {
 func (r *run) fail(format string, values ...any) {
 	r.say("FAILURE: "+format, values...)
 	keep(r, &r.record.Failures, fmt.Sprintf("at %.1f s: ", r.now().Seconds())+fmt.Sprintf(format, values...))
+}
+
+// observe judges a claim on the spot, where the record would not show it later.
+func (r *run) observe(claim string, kept bool, evidence string, values ...any) bool {
+	o := Observation{Claim: claim, Kept: kept}
+	if !kept {
+		o.Evidence = fmt.Sprintf("at %.1f s: ", r.now().Seconds()) + fmt.Sprintf(evidence, values...)
+	}
+	keep(r, &r.record.Observations, o)
+	return kept
 }
 
 func (r *run) anyGateway() int { return rand.IntN(len(r.Gateways)) }
@@ -133,7 +153,8 @@ func (r *run) exchange(url, key string, body []byte, answer any) Call {
 		}
 	default:
 		call.HTTP, call.Code, call.Message = response.StatusCode, garbled, fmt.Sprintf("%.200s", text)
-		if json.Unmarshal(text, &refusal) == nil && (call.HTTP != 429 || response.Header.Get("Retry-After") != "") {
+		isLedger := strings.HasSuffix(url, "/v1/append") || strings.HasSuffix(url, "/v1/notes") // which promises no Retry-After
+		if json.Unmarshal(text, &refusal) == nil && (call.HTTP != 429 || isLedger || response.Header.Get("Retry-After") != "") {
 			call.Code, call.Message = intern(refusal.Error.Code), intern(refusal.Error.Message)
 		}
 	}

@@ -6,7 +6,6 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -25,9 +24,7 @@ func newSaboteur(r *run) *saboteur {
 	s := &saboteur{run: r, dice: rand.New(rand.NewPCG(r.record.Seed, 0))}
 	for _, n := range r.Nodes {
 		p := &process{node: n, cuts: map[string]int{}}
-		config, err := os.ReadFile(p.configPath())
-		must(err)
-		p.config = string(config)
+		p.config = readFile(p.configPath())
 		s.all = append(s.all, p)
 	}
 	return s

@@ -15,7 +15,8 @@ import (
 
 const usage = `usage: independent-check local --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check remote --cluster FILE --seconds S --quiet S [--keelhaul PROGRAM]
-       independent-check surface --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
+       independent-check operations|endurance --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
+       independent-check surface|limits --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check recheck --record FILE
        independent-check tamper --record FILE
 It exits with 0 if all was kept, 1 if not, and 2 if it could not check.`
@@ -29,6 +30,9 @@ var (
 	quiet      = flag.Int("quiet", 30, "remote: no fault is in force in this many last seconds of the load")
 	drain      = flag.Bool("drain", false, "remote: wait until every body is final, and not only every header")
 	pruning    = flag.Bool("pruning", false, "the archives are set to keep little, so old results may be gone, and the log is exported")
+	clients    = flag.Bool("clients", false, "half of the requests go by gRPC, and the Python client and the commands join in")
+	follow     = flag.Bool("follow", false, "an audit follows the ledger throughout")
+	smallDisks = flag.Bool("small-disks", false, "endurance: mount disks in memory, to fill them; for a mount namespace of its own")
 	rate       = flag.Float64("rate", 40000, "transactions offered a second, besides the bursts")
 	accounts   = flag.Uint("accounts", 20000, "a multiple of 20,000, up to 600,000")
 	seed       = flag.Uint64("seed", 1, "fixes each request's contents, and the order of the rounds")
@@ -36,7 +40,8 @@ var (
 )
 
 func main() {
-	modes := map[string]func() (bool, error){"local": local, "remote": remote, "recheck": recheck, "surface": surface,
+	modes := map[string]func() (bool, error){"local": local, "remote": remote, "recheck": recheck, "surface": surface, "limits": limits,
+		"operations": operations, "endurance": endurance,
 		"tamper": func() (bool, error) { return tamper(*recordPath), nil }}
 	if len(os.Args) < 2 || modes[os.Args[1]] == nil {
 		fmt.Println(usage)
@@ -53,11 +58,10 @@ func main() {
 }
 
 func begin(path string) (*run, error) {
-	r, err := newRun(path, *program, World{*seed, uint32(max(*accounts/20000, 1) * 500)})
+	r, err := newRun(path)
 	if err != nil {
 		return nil, err
 	}
-	r.record.Pruning = *pruning
 	return r, r.setUp()
 }
 
@@ -80,8 +84,7 @@ func recheck() (bool, error) {
 
 // launch starts `keelhaul up`, which ends when this program does.
 func launch() (*run, error) {
-	up := exec.Command(*program, append([]string{"up", "--dir", *folder}, flag.Args()...)...)
-	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	up := upCommand(flag.Args()...)
 	if err := up.Start(); err != nil {
 		return nil, err
 	}
@@ -89,7 +92,17 @@ func launch() (*run, error) {
 	if !eventually(recoveryLimit, func() bool { _, err := os.Stat(path); return err == nil }) {
 		return nil, errors.New("`keelhaul up` wrote no cluster.json")
 	}
-	return begin(path)
+	r, err := begin(path)
+	if err == nil {
+		r.up = up
+	}
+	return r, err
+}
+
+func upCommand(flags ...string) *exec.Cmd {
+	up := exec.Command(*program, append([]string{"up", "--dir", *folder}, flags...)...)
+	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return up
 }
 
 func local() (bool, error) {
@@ -98,13 +111,25 @@ func local() (bool, error) {
 		return false, err
 	}
 	s := newSaboteur(r)
-	r.load(*rate, func() { s.play(*rounds) })
+	return s.underLoad(func() { s.play(*rounds) })
+}
+
+// underLoad is a whole run on this machine.
+func (s *saboteur) underLoad(faults func()) (bool, error) {
+	if *follow {
+		s.followLedger()
+	}
+	s.load(*rate, faults)
 	// What is read back must come from the disks.
 	s.round(card{func() { s.crash("kill-everything", s.all, nil) }, true})
-	r.collect(true)
+	s.collect(true)
+	if *follow {
+		s.awaitFollower()
+	}
 	s.expectAlive(s.all)
 	kill(s.all...)
-	return conclude(r.record)
+	s.lock.Lock() // the follower must not write while the record is read
+	return conclude(s.record)
 }
 
 func remote() (bool, error) {

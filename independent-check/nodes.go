@@ -24,6 +24,7 @@ type process struct {
 	busy    sync.Mutex // held by the fault that is using it
 	damaged bool       // its files were corrupted, so it may refuse to start
 	config  string     // as `up` wrote it
+	log     string     // where its standard error goes, if not to ours
 	cuts    map[string]int
 	rough   int
 }
@@ -66,6 +67,10 @@ func start(nodes ...*process) {
 		command := exec.Command(p.Command[0], p.Command[1:]...)
 		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		command.Stderr = os.Stdout
+		if log, err := os.OpenFile(p.log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
+			defer log.Close()
+			command.Stderr = log
+		}
 		must(command.Start())
 		p.Pid = command.Process.Pid
 		go command.Wait()
@@ -131,6 +136,10 @@ func (p *process) writeFaults() {
 			table += fmt.Sprintf("{ from = %q, to = %q },", p.Name, to)
 		}
 	}
-	must(os.WriteFile(p.configPath()+".new", []byte(p.config+table+"]\n"), 0o600))
+	p.writeConfig(p.config + table + "]\n")
+}
+
+func (p *process) writeConfig(text string) {
+	must(os.WriteFile(p.configPath()+".new", []byte(text), 0o600))
 	must(os.Rename(p.configPath()+".new", p.configPath()))
 }

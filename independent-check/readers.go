@@ -137,8 +137,11 @@ func (r *run) readLedger(from uint64) (Head, []LedgerEntry) {
 		Head  Head
 		Reply struct{ Entries []LedgerEntry }
 	}
+	r.lock.Lock()
 	replica := rand.IntN(len(r.Ledgers))
-	answer.Head.Call = r.exchange(fmt.Sprintf("%s/v1/entries?from=%d&limit=8&pending=false", r.Ledgers[replica], from), "", nil, &answer)
+	url := r.Ledgers[replica]
+	r.lock.Unlock()
+	answer.Head.Call = r.exchange(fmt.Sprintf("%s/v1/entries?from=%d&limit=8&pending=false", url, from), "", nil, &answer)
 	answer.Head.Server = replica
 	keep(r, &r.record.Heads, answer.Head)
 	for _, entry := range answer.Reply.Entries {

@@ -28,6 +28,9 @@ type Call struct {
 	Code, Message string
 }
 
+// library is the Server of a call through one of Keelhaul's own clients, which may try many gateways for long.
+const library = -1
+
 const notConnected, noAnswer, garbled = "(not connected)", "(no answer)", "(garbled)"
 
 // refused says whether the answer guarantees that the request added nothing.
@@ -104,6 +107,20 @@ type Proof struct {
 	Account, Asset uint32
 	Amount         uint64 `json:",string"`
 	Batch          uint64
+	Proof          string // in hexadecimal
+}
+
+// An Export is what one `keelhaul export balances` wrote.
+type Export struct {
+	Span
+	Seq    uint64
+	Digest model.Hash
+}
+
+// An Observation is a claim that was judged while the cluster ran.
+type Observation struct {
+	Claim, Evidence string
+	Kept            bool
 }
 
 // A Head is one look at the base ledger.
@@ -151,14 +168,17 @@ type Record struct {
 	Statuses  []Status
 	Proofs    []Proof
 	Heads     []Head
+	Exports   []Export
+	Followed  []Audit                    // each line of `keelhaul audit --follow`
 	Seen      map[model.Hash]LedgerEntry // every entry that the ledger ever showed, rewritten or not
 
 	Peaks map[string]int // the highest value that any node showed for some metrics
 
-	Faults   []Fault
-	Troubled []Span         // when something may have been wrong
-	Absences map[int][]Span // when each gateway was down, paused or out of reach
-	Failures []string       // what did not come back, or ended by itself
+	Faults       []Fault
+	Troubled     []Span         // when something may have been wrong
+	Absences     map[int][]Span // when each gateway was down, paused or out of reach
+	Observations []Observation
+	Failures     []string // what did not come back, or ended by itself
 
 	// Read after the last fault.
 	Log     []Entry

@@ -41,6 +41,9 @@ func (r *run) load(rate float64, meanwhile func()) {
 	r.say("LOAD BEGINS at Unix time %d", time.Now().Unix())
 	r.startWriters(&calls, rate)
 	r.startReaders(&calls)
+	if *clients {
+		r.startLibraries(&calls)
+	}
 	calls.Go(func() {
 		for !eventually(10*time.Second, r.stopping.Load) {
 			r.say("%d acknowledged", r.acknowledged.Load())
@@ -71,6 +74,9 @@ func (r *run) collect(drain bool) {
 		r.collectLog(last)
 	}
 	r.collectBalances()
+	if r.program != "" {
+		r.exportBalances()
+	}
 	calls.Wait()
 }
 
@@ -111,17 +117,24 @@ func (r *run) exportLog() {
 		})
 	}
 	group.Wait()
-	for line := range strings.Lines(readFile(results)) {
-		fields := strings.Fields(line)
-		seq, _ := strconv.ParseUint(fields[0], 10, 64)
-		amount, _ := strconv.ParseUint(fields[2], 10, 64)
-		r.record.Log = append(r.record.Log, Entry{Result: Result{seq, amount, intern(fields[1])}})
+	for _, result := range readResults(results) {
+		r.record.Log = append(r.record.Log, Entry{Result: result})
 	}
 	lines := strings.Split(readFile(log), "\n")
 	for i := range min(len(lines), len(r.record.Log)) {
 		r.record.Log[i].Fingerprint = model.Fingerprint([]byte(lines[i]))
 	}
 	r.say("exported the log")
+}
+
+func readResults(path string) (results []Result) {
+	for line := range strings.Lines(readFile(path)) {
+		fields := strings.Fields(line)
+		seq, _ := strconv.ParseUint(fields[0], 10, 64)
+		amount, _ := strconv.ParseUint(fields[2], 10, 64)
+		results = append(results, Result{seq, amount, intern(fields[1])})
+	}
+	return results
 }
 
 func (r *run) collectBalances() {

@@ -9,14 +9,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
-
-type inspector struct {
-	*run
-	verdict *checker
-}
 
 const payment = `{"op":"transfer","from":1000,"to":1001,"asset":1,"amount":1}`
 
@@ -25,28 +21,30 @@ func surface() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	s := inspector{r, &checker{Record: r.record, claims: map[string]*tally{}, counts: map[string]int{}}}
-	s.vectors()
-	s.limits()
-	s.keys()
-	s.proofs()
-	s.falseRoot()
-	return s.verdict.report(), nil
+	r.vectors()
+	r.requestLimits()
+	r.keys()
+	r.proofs()
+	r.auditFlags()
+	r.repeatsAcross(r.falseRoot)
+	r.pendingEntries()
+	r.noticeBoard()
+	return observed(r.record).report(), nil
 }
 
 // command runs the program, and holds it to an exit code and to something that it must print.
-func (s inspector) command(claim string, code int, says string, arguments ...string) {
-	command := exec.Command("timeout", append([]string{"120", s.program}, arguments...)...)
+func (r *run) command(claim string, code int, says string, arguments ...string) {
+	command := exec.Command("timeout", append([]string{"120", r.program}, arguments...)...)
 	output, _ := command.CombinedOutput()
-	s.verdict.hold(claim, command.ProcessState.ExitCode() == code && bytes.Contains(output, []byte(says)), "%v: %v: %s", arguments, command.ProcessState, output)
+	r.observe(claim, command.ProcessState.ExitCode() == code && bytes.Contains(output, []byte(says)), "%v: %v: %s", arguments, command.ProcessState, output)
 }
 
-func (s inspector) expect(claim, code string, call Call) {
-	s.verdict.hold(claim, call.Code == code, "not %s: %s", code, call.describe())
+func (r *run) expect(claim, code string, call Call) {
+	r.observe(claim, call.Code == code, "not %s: %s", code, call.describe())
 }
 
-func (s inspector) post(broker uint32, txs string) Call {
-	return s.ask(s.anyGateway(), broker, "/v1/transactions", []byte(`{"txs":[`+txs+`]}`), nil)
+func (r *run) post(broker uint32, txs string) Call {
+	return r.ask(r.anyGateway(), broker, "/v1/transactions", []byte(`{"txs":[`+txs+`]}`), nil)
 }
 
 func readFile(path string) string {
@@ -55,74 +53,77 @@ func readFile(path string) string {
 	return string(text)
 }
 
-func (s inspector) vectors() {
+func (r *run) vectors() {
 	results, balances := filepath.Join(*folder, "results"), filepath.Join(*folder, "balances")
 	for _, name := range []string{"basic", "limits", "stress-charge", "extremes"} {
 		_, root, _ := strings.Cut(readFile("../docs/state-root.md"), name+".jsonl` | `")
 		name = "../vectors/" + name
-		s.command("`replay` gives the vectors' roots", 0, root[:64], "replay", name+".jsonl", "--results", results, "--balances", balances)
-		s.verdict.hold("`replay` gives the vectors' files", readFile(results) == readFile(name+".results") && readFile(balances) == readFile(name+".balances"), "%s", name)
+		r.command("`replay` gives the vectors' roots", 0, root[:64], "replay", name+".jsonl", "--results", results, "--balances", balances)
+		r.observe("`replay` gives the vectors' files", readFile(results) == readFile(name+".results") && readFile(balances) == readFile(name+".balances"), "%s", name)
 	}
 	for line := range strings.Lines(readFile("../vectors/malformed.jsonl")) {
 		if strings.Contains(line, `"by"`) { // over HTTP, `by` may be left out
-			s.expect("a gateway refuses the malformed vectors", "malformed", s.post(0, line))
+			r.expect("a gateway refuses the malformed vectors", "malformed", r.post(0, line))
 		}
 	}
 }
 
-func (s inspector) limits() {
+func (r *run) requestLimits() {
 	const claim = "the limits on requests are as documented"
-	s.expect(claim, "ok", s.post(1, strings.Repeat(payment+",", 7999)+payment))
-	s.expect(claim, "too_large", s.post(1, strings.Repeat(payment+",", 8000)+payment))
+	r.expect(claim, "ok", r.post(1, strings.Repeat(payment+",", 7999)+payment))
+	r.expect(claim, "too_large", r.post(1, strings.Repeat(payment+",", 8000)+payment))
 	for length, code := range map[int]string{128: "ok", 129: "malformed"} {
 		body := fmt.Appendf(nil, `{"stream":%q,"first":1,"txs":[%s]}`, strings.Repeat("s", length), payment)
-		s.expect(claim, code, s.ask(0, 1, "/v1/transactions", body, nil))
+		r.expect(claim, code, r.ask(0, 1, "/v1/transactions", body, nil))
 	}
 }
 
-func (s inspector) keys() {
+func (r *run) keys() {
 	const private, keyed = "a broker sees only its own", "keys are needed, and can be added and revoked"
 	query := []byte(`{"accounts":[1000]}`)
-	s.expect(private, "forbidden", s.ask(0, 2, "/v1/query", query, nil))
-	s.expect(private, "forbidden", s.ask(0, 2, "/v1/query", []byte(`{"accounts":[999]}`), nil))
-	s.expect(private, "forbidden", s.ask(0, 2, "/v1/proof?account=1000&asset=1", nil, nil))
-	s.expect(private, "not_found", s.ask(0, 2, "/v1/transactions/1", nil, nil))
-	s.expect(private, "forbidden", s.ask(0, 2, "/v1/keys", []byte(`{"broker":1}`), nil))
-	s.expect(keyed, "unauthenticated", s.exchange(s.Gateways[0]+"/v1/status", "", nil, nil))
+	r.expect(private, "forbidden", r.ask(0, 2, "/v1/query", query, nil))
+	r.expect(private, "forbidden", r.ask(0, 2, "/v1/query", []byte(`{"accounts":[999]}`), nil))
+	r.expect(private, "forbidden", r.ask(0, 2, "/v1/proof?account=1000&asset=1", nil, nil))
+	r.expect(private, "not_found", r.ask(0, 2, "/v1/transactions/1", nil, nil))
+	r.expect(private, "forbidden", r.ask(0, 2, "/v1/keys", []byte(`{"broker":1}`), nil))
+	r.expect(keyed, "unauthenticated", r.exchange(r.Gateways[0]+"/v1/status", "", nil, nil))
 	var made struct{ ID, Key string }
-	s.expect(keyed, "ok", s.ask(0, 0, "/v1/keys", []byte(`{"broker":1}`), &made))
-	for _, gateway := range s.Gateways {
-		s.expect(keyed, "ok", s.exchange(gateway+"/v1/query", made.Key, query, nil))
+	r.expect(keyed, "ok", r.ask(0, 0, "/v1/keys", []byte(`{"broker":1}`), &made))
+	for _, gateway := range r.Gateways {
+		r.expect(keyed, "ok", r.exchange(gateway+"/v1/query", made.Key, query, nil))
 	}
-	s.command(keyed, 0, "", "keys", "--cluster", s.path, "revoke", made.ID)
-	for _, gateway := range s.Gateways {
-		s.expect(keyed, "unauthenticated", s.exchange(gateway+"/v1/query", made.Key, query, nil))
+	r.command(keyed, 0, "", "keys", "--cluster", r.path, "revoke", made.ID)
+	for _, gateway := range r.Gateways {
+		r.expect(keyed, "unauthenticated", r.exchange(gateway+"/v1/query", made.Key, query, nil))
 	}
-	for _, key := range []string{"", s.Keys[0]} {
-		s.expect("only the ledger token may rewrite", "forbidden", s.exchange(s.Ledgers[0]+"/v1/rewrite", key, []byte(`{"depth":1,"replace":false}`), nil))
+	for _, key := range []string{"", r.Keys[0]} {
+		r.expect("only the ledger token may rewrite", "forbidden", r.exchange(r.Ledgers[0]+"/v1/rewrite", key, []byte(`{"depth":1,"replace":false}`), nil))
 	}
 }
 
-func (s inspector) proofs() {
+func (r *run) proofs() {
 	const claim = "a true proof verifies, and a changed one does not"
 	path := filepath.Join(*folder, "proof.json")
-	s.command(claim, 0, "Proven", "prove", "--cluster", s.path, "--account", "1002", "--asset", "1", "--final", "--out", path)
-	s.command(claim, 0, "3000000", "verify", "--cluster", s.path, path)
+	r.command(claim, 0, "Proven", "prove", "--cluster", r.path, "--account", "1002", "--asset", "1", "--final", "--out", path)
+	r.command(claim, 0, "3000000", "verify", "--cluster", r.path, path)
 	must(os.WriteFile(path, []byte(strings.Replace(readFile(path), "3000000", "3000001", 1)), 0o600))
-	s.command(claim, 1, "", "verify", "--cluster", s.path, path)
-	s.command("a false challenge is rejected, and changes nothing", 0, "Rejected", "challenge", "--cluster", s.path, "--batch", "1")
-	s.expect("a false challenge is rejected, and changes nothing", "ok", s.post(1, payment))
+	r.command(claim, 1, "", "verify", "--cluster", r.path, path)
+	r.command("a false challenge is rejected, and changes nothing", 0, "Rejected", "challenge", "--cluster", r.path, "--batch", "1")
+	r.expect("a false challenge is rejected, and changes nothing", "ok", r.post(1, payment))
 }
 
-// newestEntry waits for an entry that publishes everything, and is not final yet.
-func (s inspector) newestEntry() (newest LedgerEntry) {
-	last := s.readStatus().Executed
+// newestEntry waits for an entry that publishes everything, has a header, and is not final yet.
+func (r *run) newestEntry() (newest LedgerEntry) {
+	last := r.readStatus().Executed
 	eventually(time.Minute, func() bool {
-		head, _ := s.readLedger(1)
-		_, entries := s.readLedger(head.Finalized.Height + 1)
+		head, _ := r.readLedger(1)
+		_, entries := r.readLedger(head.Finalized.Height + 1)
 		for _, newest = range entries {
-			if p, _ := parsePosting(newest.Payload); p.mark.published.seq >= last {
+			if p, _ := parsePosting(newest.Payload); p.mark.published.seq >= last && len(p.headers) > 0 {
 				return true
+			} else if p.mark.published.seq >= last { // the header went ahead of its body
+				r.post(1, payment)
+				last++
 			}
 		}
 		return false
@@ -131,9 +132,9 @@ func (s inspector) newestEntry() (newest LedgerEntry) {
 }
 
 // falseRoot plays a dishonest venue: it takes back the newest entry, and posts it again with another root.
-func (s inspector) falseRoot() {
+func (r *run) falseRoot() {
 	const claim = "a false root fails the audit, is upheld when challenged, and halts the venue"
-	entry, posters := s.newestEntry(), newSaboteur(s.run).role("poster")
+	entry, posters := r.newestEntry(), newSaboteur(r).role("poster")
 	p, err := parsePosting(entry.Payload)
 	must(err)
 	kill(posters...)
@@ -143,13 +144,64 @@ func (s inspector) falseRoot() {
 	forgedHash := forged.hash()
 	payload := bytes.Replace(bytes.Replace(entry.Payload, honest.root[:], forged.root[:], 1), p.mark.headerHash[:], forgedHash[:], 1)
 	body, _ := json.Marshal(map[string]any{"height": entry.Height, "parent": entry.Parent, "payload": payload})
-	s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/rewrite", s.LedgerToken, []byte(`{"depth":1,"replace":false}`), nil))
-	s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
-	s.expect("the ledger rejects a repeated append", "stale", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
+	r.expect(claim, "ok", r.exchange(r.Ledgers[0]+"/v1/rewrite", r.LedgerToken, []byte(`{"depth":1,"replace":false}`), nil))
+	r.expect(claim, "ok", r.exchange(r.Ledgers[0]+"/v1/append", r.LedgerToken, body, nil))
+	r.expect("the ledger rejects a repeated append", "stale", r.exchange(r.Ledgers[0]+"/v1/append", r.LedgerToken, body, nil))
 	start(posters...)
-	s.command(claim, 0, "Upheld", "challenge", "--cluster", s.path, "--batch", fmt.Sprint(forged.number))
-	s.command(claim, 1, fmt.Sprintf(`"wrong_batch":%d`, forged.number), "audit", "--cluster", s.path, "--json")
-	eventually(time.Minute, func() bool { return s.post(1, payment).Code == "halted" })
-	s.expect(claim, "halted", s.post(1, payment))
-	s.expect(claim, "ok", s.ask(0, 1, "/v1/query", []byte(`{"accounts":[1000]}`), nil))
+	r.command(claim, 0, "Upheld", "challenge", "--cluster", r.path, "--batch", fmt.Sprint(forged.number))
+	r.command(claim, 1, fmt.Sprintf(`"wrong_batch":%d`, forged.number), "audit", "--cluster", r.path, "--json")
+	eventually(time.Minute, func() bool { return r.post(1, payment).Code == "halted" })
+	r.expect(claim, "halted", r.post(1, payment))
+	r.expect(claim, "ok", r.ask(0, 1, "/v1/query", []byte(`{"accounts":[1000]}`), nil))
+}
+
+// auditFlags needs a first batch that is final.
+func (r *run) auditFlags() {
+	const claim = "`audit` stops at --batch, resumes from --state, and exits with 2 if it cannot check"
+	var first struct{ Root string }
+	r.expect(claim, "ok", r.ask(0, 0, "/v1/batches/1", nil, &first))
+	state := filepath.Join(*folder, "audit.state")
+	r.command(claim, 0, `"root":"`+first.Root, "audit", "--cluster", r.path, "--json", "--batch", "1", "--state", state)
+	saved := readFile(state)
+	r.command(claim, 0, `"ok":true`, "audit", "--cluster", r.path, "--json", "--state", state)
+	r.observe(claim, readFile(state) != saved, "the state file did not move on")
+	r.command(claim, 2, "", "audit", "--ledger", r.Gateways[0])
+}
+
+// repeatsAcross holds a stream's request from before a halt against its repeats after it.
+func (r *run) repeatsAcross(halt func()) {
+	const claim = "during a halt a repeat gets its results, unless it is partly new, and the halt outlives a restart"
+	request := func(txs string) []byte { return []byte(`{"stream":"halt","first":1,"txs":[` + txs + `]}`) }
+	var original struct{ Results []Result }
+	r.expect(claim, "ok", r.ask(0, 1, "/v1/transactions", request(payment), &original))
+	halt()
+	s := newSaboteur(r)
+	for _, restart := range []bool{false, true} {
+		if restart {
+			s.round(card{func() { s.crash("kill-everything", s.all, nil) }, true})
+		}
+		for gateway := range r.Gateways {
+			var again struct{ Results []Result }
+			call := r.ask(gateway, 1, "/v1/transactions", request(payment), &again)
+			r.observe(claim, call.Code == "ok" && slices.Equal(again.Results, original.Results), "%v %s", again, call.describe())
+			r.expect(claim, "halted", r.ask(gateway, 1, "/v1/transactions", request(payment+","+payment), nil))
+		}
+	}
+	r.observe(claim, len(r.record.Failures) == 0, "%q", r.record.Failures)
+}
+
+func (r *run) resumption() {
+	const claim = "the nodes end with `up`, even if it is killed, and it resumes on the same ports"
+	executed, nodes := r.readStatus().Executed, newSaboteur(r).all
+	r.up.Process.Kill()
+	r.up.Wait()
+	r.observe(claim, eventually(serviceLimit, func() bool { return !slices.ContainsFunc(nodes, (*process).alive) }), "a node goes on")
+	must(upCommand().Start())
+	for gateway := range r.Gateways {
+		var answer struct {
+			Seq uint64 `json:",string"`
+		}
+		eventually(recoveryLimit, func() bool { return r.ask(gateway, 0, "/v1/query", []byte(`{"accounts":[1]}`), &answer).Code == "ok" })
+		r.observe(claim, answer.Seq == executed, "it is at %d, not %d", answer.Seq, executed)
+	}
 }

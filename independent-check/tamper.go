@@ -73,6 +73,14 @@ var forgeries = []struct {
 			entry.Payload[len(entry.Payload)-1]++
 		}
 	}},
+	{"change a hash in a proof", "a proof's bytes", func(r *Record) {
+		proof := middle(r.Proofs, func(p *Proof) bool { return p.Code == "ok" && p.Batch > 0 })
+		proof.Proof = proof.Proof[:len(proof.Proof)-64] + strings.Repeat("0", 64)
+	}},
+	{"export other balances", "`export balances` writes", func(r *Record) { r.Exports[0].Digest[0]++ }},
+	{"export old balances", "`export balances` covers", func(r *Record) { r.Exports[0].Seq-- }},
+	{"follow to another root", "`audit --follow`", func(r *Record) { r.Followed[len(r.Followed)-1].Root = r.Followed[0].Root }},
+	{"stop for a change", "changes need no stop", func(r *Record) { r.Faults = []Fault{{r.Load, "change-all", nil}} }},
 	{"answer late", "within 5 s", func(r *Record) { r.Absences = nil; looseAck(r).End += 5 * time.Second }},
 	{"acknowledge without a majority", "nothing new is acknowledged", func(r *Record) { r.Faults = []Fault{{r.Load, "lost-majority", nil}} }},
 }

@@ -29,6 +29,9 @@ func (r *run) newChunk(chunk Chunk) submission {
 
 // submit makes one attempt.
 func (r *run) submit(gateway int, parts ...submission) Attempt {
+	if *clients && rand.IntN(2) == 0 {
+		return r.submitPacked(gateway, parts)
+	}
 	var attempt Attempt
 	head, body := parts[0], []byte("{")
 	if head.Stream != "" {
@@ -49,10 +52,14 @@ func (r *run) submit(gateway int, parts ...submission) Attempt {
 	}
 	var answer struct{ Results []Result }
 	attempt.Call = r.ask(gateway, head.Broker, "/v1/transactions", append(body[:len(body)-1], "]}"...), &answer)
-	for i := range answer.Results {
-		answer.Results[i].Status = intern(answer.Results[i].Status)
-	}
 	attempt.Results = answer.Results
+	return r.keepAttempt(attempt)
+}
+
+func (r *run) keepAttempt(attempt Attempt) Attempt {
+	for i := range attempt.Results {
+		attempt.Results[i].Status = intern(attempt.Results[i].Status)
+	}
 	for last, known := attempt.lastSeq(), r.acknowledged.Load(); last > known; known = r.acknowledged.Load() {
 		r.acknowledged.CompareAndSwap(known, last)
 	}

@@ -35,6 +35,14 @@ func AppendResult(out []byte, status string, amount uint64) []byte {
 	return numbers(numbers(out, slices.Index(statuses, status)), amount)
 }
 
+// StatusName decodes a result's status.
+func StatusName(code uint64) string {
+	if code >= uint64(len(statuses)) {
+		return "(unknown)"
+	}
+	return statuses[code]
+}
+
 // AppendCanonical encodes a transaction.
 func (t *Tx) AppendCanonical(out []byte) []byte {
 	out = numbers(numbers(out, t.By), max(0, slices.Index(operations, t.Op)))

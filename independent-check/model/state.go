@@ -1,6 +1,8 @@
 package model
 
 import (
+	"fmt"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -71,6 +73,16 @@ func (s *State) Holdings(id uint32) []Holding {
 		return a.holdings
 	}
 	return nil
+}
+
+// BalancesFile has a line for each balance above zero, by account and then by asset.
+func (s *State) BalancesFile() (text []byte) {
+	for _, id := range slices.Sorted(maps.Keys(s.accounts)) {
+		for _, holding := range s.accounts[id].holdings {
+			text = fmt.Appendf(text, "%d %d %d\n", id, holding.Asset, holding.Amount)
+		}
+	}
+	return text
 }
 
 func find(holdings []Holding, asset uint32) (int, bool) {

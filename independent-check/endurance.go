@@ -1,0 +1,133 @@
+package main
+
+// Troubles that last, under load: a slow node, nodes that stay away, and a full disk. Each lasts until the cluster has shown that it copes.
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	slowStop, slowRun = 45 * time.Millisecond, 5 * time.Millisecond // too short to count as silence
+	absenceMin        = 30 * time.Second
+	roomyDisk         = "size=4g"
+)
+
+var (
+	everyRole = []string{"gateway", "sequencer", "resolver", "executor", "archive", "poster", "ledger", "referee"}
+	diskRoles = []string{"sequencer", "archive", "ledger"}
+)
+
+func (p *process) disk() string { return filepath.Dir(p.DataDir) }
+
+func endurance() (bool, error) {
+	mount := func(p *process) {
+		if *smallDisks {
+			must(syscall.Mount("none", p.disk(), "tmpfs", 0, roomyDisk))
+		}
+	}
+	return operate(mount, func(o *operator) []func() {
+		rounds := []func(){o.stayAway}
+		for _, role := range everyRole {
+			rounds = append(rounds, func() { o.slow(o.role(role)[0]) })
+		}
+		for _, role := range []string{"sequencer", "resolver"} {
+			rounds = append(rounds, func() { o.slow(o.role(role)[1]) })
+		}
+		for _, role := range diskRoles {
+			if *smallDisks {
+				rounds = append(rounds, func() { o.fillDisks(o.role(role)[:1]) }, func() { o.fillDisks(o.role(role)) })
+			}
+		}
+		return rounds
+	})
+}
+
+// slow lets a node run for a tenth of the time.
+func (o *operator) slow(p *process) {
+	o.with([]*process{p}, func(victims []*process) {
+		var over atomic.Bool
+		var brake sync.WaitGroup
+		began := o.now()
+		brake.Go(func() {
+			for ; !over.Load(); time.Sleep(slowRun) {
+				p.signal(syscall.SIGSTOP)
+				time.Sleep(slowStop)
+				p.signal(syscall.SIGCONT)
+			}
+		})
+		o.expectService("service and settlement go on while one node is slow", p.Name)
+		over.Store(true)
+		brake.Wait()
+		o.note("slow", began, victims)
+	})
+}
+
+// stayAway keeps the first node of every role dead until its peers have pruned what it lacks. Then the cluster must live on those nodes.
+func (o *operator) stayAway() {
+	const claim = "service goes on while a node of each role stays away, and each catches up from pruned peers"
+	var away []*process
+	for _, role := range everyRole {
+		away = append(away, o.role(role)[0])
+	}
+	peers := func(role string) []*process {
+		return slices.DeleteFunc(o.role(role), func(p *process) bool { return slices.Contains(away, p) })
+	}
+	expectPast := func(role, metric string, value uint64) {
+		for _, p := range peers(role) {
+			o.observe(claim, eventually(settlementLimit, func() bool { return o.metric(p, metric) > value }), "%s of %s stays below %d", metric, p.Name, value)
+		}
+	}
+	o.without("stay-away", away, func() {
+		o.expectService(claim, "at first")
+		index, seq := o.metric(peers("sequencer")[0], "log_last_index"), o.acknowledged.Load()
+		time.Sleep(absenceMin)
+		expectPast("sequencer", "log_pruned_index", index)
+		if *pruning {
+			expectPast("archive", "pruned_seq", seq)
+		}
+		o.expectService(claim, "at last")
+	})
+	o.awaitHealth()
+	o.leanOn(claim, away...)
+}
+
+// fillDisks leaves no room on some disks of one role. Once the nodes have stopped, it makes room, and starts them on what they wrote.
+func (o *operator) fillDisks(nodes []*process) {
+	const claim = "a node whose disk is full stops by itself, and says why"
+	resize := func(p *process, size string) error { return syscall.Mount("", p.disk(), "", syscall.MS_REMOUNT, size) }
+	began := o.now()
+	for _, p := range nodes {
+		eventually(serviceLimit, func() bool { // a disk cannot shrink below what was written meanwhile
+			var disk syscall.Statfs_t
+			must(syscall.Statfs(p.disk(), &disk))
+			return resize(p, fmt.Sprint("nr_blocks=", disk.Blocks-disk.Bfree+1)) == nil
+		})
+	}
+	// Once a majority has stopped, the rest may have nothing more to write.
+	var stopped []*process
+	o.observe(claim, eventually(recoveryLimit, func() bool {
+		stopped = slices.DeleteFunc(slices.Clone(nodes), (*process).alive)
+		return len(stopped) > len(nodes)/2
+	}), "%s goes on", nodes[0].Name)
+	for _, p := range stopped {
+		log := readFile(p.log)
+		last := log[strings.LastIndex(log[:len(log)-1], "\n")+1:]
+		o.observe(claim, strings.Contains(last, "No space left"), "%s: %s", p.Name, last)
+	}
+	if len(nodes) == 1 {
+		o.expectService("service and settlement go on while one disk is full", nodes[0].Name)
+	}
+	for _, p := range nodes {
+		must(resize(p, roomyDisk))
+	}
+	o.note("full-disk", began, nodes)
+	kill(nodes...)
+	start(nodes...)
+}
