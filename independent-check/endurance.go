@@ -33,7 +33,7 @@ func endurance() (bool, error) {
 		}
 	}
 	return operate(mount, func(o *operator) []func() {
-		rounds := []func(){o.stayAway}
+		rounds := []func(){o.stayAway, o.loseShard, o.loseSettlement}
 		for _, role := range everyRole {
 			rounds = append(rounds, func() { o.slow(o.role(role)[0]) })
 		}
@@ -45,7 +45,7 @@ func endurance() (bool, error) {
 				rounds = append(rounds, func() { o.fillDisks(o.role(role)[:1]) }, func() { o.fillDisks(o.role(role)) })
 			}
 		}
-		return rounds
+		return append(rounds, o.flood)
 	})
 }
 
@@ -96,6 +96,22 @@ func (o *operator) stayAway() {
 	})
 	o.awaitHealth()
 	o.leanOn(claim, away...)
+}
+
+func (o *operator) loseShard() {
+	copies := slices.DeleteFunc(o.role("executor"), func(p *process) bool { return o.metric(p, "shard") != 0 })
+	o.without("lost-shard", copies, func() { o.expectService("a shard that lost every executor is taken over", "without shard 0") })
+}
+
+func (o *operator) loseSettlement() {
+	nodes := slices.Concat(o.role("executor"), o.role("poster"), o.role("ledger"), o.role("referee"), o.role("archive")[1:])
+	o.without("lost-settlement", nodes, func() {
+		target := o.acknowledged.Load() + 3*uint64(*rate)
+		served := eventually(serviceLimit, func() bool {
+			return o.acknowledged.Load() >= target && o.send(Query{Accounts: []uint32{marketMaker}}, 0)
+		})
+		o.observe("transactions and reads go on with one archive, and no executor, poster, ledger or referee", served, "%d of %d", o.acknowledged.Load(), target)
+	})
 }
 
 // fillDisks leaves no room on some disks of one role. Once the nodes have stopped, it makes room, and starts them on what they wrote.

@@ -5,13 +5,8 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"io"
-	"net"
-	"os"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"keelhaul/independent-check/model"
@@ -33,6 +28,7 @@ func limits() (bool, error) {
 	r.streamCount()
 	r.pageSizes()
 	r.sessionCount()
+	r.openCalls()
 	r.connectionCount()
 	return observed(r.record).report(), nil
 }
@@ -91,7 +87,7 @@ func (r *run) strictPacking() {
 	r.expectCall(claim, "ok", 1, "Submit", nested(4, []byte(good)))
 	before := r.readStatus().Executed
 	group := func(members int) string { return "\x01\x01" + unsigned(members) + strings.Repeat(good[2:], members) }
-	badRule := installation(5, edited(func(m *module) { m.memories = []string{memory(17)} }))
+	badRule := installation(5, edited(func(m *module) { m.memories = []string{memory(17)} }).encode())
 	for _, bad := range []string{
 		good[:7], "\x01\x0c", "\x01\x00\x05\x07\x09\x01\x01", // cut short; no such operation; no such movement
 		good[:6] + "\x00", good[:6] + strings.Repeat("\x80", 9) + "\x01", // the amounts 0 and 2^63
@@ -221,36 +217,4 @@ func (r *run) pageSizes() {
 		reply := r.expectCall(claim, "ok", 0, "GetLog", number(1, from), number(3, packed))
 		r.observe(claim, reply.number(2) > from && len(reply) <= 17*mebibyte, "%d bytes", len(reply))
 	}
-}
-
-func (r *run) sessionCount() {
-	const claim, broker = "a broker has 124 sessions at a gateway, and others are served meanwhile", 60
-	for i := range 125 {
-		session := r.open(0, broker, "Session", time.Minute, number(2, 1))
-		defer session.end("ok", "")
-		session.receive()
-		r.expect(claim, map[bool]string{true: "ok", false: "overloaded"}[i < 124], session.Call)
-	}
-	r.expectCall(claim, "ok", broker+1, "Submit", packedRequest("", 0, marker(0, broker+1)))
-}
-
-func (r *run) connectionCount() {
-	const claim, kept, extra = "a gateway keeps 4,096 connections, and a newcomer pushes out an idle one", 4096, 200
-	var closed atomic.Int64
-	var readers sync.WaitGroup
-	r.client.CloseIdleConnections()
-	for range kept + extra {
-		connection, err := net.Dial("tcp", strings.TrimPrefix(r.Gateways[1], "http://"))
-		must(err)
-		readers.Go(func() {
-			defer connection.Close()
-			connection.SetDeadline(time.Now().Add(3 * time.Second))
-			if _, err := io.Copy(io.Discard, connection); !os.IsTimeout(err) {
-				closed.Add(1)
-			}
-		})
-	}
-	r.expect(claim, "ok", r.ask(1, 1, "/v1/transactions", []byte(`{"txs":[`+payment+`]}`), nil))
-	readers.Wait()
-	r.observe(claim, extra <= closed.Load() && closed.Load() < 2*extra, "%d were closed", closed.Load())
 }

@@ -31,10 +31,9 @@ func (o *operator) files() {
 	const locked, private = "a data folder is locked, and serves only its own node", "files with secrets are private, and nodes hold no API key"
 	nodes := o.role("sequencer")
 	o.command("`node --check` tells a good file from a bad one", 0, "good", "node", "--check", "--config", nodes[0].configPath())
-	o.without("kill", nodes[1:2], func() {
-		o.command(locked, 1, "", "node", "--config", nodes[1].configPath(), "--data-dir", nodes[0].DataDir)
-	})
-	o.awaitHealth()
+	twin := filepath.Join(*folder, "twin.toml") // listens elsewhere, so that only the lock is in its way
+	must(os.WriteFile(twin, []byte(strings.Replace(nodes[0].config, nodes[0].host(), "127.0.9.9", 1)), 0o600))
+	o.command(locked, 1, nodes[0].DataDir, "node", "--config", twin, "--data-dir", nodes[0].DataDir)
 	executors := o.role("executor")
 	o.without("kill", []*process{nodes[1], executors[0]}, func() {
 		o.command(locked, 1, nodes[1].Name, "node", "--config", executors[0].configPath(), "--data-dir", nodes[1].DataDir)

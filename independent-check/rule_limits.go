@@ -11,13 +11,13 @@ import (
 
 const limitsFund, costMax = 900, 10_000_000
 
-func edited(edit func(*module)) string {
+func edited(edit func(*module)) module {
 	m := plain()
 	edit(&m)
-	return m.encode()
+	return m
 }
 
-func furnished(check string) string {
+func furnished(check string) module {
 	return edited(func(m *module) { m.furnish(); m.check = check })
 }
 
@@ -25,9 +25,16 @@ func installation(rule uint32, wasm string) tx {
 	return tx{Op: "install_rule", Rule: rule, Wasm: base64.StdEncoding.EncodeToString([]byte(wasm))}
 }
 
-// expectRule installs a module, and calls it several times. Each call must get that status, unless it must be refused as malformed.
-func (r *run) expectRule(claim, what, wasm, status string) {
-	const calls = 6
+// expectRule tries a module as it is, and with a type for which docs/writing-rules.md says that it is interpreted.
+func (r *run) expectRule(claim, what string, m module, status string) {
+	r.expectStatus(claim, what, m.encode(), status)
+	m.moreTypes = append(m.moreTypes, signature(1001, 0))
+	r.expectStatus(claim, what+", interpreted,", m.encode(), status)
+}
+
+// expectStatus installs a module, and calls it several times. Each call must get that status, unless the module must be refused as malformed.
+func (r *run) expectStatus(claim, what, wasm, status string) {
+	const calls = 2
 	rule := uint32(1000 + len(r.record.Observations))
 	txs := []tx{installation(rule, wasm), {Op: "set_rule", Asset: limitsFund, Rule: rule}}
 	for range calls {
@@ -44,7 +51,7 @@ func (r *run) expectRule(claim, what, wasm, status string) {
 }
 
 // expectLimit holds a module at a limit against the one just beyond.
-func (r *run) expectLimit(claim, what string, limit int, beyond string, build func(n int) string) {
+func (r *run) expectLimit(claim, what string, limit int, beyond string, build func(n int) module) {
 	r.expectRule(claim, fmt.Sprint(what, " at ", limit), build(limit), "ok")
 	r.expectRule(claim, fmt.Sprint(what, " at ", limit+1), build(limit+1), beyond)
 }
@@ -55,14 +62,21 @@ func operands(count int) string {
 
 func (r *run) moduleLimits() {
 	const claim = "a module is a valid rule up to each limit, and not beyond"
-	r.expectLimit(claim, "bytes", 65536, "malformed", padded)
+	r.expectStatus(claim, "64 KiB", padded(65536), "ok")
+	r.expectStatus(claim, "a byte more", padded(65537), "malformed")
 	limit := func(what string, limit int, edit func(m *module, n int)) {
-		r.expectLimit(claim, what, limit, "malformed", func(n int) string { return edited(func(m *module) { edit(m, n) }) })
+		r.expectLimit(claim, what, limit, "malformed", func(n int) module { return edited(func(m *module) { edit(m, n) }) })
 	}
 	limit("locals", 1024, func(m *module, n int) { m.checkLocals = locals(n-7, long) })
 	limit("locals of a function that is never called", 1024, func(m *module, n int) { m.helperLocals = locals(n-1, long) })
 	limit("parameters", 1024, func(m *module, n int) {
 		m.helperType, m.check = signature(n, 1), strings.Repeat(i64(0), n)+callHelper
+	})
+	limit("results", 1024, func(m *module, n int) {
+		m.helperType, m.helper, m.check = signature(1, n), strings.Repeat(i64(0), n), i64(0)+callHelper+strings.Repeat(drop, n-1)
+	})
+	limit("a block's results", 1024, func(m *module, n int) {
+		m.moreTypes, m.check = []string{signature(0, n)}, "\x02\x03"+strings.Repeat(i64(0), n)+end+strings.Repeat(drop, n-1)
 	})
 	limit("operands", 1024, func(m *module, n int) { m.check = operands(n) })
 	limit("operands across a block", 1024, func(m *module, n int) { m.check = i64(0) + block + operands(n-1) + drop + end })
@@ -73,10 +87,25 @@ func (r *run) moduleLimits() {
 }
 
 func (r *run) moduleFeatures() {
-	const claim = "a rule has multi-value, but no floats, later features, start function or other imports"
-	r.expectRule(claim, "two results", edited(func(m *module) {
-		m.helperType, m.helper, m.check = signature(1, 2), i64(0)+i64(-1), i64(0)+callHelper+drop
-	}), "ok")
+	const claim = "a rule may use all that the contract allows, but no floats, later features, start function or other imports"
+	for what, edit := range map[string]func(*module){
+		"two results": func(m *module) {
+			m.helperType, m.helper, m.check = signature(1, 2), i64(0)+i64(-1), i64(0)+callHelper+drop
+		},
+		"a huge type that is not used": func(m *module) { m.moreTypes = []string{signature(20000, 20000)} },
+		"elements as expressions": func(m *module) {
+			m.tables, m.check = []string{table(2)}, i64(0)+i32(1)+callIndirect
+			m.elements = []string{"\x04" + i32(0) + end + "\x02" + "\xd0\x70" + end + "\xd2\x02" + end}
+		},
+		"exports of two million values": func(m *module) {
+			m.helperType = signature(1000, 1)
+			for i := range 2000 {
+				m.moreExports = append(m.moreExports, sized(fmt.Sprint(i))+"\x00\x02")
+			}
+		},
+	} {
+		r.expectRule(claim, what, edited(edit), "ok")
+	}
 	for what, edit := range map[string]func(*module){
 		"a float":                 func(m *module) { m.check += "\x43\x00\x00\x00\x00" + drop },
 		"a float in dead code":    func(m *module) { m.check += leave + "\x8c" + drop },
@@ -105,28 +134,29 @@ func (r *run) callCosts() {
 		code string
 		cost int
 	}{
-		"what is free":   {nop + block + loop + end + end, 0},
-		"if":             {i32(1) + when + nop + otherwise + unreachable + end, 2},
-		"else":           {i32(0) + when + unreachable + otherwise + i32(0) + drop + end, 4},
-		"br":             {block + branch + i64(0) + drop + end, 1},
-		"a br_if taken":  {block + i32(1) + branchIf + i64(0) + drop + end, 2},
-		"br_table":       {block + i32(5) + branchTable + end, 2},
-		"select":         {thrice(0) + choose + drop, 5},
-		"call":           {i64(0) + callHelper + drop, 4},
-		"call_indirect":  {i64(0) + i32(0) + callIndirect + drop, 5},
-		"an import":      {callDate + drop, 2},
-		"memory.grow":    {i32(3) + memoryGrow + drop, 3},
-		"memory.fill":    {thrice(65536) + memoryFill, 4 + 65536},
-		"memory.copy":    {thrice(1000) + memoryCopy, 4 + 1000},
-		"memory.init":    {thrice(8) + memoryInit + dataDrop, 5 + 8},
-		"table.copy":     {thrice(100) + tableCopy, 4 + 100},
-		"table.init":     {thrice(3) + tableInit + elementDrop, 5 + 3},
-		"an empty fill":  {thrice(0) + memoryFill, 4},
-		"store and load": {i32(0) + i32(0) + loadByte + storeByte, 4},
+		"what is free":          {nop + block + loop + end + end, 0},
+		"if":                    {i32(1) + when + nop + otherwise + unreachable + end, 2},
+		"else":                  {i32(0) + when + unreachable + otherwise + i32(0) + drop + end, 4},
+		"br":                    {block + branch + i64(0) + drop + end, 1},
+		"a br_if taken":         {block + i32(1) + branchIf + i64(0) + drop + end, 2},
+		"br_table":              {block + i32(5) + branchTable + end, 2},
+		"select":                {thrice(0) + choose + drop, 5},
+		"call":                  {i64(0) + callHelper + drop, 4},
+		"call_indirect":         {i64(0) + i32(0) + callIndirect + drop, 5},
+		"an import":             {callDate + drop, 2},
+		"memory.grow":           {i32(3) + memoryGrow + drop, 3},
+		"a refused memory.grow": {i32(16) + memoryGrow + drop, 3},
+		"memory.fill":           {thrice(65536) + memoryFill, 4 + 65536},
+		"memory.copy":           {thrice(1000) + memoryCopy, 4 + 1000},
+		"memory.init":           {thrice(8) + memoryInit + dataDrop, 5 + 8},
+		"table.copy":            {thrice(100) + tableCopy, 4 + 100},
+		"table.init":            {thrice(3) + tableInit + elementDrop, 5 + 3},
+		"an empty fill":         {thrice(0) + memoryFill, 4},
+		"store and load":        {i32(0) + i32(0) + loadByte + storeByte, 4},
 	} {
-		r.expectLimit("a call may cost exactly 10,000,000", what, costMax, "rule_failed", func(n int) string { return furnished(piece.code + spend(n-piece.cost)) })
+		r.expectLimit("a call may cost exactly 10,000,000", what, costMax, "rule_failed", func(n int) module { return furnished(piece.code + spend(n-piece.cost)) })
 	}
-	r.expectLimit("a call may cost exactly 10,000,000", "return", costMax, "rule_failed", func(n int) string { return furnished(spend(n-1) + leave + i64(0)) })
+	r.expectLimit("a call may cost exactly 10,000,000", "return", costMax, "rule_failed", func(n int) module { return furnished(spend(n-1) + leave + i64(0)) })
 }
 
 func (r *run) callLimits() {
@@ -134,7 +164,7 @@ func (r *run) callLimits() {
 	const countDown = "\x20\x00" + "\x42\x01" + subtract + "\x22\x00" + wrap + when + "\x20\x00" // if the first local, less one, is not 0
 	for what, deeper := range map[string]string{"frames": callHelper, "indirect frames": i32(0) + callIndirect} {
 		for _, size := range []int{1, 1000} {
-			r.expectLimit(claim, fmt.Sprint(what, " of size ", size), 64, "rule_failed", func(n int) string {
+			r.expectLimit(claim, fmt.Sprint(what, " of size ", size), 64, "rule_failed", func(n int) module {
 				return edited(func(m *module) {
 					m.furnish()
 					m.check, m.helperLocals = i64(n-1)+callHelper, locals(size, long)
@@ -144,14 +174,14 @@ func (r *run) callLimits() {
 			})
 		}
 	}
-	r.expectLimit(claim, "calls of imports", 256, "rule_failed", func(n int) string { return furnished(strings.Repeat(callDate+drop, n) + i64(0)) })
-	r.expectLimit(claim, "the last byte", 65535, "rule_failed", func(n int) string { return furnished(i32(n) + loadByte) })
+	r.expectLimit(claim, "calls of imports", 256, "rule_failed", func(n int) module { return furnished(strings.Repeat(callDate+drop, n) + i64(0)) })
+	r.expectLimit(claim, "the last byte", 65535, "rule_failed", func(n int) module { return furnished(i32(n) + loadByte) })
 	for what, limits := range map[string]string{"pages": memory(1), "pages where 100 are declared": "\x01\x01\x64"} {
-		r.expectLimit(claim, what, 16, "rule_denied", func(n int) string { // a memory.grow that fails gives -1
+		r.expectLimit(claim, what, 16, "rule_denied", func(n int) module { // a memory.grow that fails gives -1
 			return edited(func(m *module) { m.memories, m.check = []string{limits}, i32(n-1)+memoryGrow+widen })
 		})
 	}
-	r.expectLimit("a trap while instantiating fails the call", "a segment's place", 65535, "rule_failed", func(n int) string {
+	r.expectLimit("a trap while instantiating fails the call", "a segment's place", 65535, "rule_failed", func(n int) module {
 		return edited(func(m *module) {
 			m.memories, m.data = []string{memory(1)}, []string{"\x00" + i32(n) + end + sized("1")}
 		})

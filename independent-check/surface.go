@@ -24,6 +24,7 @@ func surface() (bool, error) {
 	r.vectors()
 	r.requestLimits()
 	r.keys()
+	r.revocationMissed()
 	r.proofs()
 	r.auditFlags()
 	r.repeatsAcross(r.falseRoot)
@@ -99,6 +100,33 @@ func (r *run) keys() {
 	for _, key := range []string{"", r.Keys[0]} {
 		r.expect("only the ledger token may rewrite", "forbidden", r.exchange(r.Ledgers[0]+"/v1/rewrite", key, []byte(`{"depth":1,"replace":false}`), nil))
 	}
+}
+
+// revocationMissed revokes a key while a gateway is dead, and tries it there from the moment that the gateway starts.
+func (r *run) revocationMissed() {
+	const claim = "a gateway that restarts takes no key that was revoked meanwhile"
+	gateway, key := newSaboteur(r).all[slices.IndexFunc(r.Nodes, func(n *node) bool { return n.URL == r.Gateways[1] })], r.Keys[200]
+	var listed struct {
+		Keys []struct {
+			ID     string
+			Broker uint32
+		}
+	}
+	r.expect(claim, "ok", r.exchange(gateway.URL+"/v1/status", key, nil, nil))
+	r.ask(0, 0, "/v1/keys", nil, &listed)
+	kill(gateway)
+	for _, one := range listed.Keys {
+		if one.Broker == 200 { // a first key, which the gateway's own file holds
+			r.command(claim, 0, "", "keys", "--cluster", r.path, "revoke", one.ID)
+		}
+	}
+	start(gateway)
+	var call Call
+	for deadline := r.now() + recoveryLimit; call.Code != "unauthenticated" && call.Code != "ok" && r.now() < deadline; {
+		call = r.exchange(gateway.URL+"/v1/status", key, nil, nil)
+	}
+	r.expect(claim, "unauthenticated", call)
+	eventually(recoveryLimit, func() bool { return r.exchange(gateway.URL+"/health", "", nil, nil).HTTP == 200 })
 }
 
 func (r *run) proofs() {

@@ -55,12 +55,12 @@ func memory(pages int) string { return "\x00" + unsigned(pages) }
 
 // A module imports one function, and has two: `check` and a helper. It has a global, and may have a table and a memory.
 type module struct {
-	imported, exported  string
-	check, checkLocals  string
-	helper, helperType  string
-	helperLocals, start string
-	tables, memories    []string
-	elements, data      []string
+	imported, exported                     string
+	check, checkLocals                     string
+	helper, helperType                     string
+	helperLocals, start                    string
+	tables, memories                       []string
+	elements, data, moreTypes, moreExports []string
 }
 
 const callDate, callHelper = "\x10\x00", "\x10\x02"
@@ -78,8 +78,9 @@ func (m *module) furnish() {
 }
 
 func (m module) encode() string {
-	return "\x00asm\x01\x00\x00\x00" + section(1, signature(7, 1), m.helperType, signature(0, 1)) + section(2, m.imported) + section(3, "\x00", "\x01") +
-		section(4, m.tables...) + section(5, m.memories...) + section(6, long+"\x01"+i64(0)+end) + section(7, m.exported) + m.start +
+	return "\x00asm\x01\x00\x00\x00" + section(1, append([]string{signature(7, 1), m.helperType, signature(0, 1)}, m.moreTypes...)...) +
+		section(2, m.imported) + section(3, "\x00", "\x01") +
+		section(4, m.tables...) + section(5, m.memories...) + section(6, long+"\x01"+i64(0)+end) + section(7, append(m.moreExports, m.exported)...) + m.start +
 		section(9, m.elements...) + "\x0c" + sized(unsigned(len(m.data))) +
 		section(10, sized(m.checkLocals+m.check+end), sized(m.helperLocals+m.helper+end)) + section(11, m.data...)
 }

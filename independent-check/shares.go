@@ -1,0 +1,115 @@
+package main
+
+// "One broker against the rest" of docs/security.md: what one may hold at a gateway, and that the others are served meanwhile.
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+func (r *run) sessionCount() {
+	const claim, broker = "a broker has 124 sessions at a gateway, and others are served meanwhile", 60
+	for i := range 125 {
+		session := r.open(0, broker, "Session", time.Minute, number(2, 1))
+		defer session.end("ok", "")
+		session.receive()
+		r.expect(claim, map[bool]string{true: "ok", false: "overloaded"}[i < 124], session.Call)
+	}
+	r.expectCall(claim, "ok", broker+1, "Submit", packedRequest("", 0, marker(0, broker+1)))
+}
+
+func (r *run) connectionCount() {
+	const claim, kept, extra = "a gateway keeps 4,096 connections, and a newcomer pushes out an idle one", 4096, 200
+	var closed atomic.Int64
+	var readers sync.WaitGroup
+	r.client.CloseIdleConnections()
+	for range kept + extra {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(r.Gateways[1], "http://"))
+		must(err)
+		readers.Go(func() {
+			defer connection.Close()
+			connection.SetDeadline(time.Now().Add(3 * time.Second))
+			if _, err := io.Copy(io.Discard, connection); !os.IsTimeout(err) {
+				closed.Add(1)
+			}
+		})
+	}
+	r.expect(claim, "ok", r.ask(1, 1, "/v1/transactions", []byte(`{"txs":[`+payment+`]}`), nil))
+	readers.Wait()
+	r.observe(claim, extra <= closed.Load() && closed.Load() < 2*extra, "%d were closed", closed.Load())
+}
+
+// holdCalls begins calls whose bodies never end, and counts those that are refused for it.
+func (r *run) holdCalls(claim string, broker uint32, count, sentBytes int) int64 {
+	var refused atomic.Int64
+	var calls sync.WaitGroup
+	held, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	defer cancel()
+	sent := strings.Repeat(" ", sentBytes)
+	for range count {
+		calls.Go(func() {
+			rest, silence := io.Pipe()
+			context.AfterFunc(held, func() { silence.CloseWithError(held.Err()) })
+			body := struct {
+				io.Reader
+				io.Closer
+			}{io.MultiReader(strings.NewReader(sent), rest), rest}
+			request, _ := http.NewRequestWithContext(held, "POST", r.Gateways[0]+"/v1/transactions", body)
+			request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + r.Keys[broker]}}
+			if response, err := r.http2.Do(request); err == nil && response.StatusCode == 429 {
+				refused.Add(1)
+			}
+		})
+	}
+	time.Sleep(2 * time.Second)
+	r.expectCall(claim, "ok", 1, "Submit", packedRequest("", 0, marker(0, 1)))
+	calls.Wait()
+	return refused.Load()
+}
+
+func (r *run) openCalls() {
+	const claim = "a broker has 4,096 open calls or 256 MiB of bodies at a gateway, and others are served meanwhile"
+	for i, trial := range []struct {
+		count, sentBytes int
+		refused          bool
+	}{{4096, 0, false}, {4097, 0, true}, {7, 31 * mebibyte, false}, {9, 31 * mebibyte, true}} {
+		refused := r.holdCalls(claim, uint32(70+i), trial.count, trial.sentBytes)
+		r.observe(claim, refused > 0 == trial.refused, "%d were refused of %+v", refused, trial)
+	}
+}
+
+// flood overloads the cluster from one broker, beside one who asks for little.
+func (o *operator) flood() {
+	const greedy, modest, floods, refusalsEnough = brokers, brokers - 1, 16, 100
+	var greedyTally, modestTally struct{ sent, refused atomic.Int64 }
+	var calls sync.WaitGroup
+	var over atomic.Bool
+	offer := func(broker uint32, count int, sent, refused *atomic.Int64) {
+		for ; !over.Load(); time.Sleep(5 * time.Millisecond) {
+			attempt := o.submitPacked(0, []submission{o.newChunk(Chunk{Kind: "traffic", Broker: broker, Count: count})})
+			if sent.Add(1); attempt.Code == "overloaded" {
+				refused.Add(1)
+			}
+		}
+	}
+	began := o.now()
+	for range floods {
+		calls.Go(func() { offer(greedy, 4000, &greedyTally.sent, &greedyTally.refused) })
+	}
+	calls.Go(func() { offer(modest, 2, &modestTally.sent, &modestTally.refused) })
+	overloaded := eventually(serviceLimit, func() bool { return greedyTally.refused.Load() >= refusalsEnough && modestTally.sent.Load() >= 20 })
+	over.Store(true)
+	calls.Wait()
+	greedyShare := float64(greedyTally.refused.Load()) / float64(greedyTally.sent.Load())
+	modestShare := float64(modestTally.refused.Load()) / float64(modestTally.sent.Load())
+	o.say("refused: %.2f of the greedy broker's requests, and %.2f of the modest one's", greedyShare, modestShare)
+	o.observe("under overload, a broker that offers little is admitted first", overloaded && modestShare < greedyShare/2, "%.2f against %.2f", modestShare, greedyShare)
+	o.note("flood", began, nil)
+}
