@@ -12,7 +12,8 @@ batches, and only at a seal whose root is known. The one before stays for 5 s af
 
 **Measured** with `cargo run --release -p keelhaul-archive --example load -- FOLDER ACCOUNTS RATE SECONDS`: one archive on
 a real disk, feeding 22 executors, with uniformly random accounts and one hot one. One run each, on a shared machine
-with a load of about 45 on 32 cores. A slice is one call into the archive, fsync included.
+with a load of about 45 on 32 cores. A slice is one call into the archive, fsync included: these runs are from
+before it had [workers](archive-workers.md).
 
 | accounts | rate | run | busy | slice p99 | longest | peak memory | checkpoints | restart |
 |---|---|---|---|---|---|---|---|---|

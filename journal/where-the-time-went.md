@@ -76,6 +76,6 @@ caused refusals after 3 of 9 pauses and cuts of the resolver on duty, and after 
 
 ## What is left
 
-- The archives are 80 to 100% busy at 1,000,000 a second. In a profile 30% of that was the kernel finding fresh pages for its cache.
+- The archives were 80 to 100% busy at 1,000,000 a second, and 30% of that was the kernel finding fresh pages. They [have workers now](archive-workers.md).
 - The resolver's thread spends about a quarter of its time on sockets, TLS and copies, which another thread could do.
 - Three stages batch for 2 to 3 ms each: the client, the gateway and the leader.

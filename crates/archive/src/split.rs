@@ -1,4 +1,4 @@
-//! Dealing writes out to shards, once for all of them. At the top rate this is most of an archive's work.
+//! Dealing writes out to shards, once for all of them. At the top rate this is a third of the thread's work.
 
 use keelhaul_clearing::{AccountId, AssetId, Packed, Packer, Shard, Write};
 
