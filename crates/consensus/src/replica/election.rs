@@ -88,8 +88,8 @@ impl Replica {
             self.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
         }
         self.sound_peers(io);
-        if self.is_leader() && (self.is_complained_of() || self.should_resign()) {
-            tracing::warn!(term = self.raft.term, "resigning: a majority is silent, or is much quicker");
+        if let Some(cause) = self.cause_to_resign().filter(|_| self.is_leader()) {
+            tracing::warn!(term = self.raft.term, "resigning, as a majority {cause}");
             self.broadcast(&Letter::Resign(self.raft.term), io);
             self.raft.become_follower(self.raft.term, INVALID_ID);
             self.change_role(true);
@@ -137,11 +137,17 @@ impl Replica {
         }
     }
 
-    fn should_resign(&self) -> bool {
+    fn cause_to_resign(&self) -> Option<&'static str> {
         let (timers, own) = (&self.timers, self.outbox.fastest_recent_sync());
         let heard = self.election.followers.values().filter(|(at, _)| timers.now() < *at + timers.timeout());
         let faster = heard.clone().filter(|(_, theirs)| *theirs < own / SLOW_DISK_FACTOR);
         let majority = self.majority();
-        heard.count() + 1 < majority || (own > timers.heartbeat / 2 && faster.count() >= majority)
+        if heard.count() + 1 < majority {
+            Some("is silent")
+        } else if own > timers.heartbeat / 2 && faster.count() >= majority {
+            Some("has faster disks")
+        } else {
+            self.is_complained_of().then_some("finds this leader slow")
+        }
     }
 }

@@ -26,7 +26,7 @@ const WINDOW: Duration = Duration::from_millis(150);
 /// One that is present for less than this share of a window is short of a core.
 const PRESENCE_MIN: f64 = 0.4;
 /// An audition takes a core from a machine that may have none to spare.
-const AUDITION_GAP: Duration = Duration::from_secs(2);
+const AUDITION_GAP: Duration = Duration::from_secs(1);
 
 /// An entry that the other has yet to name, when it was taken in here, and this resolver's absence until then.
 struct Probe {
@@ -43,6 +43,13 @@ struct Lateness {
     streak: (u64, Duration),
 }
 
+struct Turn {
+    ended: Time,
+    next_due: Time,
+    /// Of all rules that were run here until then.
+    cost_run: u64,
+}
+
 /// Both resolvers' absences so far, at one moment.
 #[derive(Clone, Copy)]
 struct Tally {
@@ -55,8 +62,7 @@ struct Tally {
 pub(super) struct Merit {
     lateness: BTreeMap<NodeId, Lateness>,
     absence: Duration,
-    /// When the next turn is due, and the cost of all rules run before it.
-    last_turn: Option<(Time, u64)>,
+    last_turn: Option<Turn>,
     window: Option<Tally>,
     is_auditioning: bool,
     next_audition: Time,
@@ -78,9 +84,13 @@ impl Merit {
 
     /// Notes that a turn has ended, having taken in entries through `taken`.
     pub fn note_turn(&mut self, taken: LogIndex, cost_run: u64, wake: Time, now: Time) {
-        if let Some((due, cost_before)) = self.last_turn.replace((wake.max(now), cost_run)) {
-            let in_rules = Duration::from_nanos((cost_run - cost_before) / INSTRUCTIONS_PER_NS_MIN);
-            self.absence += now.saturating_sub(due + TURN_MAX.max(in_rules));
+        if let Some(last) = self.last_turn.replace(Turn { ended: now, next_due: wake.max(now), cost_run }) {
+            let in_rules = Duration::from_nanos((cost_run - last.cost_run) / INSTRUCTIONS_PER_NS_MIN);
+            let allowed = TURN_MAX.max(in_rules);
+            // One that missed its alarm would have missed any message too, so all of that sleep counts.
+            if now > last.next_due + allowed {
+                self.absence += now - last.ended - allowed;
+            }
         }
         for lateness in self.lateness.values_mut().filter(|it| it.probe.is_none() && taken > it.probed) {
             lateness.probe = Some(Probe { index: taken, since: now, absence: self.absence });
