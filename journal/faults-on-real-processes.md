@@ -61,3 +61,14 @@ that work takes. [`keelhaul chaos`](../docs/chaos.md) has to cover those, for an
   | ledger | 22, 0.05 | 46, 0.10 | 70, 0.06 | 95, 0.07 | 119, 0.11 |
   | resolver: s to be ready | 2.9 | 1.4 | 1.0 | 1.4 | 1.6 |
   | executor | 0.41 | 0.31 | 0.17 | 0.18 | 0.28 |
+
+## A failed fsync, and a full disk
+
+Both were tried by hand under `bench --rate 5000 --check`, on a sequencer, an archive and a ledger replica in turn.
+
+- A library in `LD_PRELOAD` made one `fdatasync` fail with EIO, and the next succeed. It also cut a write short, and then gave ENOSPC.
+- Each node's folder was a `tmpfs` of its own, which was then filled.
+
+Every time the node ended with status 1 and one line, such as `sequencer-0 stopped: Input/output error (os error 5)`. Restarted on the same
+folder, it was ready within about 0.2 s. No transaction was refused, none waited over 220 ms, and the check and the audit passed. The library
+only reports a failure, and the data still reaches the disk. Losing it too is left to the simulation.

@@ -14,8 +14,8 @@ use crate::{
     wire::{Letter, Peer},
 };
 
-/// Heartbeats between two soundings.
-const PERIOD_HEARTBEATS: u32 = 5;
+/// Heartbeats between two soundings. A round number would keep in step with whatever throttles a leader.
+const PERIOD_HEARTBEATS: f64 = 5.35;
 /// A round trip is the median of this many, so a hiccup does not count.
 const SAMPLES: usize = 5;
 /// A leader is slow if its round trip is this many times the others'.
@@ -99,6 +99,6 @@ impl Replica {
     }
 
     fn sounding_period(&self) -> Duration {
-        self.timers.heartbeat * PERIOD_HEARTBEATS
+        self.timers.heartbeat.mul_f64(PERIOD_HEARTBEATS)
     }
 }

@@ -1,0 +1,74 @@
+# Which resolver works
+
+Two resolvers reach the same results, so which one is on duty is only a question of time. A takeover throws away the chunks in flight.
+So the spare should take over when it would do better, and at no other time. The rules are in
+[duty.rs](../crates/execution/src/resolver/duty.rs) and [merit.rs](../crates/execution/src/resolver/merit.rs).
+
+| the one on duty is | when | the rule came from |
+|---|---|---|
+| silent | no beat for 60 ms | the first design |
+| stuck | it has work, and for 120 ms gets none done, or only repeats what the spare has | the first design, and [half an entry](bugs-found.md#in-the-resolvers-duty) |
+| cut off | it hears under half of the executors that the spare hears | it went by those *usable*, until [a lagging archive made them trade places](where-the-time-went.md#6-four-copies-of-every-block) |
+| late | for 400 ms, news of each entry comes from it much later than from the spare | below |
+| short of a core | it is absent for 60% of two windows of 150 ms, and the spare is present twice as much | below |
+
+Patience doubles with each takeover that soon follows another. A resolver does not count the time that it was itself away, and none gives
+way to one that is far behind: both come from [giving way to a laggard](bugs-found.md#in-the-resolvers-duty).
+
+## Slow, but steady
+
+With only the first three rules, a resolver that was slow but never silent kept the duty. All figures here are from single runs on
+18 cores that other work kept very busy. The fault begins 2.5 s into a run of 8 s.
+
+    tools/slow-node target/release/keelhaul resolver creep:150 starve:20 starve:50 starve:8 pause --workload plain --rate 100000
+
+| fault | before | after |
+|---|---|---|
+| its messages are held longer and longer, up to 150 ms | never relieved; 159,172 refused | relieved after 0.8 s; none refused; longest wait 161 ms |
+| stopped for 18 ms in 20 | never relieved; the median wait went from 6 ms to 28-41 | after 0.36 s; back to 6 ms |
+| stopped for 45 ms in 50 | four changes of duty; longest wait 332 ms | after 0.46 s; longest 111 ms. It once took the duty back, for 50 ms |
+| stopped for 7.2 ms in 8 | not run | **never relieved**; the median wait went from 6 ms to 18 |
+| paused | not run | after 60 ms; longest 71 ms |
+
+A delay that begins at once is a silence, and was always caught. So was the creeping one on `close`, by the rule for being stuck, but only after refusals.
+
+## What counts as evidence
+
+We built one design. The others were set aside by argument, not by measurement.
+
+- **Late results.** Under overload they are late whoever makes them, so the two would trade places just when it hurts most.
+- **A race,** with both on duty until one is ahead. It would show any kind of slowness, but takes half of the executors' time when they have none to spare.
+- **The round trip between the two.** It is the same from both ends, and so cannot say which is slow.
+- **The log as a common clock** (chosen). The time from taking in an entry to hearing that the other has it too is the other's delay in and out.
+  One's own delay cancels, and a queue of work does not enter into it. So the spare now beats too, and each is told its own figure.
+- **Time without a core** (chosen), as a node can see it on its clock: turns that come or end too late. An idle spare is seldom absent, even on
+  a starved machine. So it first stays awake for a window, and is judged on that.
+
+A fault that goes with the duty, such as a full link, would fool both. So a resolver rests for 2 s after such a takeover, and up to 32 s if they recur.
+
+Three things were wrong at first:
+
+- A starved *spare* once found the healthy resolver late, and took over. We suppose that the beats stood behind blocks that it had no time to read.
+  A measurement now counts only if the measurer was present.
+- A slow spare took over at a hiccup of the good one, which then needed 1.1 s to prove it slow again. Evidence is now gathered while it stands by.
+- Absence was counted from the missed alarm. A starved resolver that kept up seemed present enough, and was relieved only after 2 to 2.6 s.
+  The whole of that sleep now counts.
+
+## Under overload
+
+In 15 trials of overload (`plain` at 1,500,000 and 2,000,000 a second, `close` at 300,000 and `heavy` at 20,000, on four executors), neither new rule
+ever fired. On `close` and `heavy`, a `hiccup:100` cost one takeover and no more. On `plain`, with the machine itself overloaded, there were two
+to four takeovers in 8 s for silence or being stuck. Often a spare that was behind took over, and was relieved 0.15 s later. That is not mended.
+
+## The other roles
+
+    tools/slow-node target/release/keelhaul sequencer creep:150 starve:20 --rate 20000      # and gateway, and archive
+
+| role | before | after |
+|---|---|---|
+| the sequencers' leader, delayed | It stayed. 37,876 were refused, and the median wait became 307 ms. | Its followers [time echoes](../crates/consensus/src/replica/sounding.rs) from it and from each other, and it resigns after 0.6 s. 643 were refused. |
+| a gateway, delayed | Clients stayed, and p99 became 160 ms. | It [compares its round trip to the leader](../crates/gateway/src/distance.rs) with the others', and sends clients away. p99 was back at 21 ms within 1.5 s. |
+| an archive, delayed by 300 ms or starved | Results did not wait for it. | No change. |
+
+A leader or a gateway that is stopped for 18 ms in 20 is kept as long as it keeps up. The leader adds 30 ms to the median wait, and the gateway 50 ms to p99.
+A core that is merely slower than the spare's, and always there, is not noticed at all.
