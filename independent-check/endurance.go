@@ -63,6 +63,12 @@ func (o *operator) slow(p *process) {
 			}
 		})
 		o.expectService("service and settlement go on while one node is slow", p.Name)
+		if p.Role == "sequencer" || p.Role == "resolver" {
+			o.observe("a slow leader, or a slow resolver on duty, is relieved", eventually(serviceLimit, func() bool {
+				leaders := o.leaders(p.Role)
+				return len(leaders) > 0 && !slices.Contains(leaders, p.Name)
+			}), "%s keeps its place", p.Name)
+		}
 		over.Store(true)
 		brake.Wait()
 		o.note("slow", began, victims)

@@ -34,19 +34,29 @@ func sleepBetween(lowMs, highMs int) {
 	time.Sleep(time.Duration(lowMs+rand.IntN(highMs-lowMs)) * time.Millisecond)
 }
 
-// role lists a role's nodes by chance, but with its leader first.
-func (s *saboteur) role(role string) []*process {
+// leaders gives the names of the running nodes that a gateway takes for a role's leader.
+func (s *saboteur) leaders(role string) (names []string) {
 	var status struct {
 		Nodes []struct {
-			Name       string
+			Name, Role string
 			Leader, Up bool
 		}
 	}
-	nodes := slices.DeleteFunc(slices.Clone(s.all), func(p *process) bool { return p.Role != role })
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	s.ask(s.anyGateway(), 0, "/v1/status", nil, &status)
 	for _, n := range status.Nodes {
-		if i := slices.IndexFunc(nodes, func(p *process) bool { return p.Name == n.Name }); i > 0 && n.Leader && n.Up {
+		if n.Role == role && n.Leader && n.Up {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// role lists a role's nodes by chance, but with its leader first.
+func (s *saboteur) role(role string) []*process {
+	nodes := slices.DeleteFunc(slices.Clone(s.all), func(p *process) bool { return p.Role != role })
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	for _, name := range s.leaders(role) {
+		if i := slices.IndexFunc(nodes, func(p *process) bool { return p.Name == name }); i > 0 {
 			nodes[0], nodes[i] = nodes[i], nodes[0]
 		}
 	}

@@ -88,6 +88,10 @@ func (o *operator) restartInTurn() {
 				kill(one...)
 				start(one...)
 				o.awaitHealth()
+				if seq := o.acknowledged.Load(); one[0].Role == "poster" {
+					caughtUp := eventually(recoveryLimit, func() bool { return o.metric(one[0], "encoded_seq") >= seq })
+					o.observe("a restarted poster's `encoded_seq` catches up", caughtUp, "%s", one[0].Name)
+				}
 			})
 		}
 	})
