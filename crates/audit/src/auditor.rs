@@ -3,6 +3,7 @@
 use keelhaul_clearing::{Outcome, Packer, Seq, Transaction};
 use keelhaul_protocol::{Hash, ledger, settle::Header};
 use keelhaul_settlement::Boundary;
+use keelhaul_state::HANDFUL;
 use keelhaul_state::Serial;
 
 use crate::{
@@ -92,7 +93,9 @@ impl Auditor {
             {
                 let seq = open.next;
                 open.next.0 += 1;
-                self.serial.state().prefetch_ahead(open.transactions.as_slice());
+                if open.transactions.len() % HANDFUL == 0 {
+                    self.serial.state().prefetch_for(open.transactions.as_slice().iter().take(HANDFUL));
+                }
                 return Some((open.header, seq, transaction));
             }
             let piece = self.reader.next_piece()?;

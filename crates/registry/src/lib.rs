@@ -6,7 +6,7 @@
 
 mod channels;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
@@ -17,7 +17,7 @@ use keelhaul_protocol::{
     resolve::Disposition,
     settle::BatchNumber,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::channels::Channels;
 
@@ -64,11 +64,17 @@ pub struct Registry {
     sealed: Seq,
     halted: Option<BatchNumber>,
     channels: Channels,
-    /// Each stream's next number.
-    streams: BTreeMap<StreamId, u64>,
+    /// Each stream's next number. Brokers choose the names, so the hash is keyed; its order is never seen.
+    #[serde(serialize_with = "in_order")]
+    streams: HashMap<StreamId, u64>,
     stream_counts: BTreeMap<BrokerId, u32>,
     keys: BTreeMap<Hash, Option<BrokerId>>,
     keys_version: u64,
+}
+
+/// Equal registries must have equal bytes.
+fn in_order<S: Serializer>(streams: &HashMap<StreamId, u64>, serializer: S) -> Result<S::Ok, S::Error> {
+    streams.iter().collect::<BTreeMap<_, _>>().serialize(serializer)
 }
 
 impl Registry {

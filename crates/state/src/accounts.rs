@@ -6,7 +6,7 @@
 
 use keelhaul_clearing::{AccountId, PARTITIONS};
 
-use crate::slot::{Slot, prefetch};
+use crate::{prefetch::prefetch, slot::Slot};
 
 const PAGE_SLOTS: usize = 16;
 const ROUND_PAGES: usize = PARTITIONS as usize;

@@ -7,6 +7,7 @@
 mod accounts;
 mod catalog;
 mod commitment;
+mod prefetch;
 mod recording;
 mod serial;
 mod slot;
@@ -14,6 +15,7 @@ mod state;
 
 pub use catalog::Catalog;
 pub use commitment::{BalanceProof, Commitment, Hash, PartitionPath, genesis_root, state_root};
+pub use prefetch::HANDFUL;
 pub use recording::{Recording, Sink};
 pub use serial::Serial;
 pub use state::State;

@@ -6,7 +6,11 @@
 use keelhaul_clearing::{Account, Amount, AssetId};
 use thin_vec::ThinVec;
 
+use crate::prefetch::prefetch;
+
 const INLINE_BALANCES: usize = 4;
+/// So many spilled balances lie within two cache lines.
+const LINE_SPILLED: usize = 64 / size_of::<Spilled>();
 
 /// A spilled balance, without the padding that would make it a third larger.
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +68,18 @@ impl Slot {
         prefetch(self.spill.as_ptr());
     }
 
+    /// Whether a balance can be had without the spill.
+    #[inline]
+    pub fn has_inline(&self, asset: AssetId) -> bool {
+        self.inline_place(asset).is_some()
+    }
+
+    #[inline]
+    pub fn search(&self, asset: AssetId) -> Search<'_> {
+        prefetch(self.spill.as_ptr().wrapping_add(self.spill.len() / 2));
+        Search { asset, range: &self.spill }
+    }
+
     /// Compares all four at once: which place an asset has is too random to branch on.
     #[inline]
     fn inline_place(&self, asset: AssetId) -> Option<usize> {
@@ -109,15 +125,26 @@ impl Slot {
     }
 }
 
-/// Asks the processor to start loading a cache line. journal/state-layout.md measures the gain.
-#[inline]
-#[cfg_attr(target_arch = "x86_64", expect(unsafe_code, reason = "stable Rust has no safe prefetch"))]
-pub(crate) fn prefetch<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has the instruction, and it cannot fault on any address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+/// A binary search of a spill that waits for no miss. It only brings in what the real search will read.
+pub(crate) struct Search<'a> {
+    asset: AssetId,
+    /// Its middle is on its way into the cache.
+    range: &'a [Spilled],
+}
+
+impl Search<'_> {
+    /// Halves the range, and says whether another step is of use.
+    #[inline]
+    pub fn step(&mut self) -> bool {
+        if self.range.len() <= LINE_SPILLED {
+            prefetch(self.range.as_ptr());
+            prefetch(self.range.as_ptr_range().end);
+            return false;
+        }
+        let half = self.range.len() / 2;
+        let start = usize::from({ self.range[half].asset } <= self.asset) * half;
+        self.range = &self.range[start..][..self.range.len() - half];
+        prefetch(&raw const self.range[self.range.len() / 2]);
+        true
     }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
 }

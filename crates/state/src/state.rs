@@ -3,35 +3,23 @@
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, Movement, PARTITIONS, RuleId, Shard,
-    Transaction, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, PARTITIONS, RuleId, Shard, View, Write,
 };
 use keelhaul_rules::Module;
 
-use crate::{
-    Catalog,
-    accounts::Accounts,
-    slot::{Slot, prefetch},
-};
-
-/// How many transactions before its turn an account is fetched. At about 100 ns each, these cover a miss.
-const LOOKAHEAD_TRANSACTIONS: usize = 8;
+use crate::{Catalog, HANDFUL, accounts::Accounts, slot::Slot};
 
 /// A shard's accounts, and the catalog. To a transaction, accounts outside the shard do not exist.
 #[derive(Clone, Debug)]
 pub struct State {
     shard: Shard,
     catalog: Catalog,
-    accounts: Accounts,
+    pub(crate) accounts: Accounts,
     /// Each list is sorted, and none is empty.
     authorities: BTreeMap<AccountId, Vec<BrokerId>>,
 }
 
 impl State {
-    /// How many accounts to [prefetch](Self::prefetch_all) at once: enough to keep the memory busy, and few
-    /// enough to stay in the nearest cache.
-    pub const HANDFUL: usize = 64;
-
     /// The state before the first transaction.
     pub fn genesis(shard: Shard) -> Self {
         let mut state = Self {
@@ -78,56 +66,17 @@ impl State {
 
     /// Makes many changes, a handful at a time, so that their cache misses overlap.
     pub fn apply_all(&mut self, writes: impl IntoIterator<Item = Write>) {
-        let (mut writes, mut handful) = (writes.into_iter(), Vec::with_capacity(Self::HANDFUL));
+        let (mut writes, mut handful) = (writes.into_iter(), Vec::with_capacity(HANDFUL));
         loop {
-            handful.extend(writes.by_ref().take(Self::HANDFUL));
+            handful.extend(writes.by_ref().take(HANDFUL));
             if handful.is_empty() {
                 return;
             }
-            let accounts = handful.iter().filter_map(|write| match *write {
-                Write::Balance { account, .. } => Some(account),
+            self.prefetch_balances(handful.iter().filter_map(|write| match *write {
+                Write::Balance { account, asset, .. } => Some((account, asset)),
                 _ => None,
-            });
-            self.prefetch_all(accounts);
+            }));
             handful.drain(..).for_each(|write| self.apply(&write));
-        }
-    }
-
-    /// Starts loading some accounts into the cache. Each step tells where the next one's memory is.
-    pub fn prefetch_all(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
-        accounts.clone().for_each(|account| self.accounts.prefetch_entry(account));
-        accounts.clone().for_each(|account| self.prefetch(account));
-        accounts.for_each(|account| self.prefetch_spill(account));
-    }
-
-    /// Starts loading an account into the cache.
-    #[inline]
-    pub fn prefetch(&self, account: AccountId) {
-        if let Some(slot) = self.accounts.slot(account) {
-            prefetch(slot);
-        }
-    }
-
-    /// Starts loading what later transactions need. Call it before each one, with those that follow it.
-    #[inline]
-    pub fn prefetch_ahead(&self, upcoming: &[Transaction]) {
-        let movements = |distance: usize| upcoming.get(distance).map_or(&[][..], Transaction::movements);
-        for movement in movements(LOOKAHEAD_TRANSACTIONS * 3 / 2) {
-            parties(movement).into_iter().for_each(|account| self.accounts.prefetch_entry(account));
-        }
-        for movement in movements(LOOKAHEAD_TRANSACTIONS) {
-            parties(movement).into_iter().for_each(|account| self.prefetch(account));
-        }
-        // By half way a slot has arrived, and says where its spill is.
-        for movement in movements(LOOKAHEAD_TRANSACTIONS / 2) {
-            parties(movement).into_iter().for_each(|account| self.prefetch_spill(account));
-        }
-    }
-
-    #[inline]
-    pub(crate) fn prefetch_spill(&self, account: AccountId) {
-        if let Some(slot) = self.accounts.slot(account) {
-            slot.prefetch_spill();
         }
     }
 
@@ -217,16 +166,6 @@ impl State {
         if !brokers.is_empty() {
             self.authorities.insert(account, brokers);
         }
-    }
-}
-
-/// The accounts that a movement names, as a pair even if there is one, which spares a branch.
-#[inline]
-fn parties(movement: &Movement) -> [AccountId; 2] {
-    match *movement {
-        Movement::Transfer { from, to, .. } | Movement::Sweep { from, to, .. } => [from, to],
-        Movement::Trade { buyer, seller, .. } => [buyer, seller],
-        Movement::Subscribe { account, .. } | Movement::Redeem { account, .. } => [account; 2],
     }
 }
 

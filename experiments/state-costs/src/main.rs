@@ -14,7 +14,7 @@ use std::{
 use clap::{Parser, ValueEnum};
 use keelhaul_clearing::{Account, AccountId, Packer, Shard, Transaction, View, Write, execute, json};
 use keelhaul_rules::Runner;
-use keelhaul_state::{Recording, State};
+use keelhaul_state::{HANDFUL, Recording, State};
 use keelhaul_workload::{Params, Workload};
 
 #[global_allocator]
@@ -60,11 +60,11 @@ fn main() {
         }
         Design::Slots => race(&workload, txs, genesis, |state, next, _| execute(next, state, &mut runner)),
         Design::Prefetched => race(&workload, txs, genesis, |state, next, upcoming| {
-            state.prefetch_ahead(upcoming);
+            prefetch(state, upcoming);
             execute(next, state, &mut runner)
         }),
         Design::Recorded => race(&workload, txs, genesis, |state, next, upcoming| {
-            state.prefetch_ahead(upcoming);
+            prefetch(state, upcoming);
             let outcome = execute(next, &mut Recording::new(state, &mut packer), &mut runner);
             (outcome, upcoming.is_empty().then(|| packer.take()))
         }),
@@ -125,4 +125,11 @@ fn resident() -> String {
         .flat_map(str::split_whitespace)
         .collect::<Vec<_>>()
         .join(" ")
+}
+
+/// Prefetches the next handful whenever the last one is used up.
+fn prefetch(state: &State, upcoming: &[Transaction]) {
+    if upcoming.len().is_multiple_of(HANDFUL) {
+        state.prefetch_for(upcoming.iter().take(HANDFUL));
+    }
 }

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     resolve::Answer,
 };
 use keelhaul_registry::{Admitted, Registry};
-use keelhaul_state::{Recording, State};
+use keelhaul_state::{HANDFUL, Recording, State};
 
 use super::judge::Judge;
 
@@ -36,6 +36,7 @@ pub(super) struct Pipeline {
     /// The transactions after `executed`, as far as the entry `unpacked`.
     transactions: VecDeque<Transaction>,
     unpacked: LogIndex,
+    prefetched: Seq,
     /// What has come of the front entry so far, if it is begun.
     outcomes: Packer<Outcome>,
     writes: Packer<Write>,
@@ -52,6 +53,7 @@ impl Pipeline {
             executed: position.seq,
             transactions: VecDeque::new(),
             unpacked: position.index,
+            prefetched: position.seq,
             outcomes: Packer::default(),
             writes: Packer::default(),
         }
@@ -126,8 +128,11 @@ impl Pipeline {
         self.transaction(through);
         let rules_run = judge.rules_run();
         while self.executed < through && judge.rules_run() == rules_run {
+            if self.executed >= self.prefetched {
+                self.state.prefetch_for(self.transactions.iter().take(HANDFUL));
+                self.prefetched = Seq(self.executed.0 + self.transactions.len().min(HANDFUL) as u64);
+            }
             let transaction = self.transactions.pop_front().expect("it was unpacked above");
-            self.state.prefetch_ahead(self.transactions.as_slices().0);
             self.executed.0 += 1;
             judge.begin(self.executed, &transaction);
             let mut view = Recording::new(&mut self.state, &mut self.writes);

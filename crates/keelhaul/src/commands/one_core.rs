@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use keelhaul_clearing::{Shard, Status, execute};
 use keelhaul_rules::Runner;
-use keelhaul_state::State;
+use keelhaul_state::{HANDFUL, State};
 use keelhaul_workload::{Name, Params, Workload};
 
 /// Transactions generated at a time, with the clock stopped. More would count towards the memory.
@@ -41,9 +41,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         chunk.clear();
         chunk.extend(traffic.by_ref().take(CHUNK_TRANSACTIONS));
         let start = Instant::now();
-        for (index, transaction) in chunk.iter().enumerate() {
-            state.prefetch_ahead(&chunk[index + 1..]);
-            succeeded += u64::from(execute(transaction, &mut state, &mut runner).status == Status::Ok);
+        for handful in chunk.chunks(HANDFUL) {
+            state.prefetch_for(handful);
+            let outcomes = handful.iter().map(|transaction| execute(transaction, &mut state, &mut runner));
+            succeeded += outcomes.filter(|outcome| outcome.status == Status::Ok).count() as u64;
         }
         elapsed += start.elapsed();
     }

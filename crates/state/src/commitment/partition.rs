@@ -81,9 +81,7 @@ impl PartitionTree {
         let families = self.queue.split_off(self.queue.len().saturating_sub(*budget));
         *budget -= families.len();
         for stride in families.chunks(STRIDE_FAMILIES) {
-            let accounts = || stride.iter().flat_map(|&family| self.members(family));
-            accounts().for_each(|account| state.prefetch(account));
-            accounts().for_each(|account| state.prefetch_spill(account));
+            state.prefetch_accounts(stride.iter().flat_map(|&family| self.members(family)));
             changed
                 .extend(stride.iter().map(|&family| (family, self.hash_family(state, family, &mut hasher))));
         }

@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     Io, NodeId, Time,
     speculate::{Cell, Chunk, Key, SpeculateMessage},
 };
-use keelhaul_state::State;
+use keelhaul_state::HANDFUL;
 
 use super::{Cut, Dispatcher, Flight, FlightState};
 use crate::resolver::{Reads, judge::Judge, pipeline::Pipeline};
@@ -82,8 +82,8 @@ impl Dispatcher {
         }
         self.counts.enclosed += keys.len() as u64;
         let mut cells = Packer::default();
-        for handful in keys.chunks(State::HANDFUL) {
-            state.prefetch_all(handful.iter().map(|&(account, _)| account));
+        for handful in keys.chunks(HANDFUL) {
+            state.prefetch_balances(handful.iter().copied());
             handful.iter().for_each(|&key| cells.push(&(pipeline.executed(), key, crate::cell(state, key))));
         }
         cells.take()
