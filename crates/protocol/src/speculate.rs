@@ -45,7 +45,7 @@ pub struct Chunk {
     /// What the resolver expects keys to hold just before a transaction, in order. These need no fetch.
     /// Values that are merely enclosed bear a number from before the chunk, and its own legs then change them.
     pub predictions: Packed<(Seq, Key, Cell)>,
-    /// Whom to read each shard from.
+    /// Whom to read each shard from, or one node that holds them all.
     pub sources: Vec<NodeId>,
 }
 

@@ -30,16 +30,16 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, CheckpointPage},
     log::{LogIndex, LogMessage},
     resolve::ResolveMessage,
-    speculate::SpeculateMessage,
+    speculate::{Cell, Key, SpeculateMessage},
 };
 use keelhaul_registry::Registry;
-use keelhaul_state::State;
+use keelhaul_state::{HANDFUL, State};
 use serde::{Deserialize, Serialize};
 
 use self::{
     desk::{Desk, Reading},
     dispatch::Dispatcher,
-    duty::{Duty, Own},
+    duty::{Duty, LAG_MAX, Own},
     intake::{Copier, Follower},
     judge::Judge,
     pipeline::Pipeline,
@@ -66,7 +66,7 @@ pub enum Reads {
     Fetched,
     /// The resolver encloses them.
     Enclosed,
-    /// The resolver encloses them, unless it is short of time and the executors are not.
+    /// The resolver encloses them, unless it is short of time. Then they are fetched from the spare resolver.
     Adaptive,
 }
 
@@ -205,11 +205,15 @@ impl Resolver {
             SpeculateMessage::Standing(standing) => self.dispatcher.roster.hear(from, standing, now),
             SpeculateMessage::Traces(traces) => self.dispatcher.on_traces(from, traces, now),
             SpeculateMessage::Fetch { id, keys, .. } if self.is_loaded() => {
-                let cells = keys.iter().map(|key| crate::cell(&self.pipeline.state, key)).collect();
+                let keys: Vec<_> = keys.iter().collect();
+                let cells = cells(&self.pipeline.state, &keys).map(|(_, cell)| cell).collect();
                 io.send(from, SpeculateMessage::Fetched { id, cells }.into());
             }
             SpeculateMessage::Beat(beat) => {
                 let (taken, finished) = (self.pipeline.taken(), self.pipeline.finished());
+                if beat.term.is_none() && beat.finished.0 + LAG_MAX >= finished.0 {
+                    self.dispatcher.pressure.hear_spare(from, now);
+                }
                 self.duty.hear(from, beat, Own { taken, finished, executed: self.pipeline.executed() }, now);
             }
             _ => {}
@@ -233,6 +237,14 @@ impl Resolver {
     fn is_current(&self) -> bool {
         matches!(self.readiness, Readiness::Current)
     }
+}
+
+/// What some keys hold.
+fn cells<'a>(state: &'a State, keys: &'a [Key]) -> impl Iterator<Item = (Key, Cell)> {
+    keys.chunks(HANDFUL).flat_map(move |handful| {
+        state.prefetch_balances(handful.iter().copied());
+        handful.iter().map(move |&key| (key, crate::cell(state, key)))
+    })
 }
 
 impl Node for Resolver {

@@ -1,14 +1,16 @@
 //! Whether the resolver's one thread is what holds the cluster back.
 //!
-//! Enclosing a chunk's reads spares an executor its fetches, but is work for that thread. So it is worth
-//! knowing when the thread has none to spare: when turns that used their whole slice fill a third of its time.
+//! Enclosing a chunk's reads spares an executor a round trip, but is work for that thread. So when turns that
+//! used their whole slice fill a third of its time, it leaves the reads to a spare resolver that is level with it.
 
 use std::time::Duration;
 
-use keelhaul_protocol::Time;
+use keelhaul_protocol::{NodeId, Time};
 
 /// Much longer than it takes to catch up after a hiccup.
 const PERIOD: Duration = Duration::from_millis(250);
+/// Two of a spare's beats.
+const SILENCE_MAX: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub(super) struct Pressure {
@@ -16,6 +18,7 @@ pub(super) struct Pressure {
     /// The time spent since then in turns that used their whole slice.
     full: Duration,
     is_high: bool,
+    spare: Option<(NodeId, Time)>,
 }
 
 impl Pressure {
@@ -26,11 +29,17 @@ impl Pressure {
         }
         if now >= self.since + PERIOD {
             let is_high = self.full > (now - self.since) / 3;
-            *self = Self { since: now, full: Duration::ZERO, is_high };
+            *self = Self { since: now, full: Duration::ZERO, is_high, ..*self };
         }
     }
 
-    pub fn is_high(&self) -> bool {
-        self.is_high
+    /// Notes the beat of a spare that is level.
+    pub fn hear_spare(&mut self, spare: NodeId, now: Time) {
+        self.spare = Some((spare, now));
+    }
+
+    /// Who should serve the reads instead, if anyone.
+    pub fn relief(&self, now: Time) -> Option<NodeId> {
+        self.spare.filter(|&(_, heard)| self.is_high && now < heard + SILENCE_MAX).map(|(spare, _)| spare)
     }
 }

@@ -7,10 +7,9 @@ use keelhaul_protocol::{
     Io, NodeId, Time,
     speculate::{Cell, Chunk, Key, SpeculateMessage},
 };
-use keelhaul_state::HANDFUL;
 
 use super::{Cut, Dispatcher, Flight, FlightState};
-use crate::resolver::{Reads, judge::Judge, pipeline::Pipeline};
+use crate::resolver::{Reads, cells, judge::Judge, pipeline::Pipeline};
 
 /// The least allowance for the network and the fetch.
 const SLACK_MIN: Duration = Duration::from_millis(12);
@@ -27,12 +26,13 @@ impl Dispatcher {
         judge: &Judge,
         io: &mut dyn Io,
     ) -> FlightState {
+        let (predictions, sources) = self.reads(executor, cut, pipeline, judge, io.now());
         let chunk = Chunk {
             first: cut.first,
             repair: cut.repair,
             transactions: self.with_news(cut, self.roster.head(executor), pipeline),
-            predictions: self.predictions(cut, pipeline, judge),
-            sources: self.roster.sources(executor, self.id),
+            predictions,
+            sources,
         };
         io.send(executor, SpeculateMessage::Chunk(chunk).into());
         let now = io.now();
@@ -56,37 +56,36 @@ impl Dispatcher {
         transactions.take()
     }
 
-    /// Enclosing spares the executor a round trip and a message to every shard. So even a pressed resolver
-    /// does it when the executors have nearly all the chunks that they can take.
-    fn encloses_reads(&self) -> bool {
-        match self.settings.reads {
-            Reads::Fetched => false,
-            Reads::Enclosed => true,
-            Reads::Adaptive => !self.pressure.is_high() || self.out >= self.roster.usable() * 3 / 2,
+    /// What goes with a chunk of the balances that it will read, and whom it is to ask for the rest.
+    fn reads(
+        &mut self,
+        executor: NodeId,
+        cut: &Cut,
+        pipeline: &Pipeline,
+        judge: &Judge,
+        now: Time,
+    ) -> (Packed<(Seq, Key, Cell)>, Vec<NodeId>) {
+        let shards = self.roster.sources(executor, self.id);
+        if let Some(scout) = &self.scout {
+            let predicted = |&seq| scout.predictions(seq).iter().map(move |&(key, cell)| (seq, key, cell));
+            return (cut.seqs.iter().flat_map(predicted).collect(), shards);
+        }
+        match (self.settings.reads, self.pressure.relief(now)) {
+            (Reads::Fetched, _) => (Packed::default(), shards),
+            (Reads::Adaptive, Some(spare)) => (Packed::default(), vec![spare]),
+            _ => (self.enclosure(cut, pipeline, judge), shards),
         }
     }
 
-    /// The scout's, if there is one. Otherwise the present values, if they are to be enclosed.
-    fn predictions(&mut self, cut: &Cut, pipeline: &Pipeline, judge: &Judge) -> Packed<(Seq, Key, Cell)> {
-        if let Some(scout) = &self.scout {
-            let predicted = |&seq| scout.predictions(seq).iter().map(move |&(key, cell)| (seq, key, cell));
-            return cut.seqs.iter().flat_map(predicted).collect();
-        }
-        if !self.encloses_reads() {
-            return Packed::default();
-        }
+    /// The present values of all that a chunk is expected to read.
+    fn enclosure(&mut self, cut: &Cut, pipeline: &Pipeline, judge: &Judge) -> Packed<(Seq, Key, Cell)> {
         let (state, mut keys) = (&pipeline.state, Vec::new());
         for movement in cut.seqs.iter().flat_map(|&seq| pipeline.unpacked(seq).movements()) {
             let rule = state.asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
             judge.habits.predict(rule, movement, |key| keys.push(key));
         }
         self.counts.enclosed += keys.len() as u64;
-        let mut cells = Packer::default();
-        for handful in keys.chunks(HANDFUL) {
-            state.prefetch_balances(handful.iter().copied());
-            handful.iter().for_each(|&key| cells.push(&(pipeline.executed(), key, crate::cell(state, key))));
-        }
-        cells.take()
+        cells(state, &keys).map(|(key, cell)| (pipeline.executed(), key, cell)).collect()
     }
 
     /// Deals with overdue chunks, and says when the next will be.
