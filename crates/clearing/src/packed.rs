@@ -100,14 +100,6 @@ impl<T: Serialize> Packer<T> {
         self.count += 1;
     }
 
-    /// Takes back the latest item, which must be `item`.
-    pub fn retract(&mut self, item: &T) {
-        let size = postcard::ser_flavors::Size::default();
-        let size_bytes: usize = postcard::serialize_with_flavor(item, size).expect("counting cannot fail");
-        self.bytes.truncate(self.bytes.len() - size_bytes);
-        self.count -= 1;
-    }
-
     /// Appends a whole list without decoding it.
     pub fn append(&mut self, items: &Packed<T>) {
         self.bytes.extend_from_slice(&items.bytes);

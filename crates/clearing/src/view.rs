@@ -21,6 +21,14 @@ pub struct Leg {
     pub amount: Amount,
 }
 
+impl Leg {
+    /// The leg that takes this one back.
+    #[must_use]
+    pub fn reversed(self) -> Self {
+        Self { from: self.to, to: self.from, ..self }
+    }
+}
+
 /// Everything that a transaction may ask of the state, or do to it.
 pub trait View {
     /// The business date.

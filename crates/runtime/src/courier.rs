@@ -31,9 +31,10 @@ const FULL_TRAY_PERIOD: Duration = Duration::from_millis(1);
 const ORDERS_MAX: usize = 65_536;
 
 /// What the role asks of the wire. The order counts, as a message meets the faults of its own time.
+#[expect(clippy::large_enum_variant, reason = "nearly every order is a message")]
 enum Order {
     Send(NodeId, Message),
-    Reconfigure(Box<(BTreeMap<NodeId, String>, Faults)>),
+    Reconfigure(BTreeMap<NodeId, String>, Faults),
 }
 
 #[derive(Default)]
@@ -98,7 +99,7 @@ impl Post for Courier {
         }
         let (mut tray, count) = (self.tray.lock(), self.unflushed.len());
         if tray.orders.len() >= ORDERS_MAX {
-            self.unflushed.retain(|order| matches!(order, Order::Reconfigure(_)));
+            self.unflushed.retain(|order| matches!(order, Order::Reconfigure(..)));
             self.messages_dropped += (count - self.unflushed.len()) as u64;
         }
         tray.orders.append(&mut self.unflushed);
@@ -107,7 +108,7 @@ impl Post for Courier {
     }
 
     fn reconfigure(&mut self, addresses: BTreeMap<NodeId, String>, faults: Faults) {
-        self.unflushed.push(Order::Reconfigure(Box::new((addresses, faults))));
+        self.unflushed.push(Order::Reconfigure(addresses, faults));
     }
 
     fn traffic(&self) -> Traffic {
@@ -166,7 +167,7 @@ impl Rounds {
         for order in orders {
             match order {
                 Order::Send(to, message) => self.wire.send(to, message, now),
-                Order::Reconfigure(change) => self.wire.reconfigure(change.0, change.1),
+                Order::Reconfigure(addresses, faults) => self.wire.reconfigure(addresses, faults),
             }
         }
         self.wire.flush(now);

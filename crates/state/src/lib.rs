@@ -6,6 +6,7 @@
 
 mod accounts;
 mod catalog;
+mod changes;
 mod commitment;
 mod prefetch;
 mod recording;
@@ -14,6 +15,7 @@ mod slot;
 mod state;
 
 pub use catalog::Catalog;
+pub use changes::Changes;
 pub use commitment::{BalanceProof, Commitment, Hash, PartitionPath, genesis_root, state_root};
 pub use prefetch::HANDFUL;
 pub use recording::{Recording, Sink};

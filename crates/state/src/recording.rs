@@ -1,7 +1,7 @@
 //! Executing on a state while noting what changes.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, Packer, RuleId, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, RuleId, View, Write,
 };
 use keelhaul_rules::Module;
 
@@ -11,26 +11,13 @@ use crate::State;
 pub trait Sink {
     /// Takes a write that was just made.
     fn push(&mut self, write: &Write);
-    /// Forgets the latest write, which was this one.
-    fn retract(&mut self, write: &Write);
 }
 
-impl Sink for Packer<Write> {
-    #[inline]
-    fn push(&mut self, write: &Write) {
-        self.push_write(write);
-    }
-
-    fn retract(&mut self, write: &Write) {
-        Packer::retract(self, write);
-    }
-}
-
-/// A view that changes a state and records each change. A leg that is taken back leaves no write.
+/// A view that changes a state and records each change.
 ///
 /// It has no memory of its own, so one can be made for each transaction at no cost.
 #[derive(Debug)]
-pub struct Recording<'a, S = Packer<Write>> {
+pub struct Recording<'a, S> {
     state: &'a mut State,
     sink: &'a mut S,
 }
@@ -83,14 +70,8 @@ impl<S: Sink> View for Recording<'_, S> {
     }
 
     fn undo_leg(&mut self, leg: Leg) {
-        // All later legs were taken back already, so the two balances are as this leg recorded them.
-        if leg.from != leg.to {
-            for account in [leg.to, leg.from] {
-                let amount = self.state.balance(account, leg.asset);
-                self.sink.retract(&Write::Balance { account, asset: leg.asset, amount });
-            }
-        }
-        self.state.undo_leg(leg);
+        let returned = self.try_leg(leg.reversed());
+        assert!(returned, "legs are taken back in reverse order");
     }
 
     fn write(&mut self, write: Write) {

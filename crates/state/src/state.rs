@@ -210,7 +210,7 @@ impl View for State {
     }
 
     fn undo_leg(&mut self, leg: Leg) {
-        let returned = self.try_leg(Leg { from: leg.to, to: leg.from, ..leg });
+        let returned = self.try_leg(leg.reversed());
         assert!(returned, "legs are taken back in reverse order");
     }
 

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, hint::black_box, time::Duration};
 
-use keelhaul_clearing::{AccountId, Packer, Shard, Transaction, Write, execute};
+use keelhaul_clearing::{AccountId, Shard, Transaction, Write, execute};
 use keelhaul_rules::Runner;
-use keelhaul_state::{Commitment, Recording, State};
+use keelhaul_state::{Changes, Commitment, Recording, State};
 
 use crate::{resident, timed};
 
@@ -14,8 +14,8 @@ const SLICE_ACCOUNTS: usize = 500;
 
 /// Measures the batch that ends the traffic. All before it is hashed first, from scratch.
 pub fn measure(transactions: impl Iterator<Item = Transaction>, total: usize) {
-    let (mut state, mut runner, mut packer) =
-        (State::genesis(Shard::WHOLE), Runner::new(), Packer::default());
+    let (mut state, mut runner, mut changes) =
+        (State::genesis(Shard::WHOLE), Runner::new(), Changes::default());
     let mut transactions = transactions.take(total);
     for transaction in transactions.by_ref().take(total.saturating_sub(BATCH_TRANSACTIONS)) {
         execute(&transaction, &mut state, &mut runner);
@@ -27,9 +27,9 @@ pub fn measure(transactions: impl Iterator<Item = Transaction>, total: usize) {
     println!("from scratch: {scratch:.2?}, {}", resident());
 
     for transaction in transactions {
-        execute(&transaction, &mut Recording::new(&mut state, &mut packer), &mut runner);
+        execute(&transaction, &mut Recording::new(&mut state, &mut changes), &mut runner);
     }
-    let writes: Vec<Write> = packer.take().iter().collect();
+    let writes: Vec<Write> = changes.take().iter().collect();
     let touching = timed(|| writes.iter().for_each(|write| commitment.touch(write)));
     let (mut done, mut slices) = (false, Vec::new());
     while !done {

@@ -12,9 +12,9 @@ use std::{
 };
 
 use clap::{Parser, ValueEnum};
-use keelhaul_clearing::{Account, AccountId, Packer, Shard, Transaction, View, Write, execute, json};
+use keelhaul_clearing::{Account, AccountId, Shard, Transaction, View, Write, execute, json};
 use keelhaul_rules::Runner;
-use keelhaul_state::{HANDFUL, Recording, State};
+use keelhaul_state::{Changes, HANDFUL, Recording, State};
 use keelhaul_workload::{Params, Workload};
 
 #[global_allocator]
@@ -50,7 +50,7 @@ struct Args {
 fn main() {
     let Args { design, txs, params } = Args::parse();
     let workload = Workload::new(Params { name: keelhaul_workload::Name::Plain, ..params });
-    let (mut runner, mut packer) = (Runner::new(), Packer::<Write>::default());
+    let (mut runner, mut changes) = (Runner::new(), Changes::default());
     let genesis = State::genesis(Shard::WHOLE);
     match design {
         Design::Maps => {
@@ -65,8 +65,8 @@ fn main() {
         }),
         Design::Recorded => race(&workload, txs, genesis, |state, next, upcoming| {
             prefetch(state, upcoming);
-            let outcome = execute(next, &mut Recording::new(state, &mut packer), &mut runner);
-            (outcome, upcoming.is_empty().then(|| packer.take()))
+            let outcome = execute(next, &mut Recording::new(state, &mut changes), &mut runner);
+            (outcome, upcoming.is_empty().then(|| changes.take()))
         }),
         Design::Hashing => {
             hashing::measure(workload.setup().chain(workload.traffic()), workload.setup().count() + txs)

@@ -94,7 +94,7 @@ impl Default for Settings {
             speculation_cost_min: 2_000,
             chunk_cost_min: 10_000_000,
             chunk_cost_max: 90_000_000,
-            reads: Reads::Enclosed,
+            reads: Reads::Adaptive,
             reruns: Reruns::Parallel,
             shelf_bytes: 32 << 20,
         }

@@ -74,7 +74,7 @@ impl View for Overlay<'_> {
     }
 
     fn undo_leg(&mut self, leg: Leg) {
-        self.try_leg(Leg { from: leg.to, to: leg.from, ..leg });
+        self.try_leg(leg.reversed());
     }
 
     fn write(&mut self, write: Write) {

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     resolve::Answer,
 };
 use keelhaul_registry::{Admitted, Registry};
-use keelhaul_state::{HANDFUL, Recording, State};
+use keelhaul_state::{Changes, HANDFUL, Recording, State};
 
 use super::judge::Judge;
 
@@ -39,7 +39,7 @@ pub(super) struct Pipeline {
     prefetched: Seq,
     /// What has come of the front entry so far, if it is begun.
     outcomes: Packer<Outcome>,
-    writes: Packer<Write>,
+    writes: Changes,
 }
 
 impl Pipeline {
@@ -55,7 +55,7 @@ impl Pipeline {
             unpacked: position.index,
             prefetched: position.seq,
             outcomes: Packer::default(),
-            writes: Packer::default(),
+            writes: Changes::default(),
         }
     }
 
@@ -146,15 +146,13 @@ impl Pipeline {
     pub fn finish(&mut self) -> Option<(Block, Option<Answer>)> {
         let front = self.entries.front_mut()?;
         let (outcomes, writes) = if front.last == self.executed {
-            (self.outcomes.take_copy(), self.writes.take_copy())
+            (self.outcomes.take_copy(), self.writes.take())
         } else {
             let (outcomes, writes) = front.made.take()?;
             // Whatever was executed here already is the beginning of the block.
             let left = outcomes.len() - self.outcomes.take().len();
             assert_eq!(self.executed.0 + left as u64, front.last.0, "a block fits its entry");
-            let mut unapplied = writes.iter();
-            unapplied.by_ref().take(self.writes.take().len()).for_each(drop);
-            self.state.apply_all(unapplied);
+            self.state.apply_all(writes.iter().skip(self.writes.abandon()));
             self.transactions.drain(..left.min(self.transactions.len()));
             self.executed = front.last;
             (outcomes, writes)

@@ -1,4 +1,4 @@
-//! A resolver that is short of time leaves reading to the executors.
+//! A resolver that is short of time leaves a chunk's reads to the spare.
 //!
 //! Work takes no simulated time, so no resolver here would ever be pressed if it were not slowed down.
 
@@ -49,12 +49,15 @@ impl Node for SlowResolver {
 }
 
 /// Reads that were enclosed for each transaction sent out: at ease, then slowed down, then at ease again.
-fn enclosed_by_phase(reads: Reads) -> [f64; 3] {
+fn enclosed_by_phase(reads: Reads, has_spare: bool) -> [f64; 3] {
     let (mut rig, slowness) = (Rig::new(1, 16), Rc::new(Cell::new(1)));
     rig.reads = reads;
-    let resolver = node(Role::Resolver, 0);
-    rig.world.start(resolver, SlowResolver(rig.resolver(resolver), slowness.clone()));
-    rig.world.kill(node(Role::Resolver, 1));
+    for resolver in [0, 1].map(|index| node(Role::Resolver, index)) {
+        rig.world.start(resolver, SlowResolver(rig.resolver(resolver), slowness.clone()));
+    }
+    if !has_spare {
+        rig.world.kill(node(Role::Resolver, 1));
+    }
     let (mut rig, workload) = set_up(rig, Params { param: Some(5), ..Params::named("close", 2000, 1) });
     let mut traffic = workload.traffic();
     [1, 2000, 1].map(|times| {
@@ -71,7 +74,13 @@ fn enclosed_by_phase(reads: Reads) -> [f64; 3] {
 
 #[test]
 fn reads_are_enclosed_only_while_the_resolver_has_the_time() {
-    let (adaptive, always) = (enclosed_by_phase(Reads::Adaptive), enclosed_by_phase(Reads::Enclosed));
+    let (adaptive, always) =
+        (enclosed_by_phase(Reads::Adaptive, true), enclosed_by_phase(Reads::Enclosed, true));
     let [before, pressed, after] = [0, 1, 2].map(|phase| adaptive[phase] / always[phase]);
     assert!(before > 0.95 && pressed < 0.8 && after > 0.95, "{adaptive:?} against {always:?}");
+}
+
+#[test]
+fn without_a_spare_they_are_always_enclosed() {
+    assert_eq!(enclosed_by_phase(Reads::Adaptive, false), enclosed_by_phase(Reads::Enclosed, false));
 }

@@ -108,9 +108,6 @@ impl Sink for Commitment {
     fn push(&mut self, write: &Write) {
         self.touch(write);
     }
-
-    /// Rehashing what did not change does no harm.
-    fn retract(&mut self, _write: &Write) {}
 }
 
 /// The state root, from the roots of all partitions and of the catalog.

@@ -2,13 +2,38 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{Packer, Shard, Status, execute};
+use keelhaul_clearing::{AccountId, Amount, AssetId, Shard, Status, Transaction, Write, execute};
 use keelhaul_rules::Runner;
-use keelhaul_state::{Recording, Serial, State};
+use keelhaul_state::{Changes, Recording, Serial, Sink, State};
 use keelhaul_workload::conflict;
 use proptest::prelude::*;
 
 const TRANSACTIONS: usize = 1_000;
+
+fn record(transactions: &[Transaction], state: &mut State, changes: &mut Changes) {
+    let mut runner = Runner::new();
+    for transaction in transactions {
+        execute(transaction, &mut Recording::new(state, changes), &mut runner);
+    }
+}
+
+#[test]
+fn a_hot_balance_is_written_seldom_and_last_with_its_last_value() {
+    let balance = |account, amount| Write::Balance {
+        account: AccountId(account),
+        asset: AssetId(1),
+        amount: Amount(amount),
+    };
+    let mut changes = Changes::default();
+    for client in 2..20_002 {
+        changes.push(&balance(client, 1));
+        changes.push(&balance(1, client.into()));
+    }
+    let is_hot = |write: &Write| matches!(write, Write::Balance { account: AccountId(1), .. });
+    let (hot, cold): (Vec<_>, Vec<_>) = changes.take().iter().partition(is_hot);
+    assert_eq!((cold.len(), hot.last()), (20_000, Some(&balance(1, 20_001))));
+    assert!(hot.len() < 20, "{}", hot.len());
+}
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
@@ -46,17 +71,30 @@ proptest! {
     }
 
     #[test]
-    fn the_recorded_writes_rebuild_the_state_and_a_failure_leaves_none(seed: u64) {
+    fn the_recorded_writes_rebuild_the_state(seed: u64, block_transactions in 1..200usize) {
         let (mut state, mut copy) = (State::genesis(Shard::WHOLE), State::genesis(Shard::WHOLE));
-        let (mut runner, mut packer) = (Runner::new(), Packer::default());
-        for transaction in conflict::random(seed, TRANSACTIONS) {
-            let outcome = execute(&transaction, &mut Recording::new(&mut state, &mut packer), &mut runner);
-            let writes = packer.take();
-            prop_assert!(outcome.status == Status::Ok || (writes.is_empty() && writes.bytes().is_empty()));
-            writes.iter().for_each(|write| copy.apply(&write));
+        let mut changes = Changes::default();
+        for block in conflict::random(seed, TRANSACTIONS).chunks(block_transactions) {
+            record(block, &mut state, &mut changes);
+            copy.apply_all(changes.take().iter());
             prop_assert!(copy.balances().eq(state.balances()));
         }
         prop_assert!(copy.writes().eq(state.writes()));
+    }
+
+    #[test]
+    fn a_block_finishes_a_state_that_is_any_part_of_the_way_through_it(seed: u64, part in 0..TRANSACTIONS) {
+        let block = conflict::random(seed, TRANSACTIONS);
+        let [mut whole, mut partial] = [(); 2].map(|()| State::genesis(Shard::WHOLE));
+        let mut changes = Changes::default();
+        record(&block, &mut whole, &mut changes);
+        let writes = changes.take();
+        record(&block[..part], &mut partial, &mut changes);
+        partial.apply_all(writes.iter().skip(changes.abandon()));
+        prop_assert!(partial.writes().eq(whole.writes()));
+
+        record(&block, &mut State::genesis(Shard::WHOLE), &mut changes);
+        prop_assert_eq!(changes.take(), writes, "a block does not depend on what was recorded before");
     }
 
     #[test]

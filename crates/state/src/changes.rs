@@ -1,0 +1,78 @@
+//! What a run of transactions changed, with most of the repeats left out.
+//!
+//! A hot account's balance changes hundreds of times in one block, and only the last value matters to those
+//! who apply it. So balances wait unpacked, where a later write can replace an earlier. They are found by a
+//! small table that simply forgets on a collision: that costs a repeat, and no traffic can make it slow.
+
+use keelhaul_clearing::{AccountId, Amount, AssetId, Packed, Packer, Write};
+
+use crate::Sink;
+
+/// The table and the waiting balances together stay in the second-level cache.
+const TABLE_BITS: u32 = 13;
+const WAITING_MAX: usize = 4096;
+
+/// Collects writes. The same writes always give the same list, whatever came before the last [`take`](Self::take).
+#[derive(Debug)]
+pub struct Changes {
+    packed: Packer<Write>,
+    waiting: Vec<(AccountId, AssetId, Amount)>,
+    /// By a balance's hash, where in `waiting` one with that hash was last put. It is never cleared.
+    places: Box<[u16; 1 << TABLE_BITS]>,
+}
+
+impl Default for Changes {
+    fn default() -> Self {
+        Self { packed: Packer::default(), waiting: Vec::new(), places: Box::new([0; _]) }
+    }
+}
+
+impl Changes {
+    /// Hands over writes that have the effect of all that were pushed, and starts again.
+    pub fn take(&mut self) -> Packed<Write> {
+        self.pack();
+        self.packed.take_copy()
+    }
+
+    /// Starts again, as somebody else has finished the list. Returns how many of that list's writes are
+    /// made already. The others may be made again or for the first time, to the same effect.
+    pub fn abandon(&mut self) -> usize {
+        self.waiting.clear();
+        self.packed.take_copy().len()
+    }
+
+    fn pack(&mut self) {
+        for (account, asset, amount) in self.waiting.drain(..) {
+            self.packed.push_write(&Write::Balance { account, asset, amount });
+        }
+    }
+}
+
+impl Sink for Changes {
+    #[inline]
+    fn push(&mut self, write: &Write) {
+        let &Write::Balance { account, asset, amount } = write else {
+            // It may add to balances, so none may pass it.
+            self.pack();
+            return self.packed.push(write);
+        };
+        if self.waiting.len() == WAITING_MAX {
+            self.pack();
+        }
+        let place = &mut self.places[hash(account, asset)];
+        match self.waiting.get_mut(usize::from(*place)) {
+            Some(earlier) if (earlier.0, earlier.1) == (account, asset) => earlier.2 = amount,
+            _ => {
+                *place = self.waiting.len() as u16;
+                self.waiting.push((account, asset, amount));
+            }
+        }
+    }
+}
+
+/// Fibonacci hashing. Every resolver must make the same blocks, so it is not left to a library.
+#[inline]
+fn hash(account: AccountId, asset: AssetId) -> usize {
+    let key = u64::from(asset.0) << 32 | u64::from(account.0);
+    (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - TABLE_BITS)) as usize
+}
