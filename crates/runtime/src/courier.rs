@@ -31,7 +31,6 @@ const FULL_TRAY_PERIOD: Duration = Duration::from_millis(1);
 const ORDERS_MAX: usize = 65_536;
 
 /// What the role asks of the wire. The order counts, as a message meets the faults of its own time.
-#[expect(clippy::large_enum_variant, reason = "nearly every order is a message")]
 enum Order {
     Send(NodeId, Message),
     Reconfigure(BTreeMap<NodeId, String>, Faults),
