@@ -40,6 +40,9 @@ func endurance() (bool, error) {
 		for _, role := range []string{"sequencer", "resolver"} {
 			rounds = append(rounds, func() { o.slow(o.role(role)[1]) })
 		}
+		for _, role := range []string{"sequencer", "resolver", "gateway"} {
+			rounds = append(rounds, func() { o.slowLinks(o.role(role)[0]) })
+		}
 		for _, role := range diskRoles {
 			if *smallDisks {
 				rounds = append(rounds, func() { o.fillDisks(o.role(role)[:1]) }, func() { o.fillDisks(o.role(role)) })
@@ -63,16 +66,37 @@ func (o *operator) slow(p *process) {
 			}
 		})
 		o.expectService("service and settlement go on while one node is slow", p.Name)
-		if p.Role == "sequencer" || p.Role == "resolver" {
-			o.observe("a slow leader, or a slow resolver on duty, is relieved", eventually(serviceLimit, func() bool {
-				leaders := o.leaders(p.Role)
-				return len(leaders) > 0 && !slices.Contains(leaders, p.Name)
-			}), "%s keeps its place", p.Name)
+		if p.Role == "resolver" {
+			o.expectRelieved("a resolver that is short of a core is relieved", p)
 		}
 		over.Store(true)
 		brake.Wait()
 		o.note("slow", began, victims)
 	})
+}
+
+// expectRelieved waits until another node leads, or a gateway tells its clients to go elsewhere.
+func (o *operator) expectRelieved(claim string, p *process) {
+	o.observe(claim, eventually(serviceLimit, func() bool {
+		if gateway := slices.Index(o.Gateways, p.URL); gateway >= 0 {
+			session := o.open(gateway, 0, "Session", patience, number(2, 1))
+			defer session.end("ok", "")
+			pong := session.receive()
+			return pong.field(2) != nil && pong.number(2) == 0
+		}
+		leaders := o.leaders(p.Role)
+		return len(leaders) > 0 && !slices.Contains(leaders, p.Name)
+	}), "%s keeps its place", p.Name)
+}
+
+func (o *operator) slowLinks(p *process) {
+	began := o.now()
+	p.writeConfig(p.config + "\n[faults]\ndelay_ms = 50\n")
+	o.expectRelieved("a leader, a resolver or a gateway whose links are slow is relieved", p)
+	o.expectService("service and settlement go on while one node is slow", p.Name)
+	p.writeConfig(p.config)
+	o.note("slow-links", began, []*process{p})
+	time.Sleep(time.Second) // until it has read its file
 }
 
 // stayAway keeps the first node of every role dead until its peers have pruned what it lacks. Then the cluster must live on those nodes.
