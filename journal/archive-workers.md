@@ -10,9 +10,9 @@ executors' feed and the answers have anybody waiting.
 **The choice.** What is slow and not urgent goes to a [`Worker`](../crates/storage/src/worker.rs), as a job that owns its data and a
 second handle to the disk. On a simulated disk a job is done as it is started, so a seed still replays.
 
-- The [scribe](../crates/archive/src/scribe.rs) writes and syncs blocks. A block is called durable when its sync has returned, as
+- The [scribe](../crates/archive/src/store/scribe.rs) writes and syncs blocks. A block is called durable when its sync has returned, as
   before. The end of a segment no longer waits for a sync, so a checkpoint now has to.
-- The [compactor](../crates/archive/src/compactor.rs) makes checkpoints. Manifests and headers are still synced on the archive's thread.
+- The [compactor](../crates/archive/src/checkpoint/compactor.rs) makes checkpoints. Manifests and headers are still synced on the archive's thread.
 - Executors are fed from the newest 16 MiB of writes, in memory, which saves a read, a checksum and two copies.
 - Splitting finds the ends of a balance's three varints at once, and BLAKE3 is given 64 KiB at a time.
 

@@ -36,7 +36,7 @@ use crate::{
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(4_800);
 /// A call counts as its body and this much more, so a broker can have 4,096 open,
 const CALL_BYTES: usize = 64 << 10;
-/// or 128 sessions.
+/// or nearly 128 sessions, which count as this much in place of a body.
 const SESSION_BYTES: usize = 2 << 20;
 /// A client that is still sending would miss an early answer, so its body is read away for this long.
 const DISCARD_TIME_MAX: Duration = Duration::from_secs(2);

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     settle::BatchNumber,
 };
 
-use crate::{Archive, batches::HEADERS_MAX, peers, send};
+use crate::{Archive, peers, send, store::batches::HEADERS_MAX};
 
 /// How long a source of blocks may bring nothing before the next is asked.
 const BLOCKS_PATIENCE: Duration = Duration::from_millis(150);

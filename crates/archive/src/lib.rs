@@ -1,36 +1,29 @@
 //! The archive: everything durable but the log.
 //!
-//! An archive pulls blocks from a resolver and stores them in *segments* (`intake`, `store`, `segment`).
-//! From those it feeds executors (`deltas`), makes checkpoints (`compaction`, `checkpoint`), finishes batch
-//! headers (`batches`), and answers for the past (`lines`, `desk`, `history`) until that may go (`retention`).
+//! An archive pulls blocks from a resolver, keeps them, and makes from them whatever other nodes need in order
+//! to start, to catch up or to look at the past.
 //!
-//! Archives do not vote or agree on anything. Their files are pure functions of the log, alike to the
-//! byte, so one that lacks something stays silent about it and copies it from another (`repair`, `mend`,
-//! `transfer`).
+//! | module | does |
+//! |---|---|
+//! | `intake` | pulls in blocks, and the executors' roots |
+//! | `store` | keeps blocks and batch headers on disk, until they may go |
+//! | `checkpoint` | now and then writes out the whole state |
+//! | `serve` | answers other nodes |
+//! | `repair` | finds damage, and copies what is lacking from the `peers`, which are the other archives |
 //!
-//! Two workers keep the slow things off its thread: one writes and syncs blocks (`scribe`), and one makes
-//! the checkpoints (`compactor`).
+//! Archives do not vote or agree on anything. Their files are pure functions of the log, alike to the byte, so
+//! one that lacks something stays silent about it and copies it from another.
+//!
+//! Two workers keep slow things off the archive's thread. The *scribe* writes and syncs blocks, and the
+//! *compactor* makes checkpoints.
 
-mod batches;
 mod checkpoint;
-mod compaction;
-mod compactor;
-mod deltas;
-mod desk;
-mod files;
-mod history;
 mod intake;
-mod lines;
-mod mend;
 mod peers;
 mod repair;
-mod retention;
-mod scribe;
-mod segment;
+mod serve;
 mod settings;
-mod split;
 mod store;
-mod transfer;
 
 use std::{io, time::Duration};
 
@@ -44,16 +37,17 @@ use keelhaul_storage::Disk;
 pub use settings::Settings;
 
 use crate::{
-    compactor::Compactor,
-    deltas::Strides,
-    files::{Fault, Files},
-    history::Spans,
+    checkpoint::compactor::Compactor,
     intake::Intake,
-    lines::Desk,
     peers::Peers,
     repair::Repair,
-    scribe::POLL_PERIOD,
-    store::Store,
+    serve::{deltas::Strides, lines::Lines},
+    store::{
+        Store,
+        files::{Fault, Files},
+        history::Spans,
+        scribe::POLL_PERIOD,
+    },
 };
 
 /// How often the archive says what it holds.
@@ -71,7 +65,7 @@ pub struct Archive {
     store: Store,
     peers: Peers,
     intake: Intake,
-    desk: Desk,
+    lines: Lines,
     spans: Spans,
     strides: Strides,
     compactor: Compactor,
@@ -97,7 +91,7 @@ impl Archive {
             store,
             peers: Peers::new(id, topology),
             intake: Intake::new(id),
-            desk: Desk::default(),
+            lines: Lines::default(),
             spans: Spans::default(),
             strides: Strides::default(),
             compactor: Compactor::new(),
@@ -159,7 +153,7 @@ impl Archive {
             | ArchiveMessage::WantCheckpoint { .. }
             | ArchiveMessage::WantRecords { .. }
             | ArchiveMessage::WantManifest { .. }
-            | ArchiveMessage::Lookup { .. } => self.desk.take(from, message, io.now()),
+            | ArchiveMessage::Lookup { .. } => self.lines.take(from, message, io.now()),
             _ => {}
         }
         Ok(())
@@ -272,7 +266,7 @@ impl Node for Archive {
             ("checkpoint_index", checkpoint.position.index.0),
             ("checkpoint_bytes", checkpoint.state().end),
             ("checkpoints_total", self.checkpoint_count),
-            ("answers_total", self.desk.answered_count),
+            ("answers_total", self.lines.answered_count),
             ("disk_read_bytes_total", self.files.read_bytes),
             ("files_lacking", self.repair.files_lacking() as u64),
             ("damaged_files_total", self.repair.damage_count),

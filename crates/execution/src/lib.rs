@@ -4,7 +4,8 @@
 //!
 //! - An [`Executor`] *speculates*: it runs a *chunk* of transactions on slightly old state, and returns a
 //!   *trace* of each rule that ran. What the chunk is expected to read comes *enclosed* with it, and the
-//!   executor *fetches* the rest from the shards. [`Reads`] has the other ways.
+//!   executor *fetches* the rest from the shards. A resolver that is short of time encloses nothing, and has it
+//!   all fetched from the spare resolver: see [`Reads`].
 //! - A [`Resolver`] walks the log in order over the exact state. It applies the legs, which are guarded
 //!   deltas and so never conflict, and takes each rule's verdict from its trace if the trace's
 //!   *observations* still hold. If not, that is a *conflict*, and it *re-runs* that one rule on the spot.

@@ -1,4 +1,4 @@
-//! Two small habits that every conversation has: doing something regularly, and trying the next peer.
+//! Two things that every conversation needs: doing something regularly, and trying the next peer.
 
 use std::time::Duration;
 

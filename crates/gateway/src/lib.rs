@@ -6,6 +6,13 @@
 //!
 //! Callers hand in a [`Call`] with a ticket of their choosing, and collect the ticket again from
 //! [`Gateway::take_replies`] within 4.5 s. Calls arrive authenticated and checked for form.
+//!
+//! | for | see |
+//! |---|---|
+//! | a submission | `writes` follows it: past `admission`, and along the `line` into the log. `recalls` bounds repeats. |
+//! | a read | `reads` says what is asked, and `asks` puts the question to other nodes. |
+//! | what the gateway knows | the `keys`, the rest of the `cluster`, and its own `distance` from the log |
+//! | what it measures | the rate of answers, in `meter`, and their `waits` |
 
 mod admission;
 mod asks;

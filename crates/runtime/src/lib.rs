@@ -1,22 +1,17 @@
 //! Runs a [`Node`](keelhaul_protocol::Node) on real sockets and a real clock.
 //!
-//! One thread does everything, in *turns*: it reads what has arrived, hands that to the node, lets the node
-//! advance, and writes all that the node said with one system call for each peer. A message therefore
-//! reaches the node without a context switch, and the busier the node, the larger its batches.
+//! A node's thread works in `turns`: it reads what has arrived, hands that to the node, lets the node advance,
+//! and writes all that the node said with one system call for each peer. A message therefore reaches the node
+//! without a context switch, and the busier the node, the larger its batches. Between turns the thread sleeps in
+//! its `bed`, and other threads reach it through a [`Handle`].
 //!
-//! A role that is short of time and not of cores can leave its [`Sockets`] to a second thread.
+//! Messages come and go by the `post`, over the `links` to other nodes. A role that is short of time and not of
+//! cores can leave its [`Sockets`] to a second thread, the *courier*.
 
 mod bed;
-mod connection;
-mod courier;
-mod faults;
-mod frame;
-mod greeting;
 mod handle;
 mod links;
-mod peer;
 mod post;
-mod tls;
 mod turns;
 mod usage;
 
@@ -24,9 +19,9 @@ use std::collections::BTreeMap;
 
 use keelhaul_protocol::{Hash, NodeId, Topology};
 
-pub use faults::{Cut, Faults};
 pub use handle::{Busy, Handle};
-pub use tls::Tls;
+pub use links::tls::Tls;
+pub use post::faults::{Cut, Faults};
 pub use turns::{Runtime, Sockets};
 
 /// How a node proves who it is.

@@ -11,13 +11,9 @@ use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, To
 use crate::{
     Handle, Identity, Surroundings,
     bed::Bed,
-    connection::Arrivals,
-    courier::Courier,
-    faults::Saboteur,
-    greeting::Roster,
     handle::{self, Errand, Errands},
-    links::Links,
-    post::{Post, Wire},
+    links::{Links, connection::Arrivals, greeting::Roster},
+    post::{Post, Wire, courier::Courier, faults::Saboteur},
     usage,
 };
 

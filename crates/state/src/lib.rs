@@ -1,8 +1,9 @@
 //! The state in memory, its Merkle commitment, and the one-at-a-time engine.
 //!
 //! A [`State`] holds one shard's accounts and the whole [`Catalog`]. Executing on it through a [`Recording`]
-//! yields the writes that bring any other copy to the same point. A [`Commitment`] hears of those writes and
-//! rehashes only what they touched. [`Serial`] joins all three, and is what every other engine must equal.
+//! yields the writes that bring any other copy to the same point. [`Changes`] gathers those for a block, leaving out
+//! most that a later one replaces. A [`Commitment`] hears of writes and rehashes only what they touched.
+//! [`Serial`] joins a state and its commitment, and is what every other engine must equal.
 
 mod accounts;
 mod catalog;

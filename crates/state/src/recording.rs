@@ -27,11 +27,6 @@ impl<'a, S> Recording<'a, S> {
     pub fn new(state: &'a mut State, sink: &'a mut S) -> Self {
         Self { state, sink }
     }
-
-    /// The state as it stands.
-    pub fn state(&self) -> &State {
-        self.state
-    }
 }
 
 impl<S: Sink> View for Recording<'_, S> {

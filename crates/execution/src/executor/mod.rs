@@ -1,4 +1,7 @@
 //! The executor: one core that speculates, serves its shard to the others, and hashes it at each seal.
+//!
+//! Each chunk becomes a `job`, which runs its rules on a `guess` at the state. The shard is held as `versions`,
+//! which the `feed` keeps current from an archive. The `notary` hands out the shard's roots and proofs.
 
 mod feed;
 mod guess;

@@ -1,28 +1,34 @@
 //! The resolver: the one place where transactions meet in sequence order.
 //!
-//! Entries of the log go through the `pipeline`. On `duty`, the resolver has the `dispatch`er send their
-//! rules to executors, and executes them with the `judge`. Standing by, it applies the blocks of the one
-//! that is. Either way, answers leave by the `desk` and blocks by the `shelf`.
+//! Of a cluster's resolvers, one is *on duty* and executes the log. Another, the *spare*, stands by: it applies
+//! the blocks that the first has made, and so is ready to take over. Start reading at `turn`, which is one round
+//! of the loop. An entry of the log passes through these modules:
 //!
-//! The rest only decides who does which work, and can change no result. The `forecast` says which rules are
-//! dear enough to send away, and the `roster` to whom. The `pressure` may say who reads for them. The `tactic`
-//! says when to send the `scout` ahead, and when to speculate on a sample only.
+//! | module | does |
+//! |---|---|
+//! | `intake` | gets entries from the sequencers, and blocks that are already made |
+//! | `pipeline` | queues them, and executes or applies each on the exact state |
+//! | `judge` | gives each rule's verdict: from a trace if that still holds, or else by running the rule |
+//! | `desk` | sends gateways their results, and answers their reads |
+//! | `shelf` | keeps finished blocks for the archives and the spare |
+//!
+//! The others only decide who does which work, and can change no result:
+//!
+//! | module | decides |
+//! |---|---|
+//! | `duty` | which resolver is on duty |
+//! | `dispatch` | which transactions go to which executor, and what is done when one is late |
+//! | `scout` | what rules are likely to read, while they keep conflicting |
 
 mod desk;
 mod dispatch;
 mod duty;
-mod forecast;
-mod hottest;
 mod intake;
 mod judge;
-mod merit;
-mod overlay;
 mod pipeline;
-mod pressure;
-mod roster;
 mod scout;
+mod settings;
 mod shelf;
-mod tactic;
 mod turn;
 
 use keelhaul_protocol::{
@@ -34,8 +40,8 @@ use keelhaul_protocol::{
 };
 use keelhaul_registry::Registry;
 use keelhaul_state::{HANDFUL, State};
-use serde::{Deserialize, Serialize};
 
+pub use self::settings::{Reads, Reruns, Settings};
 use self::{
     desk::{Desk, Reading},
     dispatch::Dispatcher,
@@ -47,59 +53,6 @@ use self::{
     turn::{Readiness, Rhythm},
 };
 use crate::{loader::Loader, pace::Rotation};
-
-/// Where rules run whose reads keep going stale.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Reruns {
-    /// On the resolver, one at a time.
-    Serial,
-    /// On the executors, with predicted reads, for as long as that pays.
-    Parallel,
-}
-
-/// How an executor comes by the balances that a chunk is expected to read. It always fetches any others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Reads {
-    /// It fetches them from the shards.
-    Fetched,
-    /// The resolver encloses them.
-    Enclosed,
-    /// The resolver encloses them, unless it is short of time. Then they are fetched from the spare resolver.
-    Adaptive,
-}
-
-/// How work is divided. Costs are in a rule's instructions, of which a core runs some 4,000 a microsecond.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Settings {
-    /// A rule that is expected to cost less is run in place, as that is cheaper than sending it away.
-    pub speculation_cost_min: u64,
-    /// The size of a chunk while the executors are idle.
-    pub chunk_cost_min: u64,
-    /// Its size when they are all busy.
-    pub chunk_cost_max: u64,
-    /// Who reads for a chunk.
-    pub reads: Reads,
-    /// What is done about conflicts.
-    pub reruns: Reruns,
-    /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind.
-    pub shelf_bytes: usize,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            speculation_cost_min: 2_000,
-            chunk_cost_min: 10_000_000,
-            chunk_cost_max: 90_000_000,
-            reads: Reads::Adaptive,
-            reruns: Reruns::Parallel,
-            shelf_bytes: 32 << 20,
-        }
-    }
-}
 
 /// The resolver role.
 pub struct Resolver {

@@ -70,7 +70,7 @@ impl Dispatcher {
             let predicted = |&seq| scout.predictions(seq).iter().map(move |&(key, cell)| (seq, key, cell));
             return (cut.seqs.iter().flat_map(predicted).collect(), shards);
         }
-        match (self.settings.reads, self.pressure.relief(now)) {
+        match (self.settings.reads, self.pressure.stand_in(now)) {
             (Reads::Fetched, _) => (Packed::default(), shards),
             (Reads::Adaptive, Some(spare)) => (Packed::default(), vec![spare]),
             _ => (self.enclosure(cut, pipeline, judge), shards),
@@ -106,7 +106,7 @@ impl Dispatcher {
             self.roster.failed(executor, now);
             self.note_lateness(now - expected);
             if let Some(second) =
-                self.roster.pick_spare(flight.cut.cost, now).filter(|_| !flight.hedged && !in_place)
+                self.roster.pick_urgently(flight.cut.cost, now).filter(|_| !flight.hedged && !in_place)
             {
                 flight.state = self.send(second, &flight.cut, pipeline, judge, io);
                 flight.hedged = true;

@@ -1,10 +1,18 @@
 //! Cutting the log into chunks, sending them out, and gathering their traces in order.
 //!
-//! Speculation is only ever an offer of help. An overdue chunk goes to a second executor, and if that is
-//! overdue too the resolver goes on without it, so no executor can hold up the log for long.
+//! Speculation is only ever an offer of help. A chunk that is out is a `flight`. If it is overdue it is *hedged*,
+//! which is to send it to a second executor. If that is overdue too, the resolver *abandons* it and runs its
+//! rules itself. So no executor can hold up the log for long. journal/dispatching-chunks.md has the reasons.
+//!
+//! The `roster` says which executor gets a chunk, and the `pressure` who reads the balances for it. The `tactic`
+//! says when to use the scout, and when to speculate on a sample only. A `repair` is a chunk that is sent again
+//! because the scout's predictions for it have changed.
 
 mod flight;
+mod pressure;
 mod repair;
+mod roster;
+mod tactic;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -14,14 +22,12 @@ use keelhaul_protocol::{
     speculate::{Trace, Traces},
 };
 
+use self::{pressure::Pressure, roster::Roster, tactic::Tactic};
 use super::{
     Settings,
     judge::Judge,
     pipeline::Pipeline,
-    pressure::Pressure,
-    roster::Roster,
     scout::{self, Scout},
-    tactic::Tactic,
 };
 
 /// Transactions looked at in one turn.

@@ -27,7 +27,7 @@ impl Dispatcher {
     pub(super) fn scout(&mut self, pipeline: &Pipeline, judge: &Judge, io: &mut dyn Io) -> bool {
         let Some(scout) = &mut self.scout else { return true };
         let there = scout.advance(self.cursor, self.sent, pipeline, judge);
-        while let Some(executor) = self.roster.pick_spare(self.settings.chunk_cost_min, io.now())
+        while let Some(executor) = self.roster.pick_urgently(self.settings.chunk_cost_min, io.now())
             && let Some(cut) = self.cut_repair()
         {
             let state = self.send(executor, &cut, pipeline, judge, io);

@@ -1,0 +1,243 @@
+//! Making a checkpoint from the one before and the writes since, in small steps.
+//!
+//! The archive never holds the whole state. A *pass* reads all the new writes and keeps those of as many
+//! partitions as fit in memory. Then each of those partitions in turn is loaded, brought up to date and
+//! written out. One that nothing touched is copied as it is.
+
+use std::collections::VecDeque;
+
+use keelhaul_clearing::{AccountId, PARTITIONS, Packed, Packer, Shard, Write};
+use keelhaul_protocol::{
+    archive::{ArchiveFile, Position},
+    log::LogIndex,
+};
+use keelhaul_state::State;
+
+use super::{Chunk, Manifest};
+use crate::store::{
+    Cut, SYNC_BYTES, Store,
+    files::{self, Fault, Files},
+    segment::Segment,
+    split::Split,
+};
+
+/// About 12,000 writes, which take under a millisecond to apply.
+const CHUNK_BYTES: usize = 128 << 10;
+/// A checkpoint waits until the blocks since the last are as large as that one was, so that its cost is in
+/// proportion to the traffic, but never for more than this, which bounds the disk and a restart's work.
+const BLOCK_BYTES_MAX: u64 = 512 << 20;
+
+/// The catalog or one partition, on its way into the new checkpoint.
+struct Part {
+    partition: Option<u16>,
+    /// Its chunks in the old checkpoint that are yet to be read.
+    old: VecDeque<Chunk>,
+    /// Its new writes that are yet to be applied.
+    new: VecDeque<Packed<Write>>,
+    state: Option<Box<State>>,
+    /// Its first account that is not in the new checkpoint yet.
+    unwritten: AccountId,
+}
+
+pub(crate) struct Compaction {
+    base: Manifest,
+    /// From `base` to `cut`.
+    segments: Vec<Segment>,
+    cut: Cut,
+    /// The parts that are not written yet.
+    parts: VecDeque<Part>,
+    parts_per_pass: usize,
+    /// How many of `parts` belong to this pass.
+    parts_in_pass: usize,
+    /// How far this pass has read.
+    gathered: LogIndex,
+    chunks: Vec<Chunk>,
+    synced_bytes: u64,
+}
+
+impl Compaction {
+    /// Begins one at the latest cut that is durable and has its root, if it is time to.
+    pub fn begin_if_due(store: &mut Store) -> Option<Self> {
+        let is_ready = |end: Position| end.index <= store.durable && end.batch <= store.batches.rooted();
+        let ready_count = store.cuts.partition_point(|cut| is_ready(cut.position));
+        store.cuts.drain(..ready_count.checked_sub(1)?);
+        let (base, end) = (&store.checkpoints.newest, store.cuts[0].position);
+        let covered = base.position.index..end.index;
+        let segments = || store.finished.iter().filter(|segment| covered.contains(&segment.start.index));
+        let block_bytes: u64 = segments().map(|segment| segment.block_bytes()).sum();
+        let due = block_bytes >= base.state().end.min(BLOCK_BYTES_MAX)
+            || end.batch.0 - base.position.batch.0 >= store.settings.segment_batches;
+        if !due || covered.is_empty() || store.checkpoints.all().count() > 1 {
+            return None;
+        }
+        let writes_bytes: u64 = segments().map(|segment| segment.end.writes_offset).sum();
+        let passes = writes_bytes.div_ceil(store.settings.compaction_bytes.max(1)).max(1);
+        let parts: VecDeque<_> = Part::all(base).collect();
+        Some(Self {
+            base: base.clone(),
+            segments: segments().cloned().collect(),
+            cut: store.cuts[0].clone(),
+            parts_per_pass: parts.len().div_ceil(passes as usize),
+            parts,
+            parts_in_pass: 0,
+            gathered: base.position.index,
+            chunks: Vec::new(),
+            synced_bytes: 0,
+        })
+    }
+
+    /// Whether the whole state file is durable.
+    pub fn is_written(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    /// Does one step, if any is left. A failed step can be repeated.
+    pub fn step(&mut self, files: &mut Files) -> Result<(), Fault> {
+        if self.is_written() {
+            return Ok(());
+        }
+        if self.parts_in_pass == 0 {
+            (self.parts_in_pass, self.gathered) = (self.parts_per_pass, self.base.position.index);
+        }
+        if self.gathered < self.cut.position.index { self.gather(files) } else { self.fold(files) }
+    }
+
+    fn gather(&mut self, files: &mut Files) -> Result<(), Fault> {
+        let passed = self.segments.partition_point(|segment| segment.end.position.index <= self.gathered);
+        let changes = self.segments[passed].changes_after(files, self.gathered)?;
+        self.gathered = changes.last().expect("the cut lies ahead").end.index;
+        let split = Split::new(&changes, PARTITIONS);
+        for part in self.parts.iter_mut().take(self.parts_in_pass) {
+            let writes = part.partition.map_or(&split.catalog, |number| &split.shards[usize::from(number)]);
+            if !writes.is_empty() {
+                // A copy has no spare capacity, which would otherwise be half of a pass's memory.
+                part.new.push_back(Packed::from_parts(writes.len() as u32, writes.bytes().to_vec().into()));
+            }
+        }
+        Ok(())
+    }
+
+    fn fold(&mut self, files: &mut Files) -> Result<(), Fault> {
+        let part = &mut self.parts[0];
+        let partition = part.partition;
+        if let Some(chunk) = part.old.front() {
+            let writes = self.base.read(files, chunk)?;
+            part.old.pop_front();
+            if part.new.is_empty() {
+                return self.write(files, partition, &writes);
+            }
+            part.apply(&writes);
+        } else if !part.new.is_empty() {
+            part.apply_new();
+        } else if part.state.is_some() {
+            for writes in part.next_chunks() {
+                self.write(files, partition, &writes)?;
+            }
+        } else {
+            if self.parts.len() == 1 {
+                files.sync(self.file())?;
+            }
+            self.parts.pop_front();
+            self.parts_in_pass -= 1;
+        }
+        Ok(())
+    }
+
+    fn file(&self) -> ArchiveFile {
+        ArchiveFile::State(self.cut.position.index)
+    }
+
+    fn write(
+        &mut self,
+        files: &mut Files,
+        partition: Option<u16>,
+        writes: &Packed<Write>,
+    ) -> Result<(), Fault> {
+        let (offset, mut bytes) = (self.chunks.last().map_or(0, |last| last.end), Vec::new());
+        files::append(&mut bytes, writes);
+        files.write(self.file(), offset, &bytes)?;
+        let end = offset + bytes.len() as u64;
+        self.chunks.push(Chunk { partition, offset, end });
+        if end >= self.synced_bytes + SYNC_BYTES {
+            files.sync(self.file())?;
+            self.synced_bytes = end;
+        }
+        Ok(())
+    }
+
+    /// Makes the checkpoint count, once it is written.
+    pub fn finish(&mut self, store: &Store, files: &mut Files) -> Result<Manifest, Fault> {
+        let position = self.cut.position;
+        let batch = store.batches.read(files, position.batch, u32::from(position.batch.0 > 0))?.pop();
+        let before = store.finished.iter().take_while(|segment| segment.start.index < position.index);
+        let manifest = Manifest {
+            position,
+            registry: self.cut.registry.clone(),
+            batch,
+            published_bytes: store.batches.published_bytes,
+            chunks: std::mem::take(&mut self.chunks),
+            segments: before.cloned().collect(),
+        };
+        files.save(&manifest.name(), &manifest)?;
+        Ok(manifest)
+    }
+}
+
+impl Part {
+    fn all(base: &Manifest) -> impl Iterator<Item = Self> {
+        let mut chunks = base.chunks.iter().copied().peekable();
+        [None].into_iter().chain(Shard::WHOLE.partitions().map(Some)).map(move |partition| {
+            let old = std::iter::from_fn(|| chunks.next_if(|chunk| chunk.partition == partition)).collect();
+            Self { partition, old, new: VecDeque::new(), state: None, unwritten: AccountId(0) }
+        })
+    }
+
+    fn apply(&mut self, writes: &Packed<Write>) {
+        let shard = Shard { index: self.partition.unwrap_or(0), count: PARTITIONS };
+        let state = self.state.get_or_insert_with(|| Box::new(State::genesis(shard)));
+        state.apply_all(writes.iter());
+    }
+
+    fn apply_new(&mut self) {
+        let mut applied_bytes = 0;
+        while applied_bytes < CHUNK_BYTES
+            && let Some(writes) = self.new.pop_front()
+        {
+            self.apply(&writes);
+            applied_bytes += writes.bytes().len();
+        }
+    }
+
+    /// The next of its state, if that was loaded, as chunks. The state is dropped after the last.
+    fn next_chunks(&mut self) -> Vec<Packed<Write>> {
+        let (chunks, next) = match (&self.state, self.partition) {
+            (None, _) => (Vec::new(), None),
+            (Some(state), None) => chunked(state.catalog_writes()),
+            (Some(state), Some(partition)) => chunked(state.partition_writes_from(partition, self.unwritten)),
+        };
+        match next {
+            Some(account) => self.unwritten = account,
+            None => self.state = None,
+        }
+        chunks
+    }
+}
+
+/// One chunk of writes, and the account to go on from. Only the catalog or a huge account makes several.
+fn chunked(writes: impl Iterator<Item = Write>) -> (Vec<Packed<Write>>, Option<AccountId>) {
+    let (mut chunks, mut packer, mut next) = (Vec::new(), Packer::default(), None);
+    for write in writes {
+        if let Write::Accounts { first, .. } = write
+            && (packer.size_bytes() >= CHUNK_BYTES || !chunks.is_empty())
+        {
+            next = Some(first);
+            break;
+        }
+        if packer.size_bytes() >= 2 * CHUNK_BYTES {
+            chunks.push(packer.take());
+        }
+        packer.push_write(&write);
+    }
+    chunks.push(packer.take());
+    (chunks, next)
+}

@@ -1,0 +1,149 @@
+//! A checkpoint: the state at the end of a segment, and a manifest of all else that a restart needs.
+//!
+//! The state file is a row of [`Chunk`]s of writes, which have nothing to do with an executor's chunks: first the
+//! catalog's, then each partition's. It is the same on every archive, so a reader may get each page from a
+//! different one. The manifest is written last, and makes the checkpoint count.
+//!
+//! Making the next checkpoint is called `compaction`, and the `compactor` is the worker that does it.
+
+mod compaction;
+pub(crate) mod compactor;
+
+use std::{io, time::Duration};
+
+use bytes::Bytes;
+use keelhaul_clearing::{Packed, Packer, Shard, Write};
+use keelhaul_protocol::{
+    Time,
+    archive::{ArchiveFile, CheckpointPage, Position},
+    log::LogIndex,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::store::{
+    batches::Batch,
+    files::{self, Extent, Fault, Files},
+    segment::Segment,
+};
+
+/// A page is the chunks that begin within this many bytes of a shard's chunks. No chunk is larger.
+const PAGE_BYTES: u64 = 1 << 20;
+/// Readers can keep a replaced checkpoint for this many periods of grace, but no slow one for ever.
+const GRACES_MAX: u32 = 6;
+const MANIFEST: &str = "manifest";
+
+/// One record of a state file.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    /// `None` for the catalog.
+    pub partition: Option<u16>,
+    pub offset: u64,
+    pub end: u64,
+}
+
+/// Describes a checkpoint. The default is the start of the log, which needs no file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub position: Position,
+    pub registry: Bytes,
+    /// The last batch before it.
+    pub batch: Option<Batch>,
+    pub published_bytes: u64,
+    pub chunks: Vec<Chunk>,
+    /// The history before it, which tells an archive with an empty disk what to fetch.
+    pub segments: Vec<Segment>,
+}
+
+impl Manifest {
+    /// The newest that is intact.
+    pub fn load_newest(files: &mut Files) -> io::Result<Self> {
+        for name in files.disk.list()?.iter().rev() {
+            if let Some((MANIFEST, index)) = files::parse_name(name)
+                && let Some(manifest) = files.load(&files::numbered(MANIFEST, index))?
+            {
+                return Ok(manifest);
+            }
+        }
+        Ok(Self::default())
+    }
+
+    pub fn name(&self) -> String {
+        files::numbered(MANIFEST, self.position.index)
+    }
+
+    /// The whole state file.
+    pub fn state(&self) -> Extent {
+        Extent::whole(ArchiveFile::State(self.position.index), self.chunks.last().map_or(0, |last| last.end))
+    }
+
+    pub fn read(&self, files: &mut Files, chunk: &Chunk) -> Result<Packed<Write>, Fault> {
+        files.read_one(Extent { offset: chunk.offset, end: chunk.end, ..self.state() })
+    }
+
+    pub fn page(&self, files: &mut Files, shard: Shard, page: u32) -> Result<CheckpointPage, Fault> {
+        let held = |partition| partition % shard.count == shard.index;
+        let (mut writes, mut passed_bytes, mut last) = (Packer::default(), 0, true);
+        for chunk in self.chunks.iter().filter(|chunk| chunk.partition.is_none_or(held)) {
+            if passed_bytes / PAGE_BYTES > u64::from(page) {
+                last = false;
+                break;
+            }
+            if passed_bytes / PAGE_BYTES == u64::from(page) {
+                writes.append(&self.read(files, chunk)?);
+            }
+            passed_bytes += chunk.end - chunk.offset;
+        }
+        let registry = if last && shard == Shard::WHOLE { self.registry.clone() } else { Bytes::new() };
+        Ok(CheckpointPage { position: self.position, page, last, writes: writes.take(), registry })
+    }
+}
+
+/// A checkpoint that is kept, with the writes after it, only for those who were reading it.
+struct Replaced {
+    manifest: Manifest,
+    since: Time,
+    used_at: Time,
+}
+
+/// The checkpoints on disk.
+pub(crate) struct Checkpoints {
+    pub newest: Manifest,
+    replaced: Option<Replaced>,
+}
+
+impl Checkpoints {
+    pub fn new(newest: Manifest) -> Self {
+        Self { newest, replaced: None }
+    }
+
+    /// Newest first.
+    pub fn all(&self) -> impl Iterator<Item = &Manifest> {
+        [&self.newest].into_iter().chain(self.replaced.as_ref().map(|replaced| &replaced.manifest))
+    }
+
+    /// The one from which on writes are kept.
+    pub fn oldest(&self) -> &Manifest {
+        self.all().last().unwrap_or(&self.newest)
+    }
+
+    pub fn replace(&mut self, manifest: Manifest, now: Time) {
+        let manifest = std::mem::replace(&mut self.newest, manifest);
+        self.replaced = Some(Replaced { manifest, since: now, used_at: now });
+    }
+
+    /// Whether the state at an entry can be rebuilt and moved on. If so, that lasts a while longer.
+    pub fn claim(&mut self, index: LogIndex, now: Time) -> bool {
+        let kept = index >= self.oldest().position.index;
+        if let Some(replaced) = self.replaced.as_mut().filter(|_| kept && index < self.newest.position.index)
+        {
+            replaced.used_at = now;
+        }
+        kept
+    }
+
+    /// Forgets the replaced checkpoint if its grace is over, and says whether it did.
+    pub fn retire(&mut self, grace: Duration, now: Time) -> bool {
+        let over = |old: &mut Replaced| now >= (old.used_at + grace).min(old.since + grace * GRACES_MAX);
+        self.replaced.take_if(over).is_some()
+    }
+}

@@ -1,0 +1,59 @@
+//! The one tool of repair: walk along a file, step over each intact record, and fetch the others from a
+//! peer's identical copy. So three copies that are damaged in different places all recover, and a file that
+//! is missing is simply mended from nothing.
+
+use std::{io, time::Duration};
+
+use keelhaul_protocol::{Io, NodeId, Time, archive::ArchiveMessage};
+
+use crate::{
+    peers, send,
+    store::files::{Extent, Files},
+};
+
+/// How much of a file is checked in one step, or sent in one message.
+pub(crate) const STEP_BYTES: u64 = 1 << 20;
+/// How long a peer has to answer before the next is asked.
+const PATIENCE: Duration = Duration::from_millis(150);
+
+pub(crate) struct Mend {
+    /// What is not known to be intact yet.
+    pub rest: Extent,
+    /// Until when an answer is awaited.
+    waiting_until: Option<Time>,
+    /// Picks the peer.
+    pub turn: usize,
+    /// Requests in a row that went unanswered.
+    pub failures: usize,
+}
+
+impl Mend {
+    pub fn new(rest: Extent, turn: usize) -> Self {
+        Self { rest, waiting_until: None, turn, failures: 0 }
+    }
+
+    /// Checks a little more, or asks for it. Says when to step again.
+    pub fn step(&mut self, files: &mut Files, peers: &[NodeId], io: &mut dyn Io) -> io::Result<Time> {
+        let now = io.now();
+        match self.waiting_until {
+            Some(until) if now < until => return Ok(until),
+            Some(_) => (self.turn, self.failures) = (self.turn + 1, self.failures + 1),
+            None => {}
+        }
+        let intact_bytes = files.intact(self.rest, STEP_BYTES)?.len() as u64;
+        self.rest.offset += intact_bytes;
+        self.waiting_until = (intact_bytes == 0 && !self.rest.is_empty()).then_some(now + PATIENCE);
+        if let Some(peer) = peers::in_turn(peers, self.turn).filter(|_| self.waiting_until.is_some()) {
+            send(io, peer, ArchiveMessage::WantRecords { file: self.rest.file, offset: self.rest.offset });
+        }
+        Ok(self.waiting_until.unwrap_or(now))
+    }
+
+    pub fn patch(&mut self, files: &mut Files, bytes: &[u8]) -> io::Result<()> {
+        files.write(self.rest.file, self.rest.offset, bytes)?;
+        files.sync(self.rest.file)?;
+        self.rest.offset += bytes.len() as u64;
+        (self.waiting_until, self.failures) = (None, 0);
+        Ok(())
+    }
+}

@@ -1,0 +1,257 @@
+//! A stretch of the log on disk.
+//!
+//! A *segment* ends at a seal that the log alone picks, so all archives cut alike. It is two files with
+//! one record for each block: the *history*, which is kept for long, and the *writes*, which go as soon as
+//! a checkpoint covers them. A finished history ends in a footer with two sparse indexes: *marks* find a
+//! block or a sequence number, and *buckets* find a number of a stream.
+
+use std::{collections::BTreeMap, io};
+
+use keelhaul_clearing::{Outcome, Packed, Seq, Transaction, Write};
+use keelhaul_protocol::{
+    Time,
+    archive::{ArchiveFile, Position},
+    log::{Command, LogIndex, Request, StreamId},
+};
+use serde::{Deserialize, Serialize};
+
+use super::files::{self, Extent, Fault, Files};
+
+/// The most that is read in vain to reach a block.
+pub(crate) const MARK_SPAN_BYTES: u64 = 64 << 10;
+/// The most that is read in vain to reach a request. It is small, as a gateway's death brings thousands
+/// of repeats at once.
+pub(crate) const STREAM_SPAN_BYTES: u64 = 16 << 10;
+/// How many bytes of writes are dealt with in one go: under a millisecond's worth.
+pub(crate) const CHANGES_BYTES: u64 = 256 << 10;
+const _: () = assert!(CHANGES_BYTES > MARK_SPAN_BYTES, "a read from a mark reaches the block asked for");
+/// Looking for a stream in a segment reads this fraction of its index.
+const BUCKETS: usize = 64;
+
+/// A block without its writes: one record of the history.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// The log's position after it.
+    pub end: Position,
+    pub command: Command,
+    /// For each request, whether its transactions got sequence numbers. Empty if the bundle did not count.
+    pub sequenced: Vec<bool>,
+    pub outcomes: Packed<Outcome>,
+}
+
+/// A request whose transactions got sequence numbers.
+pub(crate) struct Submission<'a> {
+    pub stream: Option<&'a (StreamId, u64)>,
+    pub first: Seq,
+    pub transactions: &'a Packed<Transaction>,
+}
+
+impl Entry {
+    /// The number of its first transaction, if it has any.
+    pub fn first(&self) -> Seq {
+        Seq(self.end.seq.0 + 1 - self.outcomes.len() as u64)
+    }
+
+    pub fn submissions(&self) -> impl Iterator<Item = Submission<'_>> {
+        let requests = if let Command::Bundle(bundle) = &self.command { &bundle.requests[..] } else { &[] };
+        let mut next = self.first();
+        requests.iter().zip(&self.sequenced).filter_map(move |pair| {
+            let (Request::Submit { stream, transactions }, true) = pair else { return None };
+            let first = next;
+            next.0 += transactions.len() as u64;
+            Some(Submission { stream: stream.as_ref(), first, transactions })
+        })
+    }
+}
+
+/// What a block changed: one record of the writes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Change {
+    /// The log's position after it.
+    pub end: Position,
+    /// Whether it is the seal of a batch.
+    pub sealed: bool,
+    pub writes: Packed<Write>,
+}
+
+impl Change {
+    /// The memory that it takes.
+    pub fn size_bytes(&self) -> u64 {
+        (size_of::<Self>() + self.writes.bytes().len()) as u64
+    }
+}
+
+/// A point between two blocks, and where it lies in both files.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub position: Position,
+    pub history_offset: u64,
+    pub writes_offset: u64,
+}
+
+/// For some streams, some of their numbers, each with the offset of the entry in which a request began so.
+type Bucket = BTreeMap<StreamId, Vec<(u64, u64)>>;
+
+fn bucket_of(stream: &StreamId) -> usize {
+    let mix = |hash: usize, byte: u8| (hash * 31 + usize::from(byte)) % BUCKETS;
+    stream.name.bytes().fold(usize::from(stream.broker.0) % BUCKETS, mix)
+}
+
+fn offset_in(bucket: &Bucket, stream: &StreamId, number: u64) -> Option<u64> {
+    let known = bucket.get(stream)?;
+    known[..known.partition_point(|&(first, _)| first <= number)].last().map(|&(_, offset)| offset)
+}
+
+/// A segment's indexes, which are in memory only while it grows.
+#[derive(Clone, Debug, Default)]
+struct Indexes {
+    marks: Vec<Mark>,
+    buckets: Vec<Bucket>,
+}
+
+/// All that is remembered of a segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub start: Position,
+    pub end: Mark,
+    /// Where each record of the footer ends: the marks, then the buckets.
+    footer: Vec<u64>,
+    #[serde(skip)]
+    indexes: Option<Indexes>,
+    /// Since when this life of this archive has known it to be finished.
+    #[serde(skip)]
+    pub finished_at: Time,
+}
+
+impl Segment {
+    /// The whole history file, with its footer if it has one.
+    pub fn history(&self) -> Extent {
+        let length = self.footer.last().copied().unwrap_or(self.end.history_offset);
+        Extent::whole(ArchiveFile::History(self.start.index), length)
+    }
+
+    /// The entries from an offset on.
+    pub fn entries(&self, offset: u64) -> Extent {
+        Extent { offset, end: self.end.history_offset, ..self.history() }
+    }
+
+    /// The changes from an offset on.
+    pub fn changes(&self, offset: u64) -> Extent {
+        Extent { file: ArchiveFile::Writes(self.start.index), offset, end: self.end.writes_offset }
+    }
+
+    /// What some of the blocks after an entry changed. The next block must be one of this segment's.
+    pub fn changes_after(&self, files: &mut Files, after: LogIndex) -> Result<Vec<Change>, Fault> {
+        let mark = self.mark(files, |position| position.index <= after)?;
+        let changes = files.read::<Change>(self.changes(mark.writes_offset), CHANGES_BYTES)?;
+        Ok(changes.skip_while(|change| change.end.index <= after).collect())
+    }
+
+    /// The size of its blocks.
+    pub fn block_bytes(&self) -> u64 {
+        self.end.history_offset + self.end.writes_offset
+    }
+
+    /// The last mark that is `early` enough. The segment's start must be.
+    pub fn mark(&self, files: &mut Files, early: impl Fn(Position) -> bool) -> Result<Mark, Fault> {
+        let find = |marks: &[Mark]| marks[marks.partition_point(|mark| early(mark.position)) - 1];
+        Ok(match &self.indexes {
+            Some(indexes) => find(&indexes.marks),
+            None => find(&files.read_one::<Vec<Mark>>(self.footer_record(0))?),
+        })
+    }
+
+    /// Where to look for a number of a stream, unless the stream had passed it before this segment or
+    /// does not occur in it.
+    pub fn locate(&self, files: &mut Files, stream: &StreamId, number: u64) -> Result<Option<u64>, Fault> {
+        let bucket = bucket_of(stream);
+        Ok(match &self.indexes {
+            Some(indexes) => offset_in(&indexes.buckets[bucket], stream, number),
+            None => offset_in(&files.read_one(self.footer_record(1 + bucket))?, stream, number),
+        })
+    }
+
+    fn footer_record(&self, number: usize) -> Extent {
+        let offset = number.checked_sub(1).map_or(self.end.history_offset, |before| self.footer[before]);
+        Extent { offset, end: self.footer[number], ..self.history() }
+    }
+}
+
+/// The segment that is growing.
+pub(crate) struct Tail {
+    pub segment: Segment,
+    /// The newest records of each file, until they are flushed.
+    history: Vec<u8>,
+    writes: Vec<u8>,
+}
+
+impl Tail {
+    pub fn new(start: Position) -> Self {
+        let end = Mark { position: start, ..Mark::default() };
+        let indexes = Some(Indexes { marks: vec![end], buckets: vec![Bucket::new(); BUCKETS] });
+        let segment = Segment { start, end, footer: Vec::new(), indexes, finished_at: Time::ZERO };
+        Self { segment, history: Vec::new(), writes: Vec::new() }
+    }
+
+    pub fn push(&mut self, entry: &Entry, change: &Change) {
+        self.index(entry);
+        let before = (self.history.len(), self.writes.len());
+        files::append(&mut self.history, entry);
+        files::append(&mut self.writes, change);
+        let end = &mut self.segment.end;
+        end.position = entry.end;
+        end.history_offset += (self.history.len() - before.0) as u64;
+        end.writes_offset += (self.writes.len() - before.1) as u64;
+    }
+
+    fn index(&mut self, entry: &Entry) {
+        let (here, block_bytes) = (self.segment.end, self.segment.block_bytes());
+        let Indexes { marks, buckets } = self.segment.indexes.as_mut().expect("the tail has its indexes");
+        let last = marks.last().expect("the start is marked");
+        if block_bytes >= last.history_offset + last.writes_offset + MARK_SPAN_BYTES {
+            marks.push(here);
+        }
+        for (stream, number) in entry.submissions().filter_map(|submission| submission.stream) {
+            let (bucket, place) = (&mut buckets[bucket_of(stream)], (*number, here.history_offset));
+            match bucket.get_mut(stream) {
+                Some(known) if place.1 >= known[known.len() - 1].1 + STREAM_SPAN_BYTES => known.push(place),
+                Some(_) => {}
+                None => drop(bucket.insert(stream.clone(), vec![place])),
+            }
+        }
+    }
+
+    /// Hands what was pushed to the scribe.
+    pub fn flush(&mut self, files: &mut Files) -> io::Result<()> {
+        let pending =
+            [(self.segment.history(), &mut self.history), (self.segment.changes(0), &mut self.writes)];
+        for (extent, buffer) in pending {
+            // The next blocks are likely to need about as much room.
+            let bytes = std::mem::replace(buffer, Vec::with_capacity(buffer.len() * 3 / 2));
+            files.scribe.append(files.disk.as_mut(), extent.file, extent.end - bytes.len() as u64, bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Forgets what was pushed, which the files hold already.
+    pub fn assume_flushed(&mut self) {
+        self.history.clear();
+        self.writes.clear();
+    }
+
+    /// Adds the footer, and begins the next segment.
+    pub fn finish(&mut self, files: &mut Files, now: Time) -> io::Result<Segment> {
+        self.flush(files)?;
+        let Indexes { marks, buckets } = self.segment.indexes.take().expect("the tail has its indexes");
+        let start = self.segment.end.history_offset;
+        files::append(&mut self.history, &marks);
+        self.segment.footer.push(start + self.history.len() as u64);
+        for bucket in &buckets {
+            files::append(&mut self.history, bucket);
+            self.segment.footer.push(start + self.history.len() as u64);
+        }
+        self.flush(files)?;
+        self.segment.finished_at = now;
+        Ok(std::mem::replace(self, Self::new(self.segment.end.position)).segment)
+    }
+}

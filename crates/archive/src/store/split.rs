@@ -1,0 +1,181 @@
+//! Sorting writes by shard, in one pass for all shards. Both the executors' deltas and checkpoints need it.
+
+use keelhaul_clearing::{AccountId, AssetId, Packed, Packer, Shard, Write};
+
+use super::segment::Change;
+
+/// Balances set lately are looked up in a table of this many places, which stays in the cache. Two that
+/// share a place only miss a saving.
+const RECENT_BITS: u32 = 11;
+/// The first byte of an encoded [`Write::Balance`].
+const BALANCE_TAG: u8 = 0;
+
+/// Writes, divided. Each list keeps the log's order, and no list depends on another.
+pub(crate) struct Split {
+    pub catalog: Packed<Write>,
+    pub shards: Vec<Packed<Write>>,
+}
+
+impl Split {
+    /// Divides the writes of consecutive blocks among `count` shards. Most balances that a later one
+    /// replaces are left out, so a hot account costs one write.
+    pub fn new(changes: &[Change], count: u16) -> Self {
+        let mut dealer = Dealer::new(count);
+        dealer.balances.reserve(changes.iter().map(|change| change.writes.len()).sum());
+        for change in changes {
+            let mut rest = &change.writes.bytes()[..];
+            while !rest.is_empty() {
+                rest = dealer.deal_first(rest).expect("a packed list holds whole items");
+            }
+        }
+        dealer.deal_balances();
+        Self { catalog: dealer.catalog.take(), shards: dealer.shards.iter_mut().map(Packer::take).collect() }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.shards.iter().chain([&self.catalog]).map(|writes| writes.bytes().len()).sum()
+    }
+}
+
+struct Dealer<'a> {
+    catalog: Packer<Write>,
+    shards: Vec<Packer<Write>>,
+    /// Balances that are held back in case a later one replaces them, still encoded.
+    balances: Vec<(AccountId, AssetId, &'a [u8])>,
+    /// Guesses of where in `balances` an account's asset is, by their hash.
+    recent: Vec<u32>,
+}
+
+impl<'a> Dealer<'a> {
+    fn new(count: u16) -> Self {
+        let shards = (0..count).map(|_| Packer::default()).collect();
+        Self { catalog: Packer::default(), shards, balances: Vec::new(), recent: vec![0; 1 << RECENT_BITS] }
+    }
+
+    /// Deals the first of some encoded writes, and gives the others.
+    fn deal_first(&mut self, bytes: &'a [u8]) -> postcard::Result<&'a [u8]> {
+        // Nearly all are balances, whose fields are much quicker to read than a whole `Write`.
+        if let [BALANCE_TAG, fields @ ..] = bytes {
+            let (account, asset, fields_bytes) = skim_balance(fields);
+            let (encoded, rest) = bytes.split_at(1 + fields_bytes);
+            self.hold(account, asset, encoded);
+            return Ok(rest);
+        }
+        let (write, rest) = postcard::take_from_bytes(bytes)?;
+        match write {
+            Write::Balance { .. } => unreachable!("a balance begins with its tag"),
+            Write::Authority { account, .. } => self.shard(account).push(&write),
+            Write::Credit { first, count, asset, amount } => {
+                self.deal_balances();
+                self.deal_range(first, count, |first, count| Write::Credit { first, count, asset, amount });
+            }
+            Write::Accounts { first, count, record } => {
+                self.deal_range(first, count, |first, count| Write::Accounts { first, count, record });
+            }
+            Write::Asset { .. } | Write::Rule { .. } | Write::Date(_) => self.catalog.push(&write),
+        }
+        Ok(rest)
+    }
+
+    fn hold(&mut self, account: AccountId, asset: AssetId, encoded: &'a [u8]) {
+        let key = u64::from(asset.0) << 32 | u64::from(account.0);
+        let place =
+            &mut self.recent[(key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - RECENT_BITS)) as usize];
+        match self.balances.get_mut(*place as usize) {
+            Some(held) if (held.0, held.1) == (account, asset) => held.2 = encoded,
+            _ => {
+                *place = self.balances.len() as u32;
+                self.balances.push((account, asset, encoded));
+            }
+        }
+    }
+
+    /// Only a credit must wait for the balances before it. No other write depends on them.
+    fn deal_balances(&mut self) {
+        let count = self.shards.len() as u16;
+        for (account, _, encoded) in self.balances.drain(..) {
+            self.shards[usize::from(Shard::of(account, count).index)].push_encoded(encoded);
+        }
+    }
+
+    /// Cuts a range wherever it passes from one shard to another.
+    fn deal_range(&mut self, first: AccountId, count: u32, write: impl Fn(AccountId, u32) -> Write) {
+        let (shards, accounts) = (self.shards.len() as u16, Vec::from_iter(first.range(count)));
+        for run in accounts.chunk_by(|&one, &next| Shard::of(one, shards).contains(next)) {
+            self.shard(run[0]).push(&write(run[0], run.len() as u32));
+        }
+    }
+
+    fn shard(&mut self, account: AccountId) -> &mut Packer<Write> {
+        let index = Shard::of(account, self.shards.len() as u16).index;
+        &mut self.shards[usize::from(index)]
+    }
+}
+
+/// The account and the asset of the balance whose fields begin these bytes, and the size of all three fields.
+///
+/// Each is a varint, which ends at the first byte without its high bit. Their sizes are too random to branch
+/// on, so all the ends are found at once.
+#[inline]
+fn skim_balance(fields: &[u8]) -> (AccountId, AssetId, usize) {
+    const WINDOW_BYTES: usize = size_of::<u128>();
+    let window = fields.first_chunk().map_or_else(|| padded(fields), |&bytes| u128::from_le_bytes(bytes));
+    let ends = !window & u128::from_le_bytes([0x80; WINDOW_BYTES]);
+    let without_lowest = |bits: u128| bits & bits.wrapping_sub(1);
+    let fields_bytes = match without_lowest(without_lowest(ends)) {
+        0 => WINDOW_BYTES + fields[WINDOW_BYTES..].iter().take_while(|&&byte| byte >= 0x80).count() + 1,
+        amount_end => amount_end.trailing_zeros() as usize / 8 + 1,
+    };
+    let asset = window >> ((ends as u64).trailing_zeros() + 1);
+    (AccountId(first_varint(window as u64)), AssetId(first_varint(asset as u64)), fields_bytes)
+}
+
+/// If this is inlined, the compiler loads every window a byte at a time.
+#[inline(never)]
+fn padded(bytes: &[u8]) -> u128 {
+    bytes.iter().rev().fold(0, |window, &byte| window << 8 | u128::from(byte))
+}
+
+/// The 32-bit varint that begins eight little-endian bytes.
+#[inline]
+fn first_varint(bytes: u64) -> u32 {
+    let ends = !bytes & u64::from_le_bytes([0x80; 8]);
+    let own = bytes & (ends ^ ends.wrapping_sub(1));
+    (0..5).fold(0, |value, group| value | (own >> group) as u32 & (0x7f << (7 * group)))
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_clearing::Amount;
+
+    use super::*;
+
+    #[test]
+    fn a_balance_of_any_width_is_skimmed_as_postcard_would_read_it() {
+        let widths =
+            |bits: u32| (0..bits).flat_map(|shift| [(1 << shift) - 1, 1 << shift, u64::MAX >> (63 - shift)]);
+        for (account, asset) in
+            widths(32).flat_map(|one| widths(32).map(move |other| (one as u32, other as u32)))
+        {
+            for amount in widths(64).step_by(5) {
+                let mut fields = postcard::to_stdvec(&(account, asset, amount)).unwrap();
+                let expected = (AccountId(account), AssetId(asset), fields.len());
+                assert_eq!(skim_balance(&fields), expected);
+                fields.extend([0xff; 16]);
+                assert_eq!(skim_balance(&fields), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn a_hot_balance_is_sent_once_between_credits() {
+        let (account, asset) = (AccountId(17), AssetId(1));
+        let balance = |amount| Write::Balance { account, asset, amount: Amount(amount) };
+        let credit =
+            |first, count| Write::Credit { first: AccountId(first), count, asset, amount: Amount(9) };
+        let writes = [balance(1), balance(2), credit(10, 10), balance(3), balance(4)].iter().collect();
+        let split = Split::new(&[Change { end: Default::default(), sealed: false, writes }], 2);
+        let shards: Vec<Vec<_>> = split.shards.iter().map(|writes| writes.iter().collect()).collect();
+        assert_eq!(shards, [vec![credit(10, 6)], vec![balance(2), credit(16, 4), balance(4)]]);
+    }
+}

@@ -1,0 +1,56 @@
+//! What can be tuned. None of it can change a result.
+
+use serde::{Deserialize, Serialize};
+
+/// Where rules run whose reads keep going stale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reruns {
+    /// On the resolver, one at a time.
+    Serial,
+    /// On the executors, with predicted reads, for as long as that pays.
+    Parallel,
+}
+
+/// How an executor comes by the balances that a chunk is expected to read. It always fetches any others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reads {
+    /// It fetches them from the shards.
+    Fetched,
+    /// The resolver encloses them.
+    Enclosed,
+    /// The resolver encloses them, but leaves them to the spare resolver while it is short of time itself.
+    Adaptive,
+}
+
+/// How work is divided. Costs are in a rule's instructions, of which a core runs some 4,000 a microsecond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// A rule that is expected to cost less is run in place, as that is cheaper than sending it away.
+    pub speculation_cost_min: u64,
+    /// The size of a chunk while the executors are idle.
+    pub chunk_cost_min: u64,
+    /// Its size when they are all busy.
+    pub chunk_cost_max: u64,
+    /// Who reads for a chunk.
+    pub reads: Reads,
+    /// What is done about conflicts.
+    pub reruns: Reruns,
+    /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind.
+    pub shelf_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            speculation_cost_min: 2_000,
+            chunk_cost_min: 10_000_000,
+            chunk_cost_max: 90_000_000,
+            reads: Reads::Adaptive,
+            reruns: Reruns::Parallel,
+            shelf_bytes: 32 << 20,
+        }
+    }
+}

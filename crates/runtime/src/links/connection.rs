@@ -1,0 +1,173 @@
+//! One TCP connection, perhaps under TLS, which carries frames both ways.
+
+use std::{
+    collections::VecDeque,
+    io::{self, BufRead, ErrorKind, Read, Write},
+    time::Duration,
+};
+
+use keelhaul_protocol::{Message, NodeId, Time};
+use mio::{event::Event, net::TcpStream};
+use socket2::{SockRef, TcpKeepalive};
+
+use super::{
+    frame::{Frames, PAYLOAD_BYTES_MAX, invalid},
+    greeting::{Greeting, Roster},
+};
+
+/// The kernel gives up on bytes that go unacknowledged for this long. Left to itself it would double its
+/// pauses for minutes, and sit out one of them after a partition had healed.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// An idle connection is probed this often, to find those whose other end is gone.
+const KEEPALIVE: Duration = Duration::from_secs(5);
+/// Long enough for a peer that is busy, as both ends' threads must take several turns.
+const GREETING_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// Messages that have arrived, each with its sender.
+pub type Arrivals = VecDeque<(NodeId, Message)>;
+
+/// How far a connection has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    Connecting,
+    Greeting,
+    Open(NodeId),
+}
+
+pub struct Connection {
+    pub socket: TcpStream,
+    /// Whom we called, or `None` if we were called.
+    pub dialed: Option<NodeId>,
+    pub started: Time,
+    pub stage: Stage,
+    pub outbox: Frames,
+    inbox: Frames,
+    greeting: Greeting,
+    tls: Option<rustls::Connection>,
+    /// The socket took no more, and will say when it does again.
+    blocked: bool,
+    /// The other end has closed, so even a short read does not mean that all was seen.
+    closing: bool,
+}
+
+impl Connection {
+    pub fn new(socket: TcpStream, dialed: Option<NodeId>, roster: &Roster, now: Time) -> io::Result<Self> {
+        let options = SockRef::from(&socket);
+        options.set_tcp_nodelay(true)?;
+        // Or the port that this socket was given could keep a node on this machine from starting.
+        options.set_reuse_address(true)?;
+        options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(SILENCE_MAX))?;
+        #[cfg(target_os = "linux")]
+        options.set_tcp_user_timeout(Some(SILENCE_MAX))?;
+        let mut outbox = Frames::default();
+        Ok(Self {
+            socket,
+            dialed,
+            started: now,
+            stage: if dialed.is_some() { Stage::Connecting } else { Stage::Greeting },
+            greeting: Greeting::start(roster, dialed, &mut outbox),
+            outbox,
+            inbox: Frames::default(),
+            tls: roster.identity.tls.as_ref().map(|tls| tls.session(dialed)).transpose()?,
+            blocked: true,
+            closing: false,
+        })
+    }
+
+    /// Who is at the other end, as far as we know.
+    pub fn peer(&self) -> Option<NodeId> {
+        if let Stage::Open(peer) = self.stage { Some(peer) } else { self.dialed }
+    }
+
+    /// When to give up on it, unless it is open by then.
+    pub fn deadline(&self) -> Option<Time> {
+        match self.stage {
+            Stage::Connecting => Some(self.started + SILENCE_MAX),
+            Stage::Greeting => Some(self.started + GREETING_TIME_MAX),
+            Stage::Open(_) => None,
+        }
+    }
+
+    /// Takes note of what the kernel says. Returns whether there may be something to write now.
+    pub fn notice(&mut self, event: &Event) -> bool {
+        self.closing |= event.is_read_closed() || event.is_error();
+        let unblocked = self.blocked && event.is_writable() && !self.closing;
+        if unblocked {
+            self.blocked = false;
+            if self.stage == Stage::Connecting {
+                self.stage = Stage::Greeting;
+            }
+        }
+        unblocked
+    }
+
+    /// Reads once. Returns how many bytes came, and whether more may be waiting.
+    pub fn read(&mut self, scratch: &mut [u8]) -> io::Result<(usize, bool)> {
+        let count = match self.socket.read(scratch) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok((0, false)),
+            result => result?,
+        };
+        match &mut self.tls {
+            Some(tls) => decrypt(tls, &scratch[..count], &mut self.inbox)?,
+            None => self.inbox.extend(&scratch[..count]),
+        }
+        Ok((count, count == scratch.len() || self.closing))
+    }
+
+    /// Makes sense of what was read: first the greeting, and then messages.
+    pub fn decode(&mut self, roster: &Roster, arrivals: &mut Arrivals) -> io::Result<()> {
+        if self.stage == Stage::Greeting {
+            let certificate = self.tls.as_ref().and_then(|tls| tls.peer_certificates()?.first());
+            let peer = self.greeting.advance(roster, certificate, &mut self.inbox, &mut self.outbox)?;
+            self.stage = peer.map_or(Stage::Greeting, Stage::Open);
+        }
+        while let Stage::Open(peer) = self.stage
+            && let Some(message) = self.inbox.pop(PAYLOAD_BYTES_MAX)?
+        {
+            arrivals.push_back((peer, message));
+        }
+        Ok(())
+    }
+
+    /// Writes as much as the socket takes.
+    pub fn flush(&mut self) -> io::Result<()> {
+        while !self.blocked {
+            match self.write_once() {
+                Ok(0) => break,
+                Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.blocked = true,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn write_once(&mut self) -> io::Result<usize> {
+        match &mut self.tls {
+            Some(tls) => {
+                self.outbox.consume(tls.writer().write(self.outbox.bytes())?);
+                tls.write_tls(&mut self.socket)
+            }
+            None if self.outbox.bytes().is_empty() => Ok(0),
+            None => self.socket.write(self.outbox.bytes()).inspect(|&count| self.outbox.consume(count)),
+        }
+    }
+}
+
+/// Left to read the socket itself, rustls would make a system call for every 4 KiB.
+fn decrypt(tls: &mut rustls::Connection, mut ciphertext: &[u8], plaintext: &mut Frames) -> io::Result<()> {
+    while !ciphertext.is_empty() {
+        if tls.read_tls(&mut ciphertext)? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        tls.process_new_packets().map_err(invalid)?;
+        let mut reader = tls.reader();
+        while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+            let count = chunk.len();
+            plaintext.extend(chunk);
+            reader.consume(count);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! How the two ends of a new connection learn who the other is.
+//!
+//! Each sends a [`Hello`], and answers the other's with a hash of both, keyed by the cluster's secret. Under
+//! TLS the name must also be the one in the certificate. The address must be the one that the listener has
+//! for that name, which shuts out a replaced machine that comes back to life.
+
+use std::{collections::BTreeMap, io};
+
+use keelhaul_protocol::{Hash, NodeId};
+use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    frame::{Frames, invalid},
+    tls,
+};
+use crate::Identity;
+
+/// Raise it whenever a message's encoding changes.
+const WIRE_VERSION: u32 = 1;
+/// Room for the longest host name, and all that a stranger can make a node hold.
+const GREETING_BYTES_MAX: usize = 512;
+
+/// All that is needed to greet: who this node is, and where every node listens.
+pub struct Roster {
+    pub identity: Identity,
+    pub addresses: BTreeMap<NodeId, String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    version: u32,
+    from: NodeId,
+    address: String,
+    nonce: [u8; 16],
+}
+
+/// One end's progress.
+pub struct Greeting {
+    dialed: Option<NodeId>,
+    ours: Hello,
+    theirs: Option<Hello>,
+}
+
+impl Greeting {
+    /// Says hello, to the peer that was dialed or to whoever has called.
+    pub fn start(roster: &Roster, dialed: Option<NodeId>, outbox: &mut Frames) -> Self {
+        let from = roster.identity.id;
+        let address = roster.addresses.get(&from).cloned().unwrap_or_default();
+        let ours = Hello { version: WIRE_VERSION, from, address, nonce: rand::random() };
+        outbox.push(&ours);
+        Self { dialed, ours, theirs: None }
+    }
+
+    /// Takes in what has arrived. Returns the peer once it has proved who it is.
+    pub fn advance(
+        &mut self,
+        roster: &Roster,
+        certificate: Option<&CertificateDer>,
+        inbox: &mut Frames,
+        outbox: &mut Frames,
+    ) -> io::Result<Option<NodeId>> {
+        let secret = &roster.identity.secret;
+        if self.theirs.is_none()
+            && let Some(theirs) = inbox.pop(GREETING_BYTES_MAX)?
+        {
+            outbox.push(proof(secret, &self.ours, &theirs).as_bytes());
+            self.theirs = Some(theirs);
+        }
+        let Some(theirs) = &self.theirs else { return Ok(None) };
+        let Some(shown) = inbox.pop::<Hash>(GREETING_BYTES_MAX)? else { return Ok(None) };
+        if proof(secret, theirs, &self.ours) != shown {
+            return Err(invalid("it does not know the cluster's secret"));
+        }
+        if roster.identity.tls.is_some() {
+            tls::check_name(certificate.ok_or_else(|| invalid("it showed no certificate"))?, theirs.from)?;
+        }
+        self.check_membership(roster, theirs)?;
+        Ok(Some(theirs.from))
+    }
+
+    fn check_membership(&self, roster: &Roster, hello: &Hello) -> io::Result<()> {
+        let Hello { version, from, address, .. } = hello;
+        if *version != WIRE_VERSION {
+            return Err(invalid(format!("{from} speaks version {version}, not {WIRE_VERSION}")));
+        }
+        if *from == self.ours.from || self.dialed.is_some_and(|dialed| dialed != *from) {
+            return Err(invalid(format!("{from} was not expected on this connection")));
+        }
+        if roster.addresses.get(from) != Some(address) {
+            return Err(invalid(format!("the configuration has no {from} at {address}")));
+        }
+        Ok(())
+    }
+}
+
+/// Comparing the result takes constant time.
+fn proof(secret: &Hash, sender: &Hello, receiver: &Hello) -> blake3::Hash {
+    let both = postcard::to_stdvec(&(sender, receiver)).expect("encoding into memory cannot fail");
+    blake3::keyed_hash(secret, &both)
+}

@@ -1,0 +1,296 @@
+//! All of a node's connections.
+//!
+//! A link is dialed when there is first something to say, and then serves both directions, so that TCP's
+//! acknowledgements ride along with replies. Nothing here waits: what cannot be queued is dropped.
+//!
+//! Each `peer` is reached over a `connection`, perhaps under `tls`. That opens with a `greeting`, and then carries
+//! one `frame` for each message.
+
+pub mod connection;
+mod frame;
+pub mod greeting;
+mod peer;
+pub mod tls;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, ErrorKind},
+    mem,
+    time::Duration,
+};
+
+use keelhaul_protocol::{Message, NodeId, Time};
+use mio::{
+    Events, Interest, Registry, Token,
+    event::Event,
+    net::{TcpListener, TcpStream},
+};
+use rustc_hash::FxHashMap;
+
+use self::{
+    connection::{Arrivals, Connection, Stage},
+    greeting::Roster,
+    peer::Peer,
+};
+use crate::bed::BELL;
+
+const LISTENER: Token = Token(BELL.0 + 1);
+
+/// A peer with this much queued is not keeping up, and further messages to it are dropped.
+const QUEUED_BYTES_MAX: usize = 16 << 20;
+/// The most that is read from one connection in a turn, so that a loud peer cannot drown out the rest.
+const READ_BYTES_MAX: usize = 256 << 10;
+/// Callers that have not yet proved who they are. One more pushes out the oldest.
+const STRANGERS_MAX: usize = 256;
+/// A flood of callers takes no more of a turn than this.
+const ACCEPTS_PER_TURN_MAX: usize = 16;
+/// Two connections that start this close together come of both ends dialing at once.
+const CROSSED_DIALS: Duration = Duration::from_millis(100);
+/// Strangers must not be able to fill the log.
+const REFUSAL_LOG_PERIOD: Duration = Duration::from_secs(1);
+
+/// What has passed over the links.
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub messages_sent: u64,
+    pub messages_dropped: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub connections_opened: u64,
+    pub connections_refused: u64,
+}
+
+pub struct Links {
+    pub traffic: Traffic,
+    roster: Roster,
+    registry: Registry,
+    listener: TcpListener,
+    peers: FxHashMap<NodeId, Peer>,
+    connections: FxHashMap<Token, Connection>,
+    /// Tokens are never used again, so a lower one is an older connection.
+    last_token: Token,
+    strangers: BTreeSet<Token>,
+    readable: BTreeSet<Token>,
+    unflushed: BTreeSet<Token>,
+    scratch: Box<[u8]>,
+    next_upkeep: Time,
+    next_refusal_log: Time,
+}
+
+impl Links {
+    pub fn new(roster: Roster, listener: std::net::TcpListener, registry: Registry) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        let mut listener = TcpListener::from_std(listener);
+        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(Self {
+            traffic: Traffic::default(),
+            peers: roster.addresses.keys().map(|&id| (id, Peer::default())).collect(),
+            roster,
+            registry,
+            listener,
+            connections: FxHashMap::default(),
+            last_token: LISTENER,
+            strangers: BTreeSet::new(),
+            readable: BTreeSet::new(),
+            unflushed: BTreeSet::new(),
+            scratch: vec![0; READ_BYTES_MAX].into(),
+            next_upkeep: Time::MAX,
+            next_refusal_log: Time::ZERO,
+        })
+    }
+
+    /// Learns where everybody is now, and hangs up on whoever has moved or left.
+    pub fn readdress(&mut self, addresses: BTreeMap<NodeId, String>) {
+        self.peers.retain(|id, _| addresses.get(id) == self.roster.addresses.get(id));
+        self.connections
+            .retain(|_, connection| connection.peer().is_none_or(|id| self.peers.contains_key(&id)));
+        for &id in addresses.keys() {
+            self.peers.entry(id).or_default();
+        }
+        self.roster.addresses = addresses;
+    }
+
+    /// When there is next something to do, if no socket stirs before.
+    pub fn due(&self) -> Time {
+        if self.readable.is_empty() { self.next_upkeep } else { Time::ZERO }
+    }
+
+    /// Queues a message for the next [`flush`](Self::flush).
+    pub fn send(&mut self, to: NodeId, message: &Message, now: Time) {
+        match self.enqueue(to, message, now) {
+            Some(bytes) => {
+                self.traffic.messages_sent += 1;
+                self.traffic.bytes_sent += bytes as u64;
+            }
+            None => self.traffic.messages_dropped += 1,
+        }
+    }
+
+    fn enqueue(&mut self, to: NodeId, message: &Message, now: Time) -> Option<usize> {
+        let peer = self.peers.get_mut(&to)?;
+        if let Some(token) = peer.current {
+            let outbox = &mut self.connections.get_mut(&token).expect("a peer's connection exists").outbox;
+            self.unflushed.insert(token);
+            (outbox.bytes().len() < QUEUED_BYTES_MAX).then(|| outbox.push(message))?
+        } else {
+            let waiting = &mut peer.waiting;
+            let bytes =
+                (waiting.frames.bytes().len() < QUEUED_BYTES_MAX).then(|| waiting.push(message, now))?;
+            self.next_upkeep = self.next_upkeep.min(peer.dial_due()?);
+            bytes
+        }
+    }
+
+    pub fn flush(&mut self) {
+        while let Some(token) = self.unflushed.pop_first() {
+            if let Some(Err(error)) = self.connections.get_mut(&token).map(Connection::flush) {
+                self.close(token, &error);
+            }
+        }
+    }
+
+    /// Takes note of what the kernel says about the sockets.
+    pub fn notice(&mut self, events: &Events) {
+        events.iter().for_each(|event| self.notice_one(event));
+    }
+
+    fn notice_one(&mut self, event: &Event) {
+        let token = event.token();
+        if event.is_readable() || event.is_error() || event.is_read_closed() {
+            self.readable.insert(token);
+        }
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        let (was_connecting, dialed) = (connection.stage == Stage::Connecting, connection.dialed);
+        if connection.notice(event) {
+            self.unflushed.insert(token);
+            if was_connecting {
+                self.connections
+                    .retain(|_, other| other.stage != Stage::Connecting || other.dialed != dialed);
+            }
+        }
+    }
+
+    /// Reads once from every socket that has something.
+    pub fn receive(&mut self, arrivals: &mut Arrivals, now: Time) {
+        for token in mem::take(&mut self.readable) {
+            if token == LISTENER {
+                self.accept(now);
+            } else if let Err(error) = self.read(token, arrivals) {
+                if error.kind() == ErrorKind::InvalidData {
+                    self.note_refusal(token, &error, now);
+                    // Our half of the greeting still goes out, so that the other end can log the reason too.
+                    self.connections.entry(token).and_modify(|connection| _ = connection.flush());
+                }
+                self.close(token, &error);
+            }
+        }
+    }
+
+    fn read(&mut self, token: Token, arrivals: &mut Arrivals) -> io::Result<()> {
+        let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
+        let was_open = matches!(connection.stage, Stage::Open(_));
+        let (bytes, more) = connection.read(&mut self.scratch)?;
+        self.traffic.bytes_received += bytes as u64;
+        if more {
+            self.readable.insert(token);
+        }
+        connection.decode(&self.roster, arrivals)?;
+        if !was_open {
+            self.unflushed.insert(token);
+            if let Stage::Open(peer) = connection.stage {
+                self.open(token, peer);
+            }
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self, now: Time) {
+        for _ in 0..ACCEPTS_PER_TURN_MAX {
+            let Ok((socket, _)) = self.listener.accept() else { return };
+            let Ok(token) = self.register(socket, None, now) else { continue };
+            self.strangers.insert(token);
+            if self.strangers.len() > STRANGERS_MAX
+                && let Some(oldest) = self.strangers.pop_first()
+            {
+                self.connections.remove(&oldest);
+            }
+        }
+        self.readable.insert(LISTENER);
+    }
+
+    fn register(&mut self, socket: TcpStream, dialed: Option<NodeId>, now: Time) -> io::Result<Token> {
+        let mut connection = Connection::new(socket, dialed, &self.roster, now)?;
+        self.last_token.0 += 1;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut connection.socket, self.last_token, interest)?;
+        self.next_upkeep = self.next_upkeep.min(connection.deadline().unwrap_or(Time::MAX));
+        self.connections.insert(self.last_token, connection);
+        Ok(self.last_token)
+    }
+
+    /// The newer connection wins, as the older may lead to an earlier life of the peer. When dials cross,
+    /// both ends choose the one that the lower name dialed.
+    fn open(&mut self, token: Token, id: NodeId) {
+        tracing::debug!(peer = %id, "link up");
+        self.traffic.connections_opened += 1;
+        self.strangers.remove(&token);
+        let peer = self.peers.get_mut(&id).expect("only a member can finish a greeting");
+        let new = &self.connections[&token];
+        let preferred = peer.current.map(|old| &self.connections[&old]).is_none_or(|old| {
+            let crossed = old.dialed != new.dialed && old.started.abs_diff(new.started) < CROSSED_DIALS;
+            !crossed || new.dialed.is_some() == (self.roster.identity.id < id)
+        });
+        if let Some(left_over) = peer.adopt(token, preferred) {
+            self.connections.remove(&left_over);
+        }
+        let connection = self.connections.get_mut(&token).expect("it was just read");
+        connection.outbox.extend(mem::take(&mut peer.waiting).frames.bytes());
+    }
+
+    fn close(&mut self, token: Token, reason: &io::Error) {
+        self.strangers.remove(&token);
+        if let Some(Stage::Open(id)) = self.connections.remove(&token).map(|connection| connection.stage) {
+            tracing::info!(peer = %id, %reason, "link down");
+            self.peers.entry(id).and_modify(|peer| peer.forget(token));
+        }
+    }
+
+    fn note_refusal(&mut self, token: Token, reason: &io::Error, now: Time) {
+        self.traffic.connections_refused += 1;
+        if now >= self.next_refusal_log {
+            self.next_refusal_log = now + REFUSAL_LOG_PERIOD;
+            let address = self.connections[&token].socket.peer_addr().ok().map(|address| address.to_string());
+            tracing::warn!(address, %reason, "refused a connection");
+        }
+    }
+
+    /// Gives up on what has taken too long, and dials whoever has messages waiting.
+    pub fn upkeep(&mut self, now: Time) {
+        if now < self.next_upkeep {
+            return;
+        }
+        self.connections.retain(|_, connection| connection.deadline().is_none_or(|deadline| now < deadline));
+        self.strangers.retain(|token| self.connections.contains_key(token));
+        let due = self.peers.iter().filter(|(_, peer)| peer.dial_due().is_some_and(|due| due <= now));
+        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.dial(id, now);
+        }
+        let deadlines = self.connections.values().filter_map(Connection::deadline);
+        let dials = self.peers.values().filter_map(Peer::dial_due);
+        self.next_upkeep = deadlines.chain(dials).min().unwrap_or(Time::MAX);
+    }
+
+    fn dial(&mut self, id: NodeId, now: Time) {
+        let peer = self.peers.get_mut(&id).expect("only peers are dialed");
+        self.traffic.messages_dropped += peer.waiting.expire(now);
+        let Some(address) = peer.attempt(&self.roster.addresses[&id], now) else { return };
+        if self.connections.values().any(|other| other.dialed == Some(id) && other.stage == Stage::Greeting) {
+            return;
+        }
+        if let Err(error) =
+            TcpStream::connect(address).and_then(|socket| self.register(socket, Some(id), now))
+        {
+            tracing::debug!(peer = %id, %error, "cannot dial");
+        }
+    }
+}

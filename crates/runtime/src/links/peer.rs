@@ -1,0 +1,104 @@
+//! What a node keeps about each other node: which connection to use, and when and where to dial.
+
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use keelhaul_protocol::{Message, Time};
+use mio::Token;
+
+use super::frame::Frames;
+
+/// The pause between dials doubles from the first of these to the second. An unanswered dial does not hold
+/// up the next, so a link is back within the longer pause of a partition's end.
+const REDIAL_MIN: Duration = Duration::from_millis(10);
+const REDIAL_MAX: Duration = Duration::from_millis(200);
+/// A message that has waited this long for a connection has been sent again, if it still matters.
+const WAITING_TIME_MAX: Duration = Duration::from_secs(1);
+/// A name that leads to nobody is looked up again this often.
+const LOOKUP_PERIOD: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Peer {
+    /// The open connection that we send on.
+    pub current: Option<Token>,
+    /// An earlier one that the peer may be sending on.
+    pub spare: Option<Token>,
+    pub waiting: Waiting,
+    next_dial: Time,
+    pause: Duration,
+    found: Vec<SocketAddr>,
+    lookup: Option<JoinHandle<Vec<SocketAddr>>>,
+    next_lookup: Time,
+}
+
+/// Messages that wait for a connection.
+#[derive(Default)]
+pub struct Waiting {
+    pub frames: Frames,
+    pub count: u64,
+    expiry: Time,
+}
+
+impl Waiting {
+    pub fn push(&mut self, message: &Message, now: Time) -> Option<usize> {
+        if self.count == 0 {
+            self.expiry = now + WAITING_TIME_MAX;
+        }
+        self.frames.push(message).inspect(|_| self.count += 1)
+    }
+
+    /// Drops them all once the first is stale, and returns how many that was.
+    pub fn expire(&mut self, now: Time) -> u64 {
+        if now < self.expiry { 0 } else { std::mem::take(self).count }
+    }
+}
+
+impl Peer {
+    /// When to dial next, if there is anything to say.
+    pub fn dial_due(&self) -> Option<Time> {
+        (self.waiting.count > 0).then_some(self.next_dial)
+    }
+
+    /// Starts an attempt, and returns where to dial if that is known yet.
+    pub fn attempt(&mut self, address: &str, now: Time) -> Option<SocketAddr> {
+        self.pause = (self.pause * 2).clamp(REDIAL_MIN, REDIAL_MAX);
+        self.next_dial = now + self.pause;
+        address.parse().ok().or_else(|| self.look_up(address, now))
+    }
+
+    /// Sends on this connection from now on, or keeps it in reserve. Returns the one that is left over.
+    pub fn adopt(&mut self, token: Token, preferred: bool) -> Option<Token> {
+        self.pause = Duration::ZERO;
+        let reserve = if preferred { self.current.replace(token) } else { Some(token) };
+        std::mem::replace(&mut self.spare, reserve)
+    }
+
+    pub fn forget(&mut self, token: Token) {
+        self.spare.take_if(|spare| *spare == token);
+        if self.current == Some(token) {
+            self.current = self.spare.take();
+        }
+    }
+
+    /// A lookup can take seconds, so it gets a thread, and the last answer serves until it is done.
+    fn look_up(&mut self, address: &str, now: Time) -> Option<SocketAddr> {
+        if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
+            match lookup.join() {
+                Ok(found) if !found.is_empty() => self.found = found,
+                _ => tracing::warn!(address, "cannot resolve a peer's host name"),
+            }
+        }
+        if self.lookup.is_none() && now >= self.next_lookup {
+            self.next_lookup = now + LOOKUP_PERIOD;
+            let address = address.to_owned();
+            let resolve = move || address.to_socket_addrs().into_iter().flatten().collect();
+            self.lookup = thread::Builder::new().name("lookup".into()).spawn(resolve).ok();
+        }
+        let first = *self.found.first()?;
+        self.found.rotate_left(1);
+        Some(first)
+    }
+}

@@ -1,0 +1,27 @@
+# One port for HTTP and gRPC
+
+**The problem.** A newcomer wants `curl`, and the console needs a browser's HTTP. A broker with volume wants a stream of binary messages.
+Both must give the same answers, and count against the same limits: a broker that is held back on one must not get round it by the other.
+
+**The choice.** A gateway has one listener, and one router behind it.
+
+- The [listener](../crates/node/src/process/http.rs) speaks HTTP/1.1 and HTTP/2, with or without TLS. gRPC is HTTP/2 with paths of its
+  own, so tonic's service is [one more route](../crates/api/src/grpc.rs) among axum's, and tonic's own server is not used.
+- Calls of both kinds pass one [door](../crates/api/src/door.rs), which checks the key, counts the call against its broker, and ends it within 5 s.
+- The two transports only translate. What a call does is written once, in the [service](../crates/api/src/service/mod.rs).
+- The messages are [described once](../crates/rpc/src/lib.rs), in protobuf. The JSON and the OpenAPI document are derived from that.
+
+So a gateway has one URL in `cluster.json`, one port to open, and one bound on connections.
+
+It was built so from the start. We did not build a second port or a translating proxy, and have not measured what the shared router costs a gRPC call.
+
+## What it costs
+
+- **The listener is ours,** with its bounds on connections, streams and windows. One default that we had kept was wrong: hyper took
+  [a client's cancelled reads for an attack](the-runtime.md#a-bug-that-only-load-showed).
+- **The door has to tell the two apart,** by the path, since a refusal is a JSON body for one and a trailer for the other. It must also know
+  which calls write, as those end in `outcome_unknown` when time runs out.
+- **JSON needs exceptions** to what protobuf would give. Sequence numbers and amounts are strings, and packed transactions are left out.
+  [build.rs](../crates/rpc/build.rs) lists them.
+
+`typed_grpc_means_the_same_as_json`, in `crates/keelhaul/tests/api/contract.rs`, holds the two against each other on a running cluster.
