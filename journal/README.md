@@ -14,7 +14,7 @@ One file for each key decision: the problem, how we knew, what we tried, the num
 | processes | [One thread for a role](the-runtime.md) · [Leaving no process behind](leaving-no-process-behind.md) · [Killing nodes from the console](killing-nodes-from-the-console.md) |
 | testing | [Simulating the cluster](simulating-the-cluster.md) · [Faults on real processes](faults-on-real-processes.md) · [Bugs that the tests found](bugs-found.md) |
 
-Designs that lost are kept, runnable, in [experiments/](../experiments).
+Designs that lost are kept, runnable, in [experiments/](../experiments/README.md).
 
 ## The main job
 

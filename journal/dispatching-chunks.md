@@ -1,7 +1,7 @@
 # Sending chunks out, and hedging them
 
-**The problem.** The resolver executes in sequence order, so one chunk that is late holds up every transaction behind it. With 64
-executors, some executor is often slow, paused or gone. Yet nobody should wait over 200 ms, also while a machine fails.
+**The problem.** The resolver executes in sequence order, so one chunk that is late holds up every transaction behind it. Any of 64
+executors may be slow, paused or gone. Yet nobody should wait over 200 ms, also while a machine fails.
 
 **What makes it easy.** [A trace is a fact](whole-state-resolver.md#the-choice), whoever found it and however often. So a chunk may be
 sent twice, or given up, without asking anybody, and no executor has to be declared dead first. A wrong decision only wastes work.
