@@ -8,7 +8,7 @@ checkpoint. Most of the rest was copying, the kernel's fresh pages, and rebuildi
 executors' feed and the answers have anybody waiting.
 
 **The choice.** What is slow and not urgent goes to a [`Worker`](../crates/storage/src/worker.rs), as a job that owns its data and a
-second handle to the disk. On a simulated disk a job is done as it is started, so a seed still replays.
+second handle to the disk. On a simulated disk a job is done on the node's own thread, up to 40 polls late, so a seed still replays.
 
 - The [scribe](../crates/archive/src/store/scribe.rs) writes and syncs blocks. A block is called durable when its sync has returned, as
   before. The end of a segment no longer waits for a sync, so a checkpoint now has to.

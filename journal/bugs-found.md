@@ -55,6 +55,12 @@ Both were found by `random_faults_cost_time_but_never_an_answer`, which now alwa
 - **Waiting for a damaged peer.** Two archives asked only the third for a header, because it was ahead, and its copy had
   a flipped bit. No batch was finished again. Seeds 576, 1941 and 2167. They now ask the executors as well.
 
+Reading the [workers'](archive-workers.md) code found two more, each of which needs a transfer at a rare moment:
+
+- **History released before its sync.** An archive that adopted a peer's checkpoint never synced the segments under it that it had
+  just stored itself. It now syncs them first.
+- **A failed sync that nobody heard of.** Giving up a compaction threw its error away, and the transfer could then trust the same file.
+
 ## In settlement
 
 The fault tests found nothing here. A run at real timing did:

@@ -141,6 +141,10 @@ impl Archive {
             ArchiveMessage::Manifest(bytes) => {
                 let turn = self.peers.others.iter().position(|&peer| peer == from).unwrap_or(0);
                 self.repair.receive_manifest(&self.store, &mut self.files, &bytes, turn)?;
+                // At once, as a transfer that is given up deletes a file that the compactor may be writing.
+                if self.repair.is_transferring() {
+                    self.compactor.abandon()?;
+                }
             }
             ArchiveMessage::Records { file, bytes, .. } if bytes.is_empty() => {
                 self.repair.receive_gone(&mut self.store, &mut self.files, (from, file), io)?
@@ -196,7 +200,6 @@ impl Archive {
     /// Works towards the next checkpoint, and says when to look again.
     fn compact(&mut self, now: Time) -> Result<Time, Fatal> {
         if self.repair.is_transferring() {
-            self.compactor.abandon();
             return Ok(Time::MAX);
         }
         match self.compactor.tend(&mut self.store, &mut self.files) {
@@ -213,7 +216,6 @@ impl Archive {
     /// Starts over from a peer's checkpoint, once all of it is here.
     fn adopt_transfer(&mut self, now: Time) -> Result<(), Fatal> {
         if let Some(transfer) = self.repair.take_transfer() {
-            self.compactor.abandon();
             transfer.complete(&mut self.files)?;
             self.store = Store::open(&mut self.files, self.store.settings, now)?;
             self.repair.survey(&self.store, &mut self.files)?;

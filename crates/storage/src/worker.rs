@@ -1,7 +1,8 @@
 //! Slow work on a disk, done beside the node's thread.
 //!
 //! A *job* owns all that it needs, a second handle to the disk included, and shares nothing with the node but
-//! the files. On a simulated disk it is done the moment it is started, so a seed still decides everything.
+//! the files. On a simulated disk there is no thread, so a seed still decides everything. The job is *held* for
+//! some polls and then done at once, which lets the node get ahead of it, or die before it.
 
 use std::{
     io,
@@ -13,18 +14,24 @@ use crate::Disk;
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// Does one job at a time, each with a result of type `T`. Dropping it waits for the job in hand.
+/// For how many polls one job after another is held. Most disks are quick, and now and then one is not.
+const HELD_POLLS: [u32; 7] = [0, 0, 3, 1, 40, 0, 8];
+
+/// Does one job at a time, each with a result of type `T`. Dropping it waits for a job that has begun.
 pub struct Worker<T> {
     name: &'static str,
     /// The way to its thread, which is started with the first job on a real disk.
     thread: Option<Sender<Job>>,
     result: Option<Receiver<T>>,
+    /// A job on a simulated disk, and how many more polls it waits for.
+    held: Option<(Job, u32)>,
+    held_count: usize,
 }
 
 impl<T: Send + 'static> Worker<T> {
     /// An idle worker. Its thread will show under this name.
     pub fn new(name: &'static str) -> Self {
-        Self { name, thread: None, result: None }
+        Self { name, thread: None, result: None, held: None, held_count: 0 }
     }
 
     /// Whether a job's result is yet to be taken.
@@ -45,7 +52,9 @@ impl<T: Send + 'static> Worker<T> {
         let (handle, (sender, receiver)) = (disk.share(), mpsc::sync_channel(1));
         let job: Job = Box::new(move || drop(sender.send(work(handle))));
         if disk.is_simulated() {
-            job();
+            self.held = Some((job, HELD_POLLS[self.held_count % HELD_POLLS.len()]));
+            self.held_count += 1;
+            self.pass_polls(0);
         } else {
             self.thread()?.send(job).expect("the thread outlives its worker");
         }
@@ -55,6 +64,7 @@ impl<T: Send + 'static> Worker<T> {
 
     /// The job's result, if it has finished.
     pub fn poll(&mut self) -> Option<T> {
+        self.pass_polls(1);
         match self.result.as_ref()?.try_recv() {
             Err(TryRecvError::Empty) => None,
             result => self.result.take().map(|_| result.expect("a job does not panic")),
@@ -63,7 +73,16 @@ impl<T: Send + 'static> Worker<T> {
 
     /// Waits for the job's result, if there is a job.
     pub fn wait(&mut self) -> Option<T> {
+        self.pass_polls(u32::MAX);
         self.result.take().map(|result| result.recv().expect("a job does not panic"))
+    }
+
+    fn pass_polls(&mut self, count: u32) {
+        match self.held.take() {
+            Some((job, polls)) if polls > count => self.held = Some((job, polls - count)),
+            Some((job, _)) => job(),
+            None => {}
+        }
     }
 
     fn thread(&mut self) -> io::Result<&Sender<Job>> {
@@ -78,6 +97,7 @@ impl<T: Send + 'static> Worker<T> {
 
 impl<T> Drop for Worker<T> {
     fn drop(&mut self) {
+        self.held = None;
         self.result.take().and_then(|result| result.recv().ok());
     }
 }

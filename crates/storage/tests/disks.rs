@@ -80,3 +80,19 @@ fn a_worker_shares_the_files_and_is_waited_for_when_dropped() -> std::io::Result
     }
     FileDisk::open(&folder).map(drop)
 }
+
+#[test]
+fn on_a_simulated_disk_some_jobs_are_late_and_die_with_their_worker() -> std::io::Result<()> {
+    let (disk, mut worker) = (SimulatedDisk::new(), Worker::new("test"));
+    let is_late = |worker: &mut Worker<_>, name: String| {
+        let written = name.clone();
+        worker.start(&disk, move |mut disk| disk.write(&written, 0, b"behind").unwrap()).unwrap();
+        worker.poll().is_none().then_some(name)
+    };
+    let waited_for = (0..10).find_map(|job| is_late(&mut worker, format!("first {job}"))).unwrap();
+    assert!(!disk.list()?.contains(&waited_for) && worker.wait().is_some());
+    let lost = (0..10).find_map(|job| is_late(&mut worker, format!("second {job}"))).unwrap();
+    drop(worker);
+    assert!(disk.list()?.contains(&waited_for) && !disk.list()?.contains(&lost));
+    Ok(())
+}

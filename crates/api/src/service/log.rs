@@ -16,6 +16,8 @@ use crate::room::Work;
 const LIMIT_DEFAULT: u64 = 1_000;
 const PAGE_ENTRIES_MAX: u64 = 100_000;
 const PAGE_BYTES_MAX: usize = 16 << 20;
+/// An entry's number, result and punctuation take less than this, in JSON or in gRPC, and so does the page's own.
+const ENVELOPE_BYTES: usize = 128;
 /// An archive is asked for this many at a time.
 const RUN_ENTRIES_MAX: u64 = 16_384;
 /// A broker's entries may be far apart. After this long the search stops, and `next` says where.
@@ -29,7 +31,8 @@ impl Service {
         let end = self.executed(Seq(request.from.max(1))).await?;
         let service = self.in_turn(broker, Work::Lookup).await?;
         let limit = request.limit.unwrap_or(LIMIT_DEFAULT).min(PAGE_ENTRIES_MAX) as usize;
-        let (mut reply, mut bytes) = (rpc::LogReply { entries: Vec::new(), next: request.from.max(1) }, 0);
+        let mut reply = rpc::LogReply { entries: Vec::new(), next: request.from.max(1) };
+        let mut bytes = ENVELOPE_BYTES;
         // A page that does not move says that the log ends here, so the first run is read however late it is.
         let start = reply.next;
         let has_time = |next| next == start || began.elapsed() < SEARCH_TIME_MAX;
@@ -40,12 +43,15 @@ impl Service {
             let wanted = if broker == BrokerId::VENUE { missing } else { missing.max(stride) };
             let count = wanted.min(RUN_ENTRIES_MAX).min(end.0 - reply.next + 1);
             for (transaction, outcome, is_visible) in service.run(broker, Seq(reply.next), count).await? {
-                if reply.entries.len() == limit || bytes > PAGE_BYTES_MAX {
+                if reply.entries.len() == limit {
                     return Ok(reply);
                 }
                 if is_visible {
                     let entry = entry(Seq(reply.next), &transaction, outcome, request.packed);
-                    bytes += entry.tx.len() + entry.packed.len();
+                    bytes += entry.tx.len() + entry.packed.len() + ENVELOPE_BYTES;
+                    if bytes > PAGE_BYTES_MAX && !reply.entries.is_empty() {
+                        return Ok(reply);
+                    }
                     reply.entries.push(entry);
                 }
                 reply.next += 1;

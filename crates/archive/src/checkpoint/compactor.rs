@@ -40,9 +40,14 @@ impl Compactor {
     }
 
     /// Gives up the compaction under way. Nothing more is written after this.
-    pub fn abandon(&mut self) {
-        self.worker.wait();
+    ///
+    /// A disk that failed is still fatal: it reports a failed sync only once, and a transfer may reuse the file.
+    pub fn abandon(&mut self) -> io::Result<()> {
         self.resting = None;
+        match self.worker.wait() {
+            Some(Stint { outcome: Err(Fault::Fatal(error)), .. }) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Keeps the worker going, and at the end hands over the durable checkpoint. It goes on after a fault.
@@ -72,4 +77,33 @@ impl Compactor {
             Stint { compaction, outcome, read_bytes: files.read_bytes }
         })
     }
+}
+
+#[test]
+fn giving_up_does_not_hide_a_failed_sync() -> io::Result<()> {
+    use keelhaul_protocol::{
+        Time,
+        archive::Block,
+        log::{Command, LogIndex},
+    };
+
+    let disk = keelhaul_storage::SimulatedDisk::new();
+    let (mut files, mut compactor) = (Files::new(Box::new(disk.clone())), Compactor::new());
+    let mut store =
+        Store::open(&mut files, crate::Settings { segment_bytes: 0, ..Default::default() }, Time::ZERO)?;
+    let (outcomes, writes) = Default::default();
+    store.append(
+        &mut files,
+        vec![Block { index: LogIndex(1), command: Command::Seal, outcomes, writes }],
+        Time::ZERO,
+    )?;
+    while store.durable == LogIndex(0) {
+        store.write_behind(&mut files, std::time::Duration::from_secs(1))?;
+    }
+    let mut compaction = Compaction::begin_if_due(&mut store).unwrap();
+    disk.fail_syncs(true);
+    while compaction.step(&mut files).is_ok() {}
+    compactor.start_stint(compaction, &files)?;
+    assert!(compactor.abandon().is_err());
+    Ok(())
 }

@@ -68,6 +68,25 @@ impl Transfer {
 
     /// Makes the checkpoint this archive's own. All of it must have come.
     pub fn complete(self, files: &mut Files) -> io::Result<()> {
+        // The newest history may be this archive's own, which nothing would sync once the checkpoint covers it.
+        files.scribe.catch_up(files.disk.as_mut())?;
+        self.manifest.segments.iter().try_for_each(|segment| files.sync(segment.history().file))?;
         files.save(&self.manifest.name(), &self.manifest)
     }
+}
+
+#[test]
+fn the_history_that_an_adopted_checkpoint_covers_survives_a_loss_of_power() -> io::Result<()> {
+    for seed in 0..20 {
+        let disk = keelhaul_storage::SimulatedDisk::new();
+        let mut files = Files::new(Box::new(disk.clone()));
+        let segment = crate::store::segment::Tail::new(Default::default()).finish(&mut files, Time::ZERO)?;
+        files.scribe.start(files.disk.as_ref(), Vec::new())?;
+        let (history, manifest) =
+            (segment.history(), Manifest { segments: vec![segment], ..Manifest::default() });
+        Transfer::new(manifest, true, 0, &mut files)?.complete(&mut files)?;
+        disk.lose_power(seed);
+        assert_eq!(files.intact(history, u64::MAX)?.len() as u64, history.end);
+    }
+    Ok(())
 }

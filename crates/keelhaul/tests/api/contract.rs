@@ -17,6 +17,7 @@ async fn the_api_keeps_to_its_description() {
     a_transaction_becomes_final_and_its_balance_provable(&here).await;
     every_reference_in_the_description_resolves(&here).await;
     the_widest_rule_is_installed_and_charges(&venue.broker(0, 0)).await;
+    a_page_of_the_log_fits_in_16_mib(&venue.broker(0, 0)).await;
 }
 
 async fn streams_apply_each_number_once(here: &Caller, there: &Caller) {
@@ -118,4 +119,21 @@ async fn the_widest_rule_is_installed_and_charges(venue: &Caller) {
     let last = &venue.submit("wide", 1, txs).await.unwrap()["results"][4];
     let found = venue.post("/v1/query", json!({"accounts": [27], "min_seq": last["seq"]})).await.unwrap();
     assert_eq!(found["accounts"][0]["balances"], json!({"1": "950"}));
+}
+
+async fn a_page_of_the_log_fits_in_16_mib(venue: &Caller) {
+    const PAGE_BYTES_MAX: usize = 16 << 20;
+    let wasm = wat::parse_str(format!(
+        r#"(module (memory 1) (data "{}")
+          (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (i64.const 0)))"#,
+        "x".repeat(60_000)
+    ));
+    let install = json!({"op": "install_rule", "rule": 2, "wasm": BASE64_STANDARD.encode(wasm.unwrap())});
+    for first in [1, 76, 151, 226] {
+        venue.submit("bulky", first, json!(vec![&install; 75])).await.unwrap();
+    }
+    let page = venue.get("/v1/log?from=1").await.unwrap();
+    assert!(page.to_string().len() <= PAGE_BYTES_MAX);
+    let rest = venue.get(&format!("/v1/log?from={}", page["next"].as_str().unwrap())).await.unwrap();
+    assert_eq!(rest["entries"][0]["seq"], page["next"]);
 }

@@ -93,3 +93,12 @@ fn a_folder_is_refused_to_whoever_does_not_own_it() {
     fs::remove_file(dir.path().join("plan.json")).unwrap();
     assert!(failure(&mut up_command(dir.path())).contains("belongs to another node or cluster"));
 }
+
+#[test]
+fn a_node_that_fails_says_why_in_its_log_file() {
+    let dir = TempDir::new().unwrap();
+    let log = dir.path().join("node.log");
+    let said =
+        failure(Command::new(PROGRAM).args(["node", "--config", "missing.toml", "--log-file"]).arg(&log));
+    assert!(said.contains("missing.toml") && fs::read_to_string(log).unwrap().contains("missing.toml"));
+}

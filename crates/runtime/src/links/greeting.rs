@@ -16,8 +16,8 @@ use super::{
 };
 use crate::Identity;
 
-/// Raise it whenever a message's encoding changes.
-const WIRE_VERSION: u32 = 1;
+/// Raise it whenever a message's encoding changes, or the block that a resolver makes of an entry.
+const WIRE_VERSION: u32 = 2;
 /// Room for the longest host name, and all that a stranger can make a node hold.
 const GREETING_BYTES_MAX: usize = 512;
 

@@ -72,14 +72,16 @@ proptest! {
 
     #[test]
     fn the_recorded_writes_rebuild_the_state(seed: u64, block_transactions in 1..200usize) {
-        let (mut state, mut copy) = (State::genesis(Shard::WHOLE), State::genesis(Shard::WHOLE));
-        let mut changes = Changes::default();
-        for block in conflict::random(seed, TRANSACTIONS).chunks(block_transactions) {
-            record(block, &mut state, &mut changes);
-            copy.apply_all(changes.take().iter());
-            prop_assert!(copy.balances().eq(state.balances()));
+        for length in [1, block_transactions] {
+            let (mut state, mut copy) = (State::genesis(Shard::WHOLE), State::genesis(Shard::WHOLE));
+            let mut changes = Changes::default();
+            for block in conflict::random(seed, TRANSACTIONS).chunks(length) {
+                record(block, &mut state, &mut changes);
+                copy.apply_all(changes.take().iter());
+                prop_assert!(copy.balances().eq(state.balances()));
+            }
+            prop_assert!(copy.writes().eq(state.writes()));
         }
-        prop_assert!(copy.writes().eq(state.writes()));
     }
 
     #[test]
