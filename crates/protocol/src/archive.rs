@@ -22,7 +22,7 @@ pub struct Block {
     pub command: Command,
     /// One for each transaction that was sequenced.
     pub outcomes: Packed<Outcome>,
-    /// What those changed.
+    /// What those changed, in all. A balance's values on the way are mostly left out, so apply the list whole.
     pub writes: Packed<Write>,
 }
 
