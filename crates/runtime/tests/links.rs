@@ -258,6 +258,27 @@ fn a_replaced_node_is_shut_out_and_its_successor_is_heard() {
 }
 
 #[test]
+fn what_a_courier_read_from_a_node_before_it_was_replaced_is_not_heard_after() {
+    let [_, mut network] = Network::plain();
+    let (old_ann, ben, cat) = (network.start(ANN), network.start(BEN), network.start(CAT));
+    old_ann.reach(BEN, &ben, "hello");
+    let ((stopping, stopped), (release, stuck)) = (mpsc::channel(), mpsc::channel::<()>());
+    ben.handle.cast(move |_, _| _ = (stopping.send(()), stuck.recv())).unwrap();
+    stopped.recv().unwrap();
+    ben.heard.try_iter().count();
+    // Only Ben's courier can greet Cat, which shows that it has been at the sockets.
+    until(|| {
+        old_ann.say(BEN, "I am Ann");
+        cat.say(BEN, "I am Cat");
+        cat.metric("connections_opened_total") > 0
+    });
+    network.listeners.insert(ANN, TcpListener::bind("127.0.0.1:0").unwrap());
+    ben.handle.reconfigure(network.surroundings()).unwrap();
+    drop(release);
+    assert!(cat.reach(BEN, &ben, "still Cat").iter().all(|&(from, _)| from == CAT));
+}
+
+#[test]
 fn silent_strangers_are_pushed_out_and_keep_no_member_away() {
     for network in Network::plain_and_tls() {
         let ben = network.start(BEN);

@@ -99,6 +99,10 @@ impl Links {
         })
     }
 
+    pub fn addresses(&self) -> &BTreeMap<NodeId, String> {
+        &self.roster.addresses
+    }
+
     /// Learns where everybody is now, and hangs up on whoever has moved or left.
     pub fn readdress(&mut self, addresses: BTreeMap<NodeId, String>) {
         self.peers.retain(|id, _| addresses.get(id) == self.roster.addresses.get(id));

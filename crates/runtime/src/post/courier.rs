@@ -5,7 +5,7 @@
 //! just as they are without a courier.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io, mem,
     sync::{Arc, Mutex, MutexGuard},
     thread::{self, JoinHandle},
@@ -40,6 +40,8 @@ struct Tray {
     arrivals: Arrivals,
     arrived_bytes: u64,
     orders: Vec<Order>,
+    /// How many orders to reconfigure the courier has carried out.
+    reconfigured_count: u64,
     traffic: Traffic,
     /// Why the courier stopped.
     failure: Option<io::Error>,
@@ -62,15 +64,30 @@ pub struct Courier {
     thread: Option<JoinHandle<()>>,
     unflushed: Vec<Order>,
     messages_dropped: u64,
+    addresses: BTreeMap<NodeId, String>,
+    /// Nodes that have moved or left. Until the courier has hung up on them, it may still bring their messages.
+    departed: BTreeSet<NodeId>,
+    /// How many orders to reconfigure it was given.
+    reconfigure_count: u64,
 }
 
 impl Courier {
     /// Starts a thread that sleeps in `bed`, where the wire's sockets are, and rings `role` for arrivals.
     pub fn hire(wire: Wire, bed: Bed, role: Arc<Bell>, started: Instant) -> io::Result<Self> {
         let (tray, bell) = (SharedTray::default(), bed.bell.clone());
+        let addresses = wire.links.addresses().clone();
         let rounds = Rounds { wire, bed, tray: tray.clone(), role, started };
         let thread = thread::Builder::new().name("courier".into()).spawn(move || rounds.run())?;
-        Ok(Self { tray, bell, thread: Some(thread), unflushed: Vec::new(), messages_dropped: 0 })
+        Ok(Self {
+            tray,
+            bell,
+            thread: Some(thread),
+            unflushed: Vec::new(),
+            messages_dropped: 0,
+            addresses,
+            departed: BTreeSet::new(),
+            reconfigure_count: 0,
+        })
     }
 }
 
@@ -82,6 +99,12 @@ impl Post for Courier {
 
     fn collect(&mut self, _: &Events, arrivals: &mut Arrivals, _: Time) -> io::Result<()> {
         let mut tray = self.tray.lock();
+        if !self.departed.is_empty() {
+            tray.arrivals.retain(|(from, _)| !self.departed.contains(from));
+            if tray.reconfigured_count == self.reconfigure_count {
+                self.departed.clear();
+            }
+        }
         arrivals.append(&mut tray.arrivals);
         tray.arrived_bytes = 0;
         tray.failure.take().map_or(Ok(()), Err)
@@ -106,6 +129,9 @@ impl Post for Courier {
     }
 
     fn reconfigure(&mut self, addresses: BTreeMap<NodeId, String>, faults: Faults) {
+        let before = mem::replace(&mut self.addresses, addresses.clone());
+        self.departed.extend(before.keys().filter(|id| before.get(id) != addresses.get(id)));
+        self.reconfigure_count += 1;
         self.unflushed.push(Order::Reconfigure(addresses, faults));
     }
 
@@ -165,7 +191,10 @@ impl Rounds {
         for order in orders {
             match order {
                 Order::Send(to, message) => self.wire.send(to, message, now),
-                Order::Reconfigure(addresses, faults) => self.wire.reconfigure(addresses, faults),
+                Order::Reconfigure(addresses, faults) => {
+                    self.wire.reconfigure(addresses, faults);
+                    self.tray.lock().reconfigured_count += 1;
+                }
             }
         }
         self.wire.flush(now);
