@@ -28,7 +28,7 @@ brokers' choice, so they would need a keyed hash, which is slower than the one m
   The price is that an account's first unit of a new asset moves the rest of its list: 26 KB at most with 2,200 assets.
 - **A page table**, not a hash map, leads from an id to its slot. A page is one run of 16 accounts, so a shard allocates only its own, and growing never moves anything.
   The price is paid by sparse ids: a lone account takes a page of 1 KiB, and up to 2 KiB of directory. Only the venue opens accounts.
-- **Prefetching** saves over a quarter, and is the reason for the crate's one `unsafe` block. The distance was not tuned, and the fetch of the spill was not measured apart.
+- **Prefetching** saves over a quarter, and is the reason for the crate's one `unsafe` block. It was done 8 transactions ahead for this table, and now goes [by the handful](the-resolvers-thread.md).
 
 ## Wrong guesses
 

@@ -24,6 +24,8 @@ appends on the wire *before* it blocks on its own fsync. The price is that we dr
 blocks also stops its links. HTTP stays on tokio, on other threads, and reaches the role through a `Handle` that makes a system call only
 when the role is asleep.
 
+Resolvers and archives later got a second thread after all, as they are short of time and not of cores: see [the resolver's thread](the-resolvers-thread.md).
+
 ## Coming back after a partition
 
 When packets vanish, TCP doubles its pause before each retry, so a healed link can stay silent about as long as it was cut. Heartbeats on

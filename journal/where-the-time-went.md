@@ -74,8 +74,7 @@ a second, against 5.8 on the same machine alone. It now sends out only a sample 
 A resolver that came back from a pause sent the executors chunks that were long settled, and they ran those first, as the oldest. That
 caused refusals after 3 of 9 pauses and cuts of the resolver on duty, and after none of 7 once such chunks went last. The other is in [shards-and-reads.md](shards-and-reads.md).
 
-## What is left
+## What came next
 
-- The archives were 80 to 100% busy at 1,000,000 a second, and 30% of that was the kernel finding fresh pages. They [have workers now](archive-workers.md).
-- The resolver's thread spends about a quarter of its time on sockets, TLS and copies, which another thread could do.
-- Three stages batch for 2 to 3 ms each: the client, the gateway and the leader.
+That left the resolver's thread 90 to 99% busy at 1,000,000 a second, and the archives' 80 to 100%. See [the resolver's thread](the-resolvers-thread.md)
+and [the archive's workers](archive-workers.md). Three stages still batch for 2 to 3 ms each: the client, the gateway and the leader.
