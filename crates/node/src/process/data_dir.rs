@@ -5,13 +5,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use keelhaul_storage::{Disk, FileDisk};
 
 use crate::{Config, files::lock_folder};
 
 /// The stamp is an empty file whose name says it all, so that no torn write can leave it half made.
 const STAMP_PREFIX: &str = "owner.";
+/// Change it whenever the same log would give other files, as replicas repair each other byte for byte.
+const FORMAT: &str = ".format-2";
 
 pub struct DataDir {
     path: PathBuf,
@@ -23,11 +25,16 @@ impl DataDir {
     pub fn claim(path: &Path, config: &Config) -> anyhow::Result<Self> {
         let lock = lock_folder(path)?;
         let cluster = blake3::derive_key("keelhaul cluster name", &config.identity()?.secret);
-        let owner = format!("{}.{}", config.name, hex::encode(&cluster[..8]));
+        let owner = format!("{}.{}{FORMAT}", config.name, hex::encode(&cluster[..8]));
         for file in fs::read_dir(path)? {
             if let Some(other) = file?.file_name().to_string_lossy().strip_prefix(STAMP_PREFIX)
                 && other != owner
             {
+                ensure!(
+                    other.ends_with(FORMAT),
+                    "{} was written by a version with another format; run that version, or give this node an empty folder",
+                    path.display()
+                );
                 bail!(
                     "{} belongs to another node or cluster ({other}, not {owner}); give this node an empty folder",
                     path.display()
