@@ -66,8 +66,8 @@ func (o *operator) slow(p *process) {
 			}
 		})
 		o.expectService("service and settlement go on while one node is slow", p.Name)
-		if p.Role == "resolver" {
-			o.expectRelieved("a resolver that is short of a core is relieved", p)
+		if p.Role == "sequencer" || p.Role == "resolver" {
+			o.expectRelieved("a leader or a resolver that is stopped for 45 ms in 50 is relieved", p)
 		}
 		over.Store(true)
 		brake.Wait()

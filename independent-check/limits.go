@@ -202,7 +202,7 @@ func (r *run) streamCount() {
 }
 
 func (r *run) pageSizes() {
-	const claim = "a page of the log has at most 100,000 entries, and ends soon after 16 MiB"
+	const claim = "a page of the log has at most 100,000 entries and 16 MiB"
 	from := r.readStatus().Executed + 1
 	for range 13 {
 		r.expectCall(claim, "ok", 0, "Submit", packedRequest("", 0, slices.Repeat([]tx{marker(0, 0)}, 8000)...))
@@ -215,6 +215,6 @@ func (r *run) pageSizes() {
 	}
 	for packed := range uint64(2) {
 		reply := r.expectCall(claim, "ok", 0, "GetLog", number(1, from), number(3, packed))
-		r.observe(claim, reply.number(2) > from && len(reply) <= 17*mebibyte, "%d bytes", len(reply))
+		r.observe(claim, reply.number(2) > from && len(reply) <= 16*mebibyte, "%d bytes", len(reply))
 	}
 }

@@ -142,10 +142,19 @@ func (o *operator) metric(p *process, name string) (value uint64) {
 
 // expectService waits until another second's load has been acknowledged, and has become final.
 func (o *operator) expectService(claim, during string) {
-	target := o.acknowledged.Load() + uint64(*rate)
+	target, limit := o.acknowledged.Load()+uint64(*rate), o.settlingLimit()
 	served := eventually(serviceLimit, func() bool { return o.acknowledged.Load() >= target })
-	settled := served && eventually(recoveryLimit, func() bool { return o.readStatus().Final >= target })
+	settled := served && eventually(limit, func() bool { return o.readStatus().Final >= target })
 	o.observe(claim, settled, "%s: served is %t, but %d is not final", during, served, target)
+}
+
+// settlingLimit is longer only while every poster is still encoding again what was published before it restarted (docs/settlement.md).
+func (o *operator) settlingLimit() time.Duration {
+	published := o.readStatus().Published
+	if slices.ContainsFunc(o.all, func(p *process) bool { return p.Role == "poster" && o.metric(p, "encoded_seq") >= published }) {
+		return serviceLimit
+	}
+	return recoveryLimit
 }
 
 // without kills some nodes for a while.
