@@ -87,7 +87,7 @@ func (r *run) openCalls() {
 
 // flood overloads the cluster from one broker, beside one who asks for little.
 func (o *operator) flood() {
-	const greedy, modest, floods, refusalsEnough = brokers, brokers - 1, 16, 100
+	const greedy, modest, floods, wavesMax, refusalsEnough = brokers, brokers - 1, 16, 6, 100
 	var greedyTally, modestTally struct{ sent, refused atomic.Int64 }
 	var calls sync.WaitGroup
 	var over atomic.Bool
@@ -100,16 +100,21 @@ func (o *operator) flood() {
 		}
 	}
 	began := o.now()
-	for range floods {
-		calls.Go(func() { offer(greedy, 4000, &greedyTally.sent, &greedyTally.refused) })
-	}
 	calls.Go(func() { offer(modest, 2, &modestTally.sent, &modestTally.refused) })
-	overloaded := eventually(serviceLimit, func() bool { return greedyTally.refused.Load() >= refusalsEnough && modestTally.sent.Load() >= 20 })
+	// A quick cluster takes all that one wave offers, so more join in until it is overloaded.
+	overloaded := false
+	for wave := 0; wave < wavesMax && !overloaded; wave++ {
+		for range floods {
+			calls.Go(func() { offer(greedy, 4000, &greedyTally.sent, &greedyTally.refused) })
+		}
+		overloaded = eventually(serviceLimit/wavesMax, func() bool { return greedyTally.refused.Load() >= refusalsEnough && modestTally.sent.Load() >= 20 })
+	}
 	over.Store(true)
 	calls.Wait()
 	greedyShare := float64(greedyTally.refused.Load()) / float64(greedyTally.sent.Load())
 	modestShare := float64(modestTally.refused.Load()) / float64(modestTally.sent.Load())
 	o.say("refused: %.2f of the greedy broker's requests, and %.2f of the modest one's", greedyShare, modestShare)
-	o.observe("under overload, a broker that offers little is admitted first", overloaded && modestShare < greedyShare/2, "%.2f against %.2f", modestShare, greedyShare)
+	o.observe("under overload, a broker that offers little is admitted first", overloaded && modestShare < greedyShare/2,
+		"%.2f against %.2f, of %d refusals", modestShare, greedyShare, greedyTally.refused.Load())
 	o.note("flood", began, nil)
 }
