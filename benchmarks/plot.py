@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from results/cluster. It needs matplotlib."""
+"""Draws the plots of docs/performance.md from results/. It needs matplotlib."""
 
 import json
 from pathlib import Path
@@ -72,8 +72,21 @@ def latency_through_failures(seconds=range(250, 354)):
     axes.figure.savefig(PLOTS / "latency-through-failures.png", dpi=110)
 
 
+def memory():
+    axes = figure("80,000 a second for 30 minutes", "minutes", "resident MiB")
+    for name, label, style in [("close", "close", "-"), ("fixed-state", "no new balances", ":")]:
+        lines = (RESULTS.parent / "one-machine" / f"soak-{name}-memory.jsonl").read_text().splitlines()
+        samples = [json.loads(line) for line in lines]
+        for color, node in enumerate(["resolver-0", "executor-0", "archive-0"]):
+            minutes, sizes = zip(*((sample["second"] / 60, sample["mib"][node]) for sample in samples))
+            axes.plot(minutes, sizes, style, color=f"C{color}", label=f"{node}, {label}")
+    axes.set_ylim(0, 800)
+    save(axes, "memory")
+
+
 if __name__ == "__main__":
     PLOTS.mkdir(exist_ok=True)
     rate_against_executors()
     latency_against_rate()
     latency_through_failures()
+    memory()

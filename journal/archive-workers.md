@@ -56,8 +56,8 @@ In the same runs an executor took 211 to 225 ns for each of the cluster's transa
 
 ## The slow moment every two seconds
 
-On three machines, transfers at 80,000 a second had waits of about 100 ms every two seconds ([the runs](../benchmarks/results/cluster)
-are `three-machines-80k-*`). **We have no proven cause,** and the same transfers on one machine, with the old program, showed no such rhythm.
+On three machines, transfers at 80,000 a second had waits of about 100 ms every two seconds ([the runs](../benchmarks/results/tigerbeetle/earlier)
+are `three-machines-80k-*`). The same transfers on one machine, with the old program, showed no such rhythm.
 
 We first blamed the seal, which has that period. But in all three runs the moments fade within eight seconds, and trials at 128,000
 and 256,000 later on, with more to hash at each seal, had a p99 of 16 and 29 ms. What is special about the first eight seconds is that
@@ -65,4 +65,7 @@ the resolvers' heaps grow, while their shelves fill.
 
 Our best guess is the virtual machine. Ours hands freed memory back to its host in passes that are also 2 s apart
 (`page_reporting_delay_ms`), and these runs took turns with TigerBeetle and its cache of 24 GiB. Freeing a few GiB here did not stall a
-probe, however. To tell, repeat the runs on machines that have been idle for some minutes, and record `loop_recent_turn_us_max`.
+probe, however.
+
+[The runs were then repeated](../docs/performance.md#against-tigerbeetle), and bore that out. On fresh machines there were no such moments. Straight after TigerBeetle
+was stopped they came, both times, and 35 s later they had gone.

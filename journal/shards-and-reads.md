@@ -28,7 +28,7 @@ An earlier pair, when the machines were quieter, gave 270,637 for the first row 
 ## The wrong guess: deciding by the load
 
 Enclosing costs the resolver's thread time, and that thread is the limit of `close`. Offered 1,200,000 a second, the cluster confirmed 806,136
-with enclosed reads and 924,353 with fetched ones. So we built `adaptive`, which fetches while the resolver is pressed, and made it the default.
+with enclosed reads and 924,353 with fetched ones. So we built a first `adaptive`, which fetched from the shards while the resolver was pressed, and made it the default.
 
 It collapsed. In a run that stepped up to 640,000 a second, the rate fell to 59,000. The resolvers had traded places. The new one had
 forgotten its forecast of costs, so it cut chunks of 24 transactions, each of which fetched from 15 shards. The fetches came late and
@@ -36,6 +36,9 @@ were sent again to the resolver, which then had 17,000 messages a second, and so
 
 We kept the forecast, stopped cutting while blocks are at hand, and went back to `enclosed`. The same run then confirmed 535,590 at that step,
 and 661,694 at the next. We did not measure the three changes apart. A seventh more at the peak is not worth a way to fall to a tenth.
+
+The idea came back later in a safer form, which is today's `adaptive` and the default: a pressed resolver has the reads [fetched from the spare](the-resolvers-thread.md#4-reads-from-the-spare),
+at one message a chunk.
 
 ## What it means
 
