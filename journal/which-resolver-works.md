@@ -72,3 +72,9 @@ to four takeovers in 8 s for silence or being stuck. Often a spare that was behi
 
 A leader or a gateway that is stopped for 18 ms in 20 is kept as long as it keeps up. The leader adds 30 ms to the median wait, and the gateway 50 ms to p99.
 A core that is merely slower than the spare's, and always there, is not noticed at all.
+
+## A needless takeover that is left
+
+The independent check's `limits` scenario runs interpreted rules that cost the full 10,000,000. The resolvers traded places four times in 12 s of it, with
+no fault: twice as *silent*, and twice as *short of a core*. The likely cause is that one such call outlasts the patience, and is slower than the rate that absence allows a rule.
+No result was wrong, and the patience and the rest both double, so we left it.
