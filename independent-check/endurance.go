@@ -111,12 +111,12 @@ func (o *operator) stayAway() {
 	}
 	expectPast := func(role, metric string, value uint64) {
 		for _, p := range peers(role) {
-			o.observe(claim, eventually(settlementLimit, func() bool { return o.metric(p, metric) > value }), "%s of %s stays below %d", metric, p.Name, value)
+			o.observe(claim, eventually(settlementLimit, func() bool { return p.metric(metric) > value }), "%s of %s stays below %d", metric, p.Name, value)
 		}
 	}
 	o.without("stay-away", away, func() {
 		o.expectService(claim, "at first")
-		index, seq := o.metric(peers("sequencer")[0], "log_last_index"), o.acknowledged.Load()
+		index, seq := peers("sequencer")[0].metric("log_last_index"), o.acknowledged.Load()
 		time.Sleep(absenceMin)
 		expectPast("sequencer", "log_pruned_index", index)
 		if *pruning {
@@ -129,7 +129,7 @@ func (o *operator) stayAway() {
 }
 
 func (o *operator) loseShard() {
-	copies := slices.DeleteFunc(o.role("executor"), func(p *process) bool { return o.metric(p, "shard") != 0 })
+	copies := slices.DeleteFunc(o.role("executor"), func(p *process) bool { return p.metric("shard") != 0 })
 	o.without("lost-shard", copies, func() { o.expectService("a shard that lost every executor is taken over", "without shard 0") })
 }
 

@@ -64,7 +64,7 @@ func (o *operator) swapExecutors() {
 		o.machines += "127.0.4.5 executor\n"
 		fresh := o.deploy()
 		start(fresh...)
-		working := eventually(serviceLimit, func() bool { return o.healthy(fresh[0]) && o.metric(fresh[0], "hashed_batch") > 0 })
+		working := eventually(serviceLimit, func() bool { return o.healthy(fresh[0]) && fresh[0].metric("hashed_batch") > 0 })
 		o.observe("an added executor loads its shard, and hashes it", len(fresh) == 1 && working, "%d are new", len(fresh))
 	})
 	o.change("remove-executor", old, func() {
@@ -89,7 +89,7 @@ func (o *operator) restartInTurn() {
 				start(one...)
 				o.awaitHealth()
 				if seq := o.acknowledged.Load(); one[0].Role == "poster" {
-					caughtUp := eventually(recoveryLimit, func() bool { return o.metric(one[0], "encoded_seq") >= seq })
+					caughtUp := eventually(recoveryLimit, func() bool { return one[0].metric("encoded_seq") >= seq })
 					o.observe("a restarted poster's `encoded_seq` catches up", caughtUp, "%s", one[0].Name)
 				}
 			})

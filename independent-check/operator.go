@@ -107,6 +107,12 @@ func operate(prepare func(*process), rounds func(*operator) []func()) (bool, err
 		prepare(p)
 		start(p)
 	}
+	// Every recorded call must be answered, so none is made before the gateways have opened their ports.
+	for _, url := range r.Gateways {
+		if !eventually(serviceLimit, func() bool { return r.exchange(url+"/health", "", nil, nil).HTTP != 0 }) {
+			return false, fmt.Errorf("%s does not listen", url)
+		}
+	}
 	if err := r.setUp(); err != nil {
 		return false, err
 	}
@@ -126,14 +132,14 @@ func (o *operator) healthy(p *process) bool {
 var credulous = http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 
 // metric reads a node's own page, and gives 0 if it cannot.
-func (o *operator) metric(p *process, name string) (value uint64) {
-	response, err := credulous.Get(p.URL + "/metrics")
+func (n *node) metric(name string) (value uint64) {
+	response, err := credulous.Get(n.URL + "/metrics")
 	if err != nil {
 		return 0
 	}
 	defer response.Body.Close()
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		if line := lines.Text(); strings.HasPrefix(line, fmt.Sprintf("keelhaul_%s{node=%q", name, p.Name)) {
+		if line := lines.Text(); strings.HasPrefix(line, fmt.Sprintf("keelhaul_%s{node=%q", name, n.Name)) {
 			fmt.Sscan(line[strings.LastIndex(line, " "):], &value)
 		}
 	}
@@ -151,7 +157,7 @@ func (o *operator) expectService(claim, during string) {
 // settlingLimit is longer only while every poster is still encoding again what was published before it restarted (docs/settlement.md).
 func (o *operator) settlingLimit() time.Duration {
 	published := o.readStatus().Published
-	if slices.ContainsFunc(o.all, func(p *process) bool { return p.Role == "poster" && o.metric(p, "encoded_seq") >= published }) {
+	if slices.ContainsFunc(o.all, func(p *process) bool { return p.Role == "poster" && p.metric("encoded_seq") >= published }) {
 		return serviceLimit
 	}
 	return recoveryLimit
@@ -177,7 +183,7 @@ func (o *operator) leanOn(claim string, nodes ...*process) {
 		case "sequencer", "ledger":
 			peers = peers[:1]
 		case "executor":
-			peers = slices.DeleteFunc(peers, func(peer *process) bool { return o.metric(peer, "shard") != o.metric(p, "shard") })
+			peers = slices.DeleteFunc(peers, func(peer *process) bool { return peer.metric("shard") != p.metric("shard") })
 		}
 		spared = append(spared, peers...)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -21,26 +22,41 @@ func furnished(check string) module {
 	return edited(func(m *module) { m.furnish(); m.check = check })
 }
 
+// costly is for a check that lies on the limit of cost, so that nothing may be added to it.
+func costly(check string) module {
+	m := furnished(check)
+	m.dear = true
+	return m
+}
+
 func installation(rule uint32, wasm string) tx {
 	return tx{Op: "install_rule", Rule: rule, Wasm: base64.StdEncoding.EncodeToString([]byte(wasm))}
+}
+
+// newRule installs a module under a number of its own, and makes it the fund's rule.
+func (r *run) newRule(wasm string) []tx {
+	rule := uint32(1000 + len(r.record.Observations))
+	return []tx{installation(rule, wasm), {Op: "set_rule", Asset: limitsFund, Rule: rule}}
+}
+
+func ruledTransfers(count int) []tx {
+	return slices.Repeat([]tx{{Op: "transfer", From: marketMaker, To: issuer, Asset: limitsFund, Amount: 1}}, count)
 }
 
 // expectRule tries a module as it is, and with a type for which docs/writing-rules.md says that it is interpreted.
 func (r *run) expectRule(claim, what string, m module, status string) {
 	r.expectStatus(claim, what, m.encode(), status)
+	r.expectTraces(what, m, status)
 	m.moreTypes = append(m.moreTypes, signature(1001, 0))
 	r.expectStatus(claim, what+", interpreted,", m.encode(), status)
+	r.expectTraces(what+", interpreted,", m, status)
 }
 
 // expectStatus installs a module, and calls it several times. Each call must get that status, unless the module must be refused as malformed.
 func (r *run) expectStatus(claim, what, wasm, status string) {
 	const calls = 2
-	rule := uint32(1000 + len(r.record.Observations))
-	txs := []tx{installation(rule, wasm), {Op: "set_rule", Asset: limitsFund, Rule: rule}}
-	for range calls {
-		txs = append(txs, tx{Op: "transfer", From: marketMaker, To: issuer, Asset: limitsFund, Amount: 1})
-	}
-	for range 2 { // by the second time the rule's cost is known, and a dear one goes to the executors
+	txs := append(r.newRule(wasm), ruledTransfers(calls)...)
+	for range 2 {
 		results, call := r.postAll(txs...)
 		kept := call.Code == status && status == "malformed" || len(results) == len(txs)
 		for i := 2; i < len(results); i++ {
@@ -154,9 +170,9 @@ func (r *run) callCosts() {
 		"an empty fill":         {thrice(0) + memoryFill, 4},
 		"store and load":        {i32(0) + i32(0) + loadByte + storeByte, 4},
 	} {
-		r.expectLimit("a call may cost exactly 10,000,000", what, costMax, "rule_failed", func(n int) module { return furnished(piece.code + spend(n-piece.cost)) })
+		r.expectLimit("a call may cost exactly 10,000,000", what, costMax, "rule_failed", func(n int) module { return costly(piece.code + spend(n-piece.cost)) })
 	}
-	r.expectLimit("a call may cost exactly 10,000,000", "return", costMax, "rule_failed", func(n int) module { return furnished(spend(n-1) + leave + i64(0)) })
+	r.expectLimit("a call may cost exactly 10,000,000", "return", costMax, "rule_failed", func(n int) module { return costly(spend(n-1) + leave + i64(0)) })
 }
 
 func (r *run) callLimits() {

@@ -90,12 +90,17 @@ func (o *operator) flood() {
 	const greedy, modest, floods, wavesMax, refusalsEnough = brokers, brokers - 1, 16, 6, 100
 	var greedyTally, modestTally struct{ sent, refused atomic.Int64 }
 	var calls sync.WaitGroup
-	var over atomic.Bool
+	var over, refusing atomic.Bool
 	offer := func(broker uint32, count int, sent, refused *atomic.Int64) {
 		for ; !over.Load(); time.Sleep(5 * time.Millisecond) {
 			attempt := o.submitPacked(0, []submission{o.newChunk(Chunk{Kind: "traffic", Broker: broker, Count: count})})
-			if sent.Add(1); attempt.Code == "overloaded" {
+			if attempt.Code == "overloaded" {
+				refusing.Store(true)
 				refused.Add(1)
+			}
+			// What was admitted before the first refusal says nothing of who is served under overload.
+			if refusing.Load() {
+				sent.Add(1)
 			}
 		}
 	}
@@ -113,7 +118,8 @@ func (o *operator) flood() {
 	calls.Wait()
 	greedyShare := float64(greedyTally.refused.Load()) / float64(greedyTally.sent.Load())
 	modestShare := float64(modestTally.refused.Load()) / float64(modestTally.sent.Load())
-	o.say("refused: %.2f of the greedy broker's requests, and %.2f of the modest one's", greedyShare, modestShare)
+	o.say("refused: %.2f of the greedy broker's %d requests, and %.2f of the modest one's %d",
+		greedyShare, greedyTally.sent.Load(), modestShare, modestTally.sent.Load())
 	o.observe("under overload, a broker that offers little is admitted first", overloaded && modestShare < greedyShare/2,
 		"%.2f against %.2f, of %d refusals", modestShare, greedyShare, greedyTally.refused.Load())
 	o.note("flood", began, nil)

@@ -20,9 +20,9 @@ const shutOut = "a stranger, or a node that is off the list, cannot join"
 // expectShutOut holds a running node against a member, which hears from its peers many times a second. Then it kills it.
 func (o *operator) expectShutOut(p *process, what string) {
 	deaf := func(p *process) bool {
-		heard := o.metric(p, "messages_received_total")
+		heard := p.metric("messages_received_total")
 		time.Sleep(1500 * time.Millisecond)
-		return o.metric(p, "messages_received_total") == heard && o.metric(p, "uptime_ms") > 1500
+		return p.metric("messages_received_total") == heard && p.metric("uptime_ms") > 1500
 	}
 	o.observe(shutOut, eventually(serviceLimit, func() bool { return deaf(p) }), "%s still hears from the cluster, or has ended", what)
 	o.observe(shutOut, !deaf(o.role(p.Role)[0]), "no member hears anything either")

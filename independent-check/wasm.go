@@ -61,6 +61,7 @@ type module struct {
 	helperLocals, start                    string
 	tables, memories                       []string
 	elements, data, moreTypes, moreExports []string
+	dear                                   bool // a call costs enough to be sent to an executor
 }
 
 const callDate, callHelper = "\x10\x00", "\x10\x02"
