@@ -125,10 +125,6 @@ None gave a wrong answer. The tests are in `crates/execution/src/resolver/duty/m
 - The faults that cost only speed are in [where-the-time-went.md](where-the-time-went.md).
 - **A refusal that only one end saw.** A node with the wrong secret could hang up before it had sent its own proof, so the other end
   logged nothing, and a test that waits for that failed now and then. The proof now goes out first.
-
-## Still open
-
-- **A pruned repeat, sent just as the majority is lost, gets `outcome_unknown`** and not `already_applied`. The independent check saw it once in 217 repeats.
-  By reading, it is `refuse_repeat` in the gateway's `writes.rs`: the request was in a bundle whose fate is unknown, so the gateway cannot rule out that this very
-  attempt used the numbers, and any other error would promise that it added nothing. The answer is safe, but less than the API promises. To mend it, an archive should say
-  how far it has pruned. If that is short of what was executed when the request arrived, the numbers were used earlier. The check's `pruning` scenario can fail until then.
+- **A pruned repeat, sent just as the majority was lost, got `outcome_unknown`** and not `already_applied`: once in 217 repeats of the independent check.
+  It had been in a bundle of unknown fate, so the gateway could not rule out that this very attempt had used the numbers, and any other error promises that it added nothing.
+  It now rules that out when all that is pruned had been executed before the request arrived.

@@ -145,7 +145,8 @@ impl<Ticket> Gateway<Ticket> {
                 return self.reply(ticket, Reply::Connected(is_in_touch));
             }
         };
-        self.admit(Job { ticket, task, arrived_at: now, is_in_doubt: false }, io);
+        let arrived_after = self.cluster.progress.executed;
+        self.admit(Job { ticket, task, arrived_at: now, is_in_doubt: false, arrived_after }, io);
     }
 
     /// The calls that have ended since this was last asked.

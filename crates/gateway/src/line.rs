@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Hash, Io, NodeId, Role, Time,
     api::REQUEST_TRANSACTIONS_MAX,
@@ -35,6 +36,8 @@ pub(crate) struct Job<Ticket> {
     pub arrived_at: Time,
     /// It was in a bundle that was given up, and so may itself be what used its numbers.
     pub is_in_doubt: bool,
+    /// What was known to be executed when it arrived. Whatever it adds comes after.
+    pub arrived_after: Seq,
 }
 
 pub(crate) enum Task {

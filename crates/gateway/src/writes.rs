@@ -211,6 +211,8 @@ impl<Ticket> Gateway<Ticket> {
             panic!("only submissions are recalled")
         };
         self.recalls.end(submission);
+        // If all that is pruned was there before this attempt, then this attempt did not use the numbers.
+        job.is_in_doubt &= !matches!(looked, Looked::Pruned(kept) if kept.0 <= job.arrived_after.0 + 1);
         let Looked::Recall(runs) = looked else {
             let failure =
                 Code::AlreadyApplied.because("these numbers are used, and their results are no longer kept");

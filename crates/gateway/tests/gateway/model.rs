@@ -21,6 +21,8 @@ use keelhaul_registry::{Admitted, Registry};
 pub struct Model {
     /// The term and the leader's index.
     pub leader: Option<(u64, u16)>,
+    /// Whether the majority is lost just after the next bundle is committed.
+    pub is_doomed: bool,
     pub rate: u64,
     pub backlog_bytes: u64,
     /// The archives that have forgotten all history.
@@ -122,6 +124,7 @@ impl Node for Part {
         let reply = match message {
             Message::Log(LogMessage::Propose(ref command @ Command::Bundle(ref bundle))) if is_leader => {
                 model.append(command);
+                model.leader = model.leader.filter(|_| !model.is_doomed);
                 Message::Log(LogMessage::Committed { channel: bundle.channel, number: bundle.number })
             }
             Message::Log(LogMessage::Repropose(bundles)) => {
@@ -148,7 +151,7 @@ impl Node for Part {
             }) => {
                 let has_forgotten = model.forgetful.contains(&self.id.index);
                 let looked = if has_forgotten {
-                    Looked::Pruned(Seq(1))
+                    Looked::Pruned(Seq(model.marks.len() as u64 + 1))
                 } else {
                     Looked::Recall(model.recall(&stream, first, count))
                 };

@@ -113,6 +113,26 @@ fn a_request_that_was_given_up_is_not_refused_for_the_numbers_that_it_used_itsel
 }
 
 #[test]
+fn such_a_repeat_is_already_applied_if_its_results_are_pruned() {
+    let scene = &mut scene();
+    submit(scene, 0, 1, &[10]).unwrap();
+    scene.model.borrow_mut().forgetful = vec![0, 1, 2];
+    scene.model.borrow_mut().leader = None;
+    assert_eq!(submit(scene, 0, 1, &[10]), Err((Code::AlreadyApplied, Some(2))));
+}
+
+#[test]
+fn a_request_that_was_sequenced_and_pruned_unanswered_is_never_said_to_have_added_nothing() {
+    let scene = &mut scene();
+    scene.model.borrow_mut().forgetful = vec![0, 1, 2];
+    scene.model.borrow_mut().is_doomed = true;
+    // At one a second, the answer comes too late.
+    scene.model.borrow_mut().rate = 1;
+    assert_eq!(submit(scene, 0, 1, &[10; 20]), Err((Code::OutcomeUnknown, None)));
+    assert_eq!(scene.model.borrow().marks.len(), 20);
+}
+
+#[test]
 fn a_restarted_gateway_knows_no_key_until_it_knows_the_revocations() {
     let scene = &mut scene();
     let knows_key = |scene: &Scene| {
