@@ -28,8 +28,8 @@ calling `memcpy` for each integer. `close` went from 1,459 to 1,413, which is wi
 
 ## 3. Cache misses, again
 
-A profile on the reference cluster's machines put 15% of the resolver's time on the *prefetch instructions themselves*, and 13% on finding balances that
-rules had read. We had prefetched one transaction at a time, eight ahead, and taken that to be free. Our reading is that in a virtual machine each miss also walks two
+A profile on the reference cluster's machines put 15% of the resolver's time in the loop that prefetches, and 13% on finding balances that
+rules had read. On the development machine, about two thirds of that loop's time was on the *prefetch instructions themselves*. We had prefetched one transaction at a time, eight ahead, and taken that to be free. Our reading is that in a virtual machine each miss also walks two
 page tables, and that the core cannot get far past a prefetch until the walk ends. We had no counters to prove it. Spilled balances also
 need a binary search, of which only the first line was fetched.
 
@@ -69,7 +69,7 @@ Now a later write replaces an earlier one. Two runs each, alternately, on the bu
 | ns on the spare | 390, 359 | 280, 258 | 536, 516 | 395, 366 |
 | ns on an executor, of a third of the state | 698, 582 | 330, 298 | 1,339, 1,334 | 1,043, 929 |
 
-So a hot account now costs *less* than a cold one. The price is that a failed transaction may leave a write that changes nothing.
+We expected a hot account now to cost less than a cold one, but the resolver is [about as busy](../docs/performance.md#since-then) with `close` as with `flat`. The price is that a failed transaction may leave a write that changes nothing.
 
 ## Not tried
 
