@@ -69,7 +69,7 @@ impl Session {
     async fn take(&self, message: Submissions) {
         let mut calls = Vec::with_capacity(message.submissions.len() + 1);
         if message.ping {
-            let slip = self.slip(0, false, 0, &mut calls).await;
+            let slip = self.slip(message.ping_id, false, 0, &mut calls).await;
             calls.push((Ticket::Session(self.outlet.clone(), slip), Call::Ping));
         }
         for Submission { id, key, request } in message.submissions {
@@ -124,6 +124,7 @@ fn gather(bursts: Vec<Replies>) -> Answers {
             Ok(Reply::Results(results)) => answer::Result::Reply(submit::acknowledge(&results, slip.packed)),
             Ok(pong) => {
                 message.connected = Some(matches!(pong, Reply::Connected(true)));
+                message.ping_id = slip.id;
                 continue;
             }
             Err(failure) => answer::Result::Error(failure.into()),

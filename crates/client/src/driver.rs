@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 
 use crate::{
-    Code, Failure, Shared,
+    Code, Failure, Shared, lag,
     link::{self, Event, Link},
     pipeline::{Done, Pipeline},
 };
@@ -130,8 +130,8 @@ impl Driver {
     fn handle_event(&mut self, link: usize, event: Event, now: Instant) {
         match event {
             Event::Opened(sender) => self.links[link] = Some(Link::new(sender, now)),
-            Event::Heard { answers, connected } => {
-                self.links[link].as_mut().expect("a link is opened before it is heard").hear(connected, now);
+            Event::Heard { answers, pong } => {
+                self.links[link].as_mut().expect("a link is opened before it is heard").hear(pong, now);
                 for (id, result) in answers {
                     let Some(attempt) = self.attempts.remove(&id) else { continue };
                     let Some(lane) = self.lanes.get_mut(&attempt.lane) else { continue };
@@ -162,6 +162,7 @@ impl Driver {
                 lane.pipeline.answer(attempt.first, id, Err(failure), now);
             }
         }
+        lag::review(self.links.iter_mut().flatten().map(|link| &mut link.lag), now);
         self.tick_at = None;
         self.lanes.retain(|&id, lane| {
             lane.pipeline.expire(now);
@@ -206,8 +207,13 @@ fn choose_link(links: &[Option<Link>], id: usize, lane: &Lane, now: Instant) -> 
     let mut open = places.filter_map(|place| Some((place, links[place].as_ref()?)));
     let chosen = match &links[lane.link] {
         Some(current) if !lane.pipeline.is_drained() => {
-            let better =
-                current.trouble(now).and_then(|since| open.find(|(_, link)| link.outlasts(since, now)));
+            let better = match current.trouble(now) {
+                Some(since) => open
+                    .filter(|(_, link)| link.outlasts(since, now))
+                    .min_by_key(|(_, link)| link.lag.is_shunned(now)),
+                None if current.lag.is_shunned(now) => open.find(|(_, link)| link.is_sound(now)),
+                None => None,
+            };
             better.or(Some((lane.link, current)))
         }
         _ => open.min_by_key(|(_, link)| link.rank(now)),

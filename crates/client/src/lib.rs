@@ -15,6 +15,7 @@
 //! ```
 
 mod driver;
+mod lag;
 mod link;
 mod pipeline;
 mod reads;

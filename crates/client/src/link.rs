@@ -1,8 +1,8 @@
 //! The connection to one gateway, and the judgement of its health.
 //!
-//! While anything is in flight every gateway is pinged. One that answers pings is merely slow, and sending
-//! its work elsewhere would only add load. One that is silent, or says that it has lost the cluster, is
-//! left as soon as another is seen to be better.
+//! While anything is in flight every gateway is pinged. One that answers pings as soon as the others do is merely
+//! busy, and sending its work elsewhere would only add load. One that is silent, or says that it has lost the
+//! cluster, is left as soon as another is seen to be better. So is one that lags.
 
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,7 @@ use tonic::{
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
 
-use crate::{Code, Failure, Results};
+use crate::{Code, Failure, Results, lag::Lag};
 
 /// With the time to the next ping and the resend, losing a gateway stays well under 200 ms.
 const SILENCE_MAX: Duration = Duration::from_millis(70);
@@ -38,12 +38,18 @@ const ENVELOPE_BYTES: usize = 256;
 
 pub type Rpc = KeelhaulClient<Channel>;
 
+/// The answer to a ping.
+pub struct Pong {
+    connected: bool,
+    ping_id: u64,
+}
+
 /// What a link's task tells the driver.
 pub enum Event {
     Opened(mpsc::Sender<Submissions>),
     Heard {
         answers: Vec<(u64, Result<Results, Failure>)>,
-        connected: Option<bool>,
+        pong: Option<Pong>,
     },
     Closed,
     /// The gateway does not know the client's key.
@@ -83,7 +89,7 @@ pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Send
     let sessions = async {
         loop {
             let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
-            drop(sender.try_send(Submissions { submissions: Vec::new(), ping: true }));
+            drop(sender.try_send(Submissions { ping: true, ..Submissions::default() }));
             match rpc.session(signed(ReceiverStream::new(queue), &key)).await {
                 Ok(response) => {
                     let mut messages = response.into_inner();
@@ -108,7 +114,7 @@ pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Send
     }
 }
 
-fn decode(Answers { answers, connected }: Answers) -> Event {
+fn decode(Answers { answers, connected, ping_id }: Answers) -> Event {
     let garbled = || Code::OutcomeUnknown.because("the gateway's answer cannot be read");
     let results_of = |result| match result {
         Some(answer::Result::Reply(reply)) => {
@@ -128,13 +134,14 @@ fn decode(Answers { answers, connected }: Answers) -> Event {
         None => Err(garbled()),
     };
     let answers = answers.into_iter().map(|answer| (answer.id, results_of(answer.result))).collect();
-    Event::Heard { answers, connected }
+    Event::Heard { answers, pong: connected.map(|connected| Pong { connected, ping_id }) }
 }
 
 /// The driver's end of an open session.
 pub struct Link {
     sender: mpsc::Sender<Submissions>,
     pub outbox: Vec<Submission>,
+    pub lag: Lag,
     /// When the first ping since the gateway last spoke was sent.
     pinged_at: Option<Instant>,
     /// What it last said of its touch with the cluster, when it began to say so, and when it last did.
@@ -148,6 +155,7 @@ impl Link {
         Self {
             sender,
             outbox: Vec::new(),
+            lag: Lag::new(now),
             pinged_at: None,
             connected: true,
             changed_at: now,
@@ -155,12 +163,13 @@ impl Link {
         }
     }
 
-    pub fn hear(&mut self, connected: Option<bool>, now: Instant) {
+    pub fn hear(&mut self, pong: Option<Pong>, now: Instant) {
         if self.is_silent(now) {
             self.changed_at = now;
         }
         self.pinged_at = None;
-        if let Some(connected) = connected {
+        if let Some(Pong { connected, ping_id }) = pong {
+            self.lag.hear_answer(ping_id, now);
             if connected != self.connected {
                 self.changed_at = now;
             }
@@ -170,7 +179,12 @@ impl Link {
 
     /// Lower is better, for a stream that is free to choose.
     pub fn rank(&self, now: Instant) -> impl Ord + use<> {
-        (self.is_silent(now), !self.connected, now < self.changed_at + PROBATION)
+        (self.is_silent(now), !self.connected, now < self.changed_at + PROBATION, self.lag.is_shunned(now))
+    }
+
+    /// Whether there is nothing at all against this gateway.
+    pub fn is_sound(&self, now: Instant) -> bool {
+        self.trouble(now).is_none() && now >= self.changed_at + PROBATION && !self.lag.is_shunned(now)
     }
 
     fn is_silent(&self, now: Instant) -> bool {
@@ -203,7 +217,11 @@ impl Link {
             });
             let count = fitting.count();
             let submissions = self.outbox.drain(..count).collect();
-            permit.send(Submissions { submissions, ping: std::mem::take(&mut ping) });
+            permit.send(Submissions {
+                submissions,
+                ping: std::mem::take(&mut ping),
+                ping_id: self.lag.ping_id(now),
+            });
         }
     }
 }

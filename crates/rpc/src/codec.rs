@@ -110,9 +110,9 @@ mod tests {
             let request = request(groups, members);
             assert_eq!(refusal(&request), expected);
             let submissions = vec![Submission { request: Some(request), ..Default::default() }];
-            assert_eq!(refusal(&Submissions { submissions, ping: false }), expected);
+            assert_eq!(refusal(&Submissions { submissions, ..Submissions::default() }), expected);
         }
         let submissions = vec![Submission::default(); PARTS_MAX + 1];
-        assert_eq!(refusal(&Submissions { submissions, ping: false }), Some(Code::TooLarge));
+        assert_eq!(refusal(&Submissions { submissions, ..Submissions::default() }), Some(Code::TooLarge));
     }
 }

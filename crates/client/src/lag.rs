@@ -1,0 +1,114 @@
+//! Which gateways answer, but much later than the others.
+//!
+//! A gateway on a crowded machine is never silent, yet it sets the wait of the slowest 1% for everybody. Late
+//! results prove nothing, as under overload all are late. Pings wait for no execution, so their round trips are
+//! compared, and a gateway that *lags* behind the middle one is *shunned* for a while.
+
+use std::time::{Duration, Instant};
+
+/// The mean is of about this many pings, which is a second's worth. With fewer there is no verdict.
+const SAMPLES: u32 = 64;
+/// A round trip counts as this much at most, so that one hiccup moves nobody.
+const SAMPLE_MAX: Duration = Duration::from_millis(20);
+/// A gateway lags if it takes half as long again as the middle one, and this much more.
+const MARGIN: Duration = Duration::from_millis(2);
+/// Moving sends all that is in flight again, so it must be rare, even if the lag goes with the load.
+const SHUNNED_FOR: Duration = Duration::from_secs(10);
+
+/// The round trips of one session's pings.
+pub struct Lag {
+    opened_at: Instant,
+    mean: Duration,
+    samples: u32,
+    shunned_until: Option<Instant>,
+}
+
+impl Lag {
+    pub fn new(opened_at: Instant) -> Self {
+        Self { opened_at, mean: Duration::ZERO, samples: 0, shunned_until: None }
+    }
+
+    /// A ping is named by the session's age in microseconds, so its answer says when it was sent.
+    pub fn ping_id(&self, now: Instant) -> u64 {
+        (now - self.opened_at).as_micros() as u64
+    }
+
+    pub fn hear_answer(&mut self, ping_id: u64, now: Instant) {
+        let round_trip = Duration::from_micros(self.ping_id(now).saturating_sub(ping_id));
+        self.samples = SAMPLES.min(self.samples + 1);
+        self.mean = (self.mean * (self.samples - 1) + round_trip.min(SAMPLE_MAX)) / self.samples;
+    }
+
+    pub fn is_shunned(&self, now: Instant) -> bool {
+        self.shunned_until.is_some_and(|until| now < until)
+    }
+}
+
+/// Shuns the gateways that lag, but never more than half of them.
+pub fn review<'a>(gateways: impl Iterator<Item = &'a mut Lag>, now: Instant) {
+    let mut known: Vec<_> = gateways.filter(|lag| lag.samples == SAMPLES).collect();
+    known.sort_by_key(|lag| lag.mean);
+    let Some(middle) = known.get(known.len().saturating_sub(1) / 2).map(|lag| lag.mean) else { return };
+    let mut room = (known.len() / 2).saturating_sub(known.iter().filter(|lag| lag.is_shunned(now)).count());
+    for lag in known.into_iter().rev().take_while(|lag| lag.mean > middle * 3 / 2 + MARGIN) {
+        if !lag.is_shunned(now) {
+            let Some(left) = room.checked_sub(1) else { continue };
+            room = left;
+        }
+        lag.shunned_until = Some(now + SHUNNED_FOR);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PERIOD: Duration = Duration::from_millis(15);
+
+    /// Four gateways, and the time.
+    struct Gateways([Lag; 4], Instant);
+
+    impl Gateways {
+        fn new() -> Self {
+            let now = Instant::now();
+            Self([now; 4].map(Lag::new), now)
+        }
+
+        /// Pings each so many times, and says which are shunned then.
+        fn ping(&mut self, times: u32, round_trips_ms: [u64; 4]) -> [bool; 4] {
+            let Self(lags, now) = self;
+            for _ in 0..times {
+                for (lag, round_trip_ms) in lags.iter_mut().zip(round_trips_ms) {
+                    lag.hear_answer(lag.ping_id(*now), *now + Duration::from_millis(round_trip_ms));
+                }
+                *now += PERIOD;
+                review(lags.iter_mut(), *now);
+            }
+            lags.each_ref().map(|lag| lag.is_shunned(*now))
+        }
+    }
+
+    #[test]
+    fn one_that_lags_is_shunned_until_long_after_it_has_stopped() {
+        let mut gateways = Gateways::new();
+        assert_eq!(gateways.ping(SAMPLES, [3, 8, 3, 4]), [false, true, false, false]);
+        assert_eq!(gateways.ping(500, [3; 4]), [false, true, false, false]);
+        assert_eq!(gateways.ping(500, [3; 4]), [false; 4]);
+    }
+
+    #[test]
+    fn neither_a_hiccup_nor_a_common_delay_nor_one_quick_gateway_moves_anybody() {
+        let mut gateways = Gateways::new();
+        gateways.ping(SAMPLES, [3; 4]);
+        assert_eq!(gateways.ping(8, [3, 120, 3, 3]), [false; 4]);
+        assert_eq!(gateways.ping(500, [15; 4]), [false; 4]);
+        assert_eq!(gateways.ping(500, [1, 15, 15, 15]), [false; 4]);
+    }
+
+    #[test]
+    fn a_lag_that_follows_the_load_never_shuns_more_than_half() {
+        let mut gateways = Gateways::new();
+        assert_eq!(gateways.ping(SAMPLES, [15, 15, 3, 3]), [true, true, false, false]);
+        assert_eq!(gateways.ping(300, [3, 3, 15, 15]), [true, true, false, false]);
+    }
+}
