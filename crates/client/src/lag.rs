@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 const SAMPLES: u32 = 64;
 /// A round trip counts as this much at most, so that one hiccup moves nobody.
 const SAMPLE_MAX: Duration = Duration::from_millis(20);
-/// A gateway lags if it takes half as long again as the middle one, and this much more.
-const MARGIN: Duration = Duration::from_millis(2);
+/// A gateway lags if it takes a quarter longer than the middle one, and this much more.
+const MARGIN: Duration = Duration::from_millis(1);
 /// Moving sends all that is in flight again, so it must be rare, even if the lag goes with the load.
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
 
@@ -50,7 +50,7 @@ pub fn review<'a>(gateways: impl Iterator<Item = &'a mut Lag>, now: Instant) {
     known.sort_by_key(|lag| lag.mean);
     let Some(middle) = known.get(known.len().saturating_sub(1) / 2).map(|lag| lag.mean) else { return };
     let mut room = (known.len() / 2).saturating_sub(known.iter().filter(|lag| lag.is_shunned(now)).count());
-    for lag in known.into_iter().rev().take_while(|lag| lag.mean > middle * 3 / 2 + MARGIN) {
+    for lag in known.into_iter().rev().take_while(|lag| lag.mean > middle * 5 / 4 + MARGIN) {
         if !lag.is_shunned(now) {
             let Some(left) = room.checked_sub(1) else { continue };
             room = left;
@@ -100,7 +100,7 @@ mod tests {
     fn neither_a_hiccup_nor_a_common_delay_nor_one_quick_gateway_moves_anybody() {
         let mut gateways = Gateways::new();
         gateways.ping(SAMPLES, [3; 4]);
-        assert_eq!(gateways.ping(8, [3, 120, 3, 3]), [false; 4]);
+        assert_eq!(gateways.ping(6, [3, 120, 3, 3]), [false; 4]);
         assert_eq!(gateways.ping(500, [15; 4]), [false; 4]);
         assert_eq!(gateways.ping(500, [1, 15, 15, 15]), [false; 4]);
     }
