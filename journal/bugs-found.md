@@ -128,3 +128,6 @@ None gave a wrong answer. The tests are in `crates/execution/src/resolver/duty/m
 - **A pruned repeat, sent just as the majority was lost, got `outcome_unknown`** and not `already_applied`: once in 217 repeats of the independent check.
   It had been in a bundle of unknown fate, so the gateway could not rule out that this very attempt had used the numbers, and any other error promises that it added nothing.
   It now rules that out when all that is pruned had been executed before the request arrived.
+- **`export` and `balance` could pass off an old state as the latest.** They took the end of the log from the status, so as to work without a majority. But on the small side of a
+  partition the status is old. The independent check met it in 1 of 29 exports, with the only other gateway paused, after many runs that had not. `balance` had the same line, and so could miss
+  the `transfer` just before it. Both now ask as a query without `min_seq` does, and working without a majority is a flag.

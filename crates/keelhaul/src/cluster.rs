@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, ensure};
-use keelhaul_clearing::{BrokerId, Movement, Operation, Status, Transaction};
+use keelhaul_clearing::{BrokerId, Movement, Operation, Seq, Status, Transaction};
 use keelhaul_client::{Client, OnRefusal, Options, rpc::StatusReply};
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
 
@@ -24,6 +24,20 @@ pub struct ClusterArgs {
     /// Ride out faults and refusals for this long
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = 120)]
     patience: u32,
+}
+
+/// How recent a command's view of the state must be.
+#[derive(clap::Args)]
+pub struct Freshness {
+    /// Accept any state from this transaction on, which needs no majority [default: all that was acknowledged]
+    #[arg(long, value_name = "SEQ")]
+    min_seq: Option<u64>,
+}
+
+impl Freshness {
+    pub fn min_seq(&self) -> Option<Seq> {
+        self.min_seq.map(Seq)
+    }
 }
 
 impl ClusterArgs {

@@ -1,8 +1,8 @@
 //! `keelhaul balance`.
 
-use keelhaul_clearing::{AccountId, Seq};
+use keelhaul_clearing::AccountId;
 
-use crate::cluster::ClusterArgs;
+use crate::cluster::{ClusterArgs, Freshness};
 
 /// Show what some accounts hold, all at one point of the sequence
 #[derive(clap::Args)]
@@ -14,13 +14,15 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    freshness: Freshness,
+    #[command(flatten)]
     cluster: ClusterArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let accounts: Vec<_> = args.accounts.into_iter().map(AccountId).collect();
-    args.cluster.run(async |client, status| {
-        let reply = client.query_at(&accounts, Some(Seq(status.executed))).await?;
+    args.cluster.run(async |client, _| {
+        let reply = client.query_at(&accounts, args.freshness.min_seq()).await?;
         if args.json {
             say!("{}", serde_json::to_string_pretty(&reply)?);
             return Ok(());

@@ -10,7 +10,7 @@ use keelhaul_client::{Client, Code, Entry};
 use tokio::task::block_in_place;
 
 use crate::{
-    cluster::ClusterArgs,
+    cluster::{ClusterArgs, Freshness},
     ledger::public_client,
     output::{Output, progress_bar},
 };
@@ -24,6 +24,8 @@ pub struct Args {
     what: What,
     /// Where to write it
     out: PathBuf,
+    #[command(flatten)]
+    freshness: Freshness,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -41,8 +43,8 @@ enum What {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |client, status| {
         let mut output = Output::create(&args.out)?;
-        // A gateway that is cut off gives a status, but serves no query.
-        let mut last = Seq(client.query_at(&[], Some(Seq(status.executed))).await?.seq);
+        // Not from the status, which is old on the small side of a partition.
+        let mut last = Seq(client.query_at(&[], args.freshness.min_seq()).await?.seq);
         if args.what == What::Balances {
             let balances;
             (last, balances) = client.balances(last).await?;

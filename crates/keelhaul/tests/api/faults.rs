@@ -120,6 +120,37 @@ async fn without_a_majority_writes_are_refused_and_reads_of_a_prefix_go_on() {
 }
 
 #[tokio::test]
+async fn on_the_small_side_of_a_partition_no_command_passes_off_an_old_state_as_the_latest() {
+    let mut venue = Venue::funded().await;
+    let stranded = venue.broker(1, 1);
+    let query = json!({"accounts": [10], "min_seq": "4"}).to_string();
+    let (small, large): (Vec<_>, Vec<_>) =
+        venue.cluster.nodes().into_iter().partition(|node| node.index == 1);
+    until(async || stranded.call_once(Method::POST, "/v1/query", query.clone()).await.ok()).await;
+    let both_ways = |(&from, &to)| [Cut { from, to }, Cut { from: to, to: from }];
+    let pairs = small.iter().flat_map(|near| large.iter().map(move |far| (near, far)));
+    venue
+        .cluster
+        .set_faults(Faults { cuts: pairs.flat_map(both_ways).collect(), ..Faults::default() })
+        .unwrap();
+    let latest = json!({"accounts": [10]}).to_string();
+    until(async || stranded.call_once(Method::POST, "/v1/query", latest.clone()).await.err()).await;
+    venue.broker(1, 0).submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap();
+    venue.cluster.kill(NodeId { role: Role::Gateway, index: 0 }).unwrap();
+
+    venue.run("balance 10 --min-seq 0 --cluster cluster.json");
+    let lines = ["balance 10", "export log out", "export results out", "export balances out"];
+    let outputs = lines.map(|line| {
+        let mut command = venue.command(&format!("{line} --patience 1 --cluster cluster.json"));
+        std::thread::spawn(move || command.output().unwrap())
+    });
+    for output in outputs.map(|running| running.join().unwrap()) {
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && complaint.contains("unavailable"), "{output:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_gateway_that_is_cut_off_does_not_pass_off_an_old_log_as_whole() {
     let mut venue = Venue::funded().await;
     let gateway = NodeId { role: Role::Gateway, index: 1 };
