@@ -164,6 +164,11 @@ func (r *run) pipeline(broker uint32, requests [][]byte) (codes map[string]int, 
 	session := r.open(0, broker, "Session", time.Minute, number(2, 1))
 	defer session.end("ok", "")
 	r.observe("a session answers a ping", session.receive().number(2) == 1, "%s", session.describe())
+	for _, id := range []uint64{7, 1<<64 - 1, 1} {
+		session.send(append(number(2, 1), number(3, id)...))
+		repeated := session.receive().number(3)
+		r.observe("the answer to a ping repeats its ping_id", repeated == id, "%d for %d", repeated, id)
+	}
 	go func() {
 		for id, request := range requests {
 			session.send(nested(1, number(1, uint64(id)), nested(3, request)))
