@@ -131,3 +131,4 @@ None gave a wrong answer. The tests are in `crates/execution/src/resolver/duty/m
 - **`export` and `balance` could pass off an old state as the latest.** They took the end of the log from the status, so as to work without a majority. But on the small side of a
   partition the status is old. The independent check met it in 1 of 29 exports, with the only other gateway paused, after many runs that had not. `balance` had the same line, and so could miss
   the `transfer` just before it. Both now ask as a query without `min_seq` does, and working without a majority is a flag.
+  A search for more of the kind found two: that side also denied that a later batch existed, and an `export` that failed at once had emptied its file first.

@@ -114,7 +114,7 @@ impl Client {
         call!(self, HEDGE, get_batch, rpc::BatchRequest { number: number.0 })
     }
 
-    /// A proof of a balance against the latest state root.
+    /// A proof of a balance against a recent state root.
     pub async fn proof(&self, account: AccountId, asset: AssetId) -> Result<rpc::ProofReply, Failure> {
         call!(self, HEDGE_SLOW, get_proof, rpc::ProofRequest { account: account.0, asset: asset.0 })
     }

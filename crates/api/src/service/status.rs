@@ -71,10 +71,18 @@ impl Service {
     }
 
     pub async fn batch(&self, broker: BrokerId, request: rpc::BatchRequest) -> Result<rpc::Batch, Failure> {
-        let not_found = || Code::NotFound.because(format_args!("there is no batch {} yet", request.number));
-        let service = self.in_turn(broker, Work::Lookup).await?;
-        let header = service.header(BatchNumber(request.number)).await?.ok_or_else(not_found)?;
-        Ok(describe(&header, &self.overview().await?.settled))
+        let number = BatchNumber(request.number);
+        let rooted = self.overview().await?.rooted;
+        let header = self.in_turn(broker, Work::Lookup).await?.header(number).await?;
+        if let Some(header) = header {
+            return Ok(describe(&header, &self.overview().await?.settled));
+        }
+        // That one archive lacks it proves nothing, if that archive is behind or this side is cut off.
+        if (1..=rooted.0).contains(&number.0) {
+            return Err(Code::Unavailable.because("the archive that was asked is behind"));
+        }
+        self.executed(Seq(u64::MAX)).await?;
+        Err(Code::NotFound.because(format_args!("batch {} has no header yet", number.0)))
     }
 
     pub(super) async fn header(&self, number: BatchNumber) -> Result<Option<Header>, Failure> {

@@ -42,9 +42,9 @@ enum What {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |client, status| {
-        let mut output = Output::create(&args.out)?;
         // Not from the status, which is old on the small side of a partition.
         let mut last = Seq(client.query_at(&[], args.freshness.min_seq()).await?.seq);
+        let mut output = Output::create(&args.out)?;
         if args.what == What::Balances {
             let balances;
             (last, balances) = client.balances(last).await?;

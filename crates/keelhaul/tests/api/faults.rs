@@ -139,6 +139,7 @@ async fn on_the_small_side_of_a_partition_no_command_passes_off_an_old_state_as_
     venue.cluster.kill(NodeId { role: Role::Gateway, index: 0 }).unwrap();
 
     venue.run("balance 10 --min-seq 0 --cluster cluster.json");
+    fs::write(venue.dir.path().join("out"), "earlier").unwrap();
     let lines = ["balance 10", "export log out", "export results out", "export balances out"];
     let outputs = lines.map(|line| {
         let mut command = venue.command(&format!("{line} --patience 1 --cluster cluster.json"));
@@ -148,6 +149,12 @@ async fn on_the_small_side_of_a_partition_no_command_passes_off_an_old_state_as_
         let complaint = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && complaint.contains("unavailable"), "{output:?}");
     }
+    assert_eq!(venue.read("out"), b"earlier");
+    assert_refused(
+        stranded.call_once(Method::GET, "/v1/batches/99", String::new()).await,
+        503,
+        "unavailable",
+    );
 }
 
 #[tokio::test]
