@@ -46,3 +46,9 @@ of 80,000, while the others offered 20,000:
 
 **What is left.** The late ones under overload are those admitted before shedding starts. On the same busy machine, `heavy` offered at
 60,000 a second was confirmed at 21,500 a second, 86% of it within 200 ms, and 99% of refusals came within 10 ms.
+
+**A failover that looked like a flood.** On the reference cluster, one of three cuts of the leader at 80,000 a second ended in 3,263 refusals, all at one gateway.
+Gateways hear of a new leader one by one, and clients resend to the first what they had at the others. We take it that this gateway's queue so grew by 240 ms of its own
+work while its answers were still slow. We had no trace of that moment, but the model refuses in just that way: see `streams_that_move_in_just_after_a_failover_cause_no_refusal`.
+Now growth counts only from 200 ms after the gateway was last out of touch. We first counted from any gap in the answers. But a flood has such gaps too,
+and the longest wait under overload rose from 277 to 379 ms, and beside a flooder from 746 to 1,129.

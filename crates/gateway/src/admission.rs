@@ -21,6 +21,8 @@ const STRAIN_PERIOD: Duration = Duration::from_millis(250);
 const STRAIN_RISE: Duration = Duration::from_millis(40);
 /// Delay tells of a flood too late. Slow answers are overload at once if the queue has grown by this much work.
 const SURGE: Duration = Duration::from_millis(240);
+/// Just after a failover answers are slow anyway, and the queue grows as clients move here with what they had sent elsewhere.
+const AFTERMATH: Duration = Duration::from_millis(200);
 /// A delay far over the target for this long is overload, rising or not.
 const CHRONIC_PERIOD: Duration = Duration::from_secs(2);
 /// Shedding ends when nothing has been refused for this long.
@@ -57,8 +59,9 @@ pub(crate) struct Admission {
     /// When the present stretch of steady, slow answers began, and their delay then.
     strain: Option<(Time, Duration)>,
     chronic_since: Option<Time>,
-    /// The least that has been in flight since the last stall.
+    /// The least that has been in flight since the last stall, and its aftermath.
     in_flight_min: u64,
+    aftermath_until: Time,
     shed_until: Time,
     shed: u64,
 }
@@ -140,6 +143,13 @@ impl Admission {
         self.in_flight_bytes -= size_bytes(submission);
     }
 
+    /// Notes that the cluster is out of touch. A gateway that has only just started has lost nothing.
+    pub fn note_failover(&mut self, now: Time) {
+        if self.reached.is_some() {
+            self.aftermath_until = now + AFTERMATH;
+        }
+    }
+
     pub fn note_commit(&mut self, delay: Duration) {
         self.commit_delay =
             delay.min(self.commit_delay + self.commit_delay / 256 + Duration::from_micros(20));
@@ -152,7 +162,9 @@ impl Admission {
         self.reached = Some(seq.max(before));
         self.own.count(count, now);
         self.whole.count(seq.0.saturating_sub(before.0), now);
-        self.in_flight_min = if is_steady { self.in_flight_min.min(self.in_flight) } else { self.in_flight };
+        let is_aftermath = !is_steady || now < self.aftermath_until;
+        self.in_flight_min =
+            if is_aftermath { self.in_flight } else { self.in_flight_min.min(self.in_flight) };
         let is_strained = is_steady && delay >= self.target() * 3 / 4;
         let growth = self.in_flight - self.in_flight_min;
         let is_surging = is_strained && self.is_slow(delay) && growth > served(self.rate_generous(), SURGE);

@@ -79,6 +79,9 @@ impl<Ticket> Gateway<Ticket> {
     pub(crate) fn advance_line(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
         let is_connected = self.cluster.is_connected(now);
+        if !is_connected {
+            self.admission.note_failover(now);
+        }
         let can_only_recall = self.cluster.outage(now).is_some() && self.cluster.has_resolver(now);
         let patience = if can_only_recall { PATIENCE - LAST_RECALL } else { PATIENCE };
         match self.line.oldest_arrival().map(|arrived_at| now - arrived_at) {

@@ -120,3 +120,34 @@ fn the_largest_request_is_taken_by_the_slowest_cluster_when_it_is_idle() {
         scene.ask(0, submission(1, None, 0..8_000)).unwrap();
     }
 }
+
+/// Gateways hear of a new leader one by one, and clients resend to the first what they had at the others.
+#[test]
+fn streams_that_move_in_just_after_a_failover_cause_no_refusal() {
+    const MOVED_TICKET: u64 = 1 << 32;
+    for moved_ms in (3_200..3_260).step_by(5) {
+        let mut scene = Scene::new(1, 200_000, Settings::default());
+        let (mut ticket, mut refused) = (0, 0);
+        for now_ms in 0..4_000 {
+            match now_ms {
+                3_000 => scene.model.borrow_mut().leader = None,
+                3_200 => scene.model.borrow_mut().leader = Some((2, 1)),
+                _ => {}
+            }
+            if now_ms == moved_ms {
+                (0..120)
+                    .for_each(|request| scene.call(0, MOVED_TICKET + request, submission(0, None, 0..100)));
+            }
+            for _ in 0..4 {
+                ticket += 1;
+                scene.call(
+                    ticket as u16 % GATEWAYS,
+                    ticket,
+                    submission(ticket as u16 % BROKERS, None, 0..10),
+                );
+            }
+            refused += scene.step().into_iter().filter(|(_, reply)| reply.is_err()).count();
+        }
+        assert_eq!(refused, 0, "moved at {moved_ms} ms");
+    }
+}
