@@ -31,7 +31,7 @@ def save(axes, name):
 
 def rate_against_executors():
     counts = [1, 2, 4, 8, 16, 32, 64]
-    one_core = median(json.loads((RESULTS / "one-core.json").read_text())["executors"])
+    one_core = median(json.loads((RESULTS / "one-core.json").read_text())["heavy"]["executors"])
     rates = [[run["rate"] for run in runs(f"t3-{count}")] for count in counts]
     axes = figure("heavy: the highest rate with p99 within 200 ms", "executors", "transactions a second")
     axes.loglog(counts, [count * one_core for count in counts], "--", color="grey", label="that many times one core")
@@ -57,18 +57,18 @@ def latency_against_rate():
     save(axes, "latency-against-rate")
 
 
-def latency_through_failures(seconds=range(250, 354)):
+def latency_through_failures(seconds=range(146, 220)):
     axes = figure("close at 80,000 a second, as one node after another fails (third round)", "seconds", "wait in ms")
     series = json.loads((RESULTS / "t7.json").read_text())["series"]
     axes.plot(seconds, [series[second]["max_ms"] for second in seconds], label="longest")
     axes.plot(seconds, [series[second]["p50_ms"] for second in seconds], label="median")
     faults = json.loads((RESULTS / "t7-faults.json").read_text())
     for second in seconds:
-        label = ", ".join(f"{fault['how']} {fault['node']}" for fault in faults if fault["second"] == second)
+        label = ", ".join(f"{fault['how']} {fault['who']}" for fault in faults if fault["second"] == second)
         axes.text(second, 440, label, rotation=90, fontsize=7, ha="center", va="top")
     axes.axhline(LIMIT_MS, linestyle="--", color="grey")
     axes.set_ylim(0, 450)
-    axes.legend(loc="center left")
+    axes.legend(loc="center right")
     axes.figure.savefig(PLOTS / "latency-through-failures.png", dpi=110)
 
 

@@ -20,6 +20,17 @@ see [experiments/shards-and-reads](../experiments/shards-and-reads/README.md). T
 
 An earlier pair, when the machines were quieter, gave 270,637 for the first row and 335,437 for the second.
 
+Later all four ran side by side on 64 executors, in turn, three times, at `5f81fea`. Offered 450,000 a second of `heavy` for 4 s, they confirmed:
+
+| | |
+|---|---|
+| everyone holds everything | 260,906; 261,914; 274,655 |
+| 8 shards of 8 copies, fetched | 248,112; 252,634; 263,268 |
+| one shard each, fetched | 152,145; 164,964; 129,273 |
+| **16 shards of 4 copies, the default** | **314,494; 332,592; 333,743** |
+
+The winner and the loser are the same. The two between them changed places, so those we cannot tell apart.
+
 - **Everything on everyone** needs no reads, but all 64 apply and hash every write: a quarter of a core at 80,000 a second.
 - **One shard each** costs a message for nearly every key. One machine had vanished, too, and its shard had no other copy, so no root could be made.
 - **Enclosed** avoids the problem. The resolver has every value, fresher than any shard, and has learnt which ones each rule reads. It sends

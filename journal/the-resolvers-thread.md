@@ -69,7 +69,11 @@ Now a later write replaces an earlier one. Two runs each, alternately, on the bu
 | ns on the spare | 390, 359 | 280, 258 | 536, 516 | 395, 366 |
 | ns on an executor, of a third of the state | 698, 582 | 330, 298 | 1,339, 1,334 | 1,043, 929 |
 
-We expected a hot account now to cost less than a cold one, but the resolver is [about as busy](../docs/performance.md#since-then) with `close` as with `flat`. The price is that a failed transaction may leave a write that changes nothing.
+We expected a hot account now to cost less than a cold one, but on one machine the resolver was about as busy with `close` (64 to 78%) as with `flat` (67 to 76%). The price is that a failed transaction may leave a write that changes nothing.
+
+## On the reference cluster
+
+At 1,000,000 a second of `plain` the thread is now 39 to 72% busy, and nothing is refused. `close` reaches 950,000 to 1,300,000. [Performance](../docs/performance.md) has the runs.
 
 ## Not tried
 

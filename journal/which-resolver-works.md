@@ -78,3 +78,29 @@ A core that is merely slower than the spare's, and always there, is not noticed 
 The independent check's `limits` scenario runs interpreted rules that cost the full 10,000,000. The resolvers traded places four times in 12 s of it, with
 no fault: twice as *silent*, and twice as *short of a core*. The likely cause is that one such call outlasts the patience, and is slower than the rate that absence allows a rule.
 No result was wrong, and the patience and the rest both double, so we left it.
+
+## At a million a second
+
+On the reference cluster, from about 700,000 a second on, the resolvers trade places up to four times in a run of 5 to 15 s, with no fault. Typically the spare calls the other *silent*,
+and 0.15 to 0.5 s later is itself relieved as *stuck*. In the trials of `close` and `flat` near 800,000, p99 was about 165 ms with such a swap and 63 ms without. At 80,000 it was not seen.
+We tried two cures, each alternately with the unchanged program. Both are in [experiments/](../experiments/needless-takeovers/README.md).
+
+**BBR, which was a wrong guess.** The machines use it, and it throttles a link for 200 ms in every 10 s. That fitted so well that we wrote the fix first.
+
+| `plain` at 1,000,000 for 12 s | takeovers | p99 |
+|---|---|---|
+| BBR | 2, 0, 1 | 121, 84, 75 ms |
+| Reno | 3, 2, 1 | 96, 67, 79 ms |
+
+**Beats that wait behind blocks.** The kernel put that link's capacity at 550 to 800 Mbit/s, and the blocks need most of it. A reply of 3 MiB then holds up a beat for 40 ms or so, of the 60 allowed.
+So we let the patience grow with the transactions awaited, by 120 ms at most.
+
+| `close` for 6 s | takeovers in six runs | within 200 ms, offered 1,100,000 | offered 2,600,000 |
+|---|---|---|---|
+| fixed patience, **kept** | 12 | 949,547; 758,058; 1,100,000 | 1,338,870; 1,415,828; 896,635 |
+| growing | 1 | 1,008,583; 991,482; 1,085,335 | 1,057,664; 1,090,809; 1,000,590 |
+
+The takeovers all but ended, which bears out the cause. The rate became steadier, but no higher on average. In five of its six runs the duty stayed with the slower of the two machines, which may hide a gain.
+And a real failure at such a rate would be noticed up to 120 ms later. With no gain to show, we kept the quicker failover.
+
+What should help both ways is a connection of their own for the beats, and a spare that takes over because its core is faster. Neither is built.

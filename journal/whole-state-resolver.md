@@ -45,8 +45,8 @@ Durability moved to a role of its own, the archive, so that the resolver's threa
 
 ## What it costs
 
-- One thread sees every transaction. It is the ceiling: on the reference cluster, about 1,000,000 a second of `plain` and 600,000 to 800,000 of `close`,
-  before [room was made on it](the-resolvers-thread.md).
+- One thread sees every transaction. It is the ceiling: on the reference cluster, 950,000 to 1,300,000 a second of `close`.
+  It was 600,000 to 800,000 before [room was made on it](the-resolvers-thread.md).
 - One machine must hold the state. At 64 bytes an account that is some 500,000,000 accounts in 32 GiB, on paper.
 - `executions_per_tx` counts re-runs, hedges and repairs. It does not count the resolver's pass over the cheap part of a speculated
   transaction, which is our validation, just as Block-STM does not count its own.
