@@ -79,7 +79,7 @@ fn shows_a_live_venue(browser: &mut Browser) {
 fn finds_a_transaction_its_batch_and_its_account(browser: &mut Browser, seq: u64) {
     browser.enter("#query", &seq.to_string());
     browser.see_text("#found .transaction", "ok, for 500");
-    browser.see_text("#found .batch", "there is no batch");
+    browser.see_text("#found .batch", &format!("batch {seq} has no header yet"));
     browser.see_text("#found .transaction .reached:last-child", "final");
     browser.enter("#query", &format!("tx {seq}"));
     browser.see_text("#found .transaction:only-child", "ok, for 500");
