@@ -81,8 +81,8 @@ No result was wrong, and the patience and the rest both double, so we left it.
 
 ## At a million a second
 
-On the reference cluster, from about 700,000 a second on, the resolvers trade places up to four times in a run of 5 to 15 s, with no fault. Typically the spare calls the other *silent*,
-and 0.15 to 0.5 s later is itself relieved as *stuck*. In the trials of `close` and `flat` near 800,000, p99 was about 165 ms with such a swap and 63 ms without. At 80,000 it was not seen.
+On the reference cluster, from about 700,000 a second on, the resolvers trade places in most runs of 4 to 15 s, up to five times, with no fault. It also happened in a few trials of `heavy` that saturated their executors. Typically the spare calls the other *silent*,
+and 0.15 to 0.5 s later is itself relieved as *stuck*. In the trials of `close` and `flat` from 700,000 to 880,000, p99 was 145 to 330 ms with such a swap, or some were refused, and 62 to 87 ms without. On `close` at 80,000 it was not seen.
 We tried two cures, each alternately with the unchanged program. Both are in [experiments/](../experiments/needless-takeovers/README.md).
 
 **BBR, which was a wrong guess.** The machines use it, and it throttles a link for 200 ms in every 10 s. That fitted so well that we wrote the fix first.
@@ -100,7 +100,7 @@ So we let the patience grow with the transactions awaited, by 120 ms at most.
 | fixed patience, **kept** | 12 | 949,547; 758,058; 1,100,000 | 1,338,870; 1,415,828; 896,635 |
 | growing | 1 | 1,008,583; 991,482; 1,085,335 | 1,057,664; 1,090,809; 1,000,590 |
 
-The takeovers all but ended, which bears out the cause. The rate became steadier, but no higher on average. In five of its six runs the duty stayed with the slower of the two machines, which may hide a gain.
-And a real failure at such a rate would be noticed up to 120 ms later. With no gain to show, we kept the quicker failover.
+The takeovers all but ended, which bears out the cause. The rate became steadier: on average 10% higher at 1,100,000, and 14% lower under overload. In five of its six runs the duty stayed with the slower of the two machines, which may hide a gain.
+And a real failure at such a rate would be noticed up to 120 ms later. With no clear gain, we kept the quicker failover.
 
 What should help both ways is a connection of their own for the beats, and a spare that takes over because its core is faster. Neither is built.
