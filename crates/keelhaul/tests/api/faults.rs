@@ -36,13 +36,18 @@ impl Venue {
         fs::read(self.dir.path().join(name)).unwrap_or_default()
     }
 
+    /// Cuts some nodes off from all the others, both ways.
+    fn cut_off(&mut self, is_inside: impl Fn(NodeId) -> bool) {
+        let nodes = self.cluster.nodes();
+        let links = nodes.iter().flat_map(|&from| nodes.iter().map(move |&to| Cut { from, to }));
+        let cuts = links.filter(|link| is_inside(link.from) != is_inside(link.to)).collect();
+        self.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap();
+    }
+
     fn strike(&mut self, kind: Blow, gateway: NodeId) {
-        let both_ways = |node| [Cut { from: gateway, to: node }, Cut { from: node, to: gateway }];
-        let cuts =
-            self.cluster.nodes().into_iter().filter(|&node| node != gateway).flat_map(both_ways).collect();
         match kind {
             Blow::Pause => self.cluster.pause(gateway).unwrap(),
-            Blow::Cut => self.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap(),
+            Blow::Cut => self.cut_off(|node| node == gateway),
             Blow::Kill => self.cluster.kill(gateway).unwrap(),
         }
     }
@@ -124,15 +129,8 @@ async fn on_the_small_side_of_a_partition_no_command_passes_off_an_old_state_as_
     let mut venue = Venue::funded().await;
     let stranded = venue.broker(1, 1);
     let query = json!({"accounts": [10], "min_seq": "4"}).to_string();
-    let (small, large): (Vec<_>, Vec<_>) =
-        venue.cluster.nodes().into_iter().partition(|node| node.index == 1);
     until(async || stranded.call_once(Method::POST, "/v1/query", query.clone()).await.ok()).await;
-    let both_ways = |(&from, &to)| [Cut { from, to }, Cut { from: to, to: from }];
-    let pairs = small.iter().flat_map(|near| large.iter().map(move |far| (near, far)));
-    venue
-        .cluster
-        .set_faults(Faults { cuts: pairs.flat_map(both_ways).collect(), ..Faults::default() })
-        .unwrap();
+    venue.cut_off(|node| node.index == 1);
     let latest = json!({"accounts": [10]}).to_string();
     until(async || stranded.call_once(Method::POST, "/v1/query", latest.clone()).await.err()).await;
     venue.broker(1, 0).submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap();
