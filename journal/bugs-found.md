@@ -20,7 +20,7 @@ None of these lost or changed an entry.
 - **Faults that hit nothing.** Once the log's files were grown with up to 256 KiB of zeros, every test still passed, and several no
   longer tested much. Chaos tore at most 4 KiB off the end of a file, the simulation drew its flipped bits from the whole length, and
   `damage_in_the_last_file_of_every_replica_at_once_loses_nothing` waited for a length that the zeros gave it at once. Found by
-  reading. They now aim at what lies before the zeros, and `crates/consensus/src/log/tests.rs` tears writes inside them.
+  reading. They now aim at what lies before the zeros, and `crates/platform/replicated-log/src/log/tests.rs` tears writes inside them.
 
 ## In the gateway
 
@@ -76,7 +76,7 @@ The fault tests found nothing here. A run at real timing did:
   and went to its back whenever they asked again. Four minutes later there had been no new root, the resolver had not
   started, and nothing was pruned. No answer was wrong. Brokers now have a line of their own, where repeated and stale
   lookups are dropped unworked. Freezing both resolvers twice for 5.5 s at 40,000 a second stopped roots for over 12 s
-  afterwards; now they go on. The tests are in `crates/archive/src/serve/lines.rs`.
+  afterwards; now they go on. The tests are in `crates/roles/archive/src/serve/lines.rs`.
 - **Recalls that took quadratic time.** One chaos run took 18 s to heal at only 2,000 a second. Looking for the cause, we
   found that after an outage one entry of the log holds thousands of requests, and was read and decoded again for each that
   was resent. An archive now keeps those entries while brokers are in line. With both gateways killed after a 4 s freeze, an
@@ -103,7 +103,7 @@ Neither gave a wrong answer. [Simulating the cluster](simulating-the-cluster.md)
 
 ## In the resolvers' duty
 
-None gave a wrong answer. The tests are in `crates/execution/src/resolver/duty/mod.rs` and `crates/execution/tests/engine/duty.rs`.
+None gave a wrong answer. The tests are in `crates/roles/execution/src/resolver/duty/mod.rs` and `crates/roles/execution/tests/engine/duty.rs`.
 
 - **Giving way to a laggard.** Both resolvers were killed for 12 s, at 40,000 a second. One was back and serving when the other
   finished loading, took its own pause for the first one's silence, and went on duty 300,000 transactions behind. The first gave

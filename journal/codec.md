@@ -63,5 +63,5 @@ over all 32 bits reach the caps soon, and compress badly. A rule's module is not
 the decoder allocate much. We wrote the arithmetic coder ourselves, in about 120 lines, because one trait for both
 directions lets each model be written once.
 
-`fuzz/fuzz_targets/codec.rs` feeds the decoder garbage, and round-trips whatever comes out. 63,621 inputs of up to 1,024 bytes, in
+`tests/fuzz/fuzz_targets/codec.rs` feeds the decoder garbage, and round-trips whatever comes out. 63,621 inputs of up to 1,024 bytes, in
 151 s with overflow checks on, found nothing.

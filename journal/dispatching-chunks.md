@@ -7,7 +7,7 @@ executors may be slow, paused or gone. Yet nobody should wait over 200 ms, also 
 sent twice, or given up, without asking anybody, and no executor has to be declared dead first. A wrong decision only wastes work.
 
 We built one design, and changed it where runs showed a fault. No other scheduler was built or measured against it.
-The code is in [dispatch/](../crates/execution/src/resolver/dispatch/mod.rs).
+The code is in [dispatch/](../crates/roles/execution/src/resolver/dispatch/mod.rs).
 
 ## The choice
 

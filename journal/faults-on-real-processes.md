@@ -27,7 +27,7 @@ that work takes. [`keelhaul chaos`](../docs/chaos.md) has to cover those, for an
 - **Seeds.** 75 runs of 45 or 60 s kept every promise, through 1,927 faults and 20,700,000 transactions. They had three or five
   sequencers, 2,000 or 20,000 transactions a second, TLS or none, and slots of 90 to 300 ms. The code changed a little between
   them. Nine had first failed through mistakes in `chaos` itself, and were run again once those were mended.
-- **That it can fail.** Three of `tools/planted-bugs` were tried. `serve-a-stale-read` broke promise 4. `skip-a-validation` broke
+- **That it can fail.** Three of `tests/planted-bugs` were tried. `serve-a-stale-read` broke promise 4. `skip-a-validation` broke
   promise 2, with `--conflicts --set resolver.speculation_cost_min=0`. With `vote-with-an-empty-disk` and `--faults bare-majority`,
   a sequencer stopped on a broken invariant, which fails the run.
 - **The wall clock.** No role reads it; only log lines and TLS do. A run of `chaos --tls --seconds 30` under libfaketime,

@@ -5,11 +5,11 @@ Both must give the same answers, and count against the same limits: a broker tha
 
 **The choice.** A gateway has one listener, and one router behind it.
 
-- The [listener](../crates/node/src/process/http.rs) speaks HTTP/1.1 and HTTP/2, with or without TLS. gRPC is HTTP/2 with paths of its
-  own, so tonic's service is [one more route](../crates/api/src/grpc.rs) among axum's, and tonic's own server is not used.
-- Calls of both kinds pass one [door](../crates/api/src/door.rs), which checks the key, counts the call against its broker, and ends it within 5 s.
-- The two transports only translate. What a call does is written once, in the [service](../crates/api/src/service/mod.rs).
-- The messages are [described once](../crates/rpc/src/lib.rs), in protobuf. The JSON and the OpenAPI document are derived from that.
+- The [listener](../crates/server/node/src/process/http.rs) speaks HTTP/1.1 and HTTP/2, with or without TLS. gRPC is HTTP/2 with paths of its
+  own, so tonic's service is [one more route](../crates/server/api-server/src/grpc.rs) among axum's, and tonic's own server is not used.
+- Calls of both kinds pass one [door](../crates/server/api-server/src/door.rs), which checks the key, counts the call against its broker, and ends it within 5 s.
+- The two transports only translate. What a call does is written once, in the [service](../crates/server/api-server/src/service/mod.rs).
+- The messages are [described once](../crates/sdk/api-types/src/lib.rs), in protobuf. The JSON and the OpenAPI document are derived from that.
 
 So a gateway has one URL in `cluster.json`, one port to open, and one bound on connections.
 
@@ -22,6 +22,6 @@ It was built so from the start. We did not build a second port or a translating 
 - **The door has to tell the two apart,** by the path, since a refusal is a JSON body for one and a trailer for the other. It must also know
   which calls write, as those end in `outcome_unknown` when time runs out.
 - **JSON needs exceptions** to what protobuf would give. Sequence numbers and amounts are strings, and packed transactions are left out.
-  [build.rs](../crates/rpc/build.rs) lists them.
+  [build.rs](../crates/sdk/api-types/build.rs) lists them.
 
-`typed_grpc_means_the_same_as_json`, in `crates/keelhaul/tests/api/contract.rs`, holds the two against each other on a running cluster.
+`typed_grpc_means_the_same_as_json`, in `crates/cli/tests/api/contract.rs`, holds the two against each other on a running cluster.

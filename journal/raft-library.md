@@ -33,7 +33,7 @@ its followers begin their own 100 ms. So it tells them that it resigns. It also 
 fsyncs each took over 10 ms, and four times as long as any of a majority's last five.
 
 The longest gap between commits, in **simulated** time: 2 ms round trip, fsync free unless stated, 40 runs
-each on three and five replicas. `cargo test -p keelhaul-consensus --test log failover -- --nocapture`
+each on three and five replicas. `cargo test -p keelhaul-replicated-log --test log failover -- --nocapture`
 
 | the leader | median | worst |
 |---|---|---|
@@ -47,7 +47,7 @@ each on three and five replicas. `cargo test -p keelhaul-consensus --test log fa
 
 Five replicas on threads, sharing one disk, with no network. Halfway, one is wiped and copies the whole log.
 These are single runs on a **busy shared machine** of 32 cores, whose load matters more than any change below.
-`cargo run -p keelhaul-consensus --example commit_latency FOLDER RATE BYTES SECONDS`
+`cargo run -p keelhaul-replicated-log --example commit_latency FOLDER RATE BYTES SECONDS`
 
 | entries | batch gap | load average | leader's fsyncs a second | p50 | p99 | max |
 |---|---|---|---|---|---|---|

@@ -16,7 +16,7 @@ machine before its replacement starts. Nothing is assumed of clocks or delays.
 
 A recovering replica joins when its own log, synced, reaches a target given by either proof below, and it has
 no damaged entry that is not known to be committed. It takes the highest term that it heard, and counts as
-having voted in it. The code is `crates/consensus/src/recovery.rs`.
+having voted in it. The code is `crates/platform/replicated-log/src/recovery.rs`.
 
 **A marker.** On hearing of a new life, the leader appends an empty entry, and names it as the target once it
 is committed. So a majority M, without us, accepted an entry that was made after our crash.
@@ -69,7 +69,7 @@ and cannot know what is missing.
 
 ## That the tests can fail
 
-Each change was made alone, followed by `cargo test -p keelhaul-consensus --tests --no-fail-fast`, leaving out the
+Each change was made alone, followed by `cargo test -p keelhaul-replicated-log --tests --no-fail-fast`, leaving out the
 failover tests and the two pinned storms. A storm is 40 random faults; the suite runs 300. Unchanged, 20,000
 pass (`SEEDS=0..20000`).
 

@@ -24,7 +24,7 @@ best of 40 short rounds; compile times are single runs, and varied twofold.
 
 The interpreted column includes parsing the module, which a runner does only once.
 
-**The choice.** The module is rewritten to count for itself (`crates/rules/src/meter.rs`). Each straight stretch pays on entry,
+**The choice.** The module is rewritten to count for itself (`crates/core/rules/src/meter.rs`). Each straight stretch pays on entry,
 from a counter in a local, which is tested only at loops, calls and bulk instructions. One instance is reused, and only what the
 module's instructions could change is put back.
 
@@ -84,7 +84,7 @@ Its other limits start at 100,000 entries or bytes, or at 50,000 locals, or conc
 
 We thought of rewriting wide functions to pass their last values through globals. But that needs the types of the operands, so the
 module would have to be validated first. A patched copy of the library would have to be kept up for ever. Neither was built.
-The library checks code against a trait, so `crates/rules/src/signatures.rs` gives it the real types there, and blank ones elsewhere.
+The library checks code against a trait, so `crates/core/rules/src/signatures.rs` gives it the real types there, and blank ones elsewhere.
 Wasmtime still refuses a wide type, and such a rule stays with the interpreter, as any does that cannot be compiled.
 
 Lifting the limit would have let three bytes of unreachable code check 30,000 values. So only a type's last 1,025 are kept,
@@ -93,7 +93,7 @@ which changes no verdict.
 Reading Wasmtime turned up one more: when the system refuses memory, `memory.grow` gives -1, and one machine's verdict would differ
 from the others'. Now any refusal hands the call to the interpreter. The tests reach that path by passing the maximum, not by running short.
 
-`crates/rules/tests/rules/extremes.rs` tests each of these, and fills modules with each kind of entry, nesting and branch, from 16
+`crates/core/rules/tests/rules/extremes.rs` tests each of these, and fills modules with each kind of entry, nesting and branch, from 16
 until they pass 64 KiB. That found no further departure. It is also our only guard against a panic in the compiler, which would
 end a release build's process.
 

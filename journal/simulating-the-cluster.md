@@ -60,12 +60,12 @@ The next 10,000 (`--from 10000`) passed too, at commit 25b3a20.
 
 "At least", because a node's counters die with it, and only the highest of each seed is counted.
 
-All nine planted bugs are caught within the first 19 seeds (`SEEDS=200 tools/planted-bugs/run`).
+All nine planted bugs are caught within the first 19 seeds (`SEEDS=200 tests/planted-bugs/run`).
 
 ## Did late jobs weaken it?
 
 After the archive's workers were made to do some jobs late, two planted bugs were caught by 7 and 10 seeds of 200, where they had been by 15 and 16.
-That was chance. These are the seeds of 2,000 that catch each (`SEEDS=2000 tools/planted-bugs/run answer-before-fsync refuse-what-was-sent`):
+That was chance. These are the seeds of 2,000 that catch each (`SEEDS=2000 tests/planted-bugs/run answer-before-fsync refuse-what-was-sent`):
 
 | | `answer-before-fsync` | `refuse-what-was-sent` |
 |---|---|---|

@@ -47,4 +47,4 @@ The cost is not level over a long run, as the second row shows: accounts gain as
 ## How we know that the page is right
 
 `tools/state_root.py` computes the root from scratch and shares no code with the crate. It agreed with `keelhaul replay` on genesis, on the four vectors, and on 40 generated files of 6,000 transactions each.
-The results and balances of those files, and of `vectors/extremes`, came from a throwaway Python model of the contract with unbounded integers and no rules, and `replay` matched them too.
+The results and balances of those files, and of `tests/vectors/extremes`, came from a throwaway Python model of the contract with unbounded integers and no rules, and `replay` matched them too.

@@ -4,7 +4,7 @@
 transactions their sequence numbers, and say where a batch ends. Those answers may never change, whichever leader, resolver or gateway fails.
 
 **The choice.** Nobody decides. The sequencers append every bundle that is proposed, repeat or not. What an entry *means* is computed
-afterwards by the [registry](../crates/registry/src/lib.rs), from the entries before it and from nothing else: `Registry::admit` takes the
+afterwards by the [registry](../crates/core/sequencing/src/lib.rs), from the entries before it and from nothing else: `Registry::admit` takes the
 next entry, and returns what it amounts to. Every resolver and archive runs that same fold, and gets the same answers without talking.
 
 It was built so from the start. We did not try having the leader number transactions, and have no comparison to give.
@@ -31,9 +31,9 @@ It was built so from the start. We did not try having the leader number transact
 - Repeats take room in the log, and every resolver and archive does the fold again.
 - It cannot ask a clock what to forget. A stream is remembered for ever, so a broker may have only 65,536. Channels come and go with
   gateways, so only the 1,024 most lately used are kept. A forgotten one must not pass for new, or its first bundle would count twice.
-  So a channel bears the place in the log at which it was opened, and [one that is too old is refused](../crates/registry/src/channels.rs).
+  So a channel bears the place in the log at which it was opened, and [one that is too old is refused](../crates/core/sequencing/src/channels.rs).
 - It knows that a request is a repeat, but not what its results were. The gateway asks an archive for those.
 - [Archives must hold the same bytes](archive-files.md), the registry's too. Streams were in a sorted map, and are now in a hash map,
   which is sorted when it is written out.
 
-`tools/planted-bugs/count-a-resend-twice.patch` breaks the check on channels, to show that the simulation notices.
+`tests/planted-bugs/count-a-resend-twice.patch` breaks the check on channels, to show that the simulation notices.

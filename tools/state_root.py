@@ -5,7 +5,7 @@
 """Recomputes a state root from docs/state-root.md, sharing no code with Keelhaul.
 
     pip install blake3
-    tools/state_root.py vectors/basic      # reads basic.jsonl, basic.results and basic.balances
+    tools/state_root.py tests/vectors/basic      # reads basic.jsonl, basic.results and basic.balances
 
 It executes nothing: the results say which transactions took effect, and the balances are given.
 """

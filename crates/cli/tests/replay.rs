@@ -1,0 +1,33 @@
+//! `keelhaul replay`, as a user runs it.
+
+use std::{
+    fs::read_to_string,
+    path::Path,
+    process::{Command, Output},
+};
+
+const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors");
+
+fn replay(vector: &str, into: &Path) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+    command.current_dir(into).arg("replay").arg(format!("{VECTORS}/{vector}.jsonl"));
+    command.args(["--results", "results", "--balances", "balances"]).output().unwrap()
+}
+
+#[test]
+fn it_writes_results_and_balances_and_prints_the_root() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = String::from_utf8(replay("basic", directory.path()).stdout).unwrap();
+    assert_eq!(root, "44756590c3e3c5ae230024594df38af16ebcd46cf8fb82acc119617c3f293919\n");
+    for kind in ["results", "balances"] {
+        let expected = read_to_string(format!("{VECTORS}/basic.{kind}")).unwrap();
+        assert_eq!(read_to_string(directory.path().join(kind)).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_malformed_line_is_a_failure_that_names_the_line() {
+    let output = replay("malformed", tempfile::tempdir().unwrap().path());
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8(output.stderr).unwrap().contains("malformed.jsonl: line 1: "));
+}

@@ -1,0 +1,44 @@
+//! The files in tests/vectors, reproduced byte for byte, and the roots that docs/state-root.md lists for them.
+
+use keelhaul_clearing::{Seq, Transaction, files};
+use keelhaul_state::{Hash, Serial, genesis_root};
+
+fn read(path: &str) -> String {
+    std::fs::read_to_string(format!("{}/../../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+}
+
+fn assert_documented(state: &str, root: Hash) {
+    let row = format!("| {state} | `{}` |", hex::encode(root));
+    assert!(read("docs/state-root.md").contains(&row), "the table lacks {row}");
+}
+
+#[test]
+fn every_vector_gives_its_results_its_balances_and_its_root() {
+    for name in ["basic", "limits", "stress-charge", "extremes"] {
+        let [transactions, results, balances] = ["jsonl", "results", "balances"]
+            .map(|extension| read(&format!("tests/vectors/{name}.{extension}")));
+        let transactions: Vec<Transaction> =
+            files::read_transactions(transactions.as_bytes()).map(Result::unwrap).collect();
+        let mut serial = Serial::new();
+
+        let outcomes: Vec<_> = (1..).map(Seq).zip(serial.execute_all(&transactions)).collect();
+        let mut written = Vec::new();
+        outcomes.iter().for_each(|&(seq, outcome)| files::write_result(&mut written, seq, outcome).unwrap());
+        assert_eq!(String::from_utf8(written).unwrap(), results, "{name}");
+        assert!(files::read_results(results.as_bytes()).map(Result::unwrap).eq(outcomes));
+
+        let mut written = Vec::new();
+        for (account, asset, amount) in serial.state().balances() {
+            files::write_balance(&mut written, account, asset, amount).unwrap();
+        }
+        assert_eq!(String::from_utf8(written).unwrap(), balances, "{name}");
+        assert!(files::read_balances(balances.as_bytes()).map(Result::unwrap).eq(serial.state().balances()));
+
+        assert_documented(&format!("after `tests/vectors/{name}.jsonl`"), serial.root());
+    }
+}
+
+#[test]
+fn genesis_has_its_documented_root() {
+    assert_documented("genesis", genesis_root());
+}

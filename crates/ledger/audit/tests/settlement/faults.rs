@@ -1,0 +1,202 @@
+//! Whatever befalls the posters, the final chain is the venue's history: no gap, duplicate or fork.
+
+use std::{cell::Cell, iter::repeat, rc::Rc, time::Duration};
+
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, RuleId, Transaction};
+use keelhaul_protocol::{
+    Message, Role,
+    archive::{ArchiveMessage, Looked, Lookup},
+    ledger::{LedgerMessage, Reply, Request, Rewrite},
+};
+use keelhaul_rules::Module;
+use keelhaul_sim_world::{Fate, Weather};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    assert_settles,
+    stage::{History, SLOT, Stage, StandIn, node},
+    traffic,
+};
+
+/// Transactions that no codec can bring under 20 bytes, so that few of them make a backlog.
+fn bulky_traffic(count: usize) -> Vec<Transaction> {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let transfer = |_| {
+        let (from, asset) = (rng.random(), AssetId(rng.random()));
+        let (to, amount) = (AccountId(from ^ rng.random_range(1..=u32::MAX)), rng.random_range(1..1 << 63));
+        let movement = Movement::Transfer { from: AccountId(from), to, asset, amount: Amount(amount) };
+        Transaction { by: BrokerId(rng.random()), operation: Operation::Move(movement) }
+    };
+    (0..count).map(transfer).collect()
+}
+
+/// Whether a message moves posting on, as polls that find nothing do not.
+fn is_step(message: &Message) -> bool {
+    match message {
+        Message::Ledger(LedgerMessage::Ask { request, .. }) => *request != Request::Head,
+        Message::Ledger(LedgerMessage::Answer { answer, .. }) => answer.reply != Reply::Head,
+        Message::Archive(ArchiveMessage::Lookup { lookup, .. }) => matches!(lookup, Lookup::History { .. }),
+        Message::Archive(ArchiveMessage::Looked { looked, .. }) => {
+            !matches!(looked, Looked::Headers(headers) if headers.is_empty())
+        }
+        _ => false,
+    }
+}
+
+/// Kills a lone poster just after each message of one whole slot, which it begins by recovering.
+fn kill_at_every_step(rewrite: Option<Rewrite>) {
+    let history = Rc::new(History::new(traffic(1, 1500), repeat(50)));
+    for fatal_step in 1.. {
+        let mut stage = Stage::new(fatal_step, history.clone());
+        stage.start_poster(0);
+        stage.run_for(SLOT * 4);
+        let steps = Rc::new(Cell::new(0));
+        let counted = steps.clone();
+        stage.world.set_filter(move |from, _, message| {
+            if counted.get() >= fatal_step && from.role == Role::Poster {
+                return Fate::Drop;
+            }
+            counted.set(counted.get() + u64::from(is_step(message)));
+            Fate::Pass
+        });
+        stage.start_poster(0);
+        if !stage.run_until(SLOT, |_| steps.get() >= fatal_step) {
+            return assert!(fatal_step > 20, "a slot has only {fatal_step} steps");
+        }
+        stage.world.set_filter(|_, _, _| Fate::Pass);
+        stage.start_poster(0);
+        if let Some(rewrite) = rewrite {
+            assert_eq!(stage.chain().rewrite(rewrite), Ok(rewrite.depth));
+        }
+        assert_settles(&mut stage, &format!("killed at step {fatal_step}"));
+    }
+}
+
+#[test]
+fn a_poster_is_killed_at_every_step() {
+    kill_at_every_step(None);
+}
+
+#[test]
+fn a_poster_is_killed_at_every_step_and_one_entry_is_dropped() {
+    kill_at_every_step(Some(Rewrite { depth: 1, replace: false }));
+}
+
+#[test]
+fn a_poster_is_killed_at_every_step_and_two_entries_are_dropped() {
+    kill_at_every_step(Some(Rewrite { depth: 2, replace: false }));
+}
+
+#[test]
+fn a_poster_is_killed_at_every_step_and_one_entry_is_replaced() {
+    kill_at_every_step(Some(Rewrite { depth: 1, replace: true }));
+}
+
+#[test]
+fn a_poster_is_killed_at_every_step_and_two_entries_are_replaced() {
+    kill_at_every_step(Some(Rewrite { depth: 2, replace: true }));
+}
+
+fn strike(stage: &mut Stage) {
+    let rng = stage.world.rng();
+    let (kind, index, replace) = (rng.random_range(0..8), rng.random_range(0..2), rng.random());
+    let poster = node(Role::Poster, index);
+    match kind {
+        0 => stage.world.kill(poster),
+        1 | 2 => stage.start_poster(index),
+        3 => stage.world.set_paused(poster, replace),
+        4 => drop(stage.chain().rewrite(Rewrite { depth: 1 + index as u8, replace })),
+        // Appends land, and their replies are lost.
+        5 => stage.topology.of(Role::Ledger).for_each(|ledger| stage.world.cut(ledger, poster)),
+        6 => stage.world.cut(poster, node(Role::Archive, index)),
+        _ => stage.world.heal(),
+    }
+}
+
+fn size_from_environment(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |size| size.parse().unwrap())
+}
+
+/// A seed takes seconds, nearly all in the codec, so the full size is kept for a soak:
+///
+///     SETTLEMENT_SEEDS=8 SETTLEMENT_TRANSACTIONS=80000 cargo test -p keelhaul-audit two_posters
+#[test]
+fn two_posters_share_a_backlog_through_crashes_pauses_outages_and_rewrites() {
+    let sizes = [1, 14_000, 7, 1024, 2048].into_iter().chain(repeat(500));
+    let transactions = bulky_traffic(size_from_environment("SETTLEMENT_TRANSACTIONS", 36_000) as usize);
+    let history = Rc::new(History::new(transactions, sizes));
+    for seed in 0..size_from_environment("SETTLEMENT_SEEDS", 2) {
+        let mut stage = Stage::new(seed, history.clone());
+        stage.segment_bytes = Some(200_000);
+        stage.world.set_weather(Weather::ROUGH);
+        (0..2).for_each(|index| stage.start_poster(index));
+        for _ in 0..30 {
+            let gap = SLOT.mul_f64(stage.world.rng().random());
+            stage.run_for(gap);
+            strike(&mut stage);
+        }
+        stage.world.heal();
+        stage.world.set_paused(node(Role::Poster, 0), false);
+        stage.start_poster(1);
+        assert_settles(&mut stage, &format!("seed {seed}"));
+        assert!(stage.shared.borrow().settled.released.0 > 0, "segments ended and history was pruned");
+    }
+}
+
+#[test]
+fn under_backlog_every_slot_is_full_and_headers_still_go_first() {
+    let history = Rc::new(History::new(bulky_traffic(150_000), repeat(5000)));
+    let mut stage = Stage::new(1, history);
+    stage.world.set_weather(Weather::ROUGH);
+    stage.world.kill(node(Role::Ledger, 0));
+    stage.world.kill(node(Role::Archive, 1));
+    (0..2).for_each(|index| stage.start_poster(index));
+    stage.run_for(SLOT * 3);
+    let drain_rate = stage.shared.borrow().settled.drain_rate;
+    stage.world.kill(node(Role::Poster, 0));
+    assert_settles(&mut stage, "backlog");
+
+    let usage = stage.usage();
+    assert!(usage.entries >= 12 && usage.slots_used >= 0.95 && usage.fullness_min >= 0.99, "{usage:?}");
+    assert!(usage.anchoring_max <= Duration::from_secs(30), "{usage:?}");
+    let true_rate = stage.history.transactions.len() as u64 / (SLOT.as_secs() * usage.entries as u64);
+    assert!(drain_rate.abs_diff(true_rate) < true_rate / 2, "{drain_rate} was foretold, {true_rate} seen");
+}
+
+#[test]
+fn transactions_that_an_archive_has_damaged_never_reach_the_ledger() {
+    let history = History::new(traffic(2, 6000), repeat(3000));
+    let mut damaged = history.clone();
+    damaged.transactions[5] = bulky_traffic(1).remove(0);
+    let mut stage = Stage::new(1, Rc::new(history));
+    let mut archives: Vec<_> = stage.topology.of(Role::Archive).collect();
+    let sound = archives.pop().unwrap();
+    stage.world.set_paused(sound, true);
+    for id in archives {
+        stage.world.start(id, StandIn { shared: stage.shared.clone(), history: Rc::new(damaged.clone()) });
+    }
+    stage.start_poster(0);
+    stage.run_for(SLOT);
+    assert!(stage.world.report(node(Role::Poster, 0)).unwrap().metric("body_mismatches_total") > 0);
+    stage.world.set_paused(sound, false);
+    assert_settles(&mut stage, "two archives of three are damaged");
+}
+
+#[test]
+fn a_batch_of_huge_modules_is_posted_without_being_held_whole() {
+    let check = format!("(func (export \"check\") (param {}) (result i64) i64.const 0)", "i64 ".repeat(7));
+    let wasm =
+        wat::parse_str(format!("(module (memory 1) (data \"{}\") {check})", "x".repeat(64_000))).unwrap();
+    let module = Box::new(Module(wasm.into()));
+    let install = |rule| Operation::InstallRule { rule: RuleId(rule), module: module.clone() };
+    let installs = (1..=640).map(|rule| Transaction { by: BrokerId::VENUE, operation: install(rule) });
+    let mut stage = Stage::new(1, Rc::new(History::new(installs.collect(), [640])));
+    stage.start_poster(0);
+    stage.run_for(SLOT * 5);
+    stage.start_poster(0);
+    stage.run_for(SLOT);
+    let held = stage.world.report(node(Role::Poster, 0)).unwrap().metric("stream_window_bytes");
+    assert!(held < 34_000_000, "{held} bytes of a batch of 41,000,000 are held");
+    assert_settles(&mut stage, "huge modules");
+}

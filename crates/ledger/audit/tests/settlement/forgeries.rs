@@ -1,0 +1,272 @@
+//! A dishonest venue is caught, the first wrong batch is named, and a challenge of it is upheld.
+
+use std::{cell::RefCell, iter::repeat, rc::Rc};
+
+use bytes::Bytes;
+use keelhaul_audit::{Error, Fault, Flaw, Referee, Source};
+use keelhaul_base_ledger::Chain;
+use keelhaul_clearing::{AssetId, Operation, Packed, Price, Seq, Transaction};
+use keelhaul_protocol::{
+    Message, Role,
+    ledger::{Append, Author, Height},
+    log::{Command, LogMessage},
+    resolve::{Progress, ResolveMessage},
+    settle::{BatchNumber, Header},
+};
+use keelhaul_settlement::{Entry, Mark, Notice, Segment, Stream, Verdict, compose};
+use keelhaul_sim_world::{Fate, Weather};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    assert_settles, audit,
+    stage::{History, SLOT, Stage, node},
+    traffic,
+};
+
+const BATCH: usize = 200;
+
+fn honest() -> History {
+    History::new(traffic(3, 4 * BATCH), repeat(BATCH))
+}
+
+/// One entry for each batch, whose body is the given transactions whatever its header says.
+fn entries(headers: &[Header], bodies: &[&[Transaction]]) -> Vec<Entry> {
+    let (mut stream, mut mark, mut fed) = (Stream::new(Segment::default()), Mark::default(), 0);
+    let mut entries = Vec::new();
+    for (header, body) in headers.iter().zip(bodies) {
+        fed += body.len() as u64;
+        let transactions_hash = blake3::hash(body.iter().collect::<Packed<Transaction>>().bytes()).into();
+        let truthful = Header { last: Seq(fed), transactions_hash, ..*header };
+        body.iter().for_each(|transaction| _ = stream.push(&truthful, transaction.clone()).unwrap());
+        // A forger links each header to the last, however that was altered.
+        let entry = compose(&mark, &[Header { parent: mark.header_hash, ..*header }], &stream).unwrap();
+        mark = entry.mark;
+        entries.push(entry);
+    }
+    entries
+}
+
+fn entries_of(history: &History) -> Vec<Entry> {
+    entries(&history.headers, &history.transactions.chunks(BATCH).collect::<Vec<_>>())
+}
+
+fn chain_of(payloads: impl IntoIterator<Item = Bytes>) -> Chain {
+    let mut chain = Chain::default();
+    for payload in payloads {
+        let tip = chain.head().tip();
+        chain.append(Append { height: tip.height.next(), parent: tip.hash, payload }).unwrap();
+        chain.tick();
+    }
+    (0..4).for_each(|_| chain.tick());
+    chain
+}
+
+fn with_third_header(forge: impl FnOnce(&mut Header)) -> Vec<Entry> {
+    let mut history = honest();
+    forge(&mut history.headers[2]);
+    entries_of(&history)
+}
+
+fn with_third_body(forge: impl FnOnce(&mut Vec<Transaction>)) -> Vec<Entry> {
+    let history = honest();
+    let mut bodies: Vec<_> = history.transactions.chunks(BATCH).collect();
+    let mut third = bodies[2].to_vec();
+    forge(&mut third);
+    assert!(third != bodies[2]);
+    bodies[2] = &third;
+    entries(&history.headers, &bodies)
+}
+
+fn with_entries(forge: impl FnOnce(&mut Vec<Entry>)) -> Vec<Entry> {
+    let mut entries = entries_of(&honest());
+    forge(&mut entries);
+    entries
+}
+
+/// The venue executes one thing, and posts and commits to another.
+fn with_third_batch_restated(forge: impl FnOnce(&mut [Transaction])) -> Vec<Entry> {
+    let mut history = honest();
+    let third = &mut history.transactions[2 * BATCH..3 * BATCH];
+    forge(third);
+    history.headers[2].transactions_hash =
+        blake3::hash(third.iter().collect::<Packed<Transaction>>().bytes()).into();
+    entries_of(&history)
+}
+
+fn challenge(stage: &mut Stage, batch: u64) -> Verdict {
+    let batch = BatchNumber(batch);
+    stage.chain().post(Author::Public, Notice::Challenge(batch).encode(), 0).unwrap();
+    let verdict = |stage: &Stage| stage.chain().verdict(batch).unwrap();
+    assert!(stage.run_until(SLOT * 20, |stage| verdict(stage).is_some()), "no verdict came");
+    verdict(stage).unwrap()
+}
+
+fn stage_with_referee(history: History, chain: Chain) -> Stage {
+    let mut stage = Stage::new(1, Rc::new(history));
+    *stage.chain() = chain;
+    stage.world.set_weather(Weather::ROUGH);
+    start_referee(&mut stage);
+    stage
+}
+
+fn start_referee(stage: &mut Stage) {
+    let id = node(Role::Referee, 0);
+    stage.world.start(id, Referee::new(id, &stage.topology));
+}
+
+#[test]
+fn every_forgery_is_caught_at_its_batch_and_a_challenge_of_it_is_upheld() {
+    let zero_price = Operation::SetPrice { asset: AssetId(1), price: Price(0) };
+    let cases = [
+        ("a forged root", with_third_header(|header| header.root[0] ^= 1), Flaw::Root),
+        ("forged results", with_third_header(|header| header.results_hash[0] ^= 1), Flaw::Results),
+        ("another start", with_third_header(|header| header.previous_root[0] ^= 1), Flaw::PreviousRoot),
+        ("a skipped number", with_third_header(|header| header.first.0 += 1), Flaw::Range),
+        ("a changed transaction", with_third_body(|body| body[9].by.0 ^= 1), Flaw::Transactions),
+        ("a dropped transaction", with_third_body(|body| drop(body.remove(9))), Flaw::FalseMark(Height(3))),
+        ("an added transaction", with_third_body(|body| body.push(body[0].clone())), Flaw::Transactions),
+        ("reordered transactions", with_third_body(|body| body.swap(9, 10)), Flaw::Transactions),
+        ("executed in another order", with_third_batch_restated(<[_]>::reverse), Flaw::Root),
+        (
+            "a malformed transaction",
+            with_third_batch_restated(|body| body[0].operation = zero_price),
+            Flaw::Malformed(Seq(2 * BATCH as u64 + 1)),
+        ),
+        ("a gap", with_entries(|entries| drop(entries.remove(2))), Flaw::Gap(BatchNumber(4))),
+        (
+            "a duplicate",
+            with_entries(|entries| entries.insert(2, entries[1].clone())),
+            Flaw::Duplicate(BatchNumber(2)),
+        ),
+        ("a fork", with_entries(|entries| entries[2].headers[0].parent[0] ^= 1), Flaw::Parent),
+    ];
+    for (case, entries, flaw) in cases {
+        let mut chain = chain_of(entries.iter().map(Entry::encode));
+        let fault = Fault { batch: BatchNumber(3), flaw };
+        match audit(&mut chain) {
+            Err(Error::Wrong(found)) => assert_eq!(found, fault, "{case}"),
+            other => panic!("{case}: {:?}", other.map(|(summary, _)| summary)),
+        }
+        let mut stage = stage_with_referee(honest(), chain);
+        let wrong = [4, 2, 3].map(|batch| challenge(&mut stage, batch).wrong);
+        assert_eq!(wrong, [Some(fault.batch), None, Some(fault.batch)], "{case}");
+    }
+}
+
+#[test]
+fn a_bad_header_does_not_hide_an_earlier_batch_whose_body_comes_later() {
+    let mut history = honest();
+    history.headers[0].results_hash[0] ^= 1;
+    let first = entries_of(&history).remove(0);
+    let anchoring =
+        Mark { anchored: first.mark.anchored, header_hash: first.mark.header_hash, ..Mark::default() };
+    let header_only = Entry { mark: anchoring, body: Bytes::new(), ..first.clone() };
+    let body_only = Entry { headers: Vec::new(), ..first };
+    let mut chain = chain_of([&header_only, &header_only, &body_only].map(Entry::encode));
+    let fault = Fault { batch: BatchNumber(1), flaw: Flaw::Results };
+    assert!(matches!(audit(&mut chain), Err(Error::Wrong(found)) if found == fault));
+}
+
+#[test]
+fn garbage_on_the_ledger_gives_a_verdict_and_never_other_transactions() {
+    let history = honest();
+    let sound = entries_of(&history);
+    let mut rng = ChaCha8Rng::seed_from_u64(4);
+    let mut caught = 0;
+    for round in 0..150 {
+        let mut entries = sound.clone();
+        let victim = rng.random_range(0..entries.len());
+        let mut payloads: Vec<Bytes> = entries.iter().map(Entry::encode).collect();
+        if round % 2 == 0 {
+            payloads[victim] = mutate(&payloads[victim], &mut rng);
+        } else {
+            // With the marks made to fit, the damage gets as far as the decoder.
+            entries[victim].body = mutate(&entries[victim].body, &mut rng);
+            let mut cursor = Mark::default().cursor;
+            for (entry, payload) in entries.iter_mut().zip(&mut payloads) {
+                cursor = cursor.past(&entry.body);
+                entry.mark.cursor = cursor;
+                *payload = entry.encode();
+            }
+        }
+        match audit(&mut chain_of(payloads)) {
+            Ok((_, transactions)) => assert!(transactions == history.transactions, "round {round}"),
+            Err(Error::Wrong(fault)) => {
+                assert!(fault.batch.0 > victim as u64, "round {round} blames a sound batch: {fault}");
+                caught += 1;
+            }
+            Err(error) => panic!("round {round}: {error}"),
+        }
+    }
+    assert!(caught > 140, "only {caught} were caught");
+}
+
+fn mutate(bytes: &[u8], rng: &mut ChaCha8Rng) -> Bytes {
+    let mut bytes = bytes.to_vec();
+    // Half of the damage goes to the front, where the structure is.
+    let reach = if rng.random() { bytes.len().min(250) } else { bytes.len() };
+    let at = rng.random_range(0..reach);
+    match rng.random_range(0..4) {
+        0 => bytes[at] ^= 1 << rng.random_range(0..8),
+        1 => bytes.truncate(at),
+        2 => drop(bytes.splice(at..at, [0xff; 9])),
+        _ => rng.fill(&mut bytes[at..]),
+    }
+    bytes.into()
+}
+
+#[test]
+fn a_false_challenge_waits_for_its_batch_and_changes_nothing() {
+    let mut stage = stage_with_referee(History::new(traffic(5, 2000), repeat(40)), Chain::default());
+    stage.world.set_filter(|_, _, message| {
+        assert!(!matches!(message, Message::Log(_)), "a poster proposed {message:?}");
+        Fate::Pass
+    });
+    stage.start_poster(0);
+    let forged = Verdict { batch: BatchNumber(1), wrong: Some(BatchNumber(1)), reason: "I say so".into() };
+    stage.chain().post(Author::Public, Notice::Verdict(forged).encode(), 0).unwrap();
+    assert_eq!(challenge(&mut stage, 8).wrong, None);
+    assert!(stage.chain().anchored_header(BatchNumber(8)).unwrap().unwrap().is_final);
+    start_referee(&mut stage);
+    assert_eq!(challenge(&mut stage, 9).wrong, None);
+    assert_settles(&mut stage, "after false challenges");
+    assert_eq!(stage.chain().head().notes, 5, "each challenge has one verdict");
+}
+
+#[test]
+fn an_upheld_challenge_stops_the_posting_and_halts_the_venue() {
+    let mut history = History::new(traffic(6, 2000), repeat(10));
+    history.headers[2].results_hash[0] ^= 1;
+    for index in 3..history.headers.len() {
+        history.headers[index].parent = history.headers[index - 1].hash();
+    }
+    let mut stage = stage_with_referee(history, Chain::default());
+    let proposed = Rc::new(RefCell::new(Vec::new()));
+    let seen = proposed.clone();
+    stage.world.set_filter(move |_, _, message| {
+        if let Message::Log(LogMessage::Propose(command)) = message {
+            seen.borrow_mut().push(command.clone());
+        }
+        Fate::Pass
+    });
+    stage.start_poster(0);
+    assert_eq!(challenge(&mut stage, 3).wrong, Some(BatchNumber(3)));
+    let tip = stage.chain().head().tip();
+    stage.run_for(SLOT * 2);
+    assert_eq!(proposed.take().last(), Some(&Command::Halt(BatchNumber(3))));
+
+    stage.start_poster(0);
+    stage.run_for(SLOT * 2);
+    assert_eq!(stage.chain().head().tip(), tip, "a restarted poster posts no more either");
+    assert!(!proposed.take().is_empty());
+
+    stage.world.set_weather(Weather::CALM);
+    let progress = Progress { halted: Some(BatchNumber(3)), ..Progress::default() };
+    let progress = Message::Resolve(ResolveMessage::Progress(progress));
+    stage.world.send(node(Role::Resolver, 0), node(Role::Poster, 0), progress);
+    stage.run_for(SLOT);
+    proposed.take();
+    stage.run_for(SLOT);
+    assert!(proposed.take().is_empty(), "the halt is in, and is proposed no more");
+}

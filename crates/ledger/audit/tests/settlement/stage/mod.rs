@@ -1,0 +1,97 @@
+//! A world in which real posters carry a prepared history to a real chain.
+
+mod history;
+mod stand_ins;
+mod usage;
+
+use std::{
+    cell::{RefCell, RefMut},
+    rc::Rc,
+    time::Duration,
+};
+
+pub use history::History;
+use keelhaul_base_ledger::Chain;
+use keelhaul_protocol::{NodeId, Role, Topology};
+use keelhaul_settlement::Poster;
+use keelhaul_sim_world::World;
+pub use stand_ins::{Shared, StandIn};
+
+pub const SLOT: Duration = Duration::from_secs(12);
+/// How finely the stage keeps the ledger's time.
+const STEP: Duration = Duration::from_millis(20);
+/// No history of these tests takes this many slots.
+const SLOTS_MAX: u32 = 400;
+
+pub fn node(role: Role, index: u16) -> NodeId {
+    NodeId { role, index }
+}
+
+pub struct Stage {
+    pub world: World,
+    pub topology: Topology,
+    pub history: Rc<History>,
+    pub shared: Rc<RefCell<Shared>>,
+    /// Replaces the posters' own length of a segment.
+    pub segment_bytes: Option<u64>,
+}
+
+impl Stage {
+    /// Starts the archives and the ledger. A batch is sealed every batch period.
+    pub fn new(seed: u64, history: Rc<History>) -> Self {
+        let roles = [Role::Sequencer, Role::Archive, Role::Ledger];
+        let nodes = roles.into_iter().flat_map(|role| (0..3).map(move |index| node(role, index))).collect();
+        let topology = Topology { nodes, shards: 1, slot: SLOT };
+        let shared = Rc::new(RefCell::new(Shared { slot_left: SLOT, ..Shared::default() }));
+        let mut world = World::new(seed);
+        for id in topology.of(Role::Archive).chain(topology.of(Role::Ledger)) {
+            world.start(id, StandIn { shared: shared.clone(), history: history.clone() });
+        }
+        Self { world, topology, history, shared, segment_bytes: None }
+    }
+
+    /// Starts a poster that remembers nothing, in place of any that had its number.
+    pub fn start_poster(&mut self, index: u16) {
+        let id = node(Role::Poster, index);
+        let poster = Poster::new(id, &self.topology);
+        self.world.start(id, self.segment_bytes.into_iter().fold(poster, Poster::with_segment_bytes));
+    }
+
+    pub fn chain(&self) -> RefMut<'_, Chain> {
+        RefMut::map(self.shared.borrow_mut(), |shared| &mut shared.chain)
+    }
+
+    /// Lets time pass until `done` says yes. False if `patience` ran out first.
+    pub fn run_until(&mut self, patience: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.world.now() + patience;
+        while !done(self) {
+            if self.world.now() >= end {
+                return false;
+            }
+            self.step();
+        }
+        true
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(duration, |_| false);
+    }
+
+    /// Lets time pass until the posters say that the whole history is final.
+    pub fn run_until_final(&mut self) -> bool {
+        let last = self.history.transactions.len() as u64;
+        self.run_until(SLOT * SLOTS_MAX, |stage| stage.shared.borrow().settled.finalized.0 == last)
+    }
+
+    fn step(&mut self) {
+        self.world.run_for(STEP);
+        let periods = self.world.now().as_millis() / self.topology.batch_period().as_millis();
+        let mut shared = self.shared.borrow_mut();
+        shared.sealed = self.history.headers.len().min(periods as usize);
+        shared.slot_left -= STEP;
+        if shared.slot_left.is_zero() {
+            shared.slot_left = SLOT;
+            shared.chain.tick();
+        }
+    }
+}

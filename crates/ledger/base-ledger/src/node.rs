@@ -1,0 +1,328 @@
+//! One replica of the ledger.
+//!
+//! Only the leader answers, and only once it has applied everything committed before its term. The others
+//! pass requests on to it, so a replica with an old or empty disk has no say in any answer.
+//!
+//! The leader keeps the slot clock and has one command in the log at a time. Every request is therefore
+//! judged against the very state that it would change, and one that changes nothing never reaches the disk.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use keelhaul_disk::Disk;
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    ledger::{Answer, Author, Head, LedgerMessage, Request},
+    log::LogIndex,
+};
+use keelhaul_replicated_log::Replica;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    replay::{Command, Replay},
+    seeded_rewrite,
+};
+
+/// How much of the log one turn applies: about a millisecond of reading and hashing.
+const APPLY_BYTES_MAX: usize = 512 * 1024;
+/// Writes that may wait for their turn in the log.
+const QUEUED_MAX: usize = 64;
+/// The public's writes get in only while the queue is shorter than this, so they cannot crowd out the venue's.
+const QUEUED_PUBLIC_MAX: usize = 16;
+/// Requests that may wait for the leader's answer.
+const FORWARDED_MAX: usize = 4096;
+/// How long they wait.
+const FORWARD_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The ledger's part of the configuration file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// One slot in this many ends with a rewrite, if there is anything to rewrite. 0 means none does.
+    pub rewrite_one_in: u32,
+    /// Decides which slots those are, and what each rewrite does.
+    pub rewrite_seed: u64,
+}
+
+impl Default for Settings {
+    /// A rewrite wastes three or four slots, so this costs about 3% of them.
+    fn default() -> Self {
+        Self { rewrite_one_in: 120, rewrite_seed: 1 }
+    }
+}
+
+/// Slots are long, so the ledger can afford a calmer log than the sequencers', and a smaller cache.
+fn log_settings() -> keelhaul_replicated_log::Settings {
+    keelhaul_replicated_log::Settings {
+        heartbeat_ms: 50,
+        election_ms: 300,
+        recent_bytes_max: 16 << 20,
+        ..Default::default()
+    }
+}
+
+/// Who waits for an answer.
+enum Asker {
+    Node(NodeId, u64),
+    Local(Box<dyn FnOnce(Answer) + Send>),
+}
+
+impl Asker {
+    fn answer(self, answer: Answer, io: &mut dyn Io) {
+        match self {
+            Self::Node(node, id) => io.send(node, Message::Ledger(LedgerMessage::Answer { id, answer })),
+            Self::Local(callback) => callback(answer),
+        }
+    }
+}
+
+/// A request that waits for the leader's answer. It is given up as soon as that leader is.
+struct Forwarded {
+    leader: NodeId,
+    deadline: Time,
+    asker: Asker,
+}
+
+/// What a leader has in hand. It is dropped with the term, and the askers try again.
+struct Lead {
+    term: u64,
+    /// The term's barrier has been applied.
+    is_current: bool,
+    /// The command that is in the log but not yet applied.
+    in_flight: Option<(LogIndex, Option<Asker>)>,
+    queue: VecDeque<(Author, Request, Asker)>,
+}
+
+/// One replica of the base ledger.
+pub struct Ledger {
+    settings: Settings,
+    slot: Duration,
+    replica: Replica,
+    replay: Replay,
+    lead: Option<Lead>,
+    /// Followers track it too, so that a new leader does not cut a slot short.
+    slot_end: Time,
+    /// By the id under which each went to the leader.
+    forwarded: BTreeMap<u64, Forwarded>,
+    /// What went wrong outside a turn, for the next one to stop on.
+    failure: Option<Fatal>,
+}
+
+impl Ledger {
+    /// Opens a replica on its disk, which may be empty.
+    pub fn new(
+        id: NodeId,
+        topology: &Topology,
+        settings: Settings,
+        disk: Box<dyn Disk>,
+    ) -> Result<Self, Fatal> {
+        Ok(Self {
+            settings,
+            slot: topology.slot,
+            replica: Replica::open(id, topology, log_settings(), disk)?,
+            replay: Replay::default(),
+            lead: None,
+            slot_end: topology.slot,
+            forwarded: BTreeMap::new(),
+            failure: None,
+        })
+    }
+
+    /// Takes a request from this process. If there will be no answer, `callback` is dropped uncalled, and
+    /// a write may or may not have happened.
+    pub fn ask(
+        &mut self,
+        author: Author,
+        request: Request,
+        callback: impl FnOnce(Answer) + Send + 'static,
+        io: &mut dyn Io,
+    ) {
+        if let Err(failure) = self.route(author, request, Asker::Local(Box::new(callback)), io) {
+            self.failure = Some(failure);
+        }
+    }
+
+    /// The end of the chain as far as this replica has applied the log.
+    pub fn head(&self) -> Head {
+        self.replay.chain.head()
+    }
+
+    fn route(
+        &mut self,
+        author: Author,
+        request: Request,
+        asker: Asker,
+        io: &mut dyn Io,
+    ) -> Result<(), Fatal> {
+        if self.replica.leading().is_some() {
+            return self.serve(author, request, asker, io);
+        }
+        if let Some(leader) = self.replica.leader().filter(|_| self.forwarded.len() < FORWARDED_MAX) {
+            let id = io.random();
+            self.forwarded.insert(id, Forwarded { leader, deadline: io.now() + FORWARD_PATIENCE, asker });
+            io.send(leader, Message::Ledger(LedgerMessage::Forward { id, author, request }));
+        }
+        Ok(())
+    }
+
+    /// Queues a write, or answers at once.
+    fn serve(
+        &mut self,
+        author: Author,
+        request: Request,
+        asker: Asker,
+        io: &mut dyn Io,
+    ) -> Result<(), Fatal> {
+        let term = self.replica.leading();
+        let Some(lead) = self.lead.as_mut().filter(|lead| lead.is_current && Some(lead.term) == term) else {
+            return Ok(());
+        };
+        // An append may be the child of one that is still on its way into the log.
+        let may_follow = author == Author::Venue
+            && matches!(request, Request::Append(_))
+            && (lead.in_flight.is_some() || !lead.queue.is_empty());
+        if !may_follow && !self.replay.chain.would_change(author, &request) {
+            return self.read(author, request, asker, io);
+        }
+        if lead.queue.len() < if author == Author::Public { QUEUED_PUBLIC_MAX } else { QUEUED_MAX } {
+            lead.queue.push_back((author, request, asker));
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, author: Author, request: Request, asker: Asker, io: &mut dyn Io) -> Result<(), Fatal> {
+        if let Some(answer) = self.replay.read(&mut self.replica, author, request)? {
+            self.answer(asker, answer, io);
+        }
+        Ok(())
+    }
+
+    fn answer(&self, asker: Asker, mut answer: Answer, io: &mut dyn Io) {
+        answer.head.slot_left_ms = self.slot_end.saturating_sub(io.now()).as_millis() as u64;
+        asker.answer(answer, io);
+    }
+
+    /// Applies some of what is committed, and says whether there was any.
+    fn apply(&mut self, io: &mut dyn Io) -> Result<bool, Fatal> {
+        if self.replay.applied >= self.replica.committed() {
+            return Ok(false);
+        }
+        let commands = self.replica.read(self.replay.applied.next(), APPLY_BYTES_MAX)?;
+        for bytes in &commands {
+            let command = Command::decode(bytes)?;
+            let ends_slot = matches!(command, Command::EndSlot(_));
+            let answer = self.replay.apply(command);
+            let landed = self.land();
+            if ends_slot {
+                self.begin_slot(landed.is_some(), io.now());
+            }
+            if let Some((asker, answer)) = landed.flatten().zip(answer) {
+                self.answer(asker, answer, io);
+            }
+        }
+        Ok(!commands.is_empty())
+    }
+
+    /// If the command just applied is this leader's own, gives whoever waits for it.
+    fn land(&mut self) -> Option<Option<Asker>> {
+        let lead = self.lead.as_mut()?;
+        let (_, asker) = lead.in_flight.take_if(|(index, _)| *index == self.replay.applied)?;
+        lead.is_current = true;
+        Some(asker)
+    }
+
+    /// A leader keeps to its grid, unless it is so late that the new slot would be cut in half.
+    fn begin_slot(&mut self, is_own: bool, now: Time) {
+        let is_on_time = is_own && now < self.slot_end + self.slot / 2;
+        self.slot_end = if is_on_time { self.slot_end } else { now } + self.slot;
+    }
+
+    /// Notices a term's start or end.
+    fn follow_term(&mut self) {
+        let term = self.replica.leading();
+        if self.lead.as_ref().map(|lead| lead.term) != term {
+            self.lead =
+                term.map(|term| Lead { term, is_current: false, in_flight: None, queue: VecDeque::new() });
+        }
+    }
+
+    /// Does the leader's next job, if the log is free for it, and says whether there was one.
+    fn propose(&mut self, io: &mut dyn Io) -> Result<bool, Fatal> {
+        let Some(lead) = self.lead.as_mut().filter(|lead| lead.in_flight.is_none()) else { return Ok(false) };
+        let (command, asker) = if !lead.is_current {
+            (Command::Barrier, None)
+        } else if io.now() >= self.slot_end {
+            let Settings { rewrite_seed, rewrite_one_in } = self.settings;
+            (
+                Command::EndSlot(seeded_rewrite(rewrite_seed, rewrite_one_in, self.replay.chain.head().slot)),
+                None,
+            )
+        } else if let Some((author, request, asker)) = lead.queue.pop_front() {
+            if !self.replay.chain.would_change(author, &request) {
+                return self.read(author, request, asker, io).map(|()| true);
+            }
+            (Command::Serve(author, request), Some(asker))
+        } else {
+            return Ok(false);
+        };
+        lead.in_flight = self.replica.propose(command.encode()).map(|index| (index, asker));
+        Ok(lead.in_flight.is_some())
+    }
+}
+
+impl Node for Ledger {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        match (from.role, message) {
+            (Role::Ledger, Message::Consensus(bytes)) => self.replica.receive(from, &bytes, io),
+            (Role::Ledger, Message::Ledger(LedgerMessage::Forward { id, author, request })) => {
+                self.serve(author, request, Asker::Node(from, id), io)
+            }
+            (Role::Ledger, Message::Ledger(LedgerMessage::Answer { id, answer })) => {
+                if let Some(Forwarded { asker, .. }) = self.forwarded.remove(&id) {
+                    asker.answer(answer, io);
+                }
+                Ok(())
+            }
+            (role, Message::Ledger(LedgerMessage::Ask { id, request })) => {
+                let author = match role {
+                    Role::Poster => Author::Venue,
+                    Role::Referee => Author::Referee,
+                    _ => Author::Public,
+                };
+                self.route(author, request, Asker::Node(from, id), io)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        self.failure.take().map_or(Ok(()), Err)?;
+        let wake = self.replica.advance(io)?;
+        self.follow_term();
+        let has_applied = self.apply(io)?;
+        let has_proposed = self.propose(io)?;
+        let (now, leader) = (io.now(), self.replica.leader());
+        self.forwarded.retain(|_, waiting| waiting.deadline > now && Some(waiting.leader) == leader);
+        if has_applied || has_proposed {
+            return Ok(now);
+        }
+        let slot_end = Some(self.slot_end).filter(|&end| self.lead.is_some() && end > now);
+        Ok(self.forwarded.values().map(|waiting| waiting.deadline).chain(slot_end).fold(wake, Time::min))
+    }
+
+    fn report(&self) -> Report {
+        let head = self.head();
+        let mut report = self.replica.report();
+        report.ready &= self.lead.as_ref().is_none_or(|lead| lead.is_current);
+        report.with([
+            ("slots_total", head.slot),
+            ("height", head.included().height.0),
+            ("final_height", head.finalized.height.0),
+            ("pending_appends", head.pending.len() as u64),
+            ("rewrites_total", head.rewrites),
+            ("notes_total", head.notes),
+        ])
+    }
+}

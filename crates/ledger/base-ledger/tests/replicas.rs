@@ -1,0 +1,249 @@
+//! Three replicas in the simulation, with a venue that appends whenever it can.
+
+use std::{collections::BTreeMap, sync::mpsc, time::Duration};
+
+use keelhaul_base_ledger::{Ledger, Settings};
+use keelhaul_disk::SimulatedDisk;
+use keelhaul_protocol::{
+    Message, NodeId, Role, Topology,
+    ledger::{Answer, Append, Author, Head, Height, LedgerMessage, Link, Rejection, Reply, Request, Rewrite},
+};
+use keelhaul_sim_world::{Fate, Weather, World};
+use rand::Rng;
+
+const SLOT: Duration = Duration::from_millis(300);
+const PATIENCE: Duration = Duration::from_secs(60);
+const NO_REWRITES: Settings = Settings { rewrite_one_in: 0, rewrite_seed: 0 };
+
+fn replica(index: usize) -> NodeId {
+    NodeId { role: Role::Ledger, index: index as u16 }
+}
+
+struct Cluster {
+    world: World,
+    settings: Settings,
+    disks: [SimulatedDisk; 3],
+    /// Every head that any replica has shown, by revision.
+    heads: BTreeMap<u64, Head>,
+}
+
+impl Cluster {
+    fn new(seed: u64, settings: Settings) -> Self {
+        let disks = std::array::from_fn(|_| SimulatedDisk::new());
+        let mut cluster = Self { world: World::new(seed), settings, disks, heads: BTreeMap::new() };
+        (0..3).for_each(|index| cluster.start(index));
+        cluster.ask(Request::Head);
+        cluster
+    }
+
+    fn start(&mut self, index: usize) {
+        let topology = Topology { nodes: (0..3).map(replica).collect(), shards: 1, slot: SLOT };
+        let disk = Box::new(self.disks[index].clone());
+        self.world.start(
+            replica(index),
+            Ledger::new(replica(index), &topology, self.settings.clone(), disk).unwrap(),
+        );
+    }
+
+    /// Asks one replica once, and checks its answer against all earlier ones.
+    fn try_ask(&mut self, index: usize, request: Request) -> Option<Answer> {
+        let (sender, answers) = mpsc::channel();
+        self.world.call(replica(index), |ledger: &mut Ledger, io| {
+            ledger.ask(Author::Venue, request, move |answer| drop(sender.send(answer)), io);
+        });
+        let mut answer = None;
+        let _ = self.world.run_until(Duration::from_millis(50), |_| {
+            answer = answers.try_recv().ok();
+            answer.is_some()
+        });
+        let head = Head { slot_left_ms: 0, ..answer.as_ref()?.head.clone() };
+        assert_eq!(self.heads.entry(head.revision).or_insert(head.clone()), &head, "one revision, two heads");
+        answer
+    }
+
+    fn ask(&mut self, request: Request) -> Answer {
+        let deadline = self.world.now() + PATIENCE;
+        loop {
+            let index = self.world.rng().random_range(0..3);
+            if let Some(answer) = self.try_ask(index, request.clone()) {
+                return answer;
+            }
+            assert!(self.world.now() < deadline, "nobody answers");
+        }
+    }
+
+    /// Appends through random replicas for a while, and gives what was accepted.
+    fn post_for(&mut self, duration: Duration) -> Vec<Link> {
+        let (end, mut accepted) = (self.world.now() + duration, Vec::new());
+        while self.world.now() < end {
+            let index = self.world.rng().random_range(0..3);
+            let head = self.try_ask(index, Request::Head).map(|answer| answer.head);
+            if let Some(tip) = head.filter(Head::next_slot_is_free).map(|head| head.tip()) {
+                let payload = format!("{:?}", self.world.now()).into();
+                let append = Request::Append(Append { height: tip.height.next(), parent: tip.hash, payload });
+                if let Some(Answer { reply: Reply::Accepted(link), .. }) = self.try_ask(index, append) {
+                    accepted.push(link);
+                }
+            }
+            self.world.run_for(SLOT / 10);
+        }
+        accepted
+    }
+
+    /// Lets the chain settle, reads all of it, and checks every head that was ever shown against it.
+    fn final_chain(&mut self) -> Vec<Link> {
+        while self.ask(Request::Head).head.finalized != self.ask(Request::Head).head.tip() {
+            self.world.run_for(SLOT);
+        }
+        let mut chain = vec![Link::default()];
+        while let Reply::Entries(page) = self.ask(page_from(chain.len())).reply
+            && !page.is_empty()
+        {
+            for entry in page {
+                assert_eq!(Some(entry.parent), chain.last().map(|link| link.hash));
+                chain.push(entry.link());
+            }
+        }
+        assert!(self.heads.values().is_sorted_by_key(|head| head.finalized.height), "finality went back");
+        for head in self.heads.values() {
+            assert_eq!(chain[head.finalized.height.0 as usize], head.finalized, "a final entry changed");
+        }
+        assert!(self.world.take_failures().is_empty());
+        chain
+    }
+
+    /// Does some harm to one replica, appends meanwhile, and waits until it is well again.
+    fn strike(&mut self) -> Vec<Link> {
+        let (index, harm, seed) = (
+            self.world.rng().random_range(0..3),
+            self.world.rng().random_range(0..5),
+            self.world.rng().random(),
+        );
+        let old_disk = self.disks[index].snapshot();
+        let mut accepted = self.post_for(3 * SLOT);
+        match harm {
+            0 => self.world.set_paused(replica(index), true),
+            1 => (0..3).for_each(|other| self.world.cut(replica(index), replica(other))),
+            _ => self.world.kill(replica(index)),
+        }
+        accepted.extend(self.post_for(5 * SLOT));
+        self.world.set_paused(replica(index), false);
+        self.world.heal();
+        match harm {
+            2 => self.disks[index].lose_power(seed),
+            3 => self.disks[index].wipe(),
+            4 => self.disks[index].restore(&old_disk),
+            _ => return accepted,
+        }
+        self.start(index);
+        accepted.extend(self.post_for(SLOT));
+        assert!(self.world.run_until(PATIENCE, |world| world.report(replica(index)).unwrap().ready));
+        accepted
+    }
+}
+
+fn page_from(height: usize) -> Request {
+    Request::Entries { from: Height(height as u64), limit: 5, pending: false }
+}
+
+#[test]
+fn a_steady_venue_uses_every_slot() {
+    let mut cluster = Cluster::new(1, NO_REWRITES);
+    let accepted = cluster.post_for(30 * SLOT);
+    assert_eq!(cluster.final_chain()[1..], accepted);
+    assert!(accepted.len() >= 30 && accepted.windows(2).all(|pair| pair[1].slot == pair[0].slot + 1));
+}
+
+#[test]
+fn an_append_is_not_included_before_a_whole_slot_has_passed() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, NO_REWRITES);
+        cluster.world.run_for(SLOT * seed as u32 / 19);
+        let sent = cluster.world.now();
+        cluster.ask(Request::Append(Append { height: Height(1), parent: [0; 32], payload: "a".into() }));
+        while cluster.ask(Request::Head).head.recent.is_empty() {
+            cluster.world.run_for(Duration::from_millis(1));
+        }
+        assert!((SLOT..2 * SLOT + SLOT / 4).contains(&(cluster.world.now() - sent)), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_accepted_append_is_lost_to_crashes_pauses_cuts_or_old_disks() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::new(seed, NO_REWRITES);
+        cluster.world.set_weather(Weather::ROUGH);
+        let accepted: Vec<_> = (0..10).flat_map(|_| cluster.strike()).collect();
+        let chain = cluster.final_chain();
+        assert!(accepted.len() > 30, "seed {seed}");
+        assert!(accepted.iter().all(|link| chain.contains(link)), "seed {seed}");
+    }
+}
+
+#[test]
+fn what_was_shown_as_final_stays_through_faults_and_rewrites() {
+    for seed in 100..112 {
+        let mut cluster = Cluster::new(seed, Settings { rewrite_one_in: 6, rewrite_seed: seed });
+        cluster.world.set_weather(Weather::ROUGH);
+        for round in 0..10 {
+            cluster.strike();
+            cluster.ask(Request::Rewrite(Rewrite { depth: 1 + round % 2, replace: round % 3 == 0 }));
+        }
+        assert!(cluster.final_chain().len() > 10, "seed {seed}");
+        assert!(cluster.ask(Request::Head).head.rewrites > 10, "seed {seed}");
+    }
+}
+
+#[test]
+fn entries_and_notes_survive_a_power_cut_of_every_replica() {
+    let mut cluster = Cluster::new(2, NO_REWRITES);
+    let accepted = cluster.post_for(10 * SLOT);
+    cluster.ask(Request::Post { body: "hello".into(), stamp: 0 });
+    for index in 0..3 {
+        cluster.disks[index].lose_power(index as u64);
+        cluster.start(index);
+    }
+    assert_eq!(cluster.final_chain()[1..], accepted);
+    let Reply::Notes(notes) = cluster.ask(Request::Notes { from: 1, limit: 9 }).reply else { panic!() };
+    assert_eq!(notes.iter().map(|note| &note.body[..]).collect::<Vec<_>>(), [b"hello"]);
+}
+
+#[test]
+fn a_replica_alone_with_an_old_disk_answers_nothing() {
+    let mut cluster = Cluster::new(3, NO_REWRITES);
+    cluster.post_for(5 * SLOT);
+    let old_disk = cluster.disks[0].snapshot();
+    cluster.post_for(5 * SLOT);
+    (0..3).for_each(|index| cluster.world.kill(replica(index)));
+    cluster.disks[0].restore(&old_disk);
+    cluster.start(0);
+    assert!((0..100).all(|_| cluster.try_ask(0, Request::Head).is_none()));
+}
+
+#[test]
+fn a_nodes_role_decides_whether_it_may_append() {
+    let mut cluster = Cluster::new(4, NO_REWRITES);
+    let (sender, replies) = mpsc::channel();
+    cluster.world.set_filter(move |_, to, message| {
+        if let Message::Ledger(LedgerMessage::Answer { answer, .. }) = message
+            && to.role != Role::Ledger
+        {
+            sender.send(answer.reply.clone()).unwrap();
+        }
+        Fate::Pass
+    });
+    for role in [Role::Gateway, Role::Referee, Role::Poster] {
+        let request = Request::Append(Append { height: Height(1), parent: [0; 32], payload: "a".into() });
+        cluster.world.send(
+            NodeId { role, index: 0 },
+            replica(1),
+            Message::Ledger(LedgerMessage::Ask { id: 7, request }),
+        );
+        cluster.world.run_for(SLOT);
+    }
+    let forbidden = Reply::Rejected(Rejection::Forbidden);
+    let replies: Vec<_> = replies.try_iter().collect();
+    assert!(
+        matches!(&replies[..], [first, second, Reply::Accepted(_)] if *first == forbidden && *second == forbidden)
+    );
+}

@@ -1,0 +1,47 @@
+//! What a replica keeps besides entries: its term, its vote, and where its log begins.
+//!
+//! Two files take turns, so a save costs one fsync and a torn one leaves the save before it.
+
+use std::io;
+
+use keelhaul_disk::Disk;
+
+use super::{Position, twin};
+
+const FILES: [&str; 2] = ["head-0", "head-1"];
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Head {
+    generation: u64,
+    pub term: u64,
+    pub vote: u64,
+    /// The last entry that is gone.
+    pub pruned: Position,
+}
+
+impl Head {
+    /// The newest sound save, or a blank.
+    pub fn load(disk: &mut dyn Disk) -> io::Result<Self> {
+        let mut newest = Self::default();
+        for name in disk.list()?.iter().filter(|name| FILES.contains(&name.as_str())) {
+            if let Some(([generation, term, vote, pruned_term, index], _)) =
+                twin::parse(&disk.read(name, 0, usize::MAX)?)
+                && generation > newest.generation
+            {
+                newest = Self { generation, term, vote, pruned: Position { term: pruned_term, index } };
+            }
+        }
+        Ok(newest)
+    }
+
+    pub fn save(&mut self, disk: &mut dyn Disk) -> io::Result<()> {
+        self.generation += 1;
+        let (name, mut bytes) = (FILES[(self.generation % 2) as usize], Vec::new());
+        twin::append(
+            &mut bytes,
+            &[self.generation, self.term, self.vote, self.pruned.term, self.pruned.index],
+        );
+        disk.write(name, 0, &bytes)?;
+        disk.sync(name)
+    }
+}

@@ -1,0 +1,333 @@
+//! One replica's log on its disk.
+//!
+//! The log is a row of [`segment`] files and a [`head`]. Opening it reads the listing and the last file,
+//! and memory holds two numbers for each other file, so neither depends much on the log's length.
+//! Every method that writes has synced by the time it returns.
+
+mod head;
+mod recent;
+mod segment;
+#[cfg(test)]
+mod tests;
+mod twin;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io,
+};
+
+use bytes::Bytes;
+use keelhaul_disk::Disk;
+use serde::{Deserialize, Serialize};
+
+pub use self::recent::weight;
+use self::{head::Head, recent::Recent, segment::Segment};
+use crate::Settings;
+
+/// Old files kept in memory: one each for a few readers that are catching up.
+const LOADED_SEGMENTS_MAX: usize = 4;
+/// A sync takes several times as long if the file has grown, so it is grown with zeros, this much at a time.
+const ZEROS_BYTES: u64 = 256 << 10;
+/// Writes as large as this would use the zeros up too soon to be worth writing everything twice.
+const LARGE_WRITE_BYTES: usize = 32 << 10;
+
+/// Names an entry: two with the same position are equal, and so is all before them. Of two logs, the
+/// one whose last position is greater is the more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub position: Position,
+    pub payload: Bytes,
+}
+
+pub struct Log {
+    disk: Box<dyn Disk>,
+    segment_bytes: u64,
+    head: Head,
+    /// Each file's first index and term.
+    segments: BTreeMap<u64, u64>,
+    last_index: u64,
+    last_segment_bytes: u64,
+    /// Where the zeros after the last file's entries end, if there are any.
+    zeros_end: u64,
+    committed: u64,
+    recent: Recent,
+    loaded: VecDeque<Segment>,
+    /// Entries found damaged and not yet mended.
+    holes: BTreeSet<u64>,
+    /// The first index of the file that was scrubbed last.
+    scrubbed: u64,
+}
+
+impl Log {
+    pub fn open(mut disk: Box<dyn Disk>, settings: &Settings) -> io::Result<Self> {
+        let head = Head::load(&mut *disk)?;
+        let names = disk.list()?;
+        let firsts = names.iter().filter_map(|name| segment::first_of(name));
+        let mut log = Self {
+            disk,
+            segment_bytes: settings.segment_bytes,
+            head,
+            segments: firsts.map(|first| (first.index, first.term)).collect(),
+            last_index: head.pruned.index,
+            last_segment_bytes: 0,
+            zeros_end: 0,
+            committed: head.pruned.index,
+            recent: Recent::new(settings.recent_bytes_max),
+            loaded: VecDeque::new(),
+            holes: BTreeSet::new(),
+            scrubbed: 0,
+        };
+        // Files that do not join up with the head are of no use. Recovery makes up for them.
+        let joined = log.segment_of(head.pruned.index + 1).is_some();
+        log.cut(if joined { u64::MAX } else { 0 })?;
+        Ok(log)
+    }
+
+    /// The saved term and vote.
+    pub fn ballot(&self) -> (u64, u64) {
+        (self.head.term.max(self.last().term), self.head.vote)
+    }
+
+    pub fn save_ballot(&mut self, term: u64, vote: u64) -> io::Result<()> {
+        (self.head.term, self.head.vote) = (term, vote);
+        self.head.save(&mut *self.disk)
+    }
+
+    /// The last entry that is gone.
+    pub fn pruned(&self) -> Position {
+        self.head.pruned
+    }
+
+    pub fn last(&self) -> Position {
+        self.position(self.last_index).expect("the last entry is in a file or was the last pruned")
+    }
+
+    /// What the files show to be committed. More may be.
+    pub fn committed(&self) -> u64 {
+        self.committed
+    }
+
+    pub fn position(&self, index: u64) -> Option<Position> {
+        if index <= self.head.pruned.index {
+            return (index == self.head.pruned.index).then_some(self.head.pruned);
+        }
+        let first = self.segment_of(index).filter(|_| index <= self.last_index)?;
+        Some(Position { term: first.term, index })
+    }
+
+    pub fn holes(&self) -> &BTreeSet<u64> {
+        &self.holes
+    }
+
+    pub fn segment_count(&self) -> usize {
+        self.segments.len()
+    }
+
+    pub fn is_recent(&self, index: u64) -> bool {
+        self.recent.before_last(self.last_index.saturating_sub(index)).is_some()
+    }
+
+    /// Entries from `first` to `last`. It stops at a hole, after `bytes_max`, or before a second file.
+    pub fn read(&mut self, first: u64, last: u64, bytes_max: usize) -> io::Result<Vec<Entry>> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        if first <= self.head.pruned.index || first > self.last_index {
+            return Ok(entries);
+        }
+        if self.payload(first).is_none() && !self.holes.contains(&first) {
+            self.load(first)?;
+        }
+        for index in first..=last {
+            let Some((position, payload)) = self.position(index).zip(self.payload(index)) else { break };
+            bytes += weight(&payload);
+            if bytes > bytes_max && index > first {
+                break;
+            }
+            entries.push(Entry { position, payload });
+        }
+        Ok(entries)
+    }
+
+    /// Appends consecutive entries, in place of any from the first one's index on.
+    pub fn append(&mut self, entries: &[Entry], committed: u64) -> io::Result<()> {
+        let Some(first) = entries.first().map(|entry| entry.position.index) else { return Ok(()) };
+        if first <= self.last_index {
+            self.truncate(first)?;
+        }
+        assert_eq!(first, self.last_index + 1, "the log has no gaps");
+        for run in entries.chunk_by(|one, next| one.position.term == next.position.term) {
+            self.append_run(run, committed)?;
+        }
+        self.committed = self.committed.max(committed.min(self.last_index));
+        Ok(())
+    }
+
+    /// Drops this entry and all after it.
+    pub fn truncate(&mut self, index: u64) -> io::Result<()> {
+        assert!(index > self.committed, "a committed entry is never dropped");
+        self.recent.drop_last(self.last_index + 1 - index);
+        self.cut(index)
+    }
+
+    /// Forgets committed entries up to here. A restart may bring back those whose file is still in use.
+    pub fn prune(&mut self, index: u64) -> io::Result<()> {
+        let Some(position) = self.position(index) else { return Ok(()) };
+        self.head.pruned = position;
+        self.holes.retain(|&hole| hole > index);
+        let Some(needed) = self.segment_of(index + 1) else { return Ok(()) };
+        let kept = self.segments.split_off(&needed.index);
+        let unused = std::mem::replace(&mut self.segments, kept);
+        if !unused.is_empty() {
+            self.head.save(&mut *self.disk)?;
+        }
+        unused
+            .into_iter()
+            .try_for_each(|(index, term)| self.disk.remove(&segment::name(Position { term, index })))
+    }
+
+    /// Gives up the whole log, to go on after an entry that a peer has pruned.
+    pub fn restart_after(&mut self, pruned: Position) -> io::Result<()> {
+        self.recent.drop_last(u64::MAX);
+        self.cut(0)?;
+        (self.head.pruned, self.last_index, self.committed) = (pruned, pruned.index, pruned.index);
+        self.head.save(&mut *self.disk)
+    }
+
+    /// Fills a hole with a peer's copy of the entry.
+    pub fn mend(&mut self, entry: &Entry) -> io::Result<()> {
+        let index = entry.position.index;
+        if self.position(index) != Some(entry.position) || !self.holes.remove(&index) {
+            return Ok(());
+        }
+        let first = self.segment_of(index).expect("a hole is in a file");
+        let segment = Segment::read(&mut *self.disk, first)?;
+        if index <= segment.end_index() {
+            segment.rewrite(&mut *self.disk, index, &entry.payload)?;
+        }
+        self.load(index)
+    }
+
+    /// Checks the next file, and after the last writes the head afresh.
+    pub fn scrub(&mut self) -> io::Result<()> {
+        let Some((&index, &term)) = self.segments.range(self.scrubbed + 1..).next() else {
+            self.scrubbed = 0;
+            return self.head.save(&mut *self.disk);
+        };
+        self.scrubbed = index;
+        self.inspect(Position { term, index }).map(drop)
+    }
+
+    fn segment_of(&self, index: u64) -> Option<Position> {
+        self.segments.range(..=index).next_back().map(|(&index, &term)| Position { term, index })
+    }
+
+    fn payload(&self, index: u64) -> Option<Bytes> {
+        let loaded = || self.loaded.iter().find_map(|segment| segment.slot(index)?.payload.as_ref());
+        self.recent.before_last(self.last_index - index).or_else(loaded).cloned()
+    }
+
+    fn load(&mut self, index: u64) -> io::Result<()> {
+        let first = self.segment_of(index).expect("an entry that is not pruned is in a file");
+        let segment = self.inspect(first)?;
+        self.loaded.retain(|other| other.first != segment.first);
+        self.loaded.push_front(segment);
+        self.loaded.truncate(LOADED_SEGMENTS_MAX);
+        Ok(())
+    }
+
+    /// Reads a file, notes its holes, and renews its worn headers and its zeros.
+    fn inspect(&mut self, first: Position) -> io::Result<Segment> {
+        let mut segment = Segment::read(&mut *self.disk, first)?;
+        let end =
+            self.segments.range(first.index + 1..).next().map_or(self.last_index + 1, |(&next, _)| next);
+        if segment.end_index() == end {
+            segment.clear_tail(&mut *self.disk)?;
+        }
+        segment.slots.truncate(end.saturating_sub(first.index) as usize);
+        // Beyond a lost header nothing can be found, so what is missing there is mended one by one.
+        let start = first.index.max(self.head.pruned.index + 1);
+        if segment.end_index() < start && start < end {
+            return self.replace_segment(Position { index: start, ..first });
+        }
+        for index in start..end.min(segment.end_index() + 1) {
+            match segment.slot(index).and_then(|slot| Some((slot.payload.as_ref()?, slot.worn))) {
+                Some((payload, true)) => segment.rewrite(&mut *self.disk, index, payload)?,
+                Some((_, false)) => {}
+                None => drop(self.holes.insert(index)),
+            }
+        }
+        Ok(segment)
+    }
+
+    /// Starts a file afresh after the pruned point, as no peer may have the entry whose header was lost.
+    fn replace_segment(&mut self, first: Position) -> io::Result<Segment> {
+        self.disk.write(&segment::name(first), 0, &[])?;
+        self.disk.sync(&segment::name(first))?;
+        self.segments.insert(first.index, first.term);
+        // If this is the last file, its length is not known until it is mended. Append to another.
+        self.last_segment_bytes = u64::MAX;
+        self.prune(first.index - 1)?;
+        self.inspect(first)
+    }
+
+    /// Appends entries of one term, with one write and one sync.
+    fn append_run(&mut self, run: &[Entry], committed: u64) -> io::Result<()> {
+        let start = run[0].position;
+        let has_room = self.last_segment_bytes < self.segment_bytes;
+        let first = self.segment_of(start.index).filter(|last| has_room && last.term == start.term);
+        let first = first.unwrap_or_else(|| {
+            self.segments.insert(start.index, start.term);
+            (self.last_segment_bytes, self.zeros_end) = (0, 0);
+            start
+        });
+        let mut bytes = Vec::with_capacity(run.iter().map(|entry| segment::size(&entry.payload)).sum());
+        for entry in run {
+            segment::append(&mut bytes, entry.position.index, committed, &entry.payload);
+            self.recent.push(entry.payload.clone());
+        }
+        let (name, offset) = (segment::name(first), self.last_segment_bytes);
+        let end = offset + bytes.len() as u64;
+        if offset > 0 && end > self.zeros_end && bytes.len() < LARGE_WRITE_BYTES {
+            self.zeros_end = (end + ZEROS_BYTES).min(self.segment_bytes).max(end);
+            bytes.resize((self.zeros_end - offset) as usize, 0);
+        }
+        self.disk.write(&name, offset, &bytes)?;
+        self.disk.sync(&name)?;
+        self.last_segment_bytes = end;
+        self.last_index += run.len() as u64;
+        Ok(())
+    }
+
+    /// Ends the log before `end`, or where its headers give out if that is sooner.
+    fn cut(&mut self, end: u64) -> io::Result<()> {
+        let mut last = None;
+        while let Some(first) = self.segment_of(u64::MAX) {
+            if first.index < end {
+                let segment = Segment::read(&mut *self.disk, first)?;
+                if segment.end_index() > first.index.max(self.head.pruned.index) {
+                    last = Some(segment);
+                    break;
+                }
+            }
+            self.segments.pop_last();
+            self.disk.remove(&segment::name(first))?;
+        }
+        // This sync makes the removals durable, before anything is written in their place.
+        self.head.save(&mut *self.disk)?;
+        self.loaded.clear();
+        let end = last.as_ref().map_or(self.head.pruned.index + 1, |segment| segment.end_index().min(end));
+        self.last_index = end - 1;
+        self.holes.retain(|&hole| hole < end);
+        let Some(segment) = last else { return Ok(()) };
+        self.committed = self.committed.max(segment.slot(end - 1).map_or(0, |slot| slot.committed));
+        (self.last_segment_bytes, self.zeros_end) = (segment.offset(end), 0);
+        self.disk.truncate(&segment::name(segment.first), self.last_segment_bytes)?;
+        self.disk.sync(&segment::name(segment.first))?;
+        self.inspect(segment.first).map(drop)
+    }
+}

@@ -1,0 +1,113 @@
+//! One file of the log: consecutive entries of one term.
+//!
+//! The file's name gives its first index and its term, so the folder's listing is the log's whole index.
+//! Each entry is a [`twin`] header and then its payload. A damaged payload thus leaves a *hole* of known
+//! place and size, and the entries after it can still be read. The last entry may be followed by zeros.
+
+use std::io;
+
+use bytes::Bytes;
+use keelhaul_disk::Disk;
+
+use super::{Position, twin};
+
+const HEADER_BYTES: usize = twin::size(4);
+
+/// The name of the file that starts with this entry.
+pub fn name(first: Position) -> String {
+    format!("log-{:020}-{}", first.index, first.term)
+}
+
+/// The inverse of [`name`].
+pub fn first_of(name: &str) -> Option<Position> {
+    let (index, term) = name.strip_prefix("log-")?.split_once('-')?;
+    Some(Position { term: term.parse().ok()?, index: index.parse().ok()? })
+}
+
+/// What an entry takes in a file.
+pub fn size(payload: &[u8]) -> usize {
+    HEADER_BYTES + payload.len()
+}
+
+/// Appends an entry, noting how much of the log is known to be committed.
+pub fn append(buffer: &mut Vec<u8>, index: u64, committed: u64, payload: &[u8]) {
+    let checksum = crc32fast::hash(payload).into();
+    twin::append(buffer, &[index, committed.min(index), payload.len() as u64, checksum]);
+    buffer.extend_from_slice(payload);
+}
+
+/// An entry as it was found.
+#[derive(Debug)]
+pub struct Slot {
+    offset: u64,
+    /// What was known to be committed when it was written.
+    pub committed: u64,
+    /// `None` for a hole.
+    pub payload: Option<Bytes>,
+    /// Whether one copy of its header is damaged.
+    pub worn: bool,
+}
+
+/// A file, read and checked as far as its headers lead.
+#[derive(Debug)]
+pub struct Segment {
+    pub first: Position,
+    pub slots: Vec<Slot>,
+    /// Where the entry after the last slot belongs.
+    pub end_offset: u64,
+    /// How far beyond that the last byte lies that is not zero.
+    stray_bytes: usize,
+}
+
+impl Segment {
+    pub fn read(disk: &mut dyn Disk, first: Position) -> io::Result<Self> {
+        let bytes = Bytes::from(disk.read(&name(first), 0, usize::MAX)?);
+        let (mut slots, mut offset) = (Vec::new(), 0);
+        while let Some(([index, committed, length, checksum], sound)) =
+            bytes.get(offset..).and_then(twin::parse)
+            && index == first.index + slots.len() as u64
+        {
+            let start = offset + HEADER_BYTES;
+            let end = start.saturating_add(length as usize);
+            let intact =
+                bytes.get(start..end).filter(|payload| u64::from(crc32fast::hash(payload)) == checksum);
+            let payload = intact.map(|payload| bytes.slice_ref(payload));
+            slots.push(Slot { offset: offset as u64, committed, payload, worn: !sound });
+            offset = end;
+        }
+        let tail = bytes.get(offset..).unwrap_or_default();
+        let stray_bytes = tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        Ok(Self { first, slots, end_offset: offset as u64, stray_bytes })
+    }
+
+    /// The index after the last slot.
+    pub fn end_index(&self) -> u64 {
+        self.first.index + self.slots.len() as u64
+    }
+
+    pub fn slot(&self, index: u64) -> Option<&Slot> {
+        self.slots.get(index.checked_sub(self.first.index)? as usize)
+    }
+
+    /// Where an entry starts, or for any beyond the last slot, where that ends.
+    pub fn offset(&self, index: u64) -> u64 {
+        self.slot(index).map_or(self.end_offset, |slot| slot.offset)
+    }
+
+    /// Restores the zeros after the last slot, which must be the file's last entry.
+    pub fn clear_tail(&self, disk: &mut dyn Disk) -> io::Result<()> {
+        if self.stray_bytes == 0 {
+            return Ok(());
+        }
+        disk.write(&name(self.first), self.end_offset, &vec![0; self.stray_bytes])?;
+        disk.sync(&name(self.first))
+    }
+
+    /// Writes an entry over its damaged self.
+    pub fn rewrite(&self, disk: &mut dyn Disk, index: u64, payload: &[u8]) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        append(&mut bytes, index, self.slot(index).map_or(0, |slot| slot.committed), payload);
+        disk.write(&name(self.first), self.offset(index), &bytes)?;
+        disk.sync(&name(self.first))
+    }
+}

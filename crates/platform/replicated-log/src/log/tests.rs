@@ -1,0 +1,84 @@
+//! The zeros that follow the last entry neither hide an entry nor pass for one.
+
+use keelhaul_disk::SimulatedDisk;
+
+use super::*;
+
+const FIRST: Position = Position { term: 1, index: 1 };
+/// How many entries are synced before anything goes wrong.
+const SYNCED: u64 = 3;
+
+/// Every other one ends in zeros, so that nothing can go by where the zeros begin.
+fn entry(index: u64, letter: u8) -> Entry {
+    let payload = [[letter; 100], [if index.is_multiple_of(2) { letter } else { 0 }; 100]].concat();
+    Entry { position: Position { index, ..FIRST }, payload: payload.into() }
+}
+
+fn open(disk: &SimulatedDisk) -> Log {
+    Log::open(Box::new(disk.clone()), &Settings::default()).unwrap()
+}
+
+fn log_with_zeros() -> (Log, SimulatedDisk) {
+    let mut disk = SimulatedDisk::new();
+    let mut log = open(&disk);
+    (1..=SYNCED).for_each(|index| log.append(&[entry(index, b'a')], 0).unwrap());
+    assert!(disk.length(&segment::name(FIRST)).unwrap() > ZEROS_BYTES);
+    (log, disk)
+}
+
+fn assert_holds(log: &mut Log, index: u64, letter: u8) {
+    let found = log.read(index, index, usize::MAX).unwrap().pop();
+    assert_eq!(found.map(|entry| entry.payload), Some(entry(index, letter).payload), "entry {index}");
+}
+
+#[test]
+fn a_write_torn_inside_the_zeros_costs_no_synced_entry_and_leaves_nothing_behind() {
+    let (mut cut_short, mut with_holes) = (0, 0);
+    for seed in 0..300 {
+        let (mut log, disk) = log_with_zeros();
+        let unsynced: Vec<_> = (SYNCED + 1..=SYNCED + 4).map(|index| entry(index, b'b')).collect();
+        disk.fail_syncs(true);
+        log.append(&unsynced, 0).unwrap_err();
+        disk.lose_power(seed);
+        disk.fail_syncs(false);
+
+        let mut log = open(&disk);
+        let (last, holes) = (log.last().index, log.holes().clone());
+        (1..=SYNCED).for_each(|index| assert_holds(&mut log, index, b'a'));
+        let whole = (SYNCED + 1..=last).filter(|index| !holes.contains(index));
+        whole.for_each(|index| assert_holds(&mut log, index, b'b'));
+        cut_short += u32::from((SYNCED + 1..SYNCED + 4).contains(&last));
+        with_holes += u32::from(!holes.is_empty());
+
+        // This one ends just where the next of the torn ones began.
+        log.append(&[entry(last + 1, b'c')], 0).unwrap();
+        let mut log = open(&disk);
+        assert_eq!(log.last().index, last + 1, "seed {seed}");
+        assert_holds(&mut log, last + 1, b'c');
+    }
+    assert!(cut_short > 10 && with_holes > 10, "{cut_short} were cut short and {with_holes} had holes");
+}
+
+#[test]
+fn scrubbing_restores_the_zeros_and_nothing_else() {
+    let ((mut log, mut disk), name) = (log_with_zeros(), segment::name(FIRST));
+    let sound = disk.read(&name, 0, usize::MAX).unwrap();
+    for byte in [log.last_segment_bytes, sound.len() as u64 - 1] {
+        disk.flip_bit_in(&name, byte * 8);
+    }
+    log.scrub().unwrap();
+    assert!(disk.read(&name, 0, usize::MAX).unwrap() == sound && log.holes().is_empty());
+}
+
+#[test]
+fn entries_beyond_a_lost_header_are_not_taken_for_stray_bytes() {
+    let (mut log, mut disk) = log_with_zeros();
+    let second = segment::size(&entry(1, b'a').payload) as u64;
+    disk.write(&segment::name(FIRST), second, &vec![0; segment::size(&[])]).unwrap();
+    log.scrub().unwrap();
+    assert_eq!(log.holes(), &BTreeSet::from([2]));
+
+    log.mend(&entry(2, b'a')).unwrap();
+    let mut log = open(&disk);
+    (1..=SYNCED).for_each(|index| assert_holds(&mut log, index, b'a'));
+}

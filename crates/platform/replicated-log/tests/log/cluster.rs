@@ -1,0 +1,168 @@
+//! Replicas in a world, and the verbs that tests are written in.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use keelhaul_disk::SimulatedDisk;
+use keelhaul_protocol::{NodeId, Role, Topology, log::LogIndex};
+use keelhaul_replicated_log::{Replica, Settings};
+use keelhaul_sim_world::World;
+use rand::Rng;
+
+use crate::host::{History, Host};
+
+/// Simulated time, so it costs nothing unless a test fails.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// The time between two proposals of the load.
+const PROPOSAL_GAP: Duration = Duration::from_millis(2);
+
+pub fn node(index: usize) -> NodeId {
+    NodeId { role: Role::Sequencer, index: index as u16 }
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub disks: Vec<SimulatedDisk>,
+    pub history: Rc<RefCell<History>>,
+    proposals: u64,
+}
+
+impl Cluster {
+    /// A cluster that has started from empty disks and committed a little.
+    pub fn new(size: usize, seed: u64) -> Self {
+        let disks = (0..size).map(|_| SimulatedDisk::new()).collect();
+        let mut cluster = Self { world: World::new(seed), disks, history: Rc::default(), proposals: 0 };
+        cluster.all().for_each(|index| cluster.start(index));
+        cluster.settle();
+        cluster.load_for(60);
+        cluster
+    }
+
+    pub fn all(&self) -> std::ops::Range<usize> {
+        0..self.disks.len()
+    }
+
+    /// Starts a replica, with files and caches so small that every test crosses their edges.
+    pub fn start(&mut self, index: usize) {
+        let settings = Settings {
+            segment_bytes: 4096,
+            recent_bytes_max: 4096,
+            uncommitted_bytes_max: 16384,
+            scrub_ms: 50,
+            ..Settings::default()
+        };
+        let topology = Topology { nodes: self.all().map(node).collect(), shards: 1, slot: Duration::ZERO };
+        let (id, disk) = (node(index), self.disks[index].clone());
+        disk.fail_syncs(false);
+        disk.set_full(false);
+        let replica = Replica::open(id, &topology, settings, Box::new(disk.clone())).unwrap();
+        let (history, none) = (self.history.clone(), Duration::ZERO);
+        self.world
+            .start(id, Host { id, replica, history, checked: LogIndex(0), disk, sync_time: none, lag: none });
+    }
+
+    pub fn cut_power(&mut self, index: usize) {
+        self.world.kill(node(index));
+        self.disks[index].lose_power(self.world.rng().random());
+    }
+
+    /// Cuts, both ways, every link between this group and the rest.
+    pub fn isolate(&mut self, group: &[usize]) {
+        for outside in self.all().filter(|index| !group.contains(index)) {
+            for &inside in group {
+                self.world.cut(node(inside), node(outside));
+                self.world.cut(node(outside), node(inside));
+            }
+        }
+    }
+
+    pub fn host(&self, index: usize) -> Option<&Host> {
+        self.world.node(node(index))
+    }
+
+    pub fn is_ready(&self, index: usize) -> bool {
+        self.host(index).is_some_and(|host| host.replica.is_ready())
+    }
+
+    pub fn metric(&self, index: usize, name: &str) -> u64 {
+        self.world.report(node(index)).map_or(0, |report| report.metric(name))
+    }
+
+    /// The latest leader, and then the others in their turn to succeed it.
+    pub fn ranks<const SIZE: usize>(&self) -> [usize; SIZE] {
+        let leader = self.history.borrow().leaders.last_key_value().unwrap().1.index as usize;
+        std::array::from_fn(|rank| (leader + rank) % self.disks.len())
+    }
+
+    pub fn elections(&self) -> usize {
+        self.history.borrow().leaders.len()
+    }
+
+    pub fn committed(&self) -> LogIndex {
+        self.history.borrow().committed()
+    }
+
+    pub fn prune(&mut self, index: usize, through: LogIndex) {
+        // A failing disk may refuse, and then stops the node in its next turn.
+        self.world.call(node(index), |host: &mut Host, _| host.replica.prune(through).is_ok());
+    }
+
+    /// Offers a new entry to every replica that believes it leads.
+    pub fn propose(&mut self) {
+        for index in self.all() {
+            if self.host(index).is_some_and(|host| host.replica.leader() == Some(node(index))) {
+                self.proposals += 1;
+                let payload = self.proposals.to_le_bytes().repeat(1 + self.proposals as usize % 20);
+                self.world.call(node(index), |host: &mut Host, _| host.replica.propose(payload.into()));
+            }
+        }
+    }
+
+    /// Runs under load, and returns the longest time in which nothing was committed, in milliseconds.
+    pub fn load_for(&mut self, duration_ms: u64) -> u128 {
+        let (mut committed, mut since, mut longest) = (self.committed(), self.world.now(), Duration::ZERO);
+        let end = since + Duration::from_millis(duration_ms);
+        while self.world.now() < end {
+            self.propose();
+            self.world.run_for(PROPOSAL_GAP);
+            longest = longest.max(self.world.now() - since);
+            if self.committed() > committed {
+                (committed, since) = (self.committed(), self.world.now());
+            }
+        }
+        longest.as_millis()
+    }
+
+    /// Runs without load until something holds.
+    #[track_caller]
+    pub fn until(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
+        let end = self.world.now() + PATIENCE;
+        while !done(self) {
+            let reports = || self.all().map(|index| self.world.report(node(index))).collect::<Vec<_>>();
+            assert!(self.world.now() < end, "it never happened that {what}: {:?}", reports());
+            self.world.run_for(Duration::from_millis(1));
+        }
+    }
+
+    /// Waits for a leader to commit anew, and for every running replica to read back the whole history.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        let before = self.committed();
+        let leads = |cluster: &Self| {
+            cluster
+                .all()
+                .any(|index| cluster.host(index).is_some_and(|host| host.replica.leading().is_some()))
+        };
+        for _ in 0..100 {
+            self.until("a replica leads", leads);
+            if self.load_for(20) < 20 && self.committed() > before {
+                break;
+            }
+        }
+        let goal = self.committed();
+        assert!(goal > before, "nothing new was committed");
+        self.until("all caught up", |cluster| {
+            let mut hosts = cluster.all().filter_map(|index| cluster.host(index));
+            hosts.all(|host| host.replica.is_ready() && host.checked >= goal)
+        });
+    }
+}

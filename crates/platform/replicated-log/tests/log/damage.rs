@@ -1,0 +1,100 @@
+//! Damage on a disk is found, never served, and repaired from peers.
+
+use keelhaul_disk::Disk;
+use keelhaul_protocol::log::LogIndex;
+use rand::Rng;
+
+use crate::cluster::{Cluster, node};
+
+fn segments(cluster: &Cluster, index: usize) -> Vec<String> {
+    cluster.disks[index].list().unwrap().into_iter().filter(|name| name.starts_with("log-")).collect()
+}
+
+#[test]
+fn scrubbing_finds_and_repairs_any_flipped_bit_in_an_entry() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.load_for(100);
+    for round in 0..150 {
+        let (mut disk, names) = (cluster.disks[round % 3].clone(), segments(&cluster, round % 3));
+        let name = &names[round / 3 % names.len()];
+        let sound = disk.read(name, 0, usize::MAX).unwrap();
+        disk.flip_bit_in(name, cluster.world.rng().random_range(0..disk.filled_bytes(name) * 8));
+        cluster.until("it was repaired", |_| disk.clone().read(name, 0, usize::MAX).unwrap() == sound);
+    }
+    assert_eq!(cluster.elections(), 1);
+}
+
+/// If a bad checksum were taken for the end of the log, every replica would drop committed entries.
+#[test]
+fn damage_in_the_last_file_of_every_replica_at_once_loses_nothing() {
+    for seed in 0..40 {
+        let mut cluster = Cluster::new(3, seed);
+        while cluster.disks[0].filled_bytes(segments(&cluster, 0).last().unwrap()) < 3000 {
+            cluster.load_for(2);
+        }
+        cluster.all().for_each(|index| cluster.cut_power(index));
+        for index in cluster.all() {
+            let bit = (index as u64 * 800 + cluster.world.rng().random_range(0..400)) * 8;
+            cluster.disks[index].flip_bit_in(segments(&cluster, index).last().unwrap(), bit);
+            cluster.start(index);
+        }
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_stretch_of_lost_headers_is_refilled() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.load_for(200);
+    let name = &segments(&cluster, 0)[1];
+    cluster.disks[0].write(name, 1000, &[0; 1000]).unwrap();
+    cluster.start(0);
+    cluster.settle();
+    assert!(cluster.metric(0, "log_repairs_total") > 0);
+}
+
+#[test]
+fn a_header_lost_among_pruned_entries_does_not_hide_those_after_it() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.load_for(200);
+    cluster.all().for_each(|index| cluster.prune(index, LogIndex(30)));
+    let name = &segments(&cluster, 0)[0];
+    cluster.disks[0].write(name, 0, &[0; 100]).unwrap();
+    cluster.until("the rest of its file was fetched", |cluster| cluster.metric(0, "log_repairs_total") > 0);
+    cluster.load_for(100);
+    cluster.start(0);
+    cluster.settle();
+}
+
+#[test]
+fn an_entry_damaged_everywhere_is_neither_served_nor_dropped() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.load_for(200);
+    let committed = cluster.committed();
+    for index in cluster.all() {
+        let name = &segments(&cluster, index)[0];
+        let length = cluster.disks[index].length(name).unwrap();
+        cluster.disks[index].write(name, length / 2, &[0; 1000]).unwrap();
+        cluster.start(index);
+    }
+    cluster.load_for(1000);
+    for index in cluster.all() {
+        assert!(cluster.host(index).unwrap().checked < committed);
+        assert!(cluster.metric(index, "log_damaged_entries") > 0);
+        assert!(cluster.metric(index, "log_committed_index") > committed.0);
+    }
+}
+
+#[test]
+fn a_full_disk_stops_its_node_and_no_other() {
+    let mut cluster = Cluster::new(3, 0);
+    let [leader] = cluster.ranks();
+    cluster.disks[leader].set_full(true);
+    cluster.load_for(300);
+    let failures = cluster.world.take_failures();
+    assert!(
+        matches!(&failures[..], [(id, error)] if *id == node(leader) && error.kind() == std::io::ErrorKind::StorageFull)
+    );
+    cluster.start(leader);
+    cluster.settle();
+}

@@ -1,0 +1,172 @@
+//! Leaders are replaced quickly, and only when they must be. All times here are simulated.
+
+use std::time::Duration;
+
+use keelhaul_protocol::NodeId;
+use keelhaul_sim_world::{Fate, Weather};
+
+use crate::{
+    cluster::{Cluster, node},
+    host::Host,
+};
+
+/// Of the 300 ms that a client may wait, what the log may use.
+const STALL_MS_MAX: u128 = 170;
+
+fn assert_quick_failover(what: &str, fault: impl Fn(&mut Cluster, usize)) {
+    let mut stalls = Vec::new();
+    for seed in 0..40 {
+        let mut cluster = Cluster::new([3, 5][seed as usize % 2], seed);
+        cluster.world.set_weather(Weather { jitter: Duration::from_micros(500), ..Weather::CALM });
+        cluster.load_for(100 + 2 * seed);
+        let [leader] = cluster.ranks();
+        fault(&mut cluster, leader);
+        stalls.push(cluster.load_for(700));
+        assert_eq!(cluster.elections(), 2, "seed {seed}");
+    }
+    stalls.sort_unstable();
+    println!("{what}: commits stalled for {} ms at the median, {} ms at worst", stalls[20], stalls[39]);
+    assert!(stalls[39] <= STALL_MS_MAX);
+}
+
+fn slow_down_disk(cluster: &mut Cluster, index: usize, sync_ms: u64) {
+    let sync_time = Duration::from_millis(sync_ms);
+    cluster.world.call(node(index), |host: &mut Host, _| host.sync_time = sync_time);
+    cluster.world.set_slow(node(index), Some(sync_time));
+}
+
+#[test]
+fn a_killed_leader_is_replaced() {
+    assert_quick_failover("killed", |cluster, leader| cluster.world.kill(node(leader)));
+}
+
+#[test]
+fn a_paused_leader_is_replaced() {
+    assert_quick_failover("paused", |cluster, leader| cluster.world.set_paused(node(leader), true));
+}
+
+#[test]
+fn a_leader_that_cannot_send_is_replaced() {
+    assert_quick_failover("mute", |cluster, leader| {
+        cluster.all().for_each(|other| cluster.world.cut(node(leader), node(other)));
+    });
+}
+
+#[test]
+fn a_leader_that_cannot_hear_is_replaced() {
+    assert_quick_failover("deaf", |cluster, leader| {
+        cluster.all().for_each(|other| cluster.world.cut(node(other), node(leader)));
+    });
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_is_replaced() {
+    assert_quick_failover("30 ms fsync", |cluster, leader| slow_down_disk(cluster, leader, 30));
+    assert_quick_failover("300 ms fsync", |cluster, leader| slow_down_disk(cluster, leader, 300));
+}
+
+/// The delay grows so gently that nobody is ever silent for long. `is_slow` is asked about each sender.
+fn creep(cluster: &mut Cluster, is_slow: impl Fn(NodeId) -> bool + Clone + 'static) {
+    for delay in (10..=80).step_by(10).map(Duration::from_millis) {
+        let is_slow = is_slow.clone();
+        cluster
+            .world
+            .set_filter(move |from, _, _| if is_slow(from) { Fate::Delay(delay) } else { Fate::Pass });
+        cluster.load_for(100);
+    }
+}
+
+#[test]
+fn a_leader_that_is_slow_but_steady_is_replaced() {
+    for size in [3, 5] {
+        let mut cluster = Cluster::new(size, 0);
+        let [leader] = cluster.ranks();
+        creep(&mut cluster, move |from| from == node(leader));
+        cluster.load_for(500);
+        assert_ne!(cluster.ranks(), [leader]);
+        cluster.load_for(5_000);
+        assert_eq!(cluster.elections(), 2);
+    }
+}
+
+#[test]
+fn a_leader_stays_when_a_follower_is_slow_or_every_link_is() {
+    for everyone in [false, true] {
+        let mut cluster = Cluster::new(3, 0);
+        let [_, follower] = cluster.ranks();
+        creep(&mut cluster, move |from| everyone || from == node(follower));
+        cluster.load_for(5_000);
+        assert_eq!(cluster.elections(), 1);
+    }
+}
+
+#[test]
+fn elections_grow_rare_when_whoever_leads_is_slow() {
+    let mut cluster = Cluster::new(3, 0);
+    let history = cluster.history.clone();
+    creep(&mut cluster, move |from| history.borrow().leaders.values().last() == Some(&from));
+    cluster.load_for(30_000);
+    let before = cluster.elections();
+    cluster.load_for(20_000);
+    assert!(before > 2 && cluster.elections() <= before + 2, "{before} to {}", cluster.elections());
+}
+
+#[test]
+fn a_leader_stays_when_every_disk_slows_down_alike() {
+    let mut cluster = Cluster::new(5, 0);
+    cluster.all().for_each(|index| slow_down_disk(&mut cluster, index, 15));
+    for _ in 0..20 {
+        cluster.propose();
+        cluster.world.run_for(Duration::from_millis(100));
+    }
+    assert_eq!(cluster.elections(), 1);
+}
+
+#[test]
+fn losing_the_leader_and_its_successor_costs_one_election() {
+    let mut cluster = Cluster::new(5, 0);
+    for index in cluster.ranks::<2>() {
+        cluster.world.kill(node(index));
+    }
+    assert!(cluster.load_for(500) <= STALL_MS_MAX);
+    assert_eq!(cluster.elections(), 2);
+}
+
+#[test]
+fn followers_that_come_back_or_lose_track_of_time_disturb_nobody() {
+    let mut cluster = Cluster::new(3, 0);
+    let [leader, first, second] = cluster.ranks();
+    cluster.isolate(&[first]);
+    let mut stalls = vec![cluster.load_for(1000)];
+    cluster.world.heal();
+    cluster.world.cut(node(leader), node(first));
+    stalls.push(cluster.load_for(1000));
+    cluster.world.heal();
+    cluster.world.set_paused(node(first), true);
+    stalls.push(cluster.load_for(1000));
+    cluster.world.set_paused(node(first), false);
+    stalls.push(cluster.load_for(500));
+    cluster.start(second);
+    stalls.push(cluster.load_for(500));
+    cluster.all().for_each(|index| cluster.world.jump_clock(node(index), Duration::from_secs(3600)));
+    stalls.push(cluster.load_for(500));
+    assert!(stalls.iter().all(|&stall| stall < 10), "{stalls:?}");
+    assert_eq!(cluster.elections(), 1);
+}
+
+#[test]
+fn timeouts_grow_until_a_starved_cluster_commits_and_shrink_again_afterwards() {
+    let mut cluster = Cluster::new(5, 0);
+    let weather =
+        Weather { delay: Duration::from_millis(150), jitter: Duration::from_millis(150), ..Weather::CALM };
+    cluster.world.set_weather(weather);
+    cluster.all().for_each(|index| cluster.world.set_slow(node(index), Some(Duration::from_millis(30))));
+    cluster.load_for(15_000);
+    let before = cluster.committed();
+    cluster.load_for(15_000);
+    assert!(cluster.committed().0 > before.0 + 500, "{before:?} to {:?}", cluster.committed());
+
+    cluster.world.set_weather(Weather::CALM);
+    cluster.all().for_each(|index| cluster.world.set_slow(node(index), None));
+    cluster.until("timeouts shrank", |cluster| cluster.metric(0, "election_timeout_ms") == 100);
+}

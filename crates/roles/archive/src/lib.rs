@@ -1,0 +1,282 @@
+//! The archive: everything durable but the log.
+//!
+//! An archive pulls blocks from a resolver, keeps them, and makes from them whatever other nodes need in order
+//! to start, to catch up or to look at the past.
+//!
+//! | module | does |
+//! |---|---|
+//! | `intake` | pulls in blocks, and the executors' roots |
+//! | `store` | keeps blocks and batch headers on disk, until they may go |
+//! | `checkpoint` | now and then writes out the whole state |
+//! | `serve` | answers other nodes |
+//! | `repair` | finds damage, and copies what is lacking from the `peers`, which are the other archives |
+//!
+//! Archives do not vote or agree on anything. Their files are pure functions of the log, alike to the byte, so
+//! one that lacks something stays silent about it and copies it from another.
+//!
+//! Two workers keep slow things off the archive's thread. The *scribe* writes and syncs blocks, and the
+//! *compactor* makes checkpoints.
+
+mod checkpoint;
+mod intake;
+mod peers;
+mod repair;
+mod serve;
+mod settings;
+mod store;
+
+use std::{io, time::Duration};
+
+use keelhaul_disk::Disk;
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    archive::{ArchiveMessage, Holding, Looked},
+    log::LogMessage,
+    settle::Settled,
+};
+pub use settings::Settings;
+
+use crate::{
+    checkpoint::compactor::Compactor,
+    intake::Intake,
+    peers::Peers,
+    repair::Repair,
+    serve::{deltas::Strides, lines::Lines},
+    store::{
+        Store,
+        files::{Fault, Files},
+        history::Spans,
+        scribe::POLL_PERIOD,
+    },
+};
+
+/// How often the archive says what it holds.
+const HOLDING_PERIOD: Duration = Duration::from_millis(100);
+/// How often it prunes, and tells the sequencers what they may.
+const RELEASE_PERIOD: Duration = Duration::from_secs(1);
+/// It counts as caught up while no peer is more batches ahead than this.
+const READY_LAG_BATCHES: u64 = 2;
+
+/// The archive role.
+pub struct Archive {
+    id: NodeId,
+    topology: Topology,
+    files: Files,
+    store: Store,
+    peers: Peers,
+    intake: Intake,
+    lines: Lines,
+    spans: Spans,
+    strides: Strides,
+    compactor: Compactor,
+    repair: Repair,
+    /// The latest that any poster has reported in this life.
+    settled: Option<Settled>,
+    holding_due: Time,
+    release_due: Time,
+    checkpoint_count: u64,
+}
+
+impl Archive {
+    /// Opens what the disk holds, which may be nothing.
+    pub fn new(id: NodeId, topology: &Topology, settings: Settings, disk: Box<dyn Disk>) -> io::Result<Self> {
+        let mut files = Files::new(disk);
+        let store = Store::open(&mut files, settings, Time::ZERO)?;
+        let mut repair = Repair::default();
+        repair.survey(&store, &mut files)?;
+        Ok(Self {
+            id,
+            topology: topology.clone(),
+            files,
+            store,
+            peers: Peers::new(id, topology),
+            intake: Intake::new(id),
+            lines: Lines::default(),
+            spans: Spans::default(),
+            strides: Strides::default(),
+            compactor: Compactor::new(),
+            repair,
+            settled: None,
+            holding_due: Time::ZERO,
+            release_due: Time::ZERO,
+            checkpoint_count: 0,
+        })
+    }
+
+    /// How far it has come.
+    pub fn holding(&self) -> Holding {
+        Holding {
+            stored: self.store.position(),
+            durable: self.store.durable,
+            rooted: self.store.batches.rooted(),
+            backlog_bytes: self.store.batches.backlog_bytes(),
+        }
+    }
+
+    fn tell(&self, roles: &[Role], message: &ArchiveMessage, io: &mut dyn Io) {
+        for &node in self.topology.nodes.iter().filter(|&&node| node != self.id && roles.contains(&node.role))
+        {
+            send(io, node, message.clone());
+        }
+    }
+
+    /// Has damage mended. Any other fault stops the node.
+    fn suffer(&mut self, fault: Fault) -> Result<(), Fatal> {
+        match fault {
+            Fault::Damaged(file) => self.repair.report_damage(&self.store, file),
+            Fault::Fatal(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn converse(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            ArchiveMessage::Blocks(blocks) => self.receive_blocks(from, blocks, io)?,
+            ArchiveMessage::Offer => self.intake.note_offer(from, io.now()),
+            ArchiveMessage::Roots(roots) => self.store.batches.hear(roots),
+            ArchiveMessage::Looked { looked: Looked::Headers(headers), .. } => {
+                self.store.batches.adopt(&mut self.files, &headers)?;
+            }
+            ArchiveMessage::Holding(holding) => self.peers.hear(from, holding, io.now()),
+            ArchiveMessage::Manifest(bytes) => {
+                let turn = self.peers.others.iter().position(|&peer| peer == from).unwrap_or(0);
+                self.repair.receive_manifest(&self.store, &mut self.files, &bytes, turn)?;
+                // At once, as a transfer that is given up deletes a file that the compactor may be writing.
+                if self.repair.is_transferring() {
+                    self.compactor.abandon()?;
+                }
+            }
+            ArchiveMessage::Records { file, bytes, .. } if bytes.is_empty() => {
+                self.repair.receive_gone(&mut self.store, &mut self.files, (from, file), io)?
+            }
+            ArchiveMessage::Records { file, offset, bytes } => {
+                self.repair.receive_records(&mut self.files, file, offset, &bytes)?;
+            }
+            ArchiveMessage::WantBlocks { .. }
+            | ArchiveMessage::WantDeltas { .. }
+            | ArchiveMessage::WantCheckpoint { .. }
+            | ArchiveMessage::WantRecords { .. }
+            | ArchiveMessage::WantManifest { .. }
+            | ArchiveMessage::Lookup { .. } => self.lines.take(from, message, io.now()),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn hear_settled(&mut self, settled: Settled) -> Result<(), Fatal> {
+        if self.settled.as_ref().is_some_and(|known| known.revision > settled.revision) {
+            return Ok(());
+        }
+        let published = self.settled.insert(settled).published;
+        self.store.batches.publish(&mut self.files, published).or_else(|fault| self.suffer(fault))
+    }
+
+    /// Does what is due by the clock, and says when more is.
+    fn keep_house(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let now = io.now();
+        let writing_due = self.store.write_behind(&mut self.files, now)?;
+        if now >= self.holding_due {
+            self.holding_due = now + HOLDING_PERIOD;
+            self.peers.forget_silent(now);
+            let audience = [Role::Gateway, Role::Resolver, Role::Archive];
+            self.tell(&audience, &ArchiveMessage::Holding(self.holding()), io);
+        }
+        if self.store.checkpoints.retire(Duration::from_millis(self.store.settings.checkpoint_grace_ms), now)
+        {
+            self.store.sweep(&mut self.files)?;
+        }
+        if let Some(settled) = self.settled.as_ref().filter(|_| now >= self.release_due) {
+            self.release_due = now + RELEASE_PERIOD;
+            self.store.prune(&mut self.files, settled, now)?;
+            if let Some(index) = self.store.releasable(settled, |file| self.repair.lacks(file)) {
+                for sequencer in self.topology.of(Role::Sequencer) {
+                    io.send(sequencer, Message::Log(LogMessage::Release(index)));
+                }
+            }
+        }
+        Ok(self.holding_due.min(writing_due))
+    }
+
+    /// Works towards the next checkpoint, and says when to look again.
+    fn compact(&mut self, now: Time) -> Result<Time, Fatal> {
+        if self.repair.is_transferring() {
+            return Ok(Time::MAX);
+        }
+        match self.compactor.tend(&mut self.store, &mut self.files) {
+            Ok(None) => {}
+            Ok(Some(manifest)) => {
+                self.store.checkpoints.replace(manifest, now);
+                self.checkpoint_count += 1;
+            }
+            Err(fault) => self.suffer(fault)?,
+        }
+        Ok(if self.compactor.is_busy() { now + POLL_PERIOD } else { Time::MAX })
+    }
+
+    /// Starts over from a peer's checkpoint, once all of it is here.
+    fn adopt_transfer(&mut self, now: Time) -> Result<(), Fatal> {
+        if let Some(transfer) = self.repair.take_transfer() {
+            transfer.complete(&mut self.files)?;
+            self.store = Store::open(&mut self.files, self.store.settings, now)?;
+            self.repair.survey(&self.store, &mut self.files)?;
+        }
+        Ok(())
+    }
+}
+
+impl Node for Archive {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            Message::Archive(message) => self.converse(from, message, io),
+            Message::Settled(settled) => self.hear_settled(settled),
+            _ => Ok(()),
+        }
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let now = io.now();
+        self.adopt_transfer(now)?;
+        self.store.batches.finish_rooted(&mut self.files)?;
+        self.chase_roots(io);
+        let serving = self.serve(io)?;
+        let due = [
+            self.chase_blocks(io),
+            self.keep_house(io)?,
+            self.repair.step(&self.store, &mut self.files, &self.peers.others, io)?,
+            Some(self.strides.resting_until).filter(|&until| until > now).unwrap_or(Time::MAX),
+            self.compact(now)?,
+        ];
+        Ok(if serving { now } else { due.into_iter().fold(Time::MAX, Time::min) })
+    }
+
+    fn reconfigure(&mut self, topology: &Topology) {
+        self.topology = topology.clone();
+        self.peers = Peers::new(self.id, topology);
+    }
+
+    fn report(&self) -> Report {
+        let (holding, checkpoint) = (self.holding(), &self.store.checkpoints.newest);
+        let behind = self.peers.any(|peer| peer.stored.batch.0 > holding.stored.batch.0 + READY_LAG_BATCHES);
+        Report { ready: !behind && !self.repair.is_transferring(), ..Report::default() }.with([
+            ("stored_index", holding.stored.index.0),
+            ("stored_seq", holding.stored.seq.0),
+            ("durable_index", holding.durable.0),
+            ("rooted_batch", holding.rooted.0),
+            ("backlog_bytes", holding.backlog_bytes),
+            ("pruned_seq", self.store.floor().seq.0),
+            ("history_bytes", self.store.segments().map(|segment| segment.history().end).sum()),
+            ("checkpoint_index", checkpoint.position.index.0),
+            ("checkpoint_bytes", checkpoint.state().end),
+            ("checkpoints_total", self.checkpoint_count),
+            ("answers_total", self.lines.answered_count),
+            ("disk_read_bytes_total", self.files.read_bytes),
+            ("files_lacking", self.repair.files_lacking() as u64),
+            ("damaged_files_total", self.repair.damage_count),
+            ("repair_bytes_total", self.repair.fetched_bytes),
+        ])
+    }
+}
+
+fn send(io: &mut dyn Io, to: NodeId, message: ArchiveMessage) {
+    io.send(to, Message::Archive(message));
+}

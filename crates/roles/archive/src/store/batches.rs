@@ -1,0 +1,273 @@
+//! Batch headers: drafted from the blocks, and finished with the executors' roots.
+//!
+//! A seal leaves a *draft*, which lacks only the state root. Drafts are finished in order, since each
+//! header names the one before. The root comes from the executors' shards, from a peer's finished header,
+//! or after a restart from the file of headers, in which each batch has a slot of the same size.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+};
+
+use keelhaul_clearing::{PARTITIONS, Seq};
+use keelhaul_disk::record;
+use keelhaul_protocol::{
+    Hash, Shard,
+    archive::{ArchiveFile, ShardRoots},
+    settle::{BatchNumber, Header},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    files::{self, Extent, Fault, Files},
+    segment::Entry,
+};
+
+/// Room for five hashes, four numbers and a record's framing.
+const SLOT_BYTES: u64 = 216;
+/// Partition roots, 8 KiB a batch, are kept for this many batches either side of the last finished one.
+const ROOTS_WINDOW: u64 = 256;
+/// The most headers in one answer.
+pub(crate) const HEADERS_MAX: u32 = 2048;
+
+/// A batch's slot in the file of headers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub header: Header,
+    /// The size of its transactions and all before them.
+    total_bytes: u64,
+}
+
+/// What executors have said of one batch's state.
+struct Roots {
+    partitions: Vec<Option<Hash>>,
+    catalog: Hash,
+}
+
+/// A hash of many short pieces. BLAKE3 is several times faster on long ones, so they are gathered first.
+#[derive(Default)]
+struct Digest {
+    hasher: blake3::Hasher,
+    gathered: Vec<u8>,
+}
+
+impl Digest {
+    const GATHERED_BYTES: usize = 64 << 10;
+
+    fn update(&mut self, bytes: &[u8]) {
+        self.gathered.extend_from_slice(bytes);
+        let whole_bytes = self.gathered.len() / Self::GATHERED_BYTES * Self::GATHERED_BYTES;
+        if whole_bytes > 0 {
+            self.hasher.update(self.gathered.drain(..whole_bytes).as_slice());
+        }
+    }
+
+    /// The hash of all since the last.
+    fn take(&mut self) -> Hash {
+        let Self { mut hasher, gathered } = std::mem::take(self);
+        hasher.update(&gathered).finalize().into()
+    }
+}
+
+pub(crate) struct Batches {
+    last: Option<Batch>,
+    /// Their parents and roots are zeros. There is one for each seal that the executors are behind.
+    drafts: VecDeque<Batch>,
+    roots: BTreeMap<BatchNumber, Roots>,
+    transactions: Digest,
+    outcomes: Digest,
+    total_bytes: u64,
+    /// How many of `total_bytes` are known to be on the base ledger.
+    pub published_bytes: u64,
+}
+
+impl Batches {
+    /// Starts just after a batch, or at the start of the log.
+    pub fn new(last: Option<Batch>, published_bytes: u64) -> Self {
+        Self {
+            last,
+            drafts: VecDeque::new(),
+            roots: BTreeMap::new(),
+            transactions: Digest::default(),
+            outcomes: Digest::default(),
+            total_bytes: last.map_or(0, |batch| batch.total_bytes),
+            published_bytes,
+        }
+    }
+
+    /// The last batch whose header is finished.
+    pub fn rooted(&self) -> BatchNumber {
+        self.last.map_or(BatchNumber(0), |batch| batch.header.number)
+    }
+
+    /// Its last transaction.
+    pub fn rooted_seq(&self) -> Seq {
+        self.last.map_or(Seq(0), |batch| batch.header.last)
+    }
+
+    /// The oldest batch that is sealed but has no root.
+    pub fn unrooted(&self) -> Option<BatchNumber> {
+        self.drafts.front().map(|draft| draft.header.number)
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.total_bytes.saturating_sub(self.published_bytes)
+    }
+
+    /// Takes in the next entry of the log.
+    pub fn take(&mut self, entry: &Entry, sealed: bool) {
+        for submission in entry.submissions() {
+            self.transactions.update(submission.transactions.bytes());
+            self.total_bytes += submission.transactions.bytes().len() as u64;
+        }
+        self.outcomes.update(entry.outcomes.bytes());
+        if sealed {
+            let before = self.drafts.back().or(self.last.as_ref());
+            let header = Header {
+                number: entry.end.batch,
+                first: Seq(before.map_or(0, |batch| batch.header.last.0) + 1),
+                last: entry.end.seq,
+                parent: Hash::default(),
+                previous_root: Hash::default(),
+                root: Hash::default(),
+                transactions_hash: self.transactions.take(),
+                results_hash: self.outcomes.take(),
+            };
+            self.drafts.push_back(Batch { header, total_bytes: self.total_bytes });
+        }
+    }
+
+    /// Notes one shard's roots.
+    ///
+    /// # Panics
+    /// If they differ from another executor's.
+    pub fn hear(&mut self, ShardRoots { batch, shard, partitions, catalog }: ShardRoots) {
+        if batch.0.abs_diff(self.rooted().0) > ROOTS_WINDOW || shard.index >= shard.count {
+            return;
+        }
+        let empty = || Roots { partitions: vec![None; PARTITIONS.into()], catalog };
+        let known = self.roots.entry(batch).or_insert_with(empty);
+        assert_eq!(known.catalog, catalog, "executors disagree on the catalog after {batch:?}");
+        for (partition, root) in shard.partitions().zip(partitions) {
+            let first = *known.partitions[usize::from(partition)].get_or_insert(root);
+            assert_eq!(first, root, "executors disagree on partition {partition} after {batch:?}");
+        }
+    }
+
+    /// All the roots of a batch, if they are known.
+    pub fn roots(&self, batch: BatchNumber) -> Option<ShardRoots> {
+        let known = self.roots.get(&batch)?;
+        let partitions = known.partitions.iter().copied().collect::<Option<_>>()?;
+        Some(ShardRoots { batch, shard: Shard::WHOLE, partitions, catalog: known.catalog })
+    }
+
+    /// Finishes the drafts whose roots are all in.
+    pub fn finish_rooted(&mut self, files: &mut Files) -> io::Result<()> {
+        let mut finished = Vec::new();
+        while let Some(roots) = self.unrooted().and_then(|batch| self.roots(batch)) {
+            finished.push(self.finish(keelhaul_state::state_root(&roots.partitions, &roots.catalog)));
+        }
+        save(files, &finished)
+    }
+
+    /// Finishes drafts with a peer's headers.
+    pub fn adopt(&mut self, files: &mut Files, headers: &[Header]) -> io::Result<()> {
+        let mut finished = Vec::new();
+        for header in headers {
+            if self.unrooted() == Some(header.number) {
+                finished.push(self.finish_as(header));
+            }
+        }
+        save(files, &finished)
+    }
+
+    /// Finishes the drafts that an earlier life finished.
+    pub fn recover(&mut self, files: &mut Files) -> io::Result<()> {
+        while let Some(number) = self.unrooted()
+            && let Some(batch) = files::decode::<Batch>(files.intact(slots(number, 1), u64::MAX)?).next()
+        {
+            self.finish_as(&batch.header);
+        }
+        files.sync(ArchiveFile::Headers)
+    }
+
+    fn finish_as(&mut self, header: &Header) -> Batch {
+        let batch = self.finish(header.root);
+        assert_eq!(&batch.header, header, "archives disagree on a header");
+        batch
+    }
+
+    fn finish(&mut self, root: Hash) -> Batch {
+        let mut batch = self.drafts.pop_front().expect("there is a draft to finish");
+        batch.header.root = root;
+        (batch.header.parent, batch.header.previous_root) = match &self.last {
+            Some(before) => (before.header.hash(), before.header.root),
+            None => (Hash::default(), keelhaul_state::genesis_root()),
+        };
+        self.last = Some(batch);
+        self.roots.remove(&BatchNumber(self.rooted().0.saturating_sub(ROOTS_WINDOW + 1)));
+        batch
+    }
+
+    /// Up to `limit` finished batches.
+    pub fn read(&self, files: &mut Files, from: BatchNumber, limit: u32) -> Result<Vec<Batch>, Fault> {
+        let from = from.max(BatchNumber(1));
+        match (self.rooted().0 + 1).saturating_sub(from.0).min(limit.min(HEADERS_MAX).into()) {
+            0 => Ok(Vec::new()),
+            count => Ok(files.read(slots(from, count), u64::MAX)?.collect()),
+        }
+    }
+
+    /// The finished batch that holds a transaction.
+    pub fn containing(&self, files: &mut Files, seq: Seq) -> Result<Option<Batch>, Fault> {
+        let mut candidates = 1..self.rooted().0 + 1;
+        while !candidates.is_empty() {
+            let middle = candidates.start.midpoint(candidates.end - 1);
+            let batch: Batch = files.read_one(slots(BatchNumber(middle), 1))?;
+            if seq < batch.header.first {
+                candidates.end = middle;
+            } else if seq > batch.header.last {
+                candidates.start = middle + 1;
+            } else {
+                return Ok(Some(batch));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Learns the last transaction that is on the base ledger.
+    pub fn publish(&mut self, files: &mut Files, published: Seq) -> Result<(), Fault> {
+        let newest = self.drafts.iter().rev().chain(&self.last);
+        let batch = match newest.copied().find(|batch| batch.header.last <= published) {
+            Some(batch) => Some(batch),
+            None => self.containing(files, published)?,
+        };
+        self.published_bytes = batch.map_or(0, |batch| batch.total_bytes);
+        Ok(())
+    }
+}
+
+/// The file of headers, as far as a batch.
+pub(crate) fn headers_through(last: BatchNumber) -> Extent {
+    slots(BatchNumber(1), last.0)
+}
+
+fn slots(first: BatchNumber, count: u64) -> Extent {
+    let offset = (first.0 - 1) * SLOT_BYTES;
+    Extent { file: ArchiveFile::Headers, offset, end: offset + count * SLOT_BYTES }
+}
+
+/// Stores consecutive batches durably. A lost header can be made again, but perhaps only by executors that
+/// go back to a checkpoint.
+fn save(files: &mut Files, batches: &[Batch]) -> io::Result<()> {
+    let Some(first) = batches.first() else { return Ok(()) };
+    let mut bytes = Vec::new();
+    for (batch, count) in batches.iter().zip(1..) {
+        record::append_with(&mut bytes, |bytes| {
+            files::encode(bytes, batch);
+            bytes.resize(count * SLOT_BYTES as usize, 0);
+        });
+    }
+    files.write(ArchiveFile::Headers, slots(first.header.number, 1).offset, &bytes)?;
+    files.sync(ArchiveFile::Headers)
+}

@@ -1,0 +1,254 @@
+//! Everything that the archive holds: a checkpoint, the blocks before and after it, and the batches.
+//!
+//! Blocks are kept in stretches, each a `segment`, and the one that is still growing is the *tail*. Its new
+//! bytes reach the `files` through the `scribe`. `history` reads segments back, `split` sorts their writes by
+//! shard, and `retention` says when they may go. The *floor* is where the history that is still kept begins.
+//! `batches` makes each batch's header.
+//!
+//! A restart loads the newest checkpoint's manifest and takes in the later blocks again, from its own
+//! files, up to the first that is missing or damaged. The rest is fetched like any new block.
+
+pub(crate) mod batches;
+pub(crate) mod files;
+pub(crate) mod history;
+mod retention;
+pub(crate) mod scribe;
+pub(crate) mod segment;
+pub(crate) mod split;
+
+use std::{collections::VecDeque, io, time::Duration};
+
+use bytes::Bytes;
+use keelhaul_protocol::{
+    Time,
+    archive::{ArchiveFile, Block, Position},
+    log::{Command, LogIndex},
+    resolve::Disposition,
+};
+use keelhaul_sequencing::{Admitted, Registry};
+
+use self::{
+    batches::Batches,
+    files::{Extent, Files},
+    scribe::POLL_PERIOD,
+    segment::{Change, Entry, Segment, Tail},
+};
+use crate::{
+    Settings,
+    checkpoint::{Checkpoints, Manifest},
+};
+
+/// Blocks are synced this often, or sooner once they reach [`SYNC_BYTES`].
+const SYNC_PERIOD: Duration = Duration::from_millis(250);
+/// The most that one fsync should have to write, since the next blocks and other users of the disk wait for it.
+pub(crate) const SYNC_BYTES: u64 = 4 << 20;
+/// How much of each file a restart reads at a time.
+const REPLAY_BYTES: u64 = 1 << 20;
+/// How many ends of segments are remembered while they wait for their roots.
+const CUTS_MAX: usize = 4;
+/// The file that says where the history starts, so that what was pruned is not taken for lost.
+pub(crate) const FLOOR: &str = "floor";
+
+/// The end of a segment, where a checkpoint can be taken.
+#[derive(Clone)]
+pub(crate) struct Cut {
+    pub position: Position,
+    pub registry: Bytes,
+}
+
+pub(crate) struct Store {
+    pub settings: Settings,
+    pub registry: Registry,
+    pub batches: Batches,
+    pub checkpoints: Checkpoints,
+    /// The finished segments that are not pruned, oldest first and without gaps.
+    pub finished: VecDeque<Segment>,
+    pub cuts: VecDeque<Cut>,
+    pub tail: Tail,
+    /// The newest blocks' changes, up to half a segment of them, so that executors are fed without the disk.
+    pub recent: VecDeque<Change>,
+    recent_bytes: u64,
+    /// The last block that is synced.
+    pub durable: LogIndex,
+    /// The same once the scribe is idle.
+    syncing: LogIndex,
+    /// The size of the blocks after that one.
+    unsynced_bytes: u64,
+    synced_at: Time,
+}
+
+impl Store {
+    pub fn open(files: &mut Files, settings: Settings, now: Time) -> io::Result<Self> {
+        files.scribe.catch_up(files.disk.as_mut())?;
+        let manifest = Manifest::load_newest(files)?;
+        let floor: LogIndex = files.load(FLOOR)?.unwrap_or_default();
+        let kept = manifest.segments.iter().filter(|segment| segment.start.index >= floor);
+        let mut finished: VecDeque<_> = kept.cloned().collect();
+        finished.iter_mut().for_each(|segment| segment.finished_at = now);
+        let mut store = Self {
+            settings,
+            registry: Registry::decode(&manifest.registry).expect("an intact manifest holds a registry"),
+            batches: Batches::new(manifest.batch, manifest.published_bytes),
+            finished,
+            cuts: VecDeque::new(),
+            tail: Tail::new(manifest.position),
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+            durable: manifest.position.index,
+            syncing: manifest.position.index,
+            unsynced_bytes: 0,
+            synced_at: now,
+            checkpoints: Checkpoints::new(manifest),
+        };
+        while store.replay(files, now)? {}
+        store.batches.recover(files)?;
+        files.scribe.catch_up(files.disk.as_mut())?;
+        store.begin_sync(now).into_iter().try_for_each(|file| files.sync(file))?;
+        store.durable = store.syncing;
+        store.sweep(files)?;
+        Ok(store)
+    }
+
+    /// Takes in some of the blocks that the files hold beyond the tail. False if there are none.
+    fn replay(&mut self, files: &mut Files, now: Time) -> io::Result<bool> {
+        let (before, segment) = (self.position(), &self.tail.segment);
+        let beyond = |extent: Extent| Extent { offset: extent.end, end: u64::MAX, ..extent };
+        let changes = files.intact(beyond(segment.changes(0)), REPLAY_BYTES)?;
+        let entries = files.intact(beyond(segment.history()), REPLAY_BYTES)?;
+        // The changes come first, so that the history's footer is never read as an entry.
+        for (change, entry) in files::decode(changes).zip(files::decode(entries)) {
+            let ends_segment = self.take(join(entry, change));
+            self.tail.assume_flushed();
+            if ends_segment {
+                self.finish_segment(files, now)?;
+            }
+        }
+        Ok(self.position() != before)
+    }
+
+    pub fn position(&self) -> Position {
+        self.registry.position()
+    }
+
+    /// Every segment, oldest first, ending with the tail.
+    pub fn segments(&self) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.finished.iter().chain([&self.tail.segment])
+    }
+
+    /// The first segment that is not `over` by its end, or else the tail.
+    pub fn segment(&self, over: impl Fn(Position) -> bool) -> &Segment {
+        let number = self.finished.partition_point(|segment| over(segment.end.position));
+        self.finished.get(number).unwrap_or(&self.tail.segment)
+    }
+
+    /// Where the history starts.
+    pub fn floor(&self) -> Position {
+        self.segment(|_| false).start
+    }
+
+    /// Every file that should be on the disk, the most needed first.
+    pub fn inventory(&self) -> impl Iterator<Item = Extent> {
+        let writes_floor = self.checkpoints.oldest().position.index;
+        let writes = self.segments().filter(move |segment| segment.start.index >= writes_floor);
+        let states = self.checkpoints.all().map(Manifest::state);
+        let history = self.segments().rev().map(Segment::history);
+        states
+            .chain(writes.map(|segment| segment.changes(0)))
+            .chain([batches::headers_through(self.batches.rooted())])
+            .chain(history)
+    }
+
+    /// The whole of a file, if it should be on the disk.
+    pub fn extent(&self, file: ArchiveFile) -> Option<Extent> {
+        self.inventory().find(|extent| extent.file == file)
+    }
+
+    /// Stores blocks, the first of which must be the next.
+    pub fn append(&mut self, files: &mut Files, blocks: Vec<Block>, now: Time) -> io::Result<()> {
+        for block in blocks {
+            if self.take(block) {
+                self.finish_segment(files, now)?;
+            }
+        }
+        self.tail.flush(files)
+    }
+
+    /// Adds a block to the tail, and says whether the segment ends with it.
+    fn take(&mut self, Block { index, command, outcomes, writes }: Block) -> bool {
+        let before = self.position();
+        let admitted = self.registry.admit(index, &command);
+        let end = self.position();
+        assert_eq!(end.seq.0 - before.seq.0, outcomes.len() as u64, "each transaction has one outcome");
+        let dispositions =
+            if let Admitted::Bundle(dispositions) = &admitted { &dispositions[..] } else { &[] };
+        let sequenced = dispositions.iter().map(|one| matches!(one, Disposition::Sequenced { .. })).collect();
+        let entry = Entry { end, command, sequenced, outcomes };
+        let sealed = end.batch > before.batch;
+        let (change, bytes_before) = (Change { end, sealed, writes }, self.tail.segment.block_bytes());
+        self.tail.push(&entry, &change);
+        self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
+        self.remember(change);
+        self.batches.take(&entry, sealed);
+        let segment = &self.tail.segment;
+        entry.command == Command::Seal
+            && (segment.block_bytes() >= self.settings.segment_bytes
+                || end.batch.0 - segment.start.batch.0 >= self.settings.segment_batches)
+    }
+
+    fn remember(&mut self, change: Change) {
+        self.recent_bytes += change.size_bytes();
+        self.recent.push_back(change);
+        while self.recent_bytes > self.settings.segment_bytes / 2
+            && let Some(oldest) = self.recent.pop_front()
+        {
+            self.recent_bytes -= oldest.size_bytes();
+        }
+    }
+
+    fn finish_segment(&mut self, files: &mut Files, now: Time) -> io::Result<()> {
+        self.finished.push_back(self.tail.finish(files, now)?);
+        self.cuts.truncate(CUTS_MAX - 1);
+        self.cuts.push_back(Cut { position: self.position(), registry: self.registry.encode() });
+        Ok(())
+    }
+
+    /// Keeps the scribe at work, learns from it what is durable, and says when to look again.
+    pub fn write_behind(&mut self, files: &mut Files, now: Time) -> io::Result<Time> {
+        if !files.scribe.is_idle()? {
+            return Ok(now + POLL_PERIOD);
+        }
+        self.durable = self.syncing;
+        let sync_due = match self.unsynced_bytes {
+            0 => Time::MAX,
+            1..SYNC_BYTES => self.synced_at + SYNC_PERIOD,
+            _ => now,
+        };
+        let to_sync = if now >= sync_due { self.begin_sync(now) } else { Vec::new() };
+        Ok(if files.scribe.start(files.disk.as_ref(), to_sync)? { now + POLL_PERIOD } else { sync_due })
+    }
+
+    /// The files that must be synced for all blocks so far to be durable.
+    fn begin_sync(&mut self, now: Time) -> Vec<ArchiveFile> {
+        (self.syncing, self.unsynced_bytes, self.synced_at) = (self.position().index, 0, now);
+        let unsynced = self.segments().rev().take_while(|segment| segment.end.position.index > self.durable);
+        unsynced.flat_map(|segment| [segment.history().file, segment.changes(0).file]).collect()
+    }
+
+    /// Deletes the files that a checkpoint or pruning has left behind.
+    pub fn sweep(&self, files: &mut Files) -> io::Result<()> {
+        for name in files.disk.list()? {
+            let Some((kind, index)) = files::parse_name(&name) else { continue };
+            let floor = if kind == "history" { self.floor() } else { self.checkpoints.oldest().position };
+            if index < floor.index {
+                files.disk.remove(&name)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Puts a block together again.
+pub(crate) fn join(entry: Entry, change: Change) -> Block {
+    assert_eq!(entry.end, change.end, "the history and the writes keep in step");
+    Block { index: entry.end.index, command: entry.command, outcomes: entry.outcomes, writes: change.writes }
+}

@@ -1,0 +1,200 @@
+//! Archives whose processes and disks fail.
+
+use std::time::Duration;
+
+use keelhaul_archive::Settings;
+use keelhaul_clearing::{Seq, Shard};
+use keelhaul_disk::{Disk, DiskImage};
+use keelhaul_protocol::{Role, settle::Settled};
+use keelhaul_sim_world::{Fate, Weather};
+use rand::Rng;
+
+use crate::{
+    rig::{ARCHIVES, Rig, SHARDS, archive, node},
+    script::STREAMS,
+};
+
+/// Long enough for the scrub to come round.
+const SCRUB: Duration = Duration::from_secs(6);
+/// Seeds that have found bugs.
+const ONCE_FAILED: [u64; 5] = [576, 837, 1003, 1941, 2167];
+
+fn contents(rig: &Rig, index: usize, prefix: &str) -> Vec<(String, Vec<u8>)> {
+    let mut disk = rig.disks[index].clone();
+    let names = disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix));
+    names.map(|name| (name.clone(), disk.read(&name, 0, 1 << 30).unwrap())).collect()
+}
+
+#[test]
+fn a_restart_reads_only_what_follows_the_checkpoint() {
+    let mut rig = Rig::new(1, 3000, Settings::small());
+    rig.play_out();
+    rig.disks[0].lose_power(1);
+    let before = rig.disks[0].bytes_read();
+    rig.start(archive(0));
+    assert_eq!(rig.metric(0, "durable_index"), 3000);
+    assert!(rig.disks[0].bytes_read() - before < rig.disks[0].used_bytes() / 2);
+    rig.examine(0).unwrap();
+}
+
+fn emptied_archive() -> Rig {
+    let mut rig = Rig::new(2, 800, Settings::small());
+    rig.play_out();
+    rig.stage.dropped.set(800);
+    rig.disks[0].wipe();
+    rig.start(archive(0));
+    rig
+}
+
+fn withhold_history(rig: &mut Rig) {
+    rig.world.set_filter(|_, _, message| match format!("{message:?}") {
+        text if text.contains("WantRecords { file: History") => Fate::Drop,
+        _ => Fate::Pass,
+    });
+}
+
+fn assert_silent_though_all_is_final(rig: &mut Rig) {
+    rig.post(&Settled { finalized: rig.position().seq, ..Settled::default() });
+    assert_eq!((rig.read_history(0, Seq(1), 1), rig.recall(0, 0, 1, 1), rig.released(0)), (None, None, None));
+}
+
+#[test]
+fn an_empty_disk_is_filled_without_delay_when_the_peers_answer() {
+    let mut rig = emptied_archive();
+    rig.world.run_for(Duration::from_secs(2));
+    assert_eq!((rig.metric(0, "stored_index"), rig.metric(0, "files_lacking")), (800, 0));
+}
+
+#[test]
+fn an_empty_disk_answers_and_releases_nothing_while_it_waits_for_the_history() {
+    let mut rig = emptied_archive();
+    withhold_history(&mut rig);
+    rig.world.run_for(Duration::from_secs(2));
+    assert_silent_though_all_is_final(&mut rig);
+}
+
+#[test]
+fn an_empty_disk_is_filled_from_peers_and_releases_nothing_until_then() {
+    let mut rig = emptied_archive();
+    withhold_history(&mut rig);
+    rig.world.run_for(Duration::from_secs(2));
+    assert_eq!(rig.metric(0, "stored_index"), 0, "it waits a while for the history");
+    rig.world.run_for(Duration::from_secs(10));
+    assert_silent_though_all_is_final(&mut rig);
+    assert_eq!(rig.metric(0, "stored_index"), 800);
+
+    rig.world.set_filter(|_, _, _| Fate::Pass);
+    rig.settle();
+    rig.examine(0).unwrap();
+    assert!(contents(&rig, 0, "history") == contents(&rig, 1, "history"));
+    rig.world.run_for(Duration::from_secs(1));
+    assert!(rig.released(0).is_some());
+}
+
+#[test]
+fn three_copies_damaged_in_different_places_all_recover_unasked() {
+    let mut rig = Rig::new(3, 500, Settings::small());
+    rig.play_out();
+    let intact = contents(&rig, 0, "h");
+    for (disk, quarter) in rig.disks.iter().zip(1..) {
+        intact[..3].iter().for_each(|(name, bytes)| disk.flip_bit_in(name, bytes.len() as u64 * 2 * quarter));
+    }
+    rig.world.run_for(SCRUB);
+    rig.settle();
+    assert!((0..3).all(|index| contents(&rig, index, "h") == intact));
+}
+
+#[test]
+fn archives_that_all_lose_everything_refill_from_the_resolvers() {
+    let mut rig = Rig::new(4, 600, Settings::small());
+    rig.play(400);
+    for index in ARCHIVES {
+        rig.disks[usize::from(index)].wipe();
+        rig.start(archive(index));
+    }
+    rig.play_out();
+    ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
+}
+
+#[test]
+fn a_failed_fsync_or_a_full_disk_stops_the_archive() {
+    let mut rig = Rig::new(5, 300, Settings::small());
+    rig.disks[0].fail_syncs(true);
+    rig.disks[1].set_full(true);
+    rig.play_out();
+    assert_eq!(ARCHIVES.map(|index| rig.world.is_up(archive(index))), [false, false, true]);
+}
+
+/// Only archive 0 loses its whole disk, since no design survives the loss of every copy.
+fn strike(rig: &mut Rig, old: &DiskImage) {
+    let (victim, seed) = (rig.world.rng().random_range(0..3), rig.world.rng().random());
+    let disk = rig.disks[usize::from(victim)].clone();
+    match rig.world.rng().random_range(0..8) {
+        0 => rig.world.kill(archive(victim)),
+        1 => rig.start(archive(victim)),
+        2 => ARCHIVES.into_iter().for_each(|index| {
+            rig.disks[usize::from(index)].lose_power(seed ^ u64::from(index));
+            rig.start(archive(index));
+        }),
+        3 if victim < 2 => drop(disk.flip_bit(seed)),
+        4 => {
+            if seed % 2 == 0 {
+                rig.disks[0].wipe()
+            } else {
+                rig.disks[0].restore(old)
+            }
+            rig.start(archive(0));
+        }
+        5 => rig.world.cut(node(Role::Resolver, victim % 2), archive(victim)),
+        6 => rig.world.cut(archive(victim), archive((victim + 1) % 3)),
+        _ => rig.world.heal(),
+    }
+}
+
+/// Asks for something at random. Silence is fine.
+fn question(rig: &mut Rig) {
+    let (end, script) = (rig.position(), rig.script.clone());
+    let (index, number) = (rig.world.rng().random_range(0..3), rig.world.rng().random_range(0..STREAMS));
+    let first = rig.world.rng().random_range(1..script.streams[number].len() as u64 - 10);
+    let from = Seq(rig.world.rng().random_range(1..=end.seq.0));
+    rig.read_history(index, from, 50);
+    rig.recall(index, number, first, 10);
+    rig.read_headers(index);
+    if let Some((mut state, position)) = rig.load(index, Shard { index, count: SHARDS }) {
+        rig.follow((index + 1) % 3, &mut state, position.index);
+    }
+}
+
+/// `ARCHIVE_SEEDS=500..900` runs others.
+#[test]
+fn random_faults_cost_time_but_never_an_answer() {
+    let seeds = std::env::var("ARCHIVE_SEEDS").unwrap_or("0..25".to_owned());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(ONCE_FAILED) {
+        println!("seed {seed}");
+        let mut rig = Rig::new(seed, 1000, Settings { compaction_bytes: 8 << 10, ..Settings::small() });
+        rig.world.set_weather(Weather::ROUGH);
+        rig.play(150);
+        let old = rig.disks[0].snapshot();
+        for _ in 0..20 {
+            strike(&mut rig, &old);
+            rig.play(40);
+            question(&mut rig);
+            // As real resolvers do, these drop what is durable on the archive that keeps its disk.
+            let durable = rig.world.report(archive(2)).map_or(0, |report| report.metric("durable_index"));
+            rig.stage.dropped.update(|dropped| dropped.max(durable as usize));
+        }
+        rig.world.heal();
+        rig.world.set_weather(Weather::CALM);
+        for id in ARCHIVES.map(archive) {
+            if !rig.world.is_up(id) {
+                rig.start(id);
+            }
+        }
+        rig.play_out();
+        rig.world.run_for(SCRUB);
+        rig.settle();
+        ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
+        assert!(rig.world.take_failures().is_empty());
+    }
+}

@@ -1,0 +1,181 @@
+//! Archives in a simulated world, checked against a script of the log.
+
+mod faults;
+mod questions;
+mod rig;
+mod script;
+
+use std::time::Duration;
+
+use keelhaul_archive::{Archive, Settings};
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard, Transaction, Write};
+use keelhaul_disk::Disk;
+use keelhaul_protocol::{
+    Message, Node, Role,
+    archive::{ArchiveMessage, Looked, Lookup},
+    log::LogIndex,
+    settle::Settled,
+};
+
+use crate::{
+    rig::{ARCHIVES, Rig, SHARDS, archive, node},
+    script::Script,
+};
+
+#[test]
+fn every_archive_answers_for_all_that_it_was_given() {
+    for settings in [Settings::default(), Settings::small()] {
+        let mut rig = Rig::new(1, 2000, settings);
+        rig.play_out();
+        ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
+        for header in rig.script.clone().headers.iter().step_by(7) {
+            let looked = rig.look_up(0, Lookup::HeaderOf(header.last));
+            assert!(matches!(looked, Some(Looked::HeaderOf(Some(found))) if found == *header));
+        }
+        assert!(matches!(rig.look_up(0, Lookup::HeaderOf(Seq(u64::MAX))), Some(Looked::HeaderOf(None))));
+    }
+}
+
+#[test]
+fn a_large_checkpoint_can_be_read_a_page_from_each_archive() {
+    // All in one partition, and one account with more balances than fit in a chunk.
+    let accounts = || (1..6000).map(|round| AccountId(round << 12));
+    let open = accounts().map(|first| Write::Accounts { first, count: 16, record: Account::default() });
+    let credit =
+        |first, count, asset| Write::Credit { first, count, asset: AssetId(asset), amount: Amount(1 << 40) };
+    let wide = accounts().map(|first| credit(first, 16, 0));
+    let deep = (0..50_000).map(|asset| credit(AccountId(1 << 20), 1, asset));
+    let mut rig =
+        Rig::playing(9, Script::new(9, 300, open.chain(wide).chain(deep).collect()), Settings::small());
+    rig.play_out();
+    rig.world.run_for(Duration::from_secs(2));
+    assert!(rig.metric(0, "checkpoint_bytes") > 2 << 20 && rig.metric(0, "checkpoints_total") > 1);
+    ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
+}
+
+#[test]
+fn an_executor_may_turn_to_another_archive_at_any_entry() {
+    let mut rig = Rig::new(2, 600, Settings::default());
+    let (mut state, start) = rig.load(0, Shard { index: 1, count: SHARDS }).unwrap();
+    let mut reached = start.index;
+    for turn in 0..100 {
+        rig.play(6);
+        reached = rig.follow(turn % 3, &mut state, reached).unwrap();
+    }
+    assert!(reached.0 > 590);
+}
+
+#[test]
+fn checkpoints_wait_for_roots_and_then_replace_the_writes() {
+    let mut rig = Rig::new(3, 600, Settings::small());
+    let executor = node(Role::Executor, 0);
+    rig.world.kill(executor);
+    rig.play(600);
+    assert_eq!(["rooted_batch", "checkpoint_index"].map(|name| rig.metric(0, name)), [0, 0]);
+
+    rig.start(executor);
+    rig.settle();
+    rig.world.run_for(Duration::from_secs(2));
+    let names = rig.disks[0].list().unwrap();
+    let count = |kind| names.iter().filter(|name| name.starts_with(kind)).count();
+    assert!(count("state") == 1 && count("writes") <= 2 && count("history") > 5, "{names:?}");
+    let mut genesis = rig.script.state(Shard::WHOLE, LogIndex(0));
+    assert_eq!(rig.follow(0, &mut genesis, LogIndex(0)), Some(LogIndex(0)), "it says that they are gone");
+}
+
+#[test]
+fn an_archive_cut_off_from_resolvers_and_executors_follows_its_peers() {
+    let mut rig = Rig::new(4, 400, Settings::small());
+    for index in 0..SHARDS {
+        rig.world.cut(node(Role::Resolver, index), archive(0));
+        rig.world.cut(node(Role::Executor, index), archive(0));
+    }
+    rig.play_out();
+    rig.examine(0).unwrap();
+}
+
+#[test]
+fn the_last_roots_come_back_after_a_restart() {
+    let mut rig = Rig::new(5, 100, Settings::small());
+    rig.play_out();
+    rig.start(archive(0));
+    let expected = rig.script.roots.last().unwrap().clone();
+    let looked = rig.look_up(0, Lookup::Roots(expected.batch));
+    assert!(matches!(looked, Some(Looked::Roots(roots)) if *roots == expected));
+}
+
+#[test]
+#[should_panic(expected = "executors disagree")]
+fn roots_that_disagree_stop_the_archive() {
+    let mut rig = Rig::new(6, 100, Settings::small());
+    rig.play_out();
+    let mut forged = rig.script.roots[0].clone();
+    forged.partitions[7][0] ^= 1;
+    rig.world.send(node(Role::Executor, 0), archive(0), Message::Archive(ArchiveMessage::Roots(forged)));
+    rig.play(1);
+}
+
+#[test]
+fn the_backlog_and_the_release_follow_the_ledger() {
+    let mut rig = Rig::new(7, 600, Settings::small());
+    rig.play_out();
+    let (published, finalized) = (rig.script.headers[30].last, rig.script.headers[20].last);
+    rig.post(&Settled { revision: 2, published, finalized, ..Settled::default() });
+    rig.post(&Settled { revision: 1, ..Settled::default() });
+    let waiting: Packed<Transaction> =
+        rig.script.history[published.0 as usize..].iter().map(|(transaction, _)| transaction).collect();
+    assert_eq!(rig.metric(0, "backlog_bytes"), waiting.bytes().len() as u64);
+    assert!(rig.script.positions[rig.released(0).unwrap().0 as usize].seq <= finalized);
+}
+
+#[test]
+fn history_is_pruned_only_when_every_limit_allows() {
+    let lenient = Settings { history_bytes: 0, history_ms: 0, history_batches: 0, ..Settings::small() };
+    let pruned = |settings, released| {
+        let mut rig = Rig::new(8, 600, settings);
+        rig.play_out();
+        rig.post(&Settled { released: Seq(released), ..Settled::default() });
+        (rig.metric(0, "pruned_seq"), rig)
+    };
+    assert_eq!(pruned(lenient, 0).0, 0);
+    assert_eq!(pruned(Settings { history_bytes: 1 << 20, ..lenient }, 1000).0, 0);
+    assert_eq!(pruned(Settings { history_ms: 600_000, ..lenient }, 1000).0, 0);
+    assert_eq!(pruned(Settings { history_batches: 300, ..lenient }, 1000).0, 0);
+
+    let (floor, mut rig) = pruned(lenient, 1000);
+    assert!((1..=1000).contains(&floor));
+    rig.start(archive(0));
+    rig.stage.dropped.set(600);
+    rig.disks[1].wipe();
+    rig.start(archive(1));
+    rig.settle();
+    for index in [0, 1] {
+        let history = Lookup::History { from: Seq(floor), limit: 1, min_seq: Seq(0) };
+        for lookup in [history, Lookup::Recall { stream: script::stream(0), first: 1, count: 1 }] {
+            assert!(matches!(rig.look_up(index, lookup), Some(Looked::Pruned(kept)) if kept.0 == floor + 1));
+        }
+        rig.read_history(index, Seq(floor + 1), 10).unwrap();
+    }
+}
+
+#[test]
+fn many_recalls_from_one_entry_read_it_once() {
+    const RECALLS: u64 = 100;
+    let mut rig = Rig::new(1, 50, Settings::default());
+    rig.play_out();
+    let (gateway, archive) = (node(Role::Gateway, 0), archive(0));
+    let mut bytes_read_for = |count| {
+        let before = [rig.metric(0, "answers_total"), rig.metric(0, "disk_read_bytes_total")];
+        rig.world.call(archive, |node: &mut Archive, io| {
+            for id in 0..count {
+                let lookup = Lookup::Recall { stream: script::stream(0), first: 1, count: 1 };
+                node.receive(gateway, ArchiveMessage::Lookup { id, lookup }.into(), io).unwrap();
+            }
+        });
+        rig.world.run_for(Duration::from_millis(10));
+        assert!(rig.metric(0, "answers_total") >= before[0] + count);
+        rig.metric(0, "disk_read_bytes_total") - before[1]
+    };
+    let once = bytes_read_for(1);
+    assert!(once > 0 && bytes_read_for(RECALLS) <= once);
+}

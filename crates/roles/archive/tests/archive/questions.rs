@@ -1,0 +1,134 @@
+//! Questions for an archive. Each panics at a wrong answer, and gives `None` for silence.
+
+use keelhaul_clearing::{Seq, Shard};
+use keelhaul_protocol::{
+    archive::{ArchiveMessage, CheckpointPage, Looked, Lookup, Position, Run},
+    log::LogIndex,
+    settle::BatchNumber,
+};
+use keelhaul_sequencing::Registry;
+use keelhaul_state::State;
+
+use crate::{
+    rig::{Rig, SHARDS},
+    script::{STREAMS, stream},
+};
+
+impl Rig {
+    pub fn look_up(&mut self, archive: u16, lookup: Lookup) -> Option<Looked> {
+        self.lookups += 1;
+        let asked = self.lookups;
+        self.ask(archive, ArchiveMessage::Lookup { id: asked, lookup }, |answer| match answer {
+            ArchiveMessage::Looked { id, looked } if id == asked => Some(looked),
+            _ => None,
+        })
+    }
+
+    /// Checks a run, and gives its sequence numbers.
+    fn check_run(&self, run: &Run) -> Vec<Seq> {
+        let found: Vec<_> = run.transactions.iter().zip(run.outcomes.iter()).collect();
+        assert_eq!(run.transactions.len(), run.outcomes.len());
+        assert_eq!(found, self.script.history[run.first.0 as usize - 1..][..found.len()]);
+        (run.first.0..).take(found.len()).map(Seq).collect()
+    }
+
+    /// Gives how many transactions came. The first must have been played.
+    pub fn read_history(&mut self, archive: u16, from: Seq, limit: u32) -> Option<u64> {
+        let looked = self.look_up(archive, Lookup::History { from, limit, min_seq: from })?;
+        let Looked::History(run) = looked else { panic!("{looked:?}") };
+        assert!(run.first == from && (1..=limit as usize).contains(&self.check_run(&run).len()));
+        Some(run.outcomes.len() as u64)
+    }
+
+    pub fn recall(&mut self, archive: u16, number: usize, first: u64, count: u32) -> Option<()> {
+        let looked = self.look_up(archive, Lookup::Recall { stream: stream(number), first, count })?;
+        let Looked::Recall(runs) = looked else { panic!("{looked:?}") };
+        let found: Vec<_> = runs.iter().flat_map(|run| self.check_run(run)).collect();
+        assert_eq!(found, self.script.streams[number][first as usize - 1..][..count as usize]);
+        Some(())
+    }
+
+    /// Gives how many headers came.
+    pub fn read_headers(&mut self, archive: u16) -> Option<u64> {
+        let looked = self.look_up(archive, Lookup::Headers { from: BatchNumber(1), limit: u32::MAX })?;
+        let Looked::Headers(headers) = looked else { panic!("{looked:?}") };
+        assert_eq!(headers, self.script.headers[..headers.len()]);
+        Some(headers.len() as u64)
+    }
+
+    fn page(
+        &mut self,
+        archive: u16,
+        shard: Shard,
+        index: Option<LogIndex>,
+        number: u32,
+    ) -> Option<CheckpointPage> {
+        self.ask(
+            archive,
+            ArchiveMessage::WantCheckpoint { shard, index, page: number },
+            |answer| match answer {
+                ArchiveMessage::Checkpoint(of, page) if (of, page.page) == (shard, number) => Some(page),
+                _ => None,
+            },
+        )
+    }
+
+    /// Loads an archive's newest checkpoint, getting each further page from the next archive.
+    pub fn load(&mut self, archive: u16, shard: Shard) -> Option<(State, Position)> {
+        let (mut state, mut page) = (State::genesis(shard), self.page(archive, shard, None, 0)?);
+        loop {
+            page.writes.iter().for_each(|write| state.apply(&write));
+            if page.last {
+                break;
+            }
+            let number = page.page + 1;
+            page = self.page((archive + number as u16) % 3, shard, Some(page.position.index), number)?;
+        }
+        assert_eq!(page.position, self.script.positions[page.position.index.0 as usize]);
+        if shard == Shard::WHOLE {
+            assert_eq!(Registry::decode(&page.registry), Some(self.script.registry(page.position.index)));
+        }
+        assert!(state.writes().eq(self.script.state(shard, page.position.index).writes()));
+        Some((state, page.position))
+    }
+
+    /// Applies one message of deltas, and gives how far it reached.
+    pub fn follow(&mut self, archive: u16, state: &mut State, from: LogIndex) -> Option<LogIndex> {
+        let own = state.shard();
+        let request = ArchiveMessage::WantDeltas { shard: own, after: from };
+        let deltas = self.ask(archive, request, |answer| match answer {
+            ArchiveMessage::Deltas { shard, after, deltas } if (shard, after) == (own, from) => Some(deltas),
+            _ => None,
+        })?;
+        let positions = &self.script.positions;
+        let mut reached = positions[from.0 as usize];
+        for delta in deltas {
+            assert!(delta.end.index > reached.index && delta.end == positions[delta.end.index.0 as usize]);
+            assert_eq!(positions[delta.end.index.0 as usize - 1].batch, reached.batch, "it passes no seal");
+            delta.writes.iter().for_each(|write| state.apply(&write));
+            reached = delta.end;
+        }
+        assert!(state.writes().eq(self.script.state(own, reached.index).writes()));
+        Some(reached.index)
+    }
+
+    /// Reads all that an archive should hold of a script that was played out and not pruned.
+    pub fn examine(&mut self, archive: u16) -> Option<()> {
+        let (end, script) = (self.position(), self.script.clone());
+        let mut next = Seq(1);
+        while next <= end.seq {
+            next.0 += self.read_history(archive, next, 700)?;
+        }
+        for number in 0..STREAMS {
+            self.recall(archive, number, 1, script.streams[number].len() as u32)?;
+        }
+        assert_eq!(self.read_headers(archive)?, end.batch.0);
+        for shard in [Shard::WHOLE, Shard { index: archive, count: SHARDS }] {
+            let (mut state, Position { mut index, .. }) = self.load(archive, shard)?;
+            while index < end.index {
+                index = self.follow(archive, &mut state, index).filter(|&reached| reached > index)?;
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,160 @@
+//! A random log, and all that an archive should make of it. An archive executes nothing, so the writes need
+//! not follow from the transactions.
+
+use keelhaul_clearing::{
+    Account, AccountId, Amount, AssetId, BrokerId, Date, Operation, Outcome, Packed, Seq, Shard, Status,
+    Transaction, Write,
+};
+use keelhaul_protocol::{
+    Role,
+    archive::{Block, Position, ShardRoots},
+    log::{Bundle, Channel, Command, LogIndex, Request, StreamId},
+    settle::Header,
+};
+use keelhaul_sequencing::{Admitted, Registry};
+use keelhaul_state::{Commitment, State, genesis_root, state_root};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::rig::node;
+
+const ACCOUNTS: u32 = 1000;
+pub const STREAMS: usize = 5;
+
+#[derive(Default)]
+pub struct Script {
+    pub blocks: Vec<Block>,
+    /// After each count of blocks, from none.
+    pub positions: Vec<Position>,
+    pub history: Vec<(Transaction, Outcome)>,
+    /// For each stream, what each number was used for.
+    pub streams: [Vec<Seq>; STREAMS],
+    pub headers: Vec<Header>,
+    pub roots: Vec<ShardRoots>,
+}
+
+pub fn stream(number: usize) -> StreamId {
+    StreamId { broker: BrokerId(1), name: format!("desk-{number}") }
+}
+
+impl Script {
+    /// It ends with a seal. Its first transaction makes the `extra` writes too.
+    pub fn new(seed: u64, length: u64, extra: Packed<Write>) -> Self {
+        let (mut rng, mut registry) = (ChaCha8Rng::seed_from_u64(seed), Registry::default());
+        let (mut state, mut commitment) = (State::genesis(Shard::WHOLE), Commitment::new(Shard::WHOLE));
+        let mut script = Self { positions: vec![Position::default()], ..Self::default() };
+        let mut bundles = 0;
+        for index in (1..=length).map(LogIndex) {
+            let command = match rng.random_range(0..20) {
+                _ if index.0 == length => Command::Seal,
+                0 | 1 => Command::Seal,
+                2 => Command::Nothing,
+                // A bundle that its gateway sent twice.
+                3 if bundles > 0 => script.bundle(bundles - 1, &mut rng),
+                _ => script.bundle(bundles, &mut rng),
+            };
+            let admitted = registry.admit(index, &command);
+            bundles += u64::from(matches!(admitted, Admitted::Bundle(_)));
+            let opening = script.history.is_empty().then_some(&extra);
+            let outcomes = script.record(&command, &admitted);
+            let writes = if outcomes.is_empty() { Packed::default() } else { writes(opening, &mut rng) };
+            for write in writes.iter() {
+                state.apply(&write);
+                commitment.touch(&write);
+            }
+            if let Admitted::Sealed(batch) = admitted {
+                commitment.update(&state, usize::MAX);
+                let (partitions, catalog) = (commitment.partition_roots(), commitment.catalog_root());
+                script.seal(ShardRoots { batch, shard: Shard::WHOLE, partitions, catalog });
+            }
+            script.positions.push(registry.position());
+            script.blocks.push(Block { index, command, outcomes, writes });
+        }
+        script
+    }
+
+    /// Some requests are repeats, some leave gaps, and some have no stream.
+    fn bundle(&self, number: u64, rng: &mut ChaCha8Rng) -> Command {
+        let requests = (0..rng.random_range(0..4)).map(|_| {
+            let chosen = rng.random_range(0..=STREAMS);
+            let slip = [0, 1, 1, 1, 1, 2][rng.random_range(0..6)];
+            let stream = self.streams.get(chosen).map(|used| (stream(chosen), used.len() as u64 + slip));
+            let transactions = (0..rng.random_range(1..8)).map(|_| Transaction {
+                by: BrokerId(rng.random()),
+                operation: Operation::SetDate { date: Date(rng.random()) },
+            });
+            Request::Submit { stream, transactions: transactions.collect() }
+        });
+        let channel = Channel { gateway: node(Role::Gateway, 0), nonce: 1, opened: LogIndex(0) };
+        Command::Bundle(Bundle { channel, number, requests: requests.collect() })
+    }
+
+    fn record(&mut self, command: &Command, admitted: &Admitted) -> Packed<Outcome> {
+        let before = self.history.len();
+        for (first, transactions) in admitted.sequenced(command) {
+            let Command::Bundle(bundle) = command else { unreachable!() };
+            let named = bundle.requests.iter().find_map(|request| match request {
+                Request::Submit { stream, transactions: own } if own == transactions => stream.as_ref(),
+                _ => None,
+            });
+            let number = (0..STREAMS).find(|&number| named.is_some_and(|(id, _)| *id == stream(number)));
+            for (seq, transaction) in (first.0..).zip(transactions.iter()) {
+                self.history.push((transaction, Outcome { status: Status::Ok, amount: Amount(seq) }));
+                number.inspect(|&number| self.streams[number].push(Seq(seq)));
+            }
+        }
+        self.history[before..].iter().map(|&(_, outcome)| outcome).collect()
+    }
+
+    fn seal(&mut self, roots: ShardRoots) {
+        let before = self.headers.last();
+        let sealed = before.map_or(0, |header| header.last.0);
+        let batch = &self.history[sealed as usize..];
+        let transactions: Packed<Transaction> = batch.iter().map(|(transaction, _)| transaction).collect();
+        let outcomes: Packed<Outcome> = batch.iter().map(|(_, outcome)| outcome).collect();
+        self.headers.push(Header {
+            number: roots.batch,
+            first: Seq(sealed + 1),
+            last: Seq(self.history.len() as u64),
+            parent: before.map_or([0; 32], Header::hash),
+            previous_root: before.map_or_else(genesis_root, |header| header.root),
+            root: state_root(&roots.partitions, &roots.catalog),
+            transactions_hash: blake3::hash(transactions.bytes()).into(),
+            results_hash: blake3::hash(outcomes.bytes()).into(),
+        });
+        self.roots.push(roots);
+    }
+
+    /// A shard after some entries.
+    pub fn state(&self, shard: Shard, index: LogIndex) -> State {
+        let mut state = State::genesis(shard);
+        let blocks = &self.blocks[..index.0 as usize];
+        blocks.iter().flat_map(|block| block.writes.iter()).for_each(|write| state.apply(&write));
+        state
+    }
+
+    /// The registry after some entries.
+    pub fn registry(&self, index: LogIndex) -> Registry {
+        let mut registry = Registry::default();
+        for block in &self.blocks[..index.0 as usize] {
+            registry.admit(block.index, &block.command);
+        }
+        registry
+    }
+}
+
+fn writes(opening: Option<&Packed<Write>>, rng: &mut ChaCha8Rng) -> Packed<Write> {
+    let open = Write::Accounts { first: AccountId(1), count: ACCOUNTS, record: Account::default() };
+    let changes = (0..rng.random_range(0..20)).map(|_| {
+        let reach = if rng.random() { 3 } else { ACCOUNTS - 100 };
+        let (account, asset) = (AccountId(rng.random_range(0..reach)), AssetId(rng.random_range(0..2)));
+        let amount = Amount(rng.random_range(0..50));
+        match rng.random_range(0..40) {
+            0 => Write::Credit { first: account, count: rng.random_range(1..100), asset, amount },
+            1 => Write::Authority { account, broker: BrokerId(3), allowed: rng.random() },
+            2 => Write::Date(Date(rng.random_range(0..50_000))),
+            _ => Write::Balance { account, asset, amount },
+        }
+    });
+    opening.map(|extra| extra.iter().chain([open])).into_iter().flatten().chain(changes).collect()
+}

@@ -1,0 +1,93 @@
+//! Under bad weather, lost leaders and partitions, every answer comes in time and is true.
+
+use std::collections::BTreeMap;
+
+use keelhaul_gateway::{Call, Reply, Settings};
+use keelhaul_protocol::api::Code;
+use keelhaul_sim_world::{Fate, Weather};
+use rand::Rng;
+
+use crate::{GATEWAYS, Scene, gateway, ms, submission};
+
+const FAULTS_MS: u64 = 30_000;
+const CALM_MS: u64 = 8_000;
+
+fn strike(scene: &mut Scene, term: u64) {
+    let (kind, index) = (scene.world.rng().random_range(0..5), scene.world.rng().random_range(0..3));
+    match kind {
+        0 => scene.model.borrow_mut().leader = None,
+        1 => scene.topology.nodes.iter().for_each(|&node| scene.world.cut(gateway(index % GATEWAYS), node)),
+        2 => scene.topology.nodes.iter().for_each(|&node| scene.world.cut(node, gateway(index % GATEWAYS))),
+        _ => {
+            scene.world.heal();
+            scene.model.borrow_mut().leader = Some((term, index));
+        }
+    }
+}
+
+#[test]
+fn an_acknowledged_request_is_in_the_log_once_and_a_refused_one_never() {
+    let mut codes = BTreeMap::<Code, u64>::new();
+    for seed in 0..12 {
+        let mut scene = Scene::new(seed, 50_000, Settings::default());
+        scene.world.set_weather(Weather::ROUGH);
+        let mut replies = Vec::new();
+        // A request's ticket and mark are the millisecond in which it was made.
+        for now_ms in 1..FAULTS_MS + CALM_MS + 5_000 {
+            if now_ms < FAULTS_MS && scene.world.rng().random_ratio(1, 1_500) {
+                strike(&mut scene, now_ms);
+            } else if now_ms == FAULTS_MS {
+                scene.world.heal();
+                scene.model.borrow_mut().leader = Some((now_ms, 0));
+            }
+            if now_ms % 9 == 0 && now_ms < FAULTS_MS + CALM_MS {
+                scene.call(now_ms as u16 % GATEWAYS, now_ms, submission(1, None, [now_ms; 2]));
+            }
+            replies.extend(scene.step().into_iter().map(|(mark, reply)| (mark, now_ms - mark, reply)));
+        }
+        assert_eq!(replies.len() as u64, (FAULTS_MS + CALM_MS) / 9, "seed {seed}");
+        let mut places = BTreeMap::<u64, Vec<u64>>::new();
+        (1..)
+            .zip(&scene.model.borrow().marks)
+            .for_each(|(seq, &mark)| places.entry(mark).or_default().push(seq));
+        for (mark, wait_ms, reply) in replies {
+            let logged = places.remove(&mark).unwrap_or_default();
+            assert!(ms(wait_ms) < ms(5_000) && logged.len() <= 2, "seed {seed}, request {mark}");
+            match reply {
+                Ok(Reply::Results(results)) => {
+                    let told = results.iter().map(|(seq, outcome)| (seq.0, outcome.amount.0));
+                    assert!(told.eq(logged.iter().map(|&seq| (seq, mark))), "seed {seed}, request {mark}");
+                }
+                Ok(other) => panic!("{other:?}"),
+                Err(failure) => {
+                    assert!(
+                        logged.is_empty() || failure.code == Code::OutcomeUnknown,
+                        "seed {seed}: {failure}"
+                    );
+                    assert!(mark < FAULTS_MS + 5_000, "seed {seed}: {failure}, long after the last fault");
+                    *codes.entry(failure.code).or_default() += 1;
+                }
+            }
+        }
+    }
+    assert!(codes.contains_key(&Code::OutcomeUnknown) && codes.contains_key(&Code::Unavailable), "{codes:?}");
+}
+
+#[test]
+fn a_gateway_sends_clients_away_only_while_another_is_much_nearer_to_the_log() {
+    let mut scene = Scene::new(0, 100_000, Settings::default());
+    let welcomes = |scene: &mut Scene, index, slow_gateways: &'static [u16]| {
+        let is_slow = |from| slow_gateways.iter().any(|&slow| gateway(slow) == from);
+        scene
+            .world
+            .set_filter(move |from, _, _| if is_slow(from) { Fate::Delay(ms(100)) } else { Fate::Pass });
+        scene.world.run_for(ms(1_000));
+        matches!(scene.ask(index, Call::Ping), Ok(Reply::Connected(true)))
+    };
+    assert!(!welcomes(&mut scene, 0, &[0]) && welcomes(&mut scene, 1, &[0]));
+    assert!(scene.ask(0, submission(1, None, [1])).is_ok(), "it still serves");
+    assert!(welcomes(&mut scene, 0, &[]));
+    assert!(welcomes(&mut scene, 0, &[0, 1]));
+    scene.world.kill(gateway(1));
+    assert!(welcomes(&mut scene, 0, &[0]));
+}

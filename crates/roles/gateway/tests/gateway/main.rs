@@ -1,0 +1,86 @@
+//! Gateways in the simulator, in front of a model of the cluster.
+
+mod admission;
+mod faults;
+mod model;
+mod streams;
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use keelhaul_clearing::{AssetId, BrokerId, Operation, Price, Transaction};
+use keelhaul_gateway::{Call, Gateway, Reply, Settings, Submission, key_hash};
+use keelhaul_protocol::{NodeId, Role, Topology, api::Failure, log::StreamId};
+use keelhaul_sim_world::World;
+
+use crate::model::{Model, Part};
+
+const GATEWAYS: u16 = 2;
+
+fn marked(mark: u64) -> Transaction {
+    Transaction { by: BrokerId(0), operation: Operation::SetPrice { asset: AssetId(1), price: Price(mark) } }
+}
+
+fn submission(broker: u16, first: Option<u64>, marks: impl IntoIterator<Item = u64>) -> Call {
+    let broker = BrokerId(broker);
+    let stream = first.map(|first| (StreamId { broker, name: "desk".to_owned() }, first));
+    Call::Submit(Submission { broker, stream, transactions: marks.into_iter().map(marked).collect() })
+}
+
+fn gateway(index: u16) -> NodeId {
+    NodeId { role: Role::Gateway, index }
+}
+
+fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+struct Scene {
+    world: World,
+    topology: Topology,
+    settings: Settings,
+    model: Rc<RefCell<Model>>,
+}
+
+impl Scene {
+    /// Ready gateways, in front of a cluster that serves `rate` transactions a second.
+    fn new(seed: u64, rate: u64, settings: Settings) -> Self {
+        let counts =
+            [(Role::Gateway, GATEWAYS), (Role::Sequencer, 3), (Role::Resolver, 1), (Role::Archive, 3)];
+        let nodes =
+            counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }));
+        let topology = Topology { nodes: nodes.collect(), shards: 1, slot: ms(12_000) };
+        let (mut world, model) = (World::new(seed), Rc::new(RefCell::new(Model::new(rate))));
+        for &id in topology.nodes.iter().filter(|id| id.role != Role::Gateway) {
+            world.start(id, Part { id, topology: topology.clone(), model: model.clone(), speak_at: ms(0) });
+        }
+        let mut scene = Self { world, topology, settings, model };
+        (0..GATEWAYS).for_each(|index| scene.start_gateway(index));
+        scene.world.run_for(ms(200));
+        scene
+    }
+
+    fn start_gateway(&mut self, index: u16) {
+        let keys = [(key_hash("first"), BrokerId(7))];
+        self.world.start(
+            gateway(index),
+            Gateway::<u64>::new(gateway(index), &self.topology, self.settings.clone(), keys),
+        );
+    }
+
+    fn call(&mut self, index: u16, ticket: u64, call: Call) {
+        self.world.call(gateway(index), |node: &mut Gateway, io| node.call(ticket, call, io));
+    }
+
+    /// Lets a millisecond pass, and gives the replies that came.
+    fn step(&mut self) -> Vec<(u64, Result<Reply, Failure>)> {
+        self.world.run_for(ms(1));
+        let take = |index| self.world.call(gateway(index), |node: &mut Gateway, _| node.take_replies());
+        (0..GATEWAYS).filter_map(take).flatten().collect()
+    }
+
+    /// Makes one call, which must be answered within 5 s.
+    fn ask(&mut self, index: u16, call: Call) -> Result<Reply, Failure> {
+        self.call(index, 0, call);
+        (0..5_000).find_map(|_| self.step().pop()).expect("no answer within 5 s").1
+    }
+}

@@ -1,0 +1,199 @@
+//! The rest of the cluster, reduced to what a gateway can see: a log with the real registry, served at a
+//! fixed rate. Each transaction's result is its own price, so a misplaced result shows.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+    time::Duration,
+};
+
+use keelhaul_clearing::{Amount, Operation, Outcome, Seq, Status, Transaction};
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    archive::{ArchiveMessage, Holding, Looked, Lookup, Run},
+    log::{Command, LogIndex, LogMessage, Request, StreamId},
+    resolve::{Answer, Disposition, Found, Progress, Read, ResolveMessage},
+};
+use keelhaul_sequencing::{Admitted, Registry};
+
+#[derive(Default)]
+pub struct Model {
+    /// The term and the leader's index.
+    pub leader: Option<(u64, u16)>,
+    /// Whether the majority is lost just after the next bundle is committed.
+    pub is_doomed: bool,
+    pub rate: u64,
+    pub backlog_bytes: u64,
+    /// The archives that have forgotten all history.
+    pub forgetful: Vec<u16>,
+    pub registry: Registry,
+    /// Each transaction's mark, in sequence order.
+    pub marks: Vec<u64>,
+    streams: BTreeMap<StreamId, Vec<Seq>>,
+    /// Answers that are not yet due, and when they will be.
+    queue: VecDeque<(Duration, Answer)>,
+    answered: Vec<Answer>,
+    clock: Duration,
+}
+
+impl Model {
+    pub fn new(rate: u64) -> Self {
+        Self { leader: Some((1, 0)), rate, ..Self::default() }
+    }
+
+    pub fn append(&mut self, command: &Command) {
+        let index = self.registry.position().index.next();
+        let (Admitted::Bundle(dispositions), Command::Bundle(bundle)) =
+            (self.registry.admit(index, command), command)
+        else {
+            return;
+        };
+        let before = self.marks.len();
+        for pair in bundle.requests.iter().zip(&dispositions) {
+            let (Request::Submit { stream, transactions }, Disposition::Sequenced { first, .. }) = pair
+            else {
+                continue;
+            };
+            self.marks.extend(transactions.iter().map(|transaction| mark_of(&transaction)));
+            if let Some((stream, _)) = stream {
+                let seqs = (first.0..).map(Seq).take(transactions.len());
+                self.streams.entry(stream.clone()).or_default().extend(seqs);
+            }
+        }
+        let outcomes = self.marks[before..].iter().copied().map(outcome_of).collect();
+        let work = Duration::from_secs((self.marks.len() - before) as u64) / self.rate as u32;
+        let due = self.queue.back().map_or(self.clock, |&(due, _)| due) + work;
+        let (channel, number, seq) = (bundle.channel, bundle.number, self.registry.position().seq);
+        self.queue.push_back((due, Answer { channel, number, index, seq, dispositions, outcomes }));
+    }
+
+    fn recall(&self, stream: &StreamId, first: u64, count: u32) -> Vec<Run> {
+        let run = |&first: &Seq| {
+            let mark = self.marks[first.0 as usize - 1];
+            Run {
+                first,
+                transactions: [crate::marked(mark)].iter().collect(),
+                outcomes: [outcome_of(mark)].iter().collect(),
+            }
+        };
+        self.streams[stream][first as usize - 1..][..count as usize].iter().map(run).collect()
+    }
+
+    fn progress(&self) -> Progress {
+        let position = self.registry.position();
+        Progress {
+            sequenced: position.seq,
+            executed: self.answered.last().map_or(Seq(0), |answer| answer.seq),
+            index: self.queue.front().map_or(position.index, |(_, answer)| LogIndex(answer.index.0 - 1)),
+            keys_version: self.registry.keys_version(),
+            halted: self.registry.halted(),
+            hottest: Vec::new(),
+        }
+    }
+
+    fn find(&self, read: &Read) -> Found {
+        match read {
+            Read::Stream(stream) => Found::Stream(self.registry.stream_next(stream)),
+            _ => Found::Keys(self.registry.keys_version(), self.registry.keys()),
+        }
+    }
+}
+
+fn mark_of(transaction: &Transaction) -> u64 {
+    let Operation::SetPrice { price, .. } = transaction.operation else { panic!("tests only set prices") };
+    price.0
+}
+
+fn outcome_of(mark: u64) -> Outcome {
+    Outcome { status: Status::Ok, amount: Amount(mark) }
+}
+
+/// One node's share of the model.
+pub struct Part {
+    pub id: NodeId,
+    pub topology: Topology,
+    pub model: Rc<RefCell<Model>>,
+    pub speak_at: Time,
+}
+
+impl Node for Part {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        let mut model = self.model.borrow_mut();
+        let is_leader = model.leader.is_some_and(|(_, index)| index == self.id.index);
+        let reply = match message {
+            Message::Log(LogMessage::Propose(ref command @ Command::Bundle(ref bundle))) if is_leader => {
+                model.append(command);
+                model.leader = model.leader.filter(|_| !model.is_doomed);
+                Message::Log(LogMessage::Committed { channel: bundle.channel, number: bundle.number })
+            }
+            Message::Log(LogMessage::Repropose(bundles)) => {
+                drop(model);
+                let propose = |bundle| LogMessage::Propose(Command::Bundle(bundle)).into();
+                return bundles.into_iter().try_for_each(|bundle| self.receive(from, propose(bundle), io));
+            }
+            echo @ Message::Log(LogMessage::Echo(_)) => echo,
+            Message::Resolve(ResolveMessage::Repeat { channel, from }) => {
+                let wanted =
+                    model.answered.iter().filter(|answer| answer.channel == channel && answer.number >= from);
+                Message::Resolve(ResolveMessage::Answers(wanted.cloned().collect()))
+            }
+            Message::Resolve(ResolveMessage::Read { id, read, .. }) => {
+                Message::Resolve(ResolveMessage::Found {
+                    id,
+                    seq: model.progress().executed,
+                    found: model.find(&read),
+                })
+            }
+            Message::Archive(ArchiveMessage::Lookup {
+                id,
+                lookup: Lookup::Recall { stream, first, count },
+            }) => {
+                let has_forgotten = model.forgetful.contains(&self.id.index);
+                let looked = if has_forgotten {
+                    Looked::Pruned(Seq(model.marks.len() as u64 + 1))
+                } else {
+                    Looked::Recall(model.recall(&stream, first, count))
+                };
+                Message::Archive(ArchiveMessage::Looked { id, looked })
+            }
+            _ => return Ok(()),
+        };
+        io.send(from, reply);
+        Ok(())
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let (mut model, now) = (self.model.borrow_mut(), io.now());
+        if self.id.role == Role::Resolver {
+            model.clock = now;
+            while let Some((_, answer)) = model.queue.pop_front_if(|(due, _)| *due <= now) {
+                io.send(
+                    answer.channel.gateway,
+                    Message::Resolve(ResolveMessage::Answers(vec![answer.clone()])),
+                );
+                model.answered.push(answer);
+            }
+        }
+        let (message, period_ms) = match (self.id.role, model.leader) {
+            (Role::Sequencer, Some((term, index))) if index == self.id.index => {
+                (Message::Log(LogMessage::Leading { term, committed: model.registry.position().index }), 25)
+            }
+            (Role::Resolver, _) => (Message::Resolve(ResolveMessage::Progress(model.progress())), 50),
+            (Role::Archive, _) => {
+                let holding = Holding { backlog_bytes: model.backlog_bytes, ..Holding::default() };
+                (Message::Archive(ArchiveMessage::Holding(holding)), 100)
+            }
+            _ => return Ok(now + Duration::from_millis(1)),
+        };
+        if now >= self.speak_at {
+            self.speak_at = now + Duration::from_millis(period_ms);
+            self.topology.of(Role::Gateway).for_each(|gateway| io.send(gateway, message.clone()));
+        }
+        Ok(now + Duration::from_millis(1))
+    }
+
+    fn report(&self) -> Report {
+        Report::default()
+    }
+}

@@ -1,0 +1,222 @@
+//! The one task that owns a client's streams, and decides which gateway each of them uses.
+//!
+//! A stream stays on one session while it has requests in flight, as only there is their order kept.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use keelhaul_api_types::{Submission, SubmitRequest};
+use keelhaul_clearing::{Packed, Transaction};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::mpsc;
+
+use crate::{
+    Code, Failure, Shared, lag,
+    link::{self, Event, Link},
+    pipeline::{Done, Pipeline},
+};
+
+/// How often gateways are pinged and timers looked at, while anything is in flight.
+const TICK: Duration = Duration::from_millis(15);
+/// A gateway answers within 5 s.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(5_500);
+const QUEUE_EVENTS_MAX: usize = 1024;
+const BURST_MAX: usize = 4096;
+
+/// What callers tell the driver. `id` names a stream.
+pub enum Order {
+    Open { id: usize, key: Arc<str>, name: String, next: u64 },
+    Submit { id: usize, transactions: Packed<Transaction>, done: Done },
+    Refuse { id: usize, failure: Failure, done: Done },
+    Close { id: usize },
+}
+
+struct Lane {
+    key: Arc<str>,
+    name: String,
+    pipeline: Pipeline,
+    link: usize,
+    is_closed: bool,
+}
+
+struct Attempt {
+    lane: usize,
+    first: u64,
+    sent_at: Instant,
+}
+
+struct Driver {
+    shared: Arc<Shared>,
+    links: Vec<Option<Link>>,
+    lanes: FxHashMap<usize, Lane>,
+    /// The lanes that may have something to send.
+    stirred: FxHashSet<usize>,
+    attempts: FxHashMap<u64, Attempt>,
+    attempts_made: u64,
+    tick_at: Option<Instant>,
+}
+
+pub fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Order> {
+    let (order_sender, orders) = mpsc::unbounded_channel();
+    let (event_sender, events) = mpsc::channel(QUEUE_EVENTS_MAX);
+    for (link, rpc) in shared.gateways.iter().enumerate() {
+        tokio::spawn(link::maintain(link, rpc.clone(), shared.options.key.clone(), event_sender.clone()));
+    }
+    let links = shared.gateways.iter().map(|_| None).collect();
+    let (lanes, stirred, attempts) = Default::default();
+    let driver = Driver { shared, links, lanes, stirred, attempts, attempts_made: 0, tick_at: None };
+    tokio::spawn(driver.run(orders, events));
+    order_sender
+}
+
+impl Driver {
+    async fn run(
+        mut self,
+        mut orders: mpsc::UnboundedReceiver<Order>,
+        mut events: mpsc::Receiver<(usize, Event)>,
+    ) {
+        let (mut new_orders, mut is_held, mut flush_at) = (Vec::new(), true, Instant::now());
+        while is_held || self.tick_at.is_some() {
+            let wake_at = if self.stirred.is_empty() { self.tick_at } else { Some(flush_at) };
+            let alarm = tokio::time::sleep_until(wake_at.unwrap_or(flush_at).into());
+            tokio::select! {
+                count = orders.recv_many(&mut new_orders, BURST_MAX), if is_held => is_held = count > 0,
+                Some((link, event)) = events.recv() => self.handle_event(link, event, Instant::now()),
+                () = alarm, if wake_at.is_some() => {}
+            }
+            // All that has arrived is heard before any gateway is judged to be silent.
+            let now = Instant::now();
+            for _ in 0..events.len() {
+                let Ok((link, event)) = events.try_recv() else { break };
+                self.handle_event(link, event, now);
+            }
+            new_orders.drain(..).for_each(|order| self.handle_order(order, now));
+            let is_tick = self.tick_at.is_some_and(|tick_at| tick_at <= now);
+            if is_tick {
+                self.tick(now);
+            }
+            if is_tick || (flush_at <= now && !self.stirred.is_empty()) {
+                self.flush(is_tick && self.tick_at.is_some(), now);
+                flush_at = now + self.shared.options.linger;
+            }
+        }
+    }
+
+    fn handle_order(&mut self, order: Order, now: Instant) {
+        let options = &self.shared.options;
+        match order {
+            Order::Open { id, key, name, next } => {
+                let pipeline = Pipeline::new(next, options.on_refusal);
+                let link = id % self.links.len();
+                self.lanes.insert(id, Lane { key, name, pipeline, link, is_closed: false });
+            }
+            Order::Submit { id, transactions, done } => {
+                let deadline = now + options.patience;
+                self.lane(id).pipeline.push(transactions, done, deadline);
+                self.stirred.insert(id);
+            }
+            Order::Refuse { id, failure, done } => self.lane(id).pipeline.refuse(failure, done),
+            Order::Close { id } => self.lane(id).is_closed = true,
+        }
+        self.tick_at.get_or_insert(now);
+    }
+
+    fn lane(&mut self, id: usize) -> &mut Lane {
+        self.lanes.get_mut(&id).expect("a stream gives orders only while it is open")
+    }
+
+    fn handle_event(&mut self, link: usize, event: Event, now: Instant) {
+        match event {
+            Event::Opened(sender) => self.links[link] = Some(Link::new(sender, now)),
+            Event::Heard { answers, pong } => {
+                self.links[link].as_mut().expect("a link is opened before it is heard").hear(pong, now);
+                for (id, result) in answers {
+                    let Some(attempt) = self.attempts.remove(&id) else { continue };
+                    let Some(lane) = self.lanes.get_mut(&attempt.lane) else { continue };
+                    if result.is_err() {
+                        self.stirred.insert(attempt.lane);
+                    }
+                    lane.pipeline.answer(attempt.first, id, result, now);
+                }
+            }
+            Event::Refused(failure) if self.links.iter().all(Option::is_none) => {
+                self.lanes.values_mut().for_each(|lane| lane.pipeline.fail_all(&failure));
+            }
+            Event::Refused(_) => {}
+            Event::Closed => {
+                self.links[link] = None;
+                for (&id, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.link == link) {
+                    lane.pipeline.abandon(now);
+                    self.stirred.insert(id);
+                }
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        for (id, attempt) in self.attempts.extract_if(|_, attempt| now > attempt.sent_at + ATTEMPT_TIMEOUT) {
+            if let Some(lane) = self.lanes.get_mut(&attempt.lane) {
+                let failure = Code::OutcomeUnknown.because("the gateway did not answer");
+                lane.pipeline.answer(attempt.first, id, Err(failure), now);
+            }
+        }
+        lag::review(self.links.iter_mut().flatten().map(|link| &mut link.lag), now);
+        self.tick_at = None;
+        self.lanes.retain(|&id, lane| {
+            lane.pipeline.expire(now);
+            let is_awaited = lane.pipeline.is_awaited();
+            if is_awaited || !(lane.is_closed || lane.pipeline.is_drained()) {
+                self.stirred.insert(id);
+                self.tick_at = Some(now + TICK);
+            }
+            is_awaited || !lane.is_closed
+        });
+    }
+
+    fn flush(&mut self, ping: bool, now: Instant) {
+        for id in self.stirred.drain() {
+            let Some(lane) = self.lanes.get_mut(&id) else { continue };
+            let Some(chosen) = choose_link(&self.links, id, lane, now) else { continue };
+            if std::mem::replace(&mut lane.link, chosen) != chosen {
+                lane.pipeline.abandon(now);
+            }
+            let link = self.links[chosen].as_mut().expect("only an open link is chosen");
+            lane.pipeline.poll(now, |first, transactions| {
+                self.attempts_made += 1;
+                self.attempts.insert(self.attempts_made, Attempt { lane: id, first, sent_at: now });
+                let request = SubmitRequest {
+                    stream: Some(lane.name.clone()),
+                    first: Some(first),
+                    txs: Vec::new(),
+                    packed: transactions.bytes().clone(),
+                };
+                let key = lane.key.to_string();
+                link.outbox.push(Submission { id: self.attempts_made, key, request: Some(request) });
+                self.attempts_made
+            });
+        }
+        self.links.iter_mut().flatten().for_each(|link| link.flush(ping, now));
+    }
+}
+
+/// The link that a lane should use now. Lanes start their search in different places, to spread the load.
+fn choose_link(links: &[Option<Link>], id: usize, lane: &Lane, now: Instant) -> Option<usize> {
+    let places = (0..links.len()).map(|step| (id + step) % links.len());
+    let mut open = places.filter_map(|place| Some((place, links[place].as_ref()?)));
+    let chosen = match &links[lane.link] {
+        Some(current) if !lane.pipeline.is_drained() => {
+            let better = match current.trouble(now) {
+                Some(since) => open
+                    .filter(|(_, link)| link.outlasts(since, now))
+                    .min_by_key(|(_, link)| link.lag.is_shunned(now)),
+                None if current.lag.is_shunned(now) => open.find(|(_, link)| link.is_sound(now)),
+                None => None,
+            };
+            better.or(Some((lane.link, current)))
+        }
+        _ => open.min_by_key(|(_, link)| link.rank(now)),
+    };
+    chosen.map(|(place, _)| place)
+}

@@ -1,0 +1,157 @@
+//! What a broker links: pipelined, exactly-once submission and consistent reads.
+//!
+//! A [`Client`] keeps one connection to each gateway, shared by all its clones, keys and [`Stream`]s. It
+//! notices a dead, silent or cut-off gateway within about 100 ms and sends what was in flight to another.
+//! Stream numbers make that safe.
+//!
+//! ```no_run
+//! # use keelhaul_client::{Client, Failure, Options};
+//! # async fn example(transactions: Vec<keelhaul_clearing::Transaction>) -> Result<(), Failure> {
+//! let client = Client::new(Options::new(vec!["http://127.0.0.1:7400".into()], "KEY"))?;
+//! let stream = client.resume_stream("desk-7").await?;
+//! let results = stream.submit(transactions.iter().collect()).await?;
+//! let balances = client.query(&[keelhaul_clearing::AccountId(7)]).await?;
+//! # Ok(()) }
+//! ```
+
+mod driver;
+mod lag;
+mod link;
+mod pipeline;
+mod reads;
+mod stream;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+pub use keelhaul_api_types as rpc;
+use keelhaul_clearing::{BrokerId, Outcome, Seq};
+use keelhaul_manifest::Manifest;
+pub use keelhaul_protocol::api::{Code, Failure};
+pub use reads::{Entry, LogPage};
+pub use stream::Stream;
+use tokio::sync::mpsc;
+
+use crate::{driver::Order, link::Rpc};
+
+/// The acknowledgement of a request: each transaction's sequence number and result.
+pub type Results = Vec<(Seq, Outcome)>;
+
+/// What to do when the cluster refuses for a reason that will pass, such as overload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnRefusal {
+    /// Fail that request. Later ones on its stream go ahead without it.
+    Report,
+    /// Try again while patience lasts. No request overtakes another: if one fails, so do all after it.
+    Retry,
+}
+
+/// How to reach a cluster. It has no `Debug`, so that its key cannot slip into a log.
+#[derive(Clone)]
+pub struct Options {
+    /// The gateways' URLs.
+    pub gateways: Vec<String>,
+    /// The certificate, in PEM, of the authority to trust for `https` URLs.
+    pub ca: Option<String>,
+    /// The API key.
+    pub key: String,
+    /// How long a request may take in all.
+    pub patience: Duration,
+    /// What to do about refusals.
+    pub on_refusal: OnRefusal,
+    /// Submissions leave at once on a quiet client, and at most this often on a busy one.
+    pub linger: Duration,
+}
+
+impl Options {
+    /// The usual options: refusals are reported, and patience is 10 s.
+    pub fn new(gateways: Vec<String>, key: &str) -> Self {
+        Self {
+            gateways,
+            ca: None,
+            key: key.to_owned(),
+            patience: Duration::from_secs(10),
+            on_refusal: OnRefusal::Report,
+            linger: Duration::from_millis(1),
+        }
+    }
+
+    /// The usual options for a cluster, acting as the venue if the manifest has its key.
+    pub fn of(manifest: &Manifest) -> Self {
+        let key = manifest.keys.get(&BrokerId::VENUE.0).map_or("", String::as_str);
+        Self { ca: manifest.ca.clone(), ..Self::new(manifest.gateways.clone(), key) }
+    }
+}
+
+/// A broker's way into a cluster. Clones are cheap.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    key: Arc<str>,
+    orders: mpsc::UnboundedSender<Order>,
+}
+
+struct Shared {
+    options: Options,
+    gateways: Vec<Rpc>,
+    /// The gateway that answered the last read.
+    preferred: AtomicUsize,
+    /// The highest sequence number that was acknowledged or read.
+    seen: AtomicU64,
+    /// Transactions without an answer. Its limit is what bounds the queue of orders.
+    outstanding: AtomicUsize,
+    streams_opened: AtomicUsize,
+}
+
+impl Client {
+    /// Starts connecting, in the background of the current tokio runtime.
+    pub fn new(options: Options) -> Result<Self, Failure> {
+        if options.gateways.is_empty() {
+            return Err(Code::Malformed.because("no gateway is named"));
+        }
+        let dial = |url: &String| link::dial(url, options.ca.as_deref());
+        let gateways = options.gateways.iter().map(dial).collect::<Result<Vec<_>, _>>()?;
+        let start = rand::random_range(0..gateways.len());
+        let key = options.key.as_str().into();
+        let shared = Arc::new(Shared {
+            options,
+            gateways,
+            preferred: start.into(),
+            seen: 0.into(),
+            outstanding: 0.into(),
+            streams_opened: start.into(),
+        });
+        Ok(Self { orders: driver::spawn(shared.clone()), shared, key })
+    }
+
+    /// Acts with another key, over the same connections.
+    #[must_use]
+    pub fn with_key(&self, key: &str) -> Self {
+        Self { key: key.into(), ..self.clone() }
+    }
+
+    /// The highest sequence number that this client, with all its clones, was acknowledged or has read.
+    pub fn seen(&self) -> Seq {
+        Seq(self.shared.seen.load(Ordering::Acquire))
+    }
+
+    /// Opens a stream that expects number `next`. Nobody else may write to it meanwhile.
+    pub fn stream(&self, name: &str, next: u64) -> Stream {
+        Stream::open(self.clone(), name, next)
+    }
+
+    /// Opens a stream with a new, random name.
+    pub fn new_stream(&self) -> Stream {
+        self.stream(&format!("{:016x}", rand::random::<u64>()), 1)
+    }
+
+    /// Opens a stream where it left off.
+    pub async fn resume_stream(&self, name: &str) -> Result<Stream, Failure> {
+        Ok(self.stream(name, self.stream_next(name).await?))
+    }
+}

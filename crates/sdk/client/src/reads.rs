@@ -1,0 +1,224 @@
+//! Calls with one answer. Each goes to the gateway that answered last, and to the next if that is slow.
+
+use std::{
+    collections::BTreeMap,
+    sync::atomic::Ordering,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Outcome, Packed, Seq, Status, Transaction, Write,
+};
+use keelhaul_protocol::settle::BatchNumber;
+use tokio::time::timeout;
+use tonic::{Request, Response};
+
+use crate::{
+    Client, Code, Failure, OnRefusal,
+    link::{Rpc, signed},
+};
+
+/// A small read takes a few milliseconds.
+const HEDGE: Duration = Duration::from_millis(80);
+/// A large page, or a change of keys, takes longer and is dearer to do twice.
+const HEDGE_SLOW: Duration = Duration::from_millis(1_500);
+/// A gateway answers within 5 s.
+const CALL_TIMEOUT: Duration = Duration::from_millis(5_500);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A transaction in the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Its place.
+    pub seq: Seq,
+    /// What was asked.
+    pub transaction: Transaction,
+    /// What came of it.
+    pub outcome: Outcome,
+}
+
+/// A stretch of the log, as far as the caller may see it.
+#[derive(Clone, Debug)]
+pub struct LogPage {
+    /// The entries.
+    pub entries: Vec<Entry>,
+    /// Where to go on from. At the end of the log, it is where this page was asked from.
+    pub next: Seq,
+}
+
+macro_rules! call {
+    ($client:expr, $hedge:expr, $method:ident, $message:expr) => {
+        $client
+            .call($hedge, $message, |mut rpc: Rpc, request| async move { rpc.$method(request).await })
+            .await
+    };
+}
+
+impl Client {
+    /// Balances that include all that this client was acknowledged or has read. It needs no majority.
+    pub async fn query(&self, accounts: &[AccountId]) -> Result<rpc::QueryReply, Failure> {
+        self.query_at(accounts, Some(self.seen())).await
+    }
+
+    /// Balances as of `min_seq` or later, or with `None` including all that anybody was acknowledged.
+    pub async fn query_at(
+        &self,
+        accounts: &[AccountId],
+        min_seq: Option<Seq>,
+    ) -> Result<rpc::QueryReply, Failure> {
+        let accounts = accounts.iter().map(|account| account.0).collect();
+        let reply =
+            call!(self, HEDGE, query, rpc::QueryRequest { accounts, min_seq: min_seq.map(|seq| seq.0) })?;
+        self.shared.seen.fetch_max(reply.seq, Ordering::Release);
+        Ok(reply)
+    }
+
+    /// The number that a stream expects next.
+    pub async fn stream_next(&self, name: &str) -> Result<u64, Failure> {
+        Ok(call!(self, HEDGE, get_stream, rpc::StreamRequest { name: name.to_owned() })?.next)
+    }
+
+    /// Up to `limit` entries of the log, perhaps fewer.
+    pub async fn log(&self, from: Seq, limit: u64) -> Result<LogPage, Failure> {
+        let request = rpc::LogRequest { from: from.0, limit: Some(limit), packed: true };
+        let reply = call!(self, HEDGE_SLOW, get_log, request)?;
+        let decode = |entry: &rpc::LogEntry| {
+            let outcome = Outcome { status: Status::from_name(&entry.status)?, amount: Amount(entry.amount) };
+            Some(Entry {
+                seq: Seq(entry.seq),
+                transaction: postcard::from_bytes(&entry.packed).ok()?,
+                outcome,
+            })
+        };
+        let entries = reply.entries.iter().map(decode).collect::<Option<_>>();
+        let entries =
+            entries.ok_or_else(|| Code::Malformed.because("the cluster is newer than this client"))?;
+        Ok(LogPage { entries, next: Seq(reply.next) })
+    }
+
+    /// The nodes, and the last sequence number at each stage.
+    pub async fn status(&self) -> Result<rpc::StatusReply, Failure> {
+        call!(self, HEDGE, get_status, rpc::StatusRequest {})
+    }
+
+    /// One transaction, with its stage and batch.
+    pub async fn transaction(&self, seq: Seq) -> Result<rpc::TransactionReply, Failure> {
+        call!(self, HEDGE, get_transaction, rpc::TransactionRequest { seq: seq.0 })
+    }
+
+    /// A batch's header and stage.
+    pub async fn batch(&self, number: BatchNumber) -> Result<rpc::Batch, Failure> {
+        call!(self, HEDGE, get_batch, rpc::BatchRequest { number: number.0 })
+    }
+
+    /// A proof of a balance against a recent state root.
+    pub async fn proof(&self, account: AccountId, asset: AssetId) -> Result<rpc::ProofReply, Failure> {
+        call!(self, HEDGE_SLOW, get_proof, rpc::ProofRequest { account: account.0, asset: asset.0 })
+    }
+
+    /// For the venue: every balance above 0, after exactly the returned number of transactions, which is at
+    /// least `min_seq`. They are the cluster's own: an archive's checkpoint and the changes since.
+    pub async fn balances(
+        &self,
+        min_seq: Seq,
+    ) -> Result<(Seq, BTreeMap<(AccountId, AssetId), Amount>), Failure> {
+        let (mut balances, mut cursor) = (BTreeMap::new(), Bytes::new());
+        loop {
+            let page = call!(self, HEDGE_SLOW, get_state, rpc::StateRequest { cursor: cursor.clone() })?;
+            if page.restart {
+                balances.clear();
+            }
+            for write in Packed::<Write>::from_parts(page.count, page.writes).iter() {
+                match write {
+                    Write::Balance { account, asset, amount } => {
+                        balances.insert((account, asset), amount);
+                    }
+                    Write::Credit { first, count, asset, amount } => (0..count).for_each(|offset| {
+                        balances.entry((AccountId(first.0 + offset), asset)).or_insert(Amount(0)).0 +=
+                            amount.0;
+                    }),
+                    _ => {}
+                }
+            }
+            if let Some(seq) = page.seq.map(Seq).filter(|&seq| seq >= min_seq) {
+                balances.retain(|_, amount| amount.0 > 0);
+                return Ok((seq, balances));
+            }
+            cursor = page.cursor;
+        }
+    }
+
+    /// For the venue: makes a key for a broker.
+    pub async fn add_key(&self, broker: BrokerId) -> Result<rpc::Key, Failure> {
+        call!(self, HEDGE_SLOW, add_key, rpc::AddKeyRequest { broker: broker.0.into() })
+    }
+
+    /// For the venue: revokes the key with this id.
+    pub async fn revoke_key(&self, id: &str) -> Result<rpc::Key, Failure> {
+        call!(self, HEDGE_SLOW, revoke_key, rpc::RevokeKeyRequest { id: id.to_owned() })
+    }
+
+    /// For the venue: every key in force.
+    pub async fn keys(&self) -> Result<Vec<rpc::Key>, Failure> {
+        Ok(call!(self, HEDGE, list_keys, rpc::ListKeysRequest {})?.keys)
+    }
+
+    async fn call<Message: Clone, Reply, Call: Future<Output = Result<Response<Reply>, tonic::Status>>>(
+        &self,
+        hedge: Duration,
+        message: Message,
+        method: impl Fn(Rpc, Request<Message>) -> Call,
+    ) -> Result<Reply, Failure> {
+        let options = &self.shared.options;
+        let ask = |gateway: usize| {
+            let request = signed(message.clone(), &self.key);
+            let call = timeout(CALL_TIMEOUT, method(self.shared.gateways[gateway].clone(), request));
+            async move {
+                let result = call.await.map_err(|_| None);
+                (gateway, result.and_then(|result| result.map_err(|status| rpc::failure_of(&status))))
+            }
+        };
+        let deadline = Instant::now() + options.patience;
+        loop {
+            match self.ask_each(hedge, ask).await {
+                Err(failure)
+                    if failure.code.is_passing()
+                        && options.on_refusal == OnRefusal::Retry
+                        && Instant::now() < deadline => {}
+                result => return result.map(Response::into_inner),
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Asks gateways in turn until one gives a lasting answer. A failure of `None` is the transport's.
+    async fn ask_each<Reply, Call: Future<Output = (usize, Result<Reply, Option<Failure>>)>>(
+        &self,
+        hedge: Duration,
+        ask: impl Fn(usize) -> Call,
+    ) -> Result<Reply, Failure> {
+        let urls = &self.shared.options.gateways;
+        let preferred = self.shared.preferred.load(Ordering::Relaxed);
+        let mut untried = (0..urls.len()).map(|step| (preferred + step) % urls.len());
+        let (mut calls, mut refusal) = (FuturesUnordered::new(), None);
+        loop {
+            calls.extend(untried.next().map(&ask));
+            match timeout(hedge, calls.next()).await {
+                Ok(Some((gateway, Ok(reply)))) => {
+                    self.shared.preferred.store(gateway, Ordering::Relaxed);
+                    return Ok(reply);
+                }
+                Ok(Some((_, Err(Some(failure))))) if !failure.code.is_passing() => return Err(failure),
+                Ok(Some((_, Err(failure)))) => refusal = failure.or(refusal),
+                Ok(None) => break,
+                Err(_) => {}
+            }
+        }
+        let unreachable =
+            || Code::Unavailable.because(format_args!("no gateway answers at {}", urls.join(", ")));
+        Err(refusal.unwrap_or_else(unreachable))
+    }
+}

@@ -1,0 +1,123 @@
+//! What every call passes before its body is read: whose it is, whether that broker has too many open, and
+//! the clock that ends it within 5 s.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use axum::{
+    body::{BodyDataStream, HttpBody},
+    extract::{Request, State},
+    http::{Method, header::AUTHORIZATION},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use futures_util::StreamExt;
+use keelhaul_api_types::{MESSAGE_BYTES_MAX, status_of};
+use keelhaul_clearing::BrokerId;
+use keelhaul_gateway::key_hash;
+use keelhaul_protocol::{
+    Hash,
+    api::{Code, Failure},
+};
+use tokio::time::timeout;
+
+use crate::{
+    http::Refusal,
+    room::{Hold, no_space},
+    service::Service,
+    tally,
+};
+
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(4_800);
+/// A call counts as its body and this much more, so a broker can have 4,096 open,
+const CALL_BYTES: usize = 64 << 10;
+/// or nearly 128 sessions, which count as this much in place of a body.
+const SESSION_BYTES: usize = 2 << 20;
+/// A client that is still sending would miss an early answer, so its body is read away for this long.
+const DISCARD_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Who is calling. While a copy of this lives, the call counts against that broker.
+#[derive(Clone)]
+pub struct Caller {
+    pub broker: BrokerId,
+    pub key: Hash,
+    pub hold: Arc<Hold>,
+}
+
+async fn identify(service: &Service, key: Option<Hash>, body_bytes: usize) -> Result<Caller, Failure> {
+    let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
+    service.await_keys().await;
+    let broker = service.authenticate(&key)?;
+    if body_bytes > MESSAGE_BYTES_MAX {
+        return Err(body_too_large());
+    }
+    let hold = Arc::new(service.room(broker).hold(CALL_BYTES + body_bytes));
+    hold.room.ensure_space().map(|()| Caller { broker, key, hold })
+}
+
+/// Runs a call, and counts both its bodies against the caller. A session bounds its own.
+async fn serve(
+    caller: Caller,
+    mut request: Request,
+    next: Next,
+    is_session: bool,
+) -> Result<Response, Failure> {
+    request.extensions_mut().insert(caller.clone());
+    if is_session {
+        return Ok(next.run(request).await);
+    }
+    let was_cut = Arc::new(AtomicBool::new(false));
+    let response =
+        next.run(request.map(|body| tally::request(body, caller.hold.clone(), was_cut.clone()))).await;
+    if was_cut.load(Ordering::Relaxed) {
+        return Err(no_space());
+    }
+    Ok(response.map(|body| tally::answer(body, caller.hold.room.clone())))
+}
+
+pub async fn admit(State(service): State<Service>, request: Request, next: Next) -> Response {
+    let path = request.uri().path();
+    let is_grpc = !path.starts_with("/v1/");
+    let writes = if is_grpc {
+        ["/Submit", "/AddKey", "/RevokeKey"].iter().any(|end| path.ends_with(end))
+    } else {
+        request.method() != Method::GET && path != "/v1/query"
+    };
+    let is_session = is_grpc && path.ends_with("/Session");
+    let body_bytes = if is_session { SESSION_BYTES } else { request.body().size_hint().lower() as usize };
+    let key = bearer(&request).map(key_hash);
+    let answer = async {
+        match identify(&service, key, body_bytes).await {
+            Ok(caller) => serve(caller, request, next, is_session).await,
+            Err(failure) if is_grpc => Err(failure),
+            Err(failure) => {
+                discard(request.into_body().into_data_stream()).await;
+                Err(failure)
+            }
+        }
+    };
+    let late = if writes { Code::OutcomeUnknown } else { Code::Unavailable };
+    match timeout(ANSWER_TIME_MAX, answer).await.unwrap_or_else(|_| Err(late.because("no answer in time"))) {
+        Ok(response) => response,
+        Err(failure) if is_grpc => status_of(failure).into_http(),
+        Err(failure) => Refusal(failure).into_response(),
+    }
+}
+
+fn bearer(request: &Request) -> Option<&str> {
+    let (scheme, key) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(key.trim())
+}
+
+pub fn body_too_large() -> Failure {
+    Code::TooLarge.because("a body holds at most 32 MiB")
+}
+
+pub async fn discard(mut chunks: BodyDataStream) {
+    _ = timeout(DISCARD_TIME_MAX, async { while let Some(Ok(_)) = chunks.next().await {} }).await;
+}

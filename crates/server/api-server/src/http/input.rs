@@ -1,0 +1,139 @@
+//! Reading requests. Whatever is wrong with one, the answer is an error in the API's own form.
+
+use std::fmt;
+
+use axum::{
+    extract::{FromRequest, FromRequestParts, Path, Query, Request},
+    http::request::Parts,
+};
+use futures_util::StreamExt;
+use keelhaul_api_types::MESSAGE_BYTES_MAX;
+use keelhaul_clearing::json::Draft;
+use keelhaul_protocol::api::{Code, Failure, REQUEST_TRANSACTIONS_MAX};
+use serde::{
+    Deserialize, Deserializer,
+    de::{self, DeserializeOwned, IgnoredAny, SeqAccess, Visitor},
+};
+
+use super::Refusal;
+use crate::door::{Caller, body_too_large, discard};
+
+/// A body up to this size is parsed in about a millisecond, and so on the spot.
+const QUICK_BYTES_MAX: usize = 256 << 10;
+
+/// A body in JSON, whatever its content type says.
+pub struct Body<T>(pub T);
+/// The query string.
+pub struct Parameters<T>(pub T);
+/// The last part of the path.
+pub struct Name<T>(pub T);
+
+fn malformed(problem: impl fmt::Display) -> Refusal {
+    Refusal(Code::Malformed.because(problem))
+}
+
+impl<T: DeserializeOwned + Send + 'static, State: Send + Sync> FromRequest<State> for Body<T> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, _: &State) -> Result<Self, Refusal> {
+        let caller: &Caller = request.extensions().get().expect("every call with a body has passed the door");
+        let room = caller.hold.room.clone();
+        let (mut chunks, mut bytes) = (request.into_body().into_data_stream(), Vec::new());
+        while let Some(chunk) = chunks.next().await {
+            bytes.extend_from_slice(&chunk.map_err(malformed)?);
+            if bytes.len() > MESSAGE_BYTES_MAX {
+                drop(bytes);
+                discard(chunks).await;
+                return Err(Refusal(body_too_large()));
+            }
+        }
+        let is_quick = bytes.len() <= QUICK_BYTES_MAX;
+        let body = if is_quick { parse(&bytes) } else { room.compute(move || parse(&bytes)).await };
+        body.map(Self).map_err(Refusal)
+    }
+}
+
+fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
+    let text = str::from_utf8(bytes)
+        .map_err(|error| Code::Malformed.because(format_args!("the body is not UTF-8: {error}")))?;
+    // Serde would also take the fields as an array.
+    if !text.trim_start().starts_with('{') {
+        return Err(Code::Malformed.because("the body must be a JSON object"));
+    }
+    serde_json::from_str(text).map_err(|error| Code::Malformed.because(error))
+}
+
+impl<T: DeserializeOwned, State: Send + Sync> FromRequestParts<State> for Parameters<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &State) -> Result<Self, Refusal> {
+        Query::try_from_uri(&parts.uri)
+            .map(|query| Self(query.0))
+            .map_err(|fault| malformed(fault.body_text()))
+    }
+}
+
+impl<T: DeserializeOwned + Send, State: Send + Sync> FromRequestParts<State> for Name<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &State) -> Result<Self, Refusal> {
+        let path = Path::from_request_parts(parts, state).await;
+        path.map(|path| Self(path.0)).map_err(|fault| malformed(fault.body_text()))
+    }
+}
+
+/// A whole number, as a JSON number or a string of digits.
+pub struct Whole<T>(pub T);
+
+impl<'de, T: TryFrom<u64>> Deserialize<'de> for Whole<T> {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        let number = json.deserialize_any(WholeVisitor)?;
+        T::try_from(number).map(Self).map_err(|_| de::Error::custom(format_args!("{number} is out of range")))
+    }
+}
+
+struct WholeVisitor;
+
+impl Visitor<'_> for WholeVisitor {
+    type Value = u64;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a whole number")
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Result<u64, E> {
+        Ok(number)
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<u64, E> {
+        let number = text.parse().ok().filter(|_| !text.starts_with('+'));
+        number.ok_or_else(|| E::invalid_value(de::Unexpected::Other("this string"), &self))
+    }
+}
+
+/// A request's transactions. Only one more is kept than it may hold.
+pub struct Drafts(pub Vec<Draft>);
+
+impl<'de> Deserialize<'de> for Drafts {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        json.deserialize_seq(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Drafts {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("field `txs` to be a list of transactions")
+    }
+
+    fn visit_seq<List: SeqAccess<'de>>(mut self, mut list: List) -> Result<Self, List::Error> {
+        while self.0.len() <= REQUEST_TRANSACTIONS_MAX {
+            let in_place = |error| de::Error::custom(format_args!("txs[{}]: {error}", self.0.len()));
+            let Some(draft) = list.next_element().map_err(in_place)? else { return Ok(self) };
+            self.0.push(draft);
+        }
+        while list.next_element::<IgnoredAny>()?.is_some() {}
+        Ok(self)
+    }
+}

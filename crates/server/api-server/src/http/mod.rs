@@ -1,0 +1,247 @@
+//! The HTTP transport, and its OpenAPI description.
+
+mod input;
+
+use axum::{
+    Extension, Json, Router,
+    extract::State,
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+    routing::{delete, get, post},
+};
+use keelhaul_api_types as rpc;
+use keelhaul_protocol::api::{Code, Failure};
+use serde::{Deserialize, Serialize};
+use utoipa::{
+    IntoParams, OpenApi, ToSchema,
+    openapi::{
+        self, ContentBuilder, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+
+use crate::{
+    door::Caller,
+    prometheus_page,
+    service::{Service, submit},
+};
+use input::{Body, Drafts, Name, Parameters, Whole};
+
+/// The routes that need a key.
+pub fn routes() -> Router<Service> {
+    Router::new()
+        .route("/v1/transactions", post(submit))
+        .route("/v1/transactions/{seq}", get(transaction))
+        .route("/v1/query", post(query))
+        .route("/v1/streams/{*name}", get(stream))
+        .route("/v1/log", get(log))
+        .route("/v1/status", get(status))
+        .route("/v1/batches/{number}", get(batch))
+        .route("/v1/proof", get(proof))
+        .route("/v1/keys", get(list_keys).post(add_key))
+        .route("/v1/keys/{id}", delete(revoke_key))
+        .method_not_allowed_fallback(async || {
+            let failure = Code::NotFound.because("this path takes another method; /openapi.json says which");
+            (StatusCode::METHOD_NOT_ALLOWED, Refusal(failure))
+        })
+}
+
+/// The routes that need none.
+pub fn open_routes() -> Router<Service> {
+    Router::new()
+        .route("/openapi.json", get(async || Json(Description::openapi())))
+        .route("/metrics", get(metrics))
+        .fallback(async || Refusal(Code::NotFound.because("no such path; /openapi.json lists them")))
+}
+
+/// A failure on its way out.
+pub struct Refusal(pub Failure);
+
+#[derive(Serialize, ToSchema)]
+struct ErrorBody {
+    error: rpc::Error,
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let code = self.0.code;
+        let status = StatusCode::from_u16(code.http_status()).expect("every code has a valid status");
+        let mut response = (status, Json(ErrorBody { error: self.0.into() })).into_response();
+        let advice = match code {
+            Code::Overloaded | Code::Unavailable => Some((header::RETRY_AFTER, "1")),
+            Code::SettlementBacklog => Some((header::RETRY_AFTER, "5")),
+            Code::Unauthenticated => Some((header::WWW_AUTHENTICATE, "Bearer")),
+            _ => None,
+        };
+        response.headers_mut().extend(advice.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        response
+    }
+}
+
+type Answer<T> = Result<Json<T>, Refusal>;
+type Called = State<Service>;
+type By = Extension<Caller>;
+
+fn answer<T>(result: Result<T, Failure>) -> Answer<T> {
+    result.map(Json).map_err(Refusal)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SubmitBody {
+    stream: Option<String>,
+    first: Option<Whole<u64>>,
+    txs: Drafts,
+}
+
+/// Sequences up to 8,000 transactions, all or none. The answer is durable, and final.
+#[utoipa::path(post, path = "/v1/transactions", request_body = rpc::SubmitRequest,
+    responses((status = OK, body = rpc::SubmitReply)))]
+async fn submit(service: Called, caller: By, Body(body): Body<SubmitBody>) -> Answer<rpc::SubmitReply> {
+    let place = (body.stream, body.first.map(|first| first.0));
+    let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
+    let packet = submit::pack(caller.broker, place, transactions).map_err(Refusal)?;
+    let submission = service.check(packet).await.map_err(Refusal)?;
+    answer(service.submit(submission, false).await)
+}
+
+/// One transaction, with its stage and batch.
+#[utoipa::path(get, path = "/v1/transactions/{seq}", params(("seq" = u64, Path)),
+    responses((status = OK, body = rpc::TransactionReply)))]
+async fn transaction(service: Called, caller: By, Name(seq): Name<u64>) -> Answer<rpc::TransactionReply> {
+    answer(service.transaction(caller.broker, rpc::TransactionRequest { seq }).await)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct QueryBody {
+    accounts: Vec<Whole<u32>>,
+    min_seq: Option<Whole<u64>>,
+}
+
+/// The balances of some accounts, all at one point of the sequence.
+#[utoipa::path(post, path = "/v1/query", request_body = rpc::QueryRequest,
+    responses((status = OK, body = rpc::QueryReply)))]
+async fn query(service: Called, caller: By, Body(body): Body<QueryBody>) -> Answer<rpc::QueryReply> {
+    let accounts = body.accounts.into_iter().map(|account| account.0).collect();
+    let request = rpc::QueryRequest { accounts, min_seq: body.min_seq.map(|seq| seq.0) };
+    answer(service.query(caller.broker, request).await)
+}
+
+/// The number that one of the caller's streams expects next.
+#[utoipa::path(get, path = "/v1/streams/{name}", params(("name" = String, Path)),
+    responses((status = OK, body = rpc::StreamReply)))]
+async fn stream(service: Called, caller: By, Name(name): Name<String>) -> Answer<rpc::StreamReply> {
+    answer(service.stream(caller.broker, rpc::StreamRequest { name }).await)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct LogParameters {
+    /// The first sequence number. 1 unless given.
+    from: Option<u64>,
+    /// The most entries. 1,000 unless given.
+    limit: Option<u64>,
+}
+
+/// What the caller submitted, and what names its accounts.
+#[utoipa::path(get, path = "/v1/log", params(LogParameters), responses((status = OK, body = rpc::LogReply)))]
+async fn log(
+    service: Called,
+    caller: By,
+    Parameters(page): Parameters<LogParameters>,
+) -> Answer<rpc::LogReply> {
+    let request = rpc::LogRequest { from: page.from.unwrap_or(1), limit: page.limit, packed: false };
+    answer(service.log(caller.broker, request).await)
+}
+
+/// The nodes, and the last sequence number at each stage.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = rpc::StatusReply)))]
+async fn status(service: Called, caller: By) -> Answer<rpc::StatusReply> {
+    answer(service.status(caller.broker, rpc::StatusRequest {}).await)
+}
+
+/// A batch's header and stage.
+#[utoipa::path(get, path = "/v1/batches/{number}", params(("number" = u64, Path)),
+    responses((status = OK, body = rpc::Batch)))]
+async fn batch(service: Called, caller: By, Name(number): Name<u64>) -> Answer<rpc::Batch> {
+    answer(service.batch(caller.broker, rpc::BatchRequest { number }).await)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct ProofParameters {
+    account: u32,
+    asset: u32,
+}
+
+/// A proof of one balance against the latest batch's state root.
+#[utoipa::path(get, path = "/v1/proof", params(ProofParameters), responses((status = OK, body = rpc::ProofReply)))]
+async fn proof(
+    service: Called,
+    caller: By,
+    Parameters(balance): Parameters<ProofParameters>,
+) -> Answer<rpc::ProofReply> {
+    let request = rpc::ProofRequest { account: balance.account, asset: balance.asset };
+    answer(service.proof(caller.broker, request).await)
+}
+
+/// For the venue: every key in force, without its secret.
+#[utoipa::path(get, path = "/v1/keys", responses((status = OK, body = rpc::ListKeysReply)))]
+async fn list_keys(service: Called, caller: By) -> Answer<rpc::ListKeysReply> {
+    answer(service.list_keys(caller.broker, rpc::ListKeysRequest {}).await)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyBody {
+    broker: Whole<u32>,
+}
+
+/// For the venue: makes a key for a broker.
+#[utoipa::path(post, path = "/v1/keys", request_body = rpc::AddKeyRequest, responses((status = OK, body = rpc::Key)))]
+async fn add_key(service: Called, caller: By, Body(body): Body<KeyBody>) -> Answer<rpc::Key> {
+    answer(service.add_key(caller.broker, rpc::AddKeyRequest { broker: body.broker.0 }).await)
+}
+
+/// For the venue: revokes a key.
+#[utoipa::path(delete, path = "/v1/keys/{id}", params(("id" = String, Path)), responses((status = OK, body = rpc::Key)))]
+async fn revoke_key(service: Called, caller: By, Name(id): Name<String>) -> Answer<rpc::Key> {
+    answer(service.revoke_key(caller.broker, rpc::RevokeKeyRequest { id }).await)
+}
+
+async fn metrics(service: Called) -> Result<impl IntoResponse, Refusal> {
+    let service = service.in_public_turn().await.map_err(Refusal)?;
+    let nodes = service.overview().await.map_err(Refusal)?.nodes;
+    Ok(prometheus_page(
+        nodes.into_iter().map(|node| (node.id, node.report.with([("up", node.is_up.into())]))),
+    ))
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Keelhaul", description = "A fault-tolerant clearing engine. Any gateway serves any request."),
+    paths(submit, transaction, query, stream, log, status, batch, proof, list_keys, add_key, revoke_key),
+    components(schemas(ErrorBody)),
+    security(("key" = [])),
+    modifiers(&Common)
+)]
+struct Description;
+
+/// What all paths share: the key, and the form of errors.
+struct Common;
+
+impl utoipa::Modify for Common {
+    fn modify(&self, description: &mut openapi::OpenApi) {
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        description.components.get_or_insert_default().add_security_scheme("key", bearer);
+        let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("ErrorBody"))).build();
+        let error =
+            ResponseBuilder::new().description("An error").content("application/json", content).build();
+        for path in description.paths.paths.values_mut() {
+            for operation in [&mut path.get, &mut path.post, &mut path.delete].into_iter().flatten() {
+                operation.responses.responses.insert("default".to_owned(), error.clone().into());
+            }
+        }
+    }
+}

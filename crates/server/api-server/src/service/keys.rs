@@ -1,0 +1,87 @@
+//! Making, revoking and listing API keys. Only a key's hash ever leaves this module for the cluster.
+
+use std::time::Duration;
+
+use hex::FromHex;
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::BrokerId;
+use keelhaul_gateway::{Call, Keyring, NodeView, key_hash};
+use keelhaul_protocol::{
+    Hash, Role,
+    api::{Code, Failure},
+    resolve::{Found, Read},
+};
+use tokio::time::{sleep, timeout};
+
+use super::{Service, mismatch, require_venue};
+
+/// Gateways report twice a second.
+const SPREAD_WAIT_MAX: Duration = Duration::from_millis(1_200);
+const SPREAD_POLL: Duration = Duration::from_millis(20);
+
+impl Service {
+    pub async fn add_key(&self, caller: BrokerId, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
+        require_venue(caller)?;
+        let broker = u16::try_from(request.broker)
+            .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
+        let key = hex::encode(rand::random::<[u8; 24]>());
+        let hash = key_hash(&key);
+        self.set_key(hash, Some(BrokerId(broker))).await?;
+        Ok(rpc::Key { key: Some(key), ..describe(&hash, BrokerId(broker)) })
+    }
+
+    pub async fn revoke_key(
+        &self,
+        caller: BrokerId,
+        request: rpc::RevokeKeyRequest,
+    ) -> Result<rpc::Key, Failure> {
+        require_venue(caller)?;
+        let keyring = self.keyring().await?;
+        let found = Hash::from_hex(&request.id).ok().and_then(|hash| keyring.get_key_value(&hash));
+        let (&hash, &broker) = found.ok_or_else(|| Code::NotFound.because("no key in force has this id"))?;
+        if broker == BrokerId::VENUE && keyring.values().filter(|&&holder| holder == broker).count() == 1 {
+            return Err(Code::Forbidden.because("this is the venue's last key: add another first"));
+        }
+        self.set_key(hash, None).await?;
+        Ok(describe(&hash, broker))
+    }
+
+    pub async fn list_keys(
+        &self,
+        caller: BrokerId,
+        _: rpc::ListKeysRequest,
+    ) -> Result<rpc::ListKeysReply, Failure> {
+        require_venue(caller)?;
+        let mut keys: Vec<_> =
+            self.keyring().await?.iter().map(|(hash, &broker)| describe(hash, broker)).collect();
+        keys.sort_by_key(|key| key.broker);
+        Ok(rpc::ListKeysReply { keys })
+    }
+
+    /// The keys as of now. Reading them brings this gateway's own up to date.
+    async fn keyring(&self) -> Result<Keyring, Failure> {
+        self.read(Read::Keys, None).await?;
+        Ok(self.keys.borrow().as_deref().cloned().unwrap_or_default())
+    }
+
+    /// Changes a key, and waits a little until every gateway that is up says that it knows.
+    async fn set_key(&self, hash: Hash, broker: Option<BrokerId>) -> Result<(), Failure> {
+        self.call(Call::SetKey(hash, broker)).await?;
+        let spread = async {
+            let (_, Found::Keys(version, _)) = self.read(Read::Keys, None).await? else { mismatch() };
+            let lags = |node: &NodeView| {
+                node.id.role == Role::Gateway && node.is_up && node.report.metric("keys_version") < version
+            };
+            while self.overview().await?.nodes.iter().any(lags) {
+                sleep(SPREAD_POLL).await;
+            }
+            Ok::<_, Failure>(())
+        };
+        _ = timeout(SPREAD_WAIT_MAX, spread).await;
+        Ok(())
+    }
+}
+
+fn describe(hash: &Hash, broker: BrokerId) -> rpc::Key {
+    rpc::Key { id: hex::encode(hash), broker: broker.0.into(), key: None }
+}

@@ -1,0 +1,157 @@
+//! From a request in any of its three forms to a checked, packed submission; and from results back.
+
+use std::time::{Duration, Instant};
+
+use keelhaul_api_types::{PackedResults, SubmitReply, SubmitRequest, TransactionResult};
+use keelhaul_clearing::{BrokerId, Malformed, Operation, Packer, Transaction, json::Draft};
+use keelhaul_gateway::{Call, Reply, Results, Submission};
+use keelhaul_protocol::api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
+
+use super::{Service, mismatch, stream_id};
+
+/// A gRPC request up to these sizes is checked in about a millisecond, and so on the spot.
+const QUICK_TYPED_MAX: usize = 64;
+const QUICK_PACKED_BYTES_MAX: usize = 256 << 10;
+/// Usual modules take a millisecond each, but one can be made to take half a second.
+const VALIDATION_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// A request that is checked, but for the transactions that install rules, each with its place.
+pub struct Packet {
+    submission: Submission,
+    installations: Vec<(usize, Transaction)>,
+}
+
+fn malformed(index: usize, fault: &Malformed) -> Failure {
+    Code::Malformed.because(format_args!("txs[{index}]: {fault}"))
+}
+
+/// Whatever form the transactions came in, they are encoded afresh, so that only canonical bytes reach the log.
+pub fn pack(
+    broker: BrokerId,
+    (stream, first): (Option<String>, Option<u64>),
+    transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
+) -> Result<Packet, Failure> {
+    let stream = match (stream, first) {
+        (None, None) => None,
+        (Some(name), Some(first @ 1..)) => Some((stream_id(broker, name)?, first)),
+        (Some(_), _) => return Err(Code::Malformed.because("field `first` must be 1 or more")),
+        (None, Some(_)) => return Err(Code::Malformed.because("field `first` needs a `stream`")),
+    };
+    let too_large = || Code::TooLarge.because("a request holds at most 8,000 transactions, and 6 MiB packed");
+    if transactions.size_hint().0 > REQUEST_TRANSACTIONS_MAX {
+        return Err(too_large());
+    }
+    let (mut packer, mut installations) = (Packer::default(), Vec::new());
+    for (index, transaction) in transactions.enumerate() {
+        let transaction = transaction.map_err(|fault| malformed(index, &fault))?;
+        match transaction.operation {
+            Operation::InstallRule { .. } => installations.push((index, transaction.clone())),
+            _ => transaction.check().map_err(|fault| malformed(index, &fault))?,
+        }
+        if transaction.by != broker && broker != BrokerId::VENUE {
+            let message =
+                format!("txs[{index}]: field `by` may name another broker only with the venue's key");
+            return Err(Code::Forbidden.because(message));
+        } else if index == REQUEST_TRANSACTIONS_MAX {
+            return Err(too_large());
+        }
+        packer.push(&transaction);
+    }
+    let transactions = packer.take();
+    if transactions.bytes().len() > REQUEST_BYTES_MAX {
+        return Err(too_large());
+    }
+    Ok(Packet { submission: Submission { broker, stream, transactions }, installations })
+}
+
+fn pack_message(broker: BrokerId, request: SubmitRequest) -> Result<Packet, Failure> {
+    let place = (request.stream, request.first);
+    match (request.txs.is_empty(), request.packed.is_empty()) {
+        (true, _) => pack(broker, place, unpack(&request.packed)),
+        // Typed transactions go by way of their JSON, so that there is one definition of "malformed".
+        (false, true) => {
+            let read = |typed| {
+                let text = serde_json::to_vec(typed).expect("encoding into memory cannot fail");
+                serde_json::from_slice::<Draft>(&text).map_err(unreadable)?.unchecked(Some(broker))
+            };
+            pack(broker, place, request.txs.iter().map(read))
+        }
+        (false, false) => Err(Code::Malformed.because("give `txs` or `packed`, not both")),
+    }
+}
+
+fn unreadable(error: impl std::fmt::Display) -> Malformed {
+    Malformed { field: None, problem: format!("cannot be decoded: {error}") }
+}
+
+fn validate(installations: &[(usize, Transaction)]) -> Result<(), Failure> {
+    let began = Instant::now();
+    installations.iter().try_for_each(|(index, transaction)| {
+        if began.elapsed() > VALIDATION_TIME_MAX {
+            return Err(Code::Overloaded.because("these modules take too long to check: send fewer at once"));
+        }
+        transaction.check().map_err(|fault| malformed(*index, &fault))
+    })
+}
+
+fn unpack(mut bytes: &[u8]) -> impl Iterator<Item = Result<Transaction, Malformed>> {
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| {
+            let (transaction, rest) = postcard::take_from_bytes::<Transaction>(bytes).map_err(unreadable)?;
+            bytes = rest;
+            Ok(transaction)
+        })
+    })
+}
+
+/// The results of a submission, in the form that it came in.
+pub fn acknowledge(results: &Results, packed: bool) -> SubmitReply {
+    if packed {
+        let runs = results.chunk_by(|before, after| before.0.0 + 1 == after.0.0).map(|run| {
+            let mut outcomes = Packer::default();
+            run.iter().for_each(|(_, outcome)| outcomes.push(outcome));
+            PackedResults {
+                first: run[0].0.0,
+                count: run.len() as u32,
+                outcomes: outcomes.take().bytes().clone(),
+            }
+        });
+        return SubmitReply { packed: runs.collect(), ..SubmitReply::default() };
+    }
+    let results = results.iter().map(|(seq, outcome)| TransactionResult {
+        seq: seq.0,
+        status: outcome.status.name().to_owned(),
+        amount: outcome.amount.0,
+    });
+    SubmitReply { results: results.collect(), ..SubmitReply::default() }
+}
+
+impl Service {
+    /// Checks what [`pack`] left over.
+    pub async fn check(&self, Packet { submission, installations }: Packet) -> Result<Submission, Failure> {
+        if !installations.is_empty() {
+            self.room(submission.broker).compute(move || validate(&installations)).await?;
+        }
+        Ok(submission)
+    }
+
+    /// Checks a request that came by gRPC.
+    pub async fn check_message(
+        &self,
+        broker: BrokerId,
+        request: SubmitRequest,
+    ) -> Result<Submission, Failure> {
+        let packet = if request.txs.len() <= QUICK_TYPED_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX
+        {
+            pack_message(broker, request)
+        } else {
+            self.room(broker).compute(move || pack_message(broker, request)).await
+        };
+        self.check(packet?).await
+    }
+
+    pub async fn submit(&self, submission: Submission, packed: bool) -> Result<SubmitReply, Failure> {
+        let Reply::Results(results) = self.call(Call::Submit(submission)).await? else { mismatch() };
+        Ok(acknowledge(&results, packed))
+    }
+}

@@ -1,0 +1,135 @@
+//! A gRPC session: many submissions in each message, admitted in order and answered as they finish.
+//!
+//! Each submission holds some of the session's credit until its answer is taken by the transport. So a
+//! client that stops reading is soon no longer read from.
+
+use std::sync::Arc;
+
+use futures_util::{Stream, stream};
+use keelhaul_api_types::{Answer, Answers, Submission, Submissions, answer};
+use keelhaul_gateway::{Call, Reply, key_hash};
+use keelhaul_protocol::api::Failure;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tonic::{Status, Streaming};
+
+use crate::{
+    door::Caller,
+    host::Ticket,
+    service::{Service, submit},
+};
+
+/// In transactions: a second's worth at a gateway's highest rate, and some.
+const CREDIT: usize = 500_000;
+/// What a submission or a ping takes of that, besides its transactions.
+const ENVELOPE_CREDIT: usize = 4;
+/// The most bursts of replies that go in one message.
+const BURSTS_MAX: usize = 16;
+
+type Replies = Vec<(Slip, Result<Reply, Failure>)>;
+
+/// Where a session's replies go. Credit bounds it.
+pub type Outlet = Arc<mpsc::UnboundedSender<Replies>>;
+
+/// What must be remembered of a submission to answer it.
+pub struct Slip {
+    id: u64,
+    packed: bool,
+    _credit: Option<OwnedSemaphorePermit>,
+}
+
+struct Session {
+    service: Service,
+    caller: Caller,
+    outlet: Outlet,
+    credit: Arc<Semaphore>,
+}
+
+/// Serves a session, until the client has stopped sending and has all its answers.
+pub fn open(
+    service: Service,
+    caller: Caller,
+    mut messages: Streaming<Submissions>,
+) -> impl Stream<Item = Result<Answers, Status>> {
+    let (outlet, replies) = mpsc::unbounded_channel();
+    let session =
+        Session { service, caller, outlet: Arc::new(outlet), credit: Arc::new(Semaphore::new(CREDIT)) };
+    tokio::spawn(async move {
+        while let Ok(Some(message)) = messages.message().await {
+            session.take(message).await;
+        }
+    });
+    stream::unfold(replies, |mut replies| async move {
+        let mut bursts = Vec::new();
+        let is_open = replies.recv_many(&mut bursts, BURSTS_MAX).await > 0;
+        is_open.then(|| (Ok(gather(bursts)), replies))
+    })
+}
+
+impl Session {
+    async fn take(&self, message: Submissions) {
+        let mut calls = Vec::with_capacity(message.submissions.len() + 1);
+        if message.ping {
+            let slip = self.slip(message.ping_id, false, 0, &mut calls).await;
+            calls.push((Ticket::Session(self.outlet.clone(), slip), Call::Ping));
+        }
+        for Submission { id, key, request } in message.submissions {
+            let request = request.unwrap_or_default();
+            let packed = !request.packed.is_empty();
+            // The key is checked every time, as it may be revoked while the session lasts.
+            let key = if key.is_empty() { self.caller.key } else { key_hash(&key) };
+            let checked =
+                async { self.service.check_message(self.service.authenticate(&key)?, request).await };
+            let checked = checked.await;
+            let count = checked.as_ref().map_or(0, |submission| submission.transactions.len());
+            let slip = self.slip(id, packed, count, &mut calls).await;
+            match checked {
+                Ok(submission) => {
+                    calls.push((Ticket::Session(self.outlet.clone(), slip), Call::Submit(submission)))
+                }
+                Err(failure) => drop(self.outlet.send(vec![(slip, Err(failure))])),
+            }
+        }
+        self.hand_over(calls);
+    }
+
+    /// Takes credit. Before waiting for it, hands over the calls that hold some.
+    async fn slip(&self, id: u64, packed: bool, count: usize, calls: &mut Vec<(Ticket, Call)>) -> Slip {
+        let needed = count + ENVELOPE_CREDIT;
+        if self.credit.available_permits() < needed {
+            self.hand_over(std::mem::take(calls));
+        }
+        Slip { id, packed, _credit: self.credit.clone().acquire_many_owned(needed as u32).await.ok() }
+    }
+
+    fn hand_over(&self, calls: Vec<(Ticket, Call)>) {
+        let ids = calls.iter().filter_map(|call| match call {
+            (Ticket::Session(_, slip), Call::Submit(_)) => Some(slip.id),
+            _ => None,
+        });
+        let ids: Vec<_> = ids.collect();
+        if let Err(failure) = self.service.cast(calls) {
+            let refuse = |id| {
+                let credit = self.credit.clone().try_acquire_many_owned(ENVELOPE_CREDIT as u32).ok();
+                (Slip { id, packed: false, _credit: credit }, Err(failure.clone()))
+            };
+            drop(self.outlet.send(ids.into_iter().map(refuse).collect()));
+        }
+    }
+}
+
+fn gather(bursts: Vec<Replies>) -> Answers {
+    let mut message = Answers::default();
+    for (slip, reply) in bursts.into_iter().flatten() {
+        let result = match reply {
+            Ok(Reply::Results(results)) => answer::Result::Reply(submit::acknowledge(&results, slip.packed)),
+            Ok(pong) => {
+                message.connected = Some(matches!(pong, Reply::Connected(true)));
+                message.ping_id = slip.id;
+                continue;
+            }
+            Err(failure) => answer::Result::Error(failure.into()),
+        };
+        message.answers.push(Answer { id: slip.id, result: Some(result) });
+    }
+    message
+}

@@ -1,0 +1,74 @@
+//! Which state machine each role is, and what it is given.
+
+use anyhow::Context;
+use axum::Router;
+use keelhaul_api_server::Host;
+use keelhaul_archive::Archive;
+use keelhaul_audit::Referee;
+use keelhaul_base_ledger::Ledger;
+use keelhaul_clearing::BrokerId;
+use keelhaul_execution::{Executor, Resolver};
+use keelhaul_gateway::Gateway;
+use keelhaul_protocol::{Hash, Role};
+use keelhaul_runtime::Handle;
+use keelhaul_sequencer::Sequencer;
+use keelhaul_settlement::Poster;
+use serde::Deserialize;
+
+use super::Process;
+use crate::Config;
+
+#[derive(Deserialize)]
+struct NoSettings {}
+
+/// Checks the settings against what the node's role takes.
+pub fn check_settings(config: &Config) -> anyhow::Result<()> {
+    match config.name.role {
+        Role::Gateway => config.settings::<keelhaul_gateway::Settings>().map(drop),
+        Role::Sequencer => config.settings::<keelhaul_sequencer::Settings>().map(drop),
+        Role::Resolver => config.settings::<keelhaul_execution::Settings>().map(drop),
+        Role::Archive => config.settings::<keelhaul_archive::Settings>().map(drop),
+        Role::Ledger => config.settings::<keelhaul_base_ledger::Settings>().map(drop),
+        Role::Executor | Role::Poster | Role::Referee => config.settings::<NoSettings>().map(drop),
+    }
+}
+
+pub(super) fn start(process: &Process) -> anyhow::Result<()> {
+    let Process { config, data, .. } = process;
+    let (id, topology) = (config.name, config.topology());
+    match id.role {
+        Role::Gateway => {
+            let (host, keys) = Host::new(Gateway::new(id, &topology, config.settings()?, config.keys()?));
+            process.host(move || Ok(host), |handle| keelhaul_api_server::router(handle, keys))
+        }
+        Role::Sequencer => {
+            let (settings, disk) = (config.settings()?, data.disk()?);
+            process.host(move || Sequencer::new(id, &topology, settings, disk), no_api)
+        }
+        Role::Resolver => {
+            let settings = config.settings()?;
+            process.host(move || Ok(Resolver::new(id, &topology, settings)), no_api)
+        }
+        Role::Executor => process.host(move || Ok(Executor::new(id, &topology)), no_api),
+        Role::Archive => {
+            let (settings, disk) = (config.settings()?, data.disk()?);
+            process.host(move || Archive::new(id, &topology, settings, disk), no_api)
+        }
+        Role::Ledger => {
+            let (settings, disk, venue) = (config.settings()?, data.disk()?, venue_key_hash(config)?);
+            let api = |handle| keelhaul_base_ledger::http::router(handle, venue);
+            process.host(move || Ledger::new(id, &topology, settings, disk), api)
+        }
+        Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),
+        Role::Referee => process.host(move || Ok(Referee::new(id, &topology)), no_api),
+    }
+}
+
+fn venue_key_hash(config: &Config) -> anyhow::Result<Hash> {
+    let venue = config.keys()?.into_iter().find(|&(_, broker)| broker == BrokerId::VENUE);
+    venue.map(|(hash, _)| hash).context("[key_hashes] has no key of the venue, which is broker 0")
+}
+
+fn no_api<N>(_: Handle<N>) -> Router {
+    Router::new()
+}

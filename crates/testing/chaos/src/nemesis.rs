@@ -1,0 +1,211 @@
+//! Carries out faults on a cluster of processes.
+//!
+//! Faults overlap, so none is ever undone as such. At every tick the nemesis works out from the harms in
+//! force what each node and link should be, and makes it so.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    fs, thread,
+    time::{Duration, Instant},
+};
+
+use keelhaul_audit::{Remote, Source};
+use keelhaul_history_checker::{Check, Incident, Violation};
+use keelhaul_node::{Faults, LocalCluster};
+use keelhaul_protocol::{NodeId, Time, ledger::Request};
+
+use crate::{
+    PATIENCE, Trial, damage,
+    deck::{Deck, Fault, Harm},
+    load::Load,
+};
+
+const TICK: Duration = Duration::from_millis(5);
+/// A slow node runs for one tick in so many.
+const SLOWDOWN: u64 = 10;
+/// Keeps one round's stall apart from the next one's, and outlasts the time that nodes take to learn of a
+/// healed network.
+const REST: Duration = Duration::from_millis(500);
+/// A rewrite is skipped if the ledger is down.
+const LEDGER_PATIENCE: Duration = Duration::from_millis(300);
+const ROUGH: Faults =
+    Faults { seed: 1, drop_percent: 3, repeat_percent: 10, delay_ms: 1, jitter_ms: 10, cuts: Vec::new() };
+
+/// Faults that overlapped, and when every node was ready again.
+pub(crate) struct Round {
+    pub incidents: Vec<Incident>,
+    pub healed: Time,
+}
+
+/// A fault under way.
+struct Playing {
+    incident: Incident,
+    in_force: Option<Harm>,
+    next_at: Time,
+    coming: VecDeque<Harm>,
+}
+
+pub(crate) struct Nemesis<'a> {
+    trial: &'a Trial,
+    cluster: &'a mut LocalCluster,
+    ledger: Remote,
+    deck: Deck,
+    down: BTreeSet<NodeId>,
+    frozen: BTreeSet<NodeId>,
+    weather: Faults,
+    ticks: u64,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(trial: &'a Trial, cluster: &'a mut LocalCluster) -> anyhow::Result<Self> {
+        cluster.wait_until_ready(&cluster.nodes())?;
+        for id in cluster.nodes() {
+            cluster.pause(id)?;
+            damage::keep_copy(&cluster.data_dir(id))?;
+            cluster.resume(id)?;
+        }
+        let manifest = cluster.manifest();
+        let ledger = crate::verdict::ledger_client(&manifest)?.with_token(&manifest.ledger_token);
+        let ledger = Remote::new(ledger.with_patience(LEDGER_PATIENCE))?;
+        let deck = Deck::new(trial.seed, &trial.kinds, cluster.topology());
+        let (down, frozen, weather) = Default::default();
+        Ok(Self { trial, cluster, ledger, deck, down, frozen, weather, ticks: 0 })
+    }
+
+    /// Deals rounds until the time is up, or until a node dies by itself or the cluster fails to heal.
+    pub fn run(mut self, start: Instant, load: &Load) -> anyhow::Result<(Vec<Round>, Option<Violation>)> {
+        let mut rounds = Vec::new();
+        thread::sleep(REST);
+        while rounds.is_empty() || start.elapsed() < self.trial.duration {
+            let faults = self.deck.deal(&load.notes().leaders());
+            let mut playing: Vec<_> =
+                faults.into_iter().map(|fault| Playing::new(fault, start.elapsed())).collect();
+            let outcome = self.play(&mut playing, start).and_then(|()| self.await_health(load, start));
+            let incidents = playing.into_iter().map(|playing| playing.incident).collect();
+            rounds.push(Round { incidents, healed: start.elapsed() });
+            if let Err(error) = outcome {
+                return Ok((rounds, Some(error.downcast()?)));
+            }
+            thread::sleep(REST);
+        }
+        Ok((rounds, None))
+    }
+
+    fn play(&mut self, faults: &mut [Playing], start: Instant) -> anyhow::Result<()> {
+        while faults.iter().any(Playing::is_unfinished) {
+            for place in 0..faults.len() {
+                if faults[place].is_unfinished() && faults[place].next_at <= start.elapsed() {
+                    self.move_on(faults, place, start)?;
+                }
+            }
+            self.ticks += 1;
+            self.enforce(faults)?;
+            thread::sleep(TICK);
+        }
+        Ok(())
+    }
+
+    /// Ends one fault's present harm, and begins its next.
+    fn move_on(&mut self, faults: &mut [Playing], place: usize, start: Instant) -> anyhow::Result<()> {
+        let is_first = faults[place].in_force.take().is_none();
+        if faults[place].coming.front().is_some_and(|harm| harm.awaits_health) {
+            self.enforce(faults)?;
+            self.await_nodes()?;
+        }
+        let fault = &mut faults[place];
+        fault.incident.ended = start.elapsed();
+        fault.in_force = fault.coming.pop_front();
+        if is_first {
+            fault.incident.began = fault.incident.ended;
+        }
+        let Some(harm) = &faults[place].in_force else {
+            (self.trial.narrate)(&faults[place].incident.to_string());
+            return Ok(());
+        };
+        self.enforce(faults)?;
+        for &(id, damage) in &harm.damage {
+            damage.inflict(&self.cluster.data_dir(id))?;
+        }
+        if let Some(rewrite) = harm.rewrite {
+            _ = self.ledger.ask(Request::Rewrite(rewrite));
+        }
+        faults[place].next_at = start.elapsed() + harm.lasts;
+        Ok(())
+    }
+
+    fn enforce(&mut self, faults: &[Playing]) -> anyhow::Result<()> {
+        self.check_lives()?;
+        let harms = || faults.iter().filter_map(|fault| fault.in_force.as_ref());
+        let down: BTreeSet<_> = harms().flat_map(|harm| &harm.down).copied().collect();
+        let slowed = harms().flat_map(|harm| &harm.slow).filter(|_| !self.ticks.is_multiple_of(SLOWDOWN));
+        let frozen = harms().flat_map(|harm| &harm.frozen).chain(slowed);
+        let frozen: BTreeSet<_> = frozen.filter(|id| !down.contains(id)).copied().collect();
+
+        // All stop before any is killed, so that those that die together do so at one instant.
+        down.difference(&self.down).try_for_each(|&id| self.cluster.pause(id))?;
+        self.down.difference(&down).try_for_each(|&id| self.cluster.restart(id))?;
+        frozen.difference(&self.frozen).try_for_each(|&id| self.cluster.pause(id))?;
+        down.difference(&self.down).try_for_each(|&id| self.cluster.kill(id))?;
+        let mut thawed = self.frozen.difference(&frozen).filter(|id| !down.contains(id));
+        thawed.try_for_each(|&id| self.cluster.resume(id))?;
+        (self.down, self.frozen) = (down, frozen);
+
+        let weather = Faults {
+            cuts: harms().flat_map(|harm| &harm.cuts).copied().collect(),
+            ..if harms().any(|harm| harm.is_rough) { ROUGH } else { Faults::default() }
+        };
+        if weather != self.weather {
+            self.cluster.set_faults(weather.clone())?;
+            self.weather = weather;
+        }
+        Ok(())
+    }
+
+    fn await_health(&mut self, load: &Load, start: Instant) -> anyhow::Result<()> {
+        self.await_nodes()?;
+        let since = start.elapsed();
+        self.await_that("service has not come back, or an archive lacks files", |_| {
+            load.notes().is_well(since)
+        })
+    }
+
+    fn await_nodes(&mut self) -> anyhow::Result<()> {
+        let mut nodes = self.cluster.nodes().into_iter();
+        nodes
+            .try_for_each(|id| self.await_that(&format!("{id} is not ready"), |cluster| cluster.is_ready(id)))
+    }
+
+    fn await_that(&mut self, complaint: &str, is_so: impl Fn(&LocalCluster) -> bool) -> anyhow::Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        while !is_so(self.cluster) {
+            self.check_lives()?;
+            if Instant::now() > deadline {
+                return Err(Check::Recovery
+                    .fails(format!("{PATIENCE:?} after the faults, {complaint}"))
+                    .into());
+            }
+            thread::sleep(4 * TICK);
+        }
+        Ok(())
+    }
+
+    /// No fault that is dealt is a reason for a node to end.
+    fn check_lives(&mut self) -> Result<(), Violation> {
+        let Some((id, status)) = self.cluster.ended().pop() else { return Ok(()) };
+        let log = fs::read_to_string(self.cluster.log_path(id)).unwrap_or_default();
+        let last_life = log.rsplit(" started ").next().unwrap_or_default().lines().skip(1);
+        let last_words: Vec<_> = last_life.filter(|line| !line.contains("INFO")).collect();
+        Err(Check::Recovery.fails(format!("{id} ended by itself, with {status}: {}", last_words.join(" "))))
+    }
+}
+
+impl Playing {
+    fn new(Fault { kind, victims, delay, harms }: Fault, now: Time) -> Self {
+        let incident = Incident { kind, nodes: victims, began: now + delay, ended: now + delay };
+        Self { incident, in_force: None, next_at: now + delay, coming: harms.into() }
+    }
+
+    fn is_unfinished(&self) -> bool {
+        self.in_force.is_some() || !self.coming.is_empty()
+    }
+}

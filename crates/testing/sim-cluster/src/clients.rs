@@ -1,0 +1,256 @@
+//! Brokers that submit and read at any gateway, and write down all that they send and get.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_clearing::{AssetId, BrokerId, Seq};
+use keelhaul_gateway::{Call, Reply, Results, Submission};
+use keelhaul_history_checker::{Due, Exchange, Failed, Question, Record, Submit};
+use keelhaul_protocol::{
+    NodeId, Role, Time,
+    api::{Code, REQUEST_TRANSACTIONS_MAX},
+};
+use rand::{Rng, seq::IndexedRandom};
+
+use crate::{
+    Dice,
+    cluster::Cluster,
+    door::Ticket,
+    reading::{self, Next},
+    shape::{Traffic, pick},
+    stream::Stream,
+};
+
+const STREAMS: u16 = 5;
+const STREAM_IN_FLIGHT_MAX: usize = 3;
+/// A little longer than a gateway may take.
+const PATIENCE: Duration = Duration::from_millis(5_100);
+/// Enough of the largest requests to fill more than one entry of the ledger.
+const FLOOD_REQUESTS: usize = 10;
+
+/// Which reads must succeed, given the faults.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Expectation {
+    /// All, but at these gateways.
+    Reads(Vec<NodeId>),
+    /// Those with `min_seq`.
+    ReadsWithoutMajority,
+    None,
+}
+
+enum Request {
+    /// With its place among the streams, if it has one.
+    Submit(Submit, Option<usize>),
+    /// With the replies so far.
+    Read(Question, Vec<Reply>),
+}
+
+struct Pending {
+    request: Request,
+    gateway: NodeId,
+    sent: Time,
+    due: Due,
+}
+
+pub(crate) struct Clients {
+    dice: Dice,
+    traffic: Traffic,
+    /// The first is the venue's, and begins with the set-up.
+    streams: Vec<Stream>,
+    pending: BTreeMap<Ticket, Pending>,
+    tickets: Ticket,
+    /// Runs a nanosecond ahead at each use, so that events of one instant keep their order.
+    clock: Time,
+    acknowledged: Seq,
+    expectation: Expectation,
+    pub record: Record,
+    /// The latest error's own words, which the record does not keep.
+    pub last_error: String,
+}
+
+impl Clients {
+    pub fn new(dice: Dice, mut traffic: Traffic) -> Self {
+        let stream = |broker| Stream::new(BrokerId(broker), std::mem::take(&mut traffic.setup));
+        let streams = (0..STREAMS).map(stream).collect();
+        let (pending, tickets, clock, acknowledged, record, last_error) = Default::default();
+        let expectation = Expectation::None;
+        Self {
+            dice,
+            traffic,
+            streams,
+            pending,
+            tickets,
+            clock,
+            acknowledged,
+            expectation,
+            record,
+            last_error,
+        }
+    }
+
+    /// Sets what is due from now on. Reads in flight are let off.
+    pub fn expect(&mut self, expectation: Expectation) {
+        self.expectation = expectation;
+        let demanding = self.pending.values_mut().filter(|pending| pending.due == Due::Success);
+        demanding.for_each(|pending| pending.due = Due::Answer);
+    }
+
+    /// Whether every stream is known to be applied to its end, and nothing is in flight.
+    pub fn are_settled(&self) -> bool {
+        self.streams.iter().all(Stream::is_settled) && self.pending.is_empty()
+    }
+
+    /// Sends a submit or a read.
+    pub fn act(&mut self, cluster: &mut Cluster) {
+        let place = self.dice.random_range(0..self.streams.len());
+        let count = pick(&mut self.dice, &[1, 1, 2, 3, 5, 8, 30]);
+        let fresh = self.traffic.endless.by_ref().take(count);
+        let request = match self.dice.random_range(0..10) {
+            _ if !self.streams[0].has_begun() => return self.settle(cluster),
+            0..5 if self.streams[place].in_flight < STREAM_IN_FLIGHT_MAX => {
+                Request::Submit(self.streams[place].draw(fresh.collect(), &mut self.dice), Some(place))
+            }
+            5..7 => Request::Submit(Submit { stream: None, transactions: fresh.collect() }, None),
+            _ => Request::Read(self.question(), Vec::new()),
+        };
+        self.send(request, cluster);
+    }
+
+    pub fn flood(&mut self, cluster: &mut Cluster) {
+        for _ in 0..FLOOD_REQUESTS {
+            let transactions = self.traffic.endless.by_ref().take(REQUEST_TRANSACTIONS_MAX).collect();
+            self.send(Request::Submit(Submit { stream: None, transactions }, None), cluster);
+        }
+    }
+
+    /// Sends again what each idle stream has in doubt.
+    pub fn settle(&mut self, cluster: &mut Cluster) {
+        for place in 0..self.streams.len() {
+            let stream = &self.streams[place];
+            if stream.in_flight == 0 && !stream.is_settled() {
+                self.send(Request::Submit(stream.unsettled(), Some(place)), cluster);
+            }
+        }
+    }
+
+    fn question(&mut self) -> Question {
+        let accounts: Vec<_> = self.traffic.accounts.choose_multiple(&mut self.dice, 6).copied().collect();
+        match self.dice.random_range(0..16) {
+            0..6 => Question::Accounts(accounts, None),
+            6..11 => Question::Accounts(accounts, Some(self.acknowledged)),
+            11 => Question::Stream(self.streams[self.dice.random_range(0..self.streams.len())].id.clone()),
+            12 => Question::Log(Seq(self.dice.random_range(1..=self.acknowledged.0.max(1)))),
+            13 => Question::Proof(accounts[0], AssetId(self.dice.random_range(1..4))),
+            14 if self.dice.random_ratio(1, 4) => Question::Accounts(accounts, Some(reading::EXPORT)),
+            _ => Question::Status,
+        }
+    }
+
+    fn tick(&mut self, cluster: &Cluster) -> Time {
+        self.clock = cluster.world.now().max(self.clock + Duration::from_nanos(1));
+        self.clock
+    }
+
+    fn send(&mut self, request: Request, cluster: &mut Cluster) {
+        let gateway = pick(&mut self.dice, &cluster.of(Role::Gateway));
+        let call = match &request {
+            Request::Submit(Submit { stream, transactions }, _) => Call::Submit(Submission {
+                broker: stream.as_ref().map_or(BrokerId::VENUE, |(id, _)| id.broker),
+                stream: stream.clone(),
+                transactions: transactions.clone(),
+            }),
+            Request::Read(question, _) => reading::first_call(question),
+        };
+        let due = match (&call, &self.expectation) {
+            (Call::Read { .. }, Expectation::Reads(spared)) if !spared.contains(&gateway) => Due::Success,
+            (Call::Read { min_seq: Some(_), .. }, Expectation::ReadsWithoutMajority) => Due::Success,
+            _ => Due::Answer,
+        };
+        let sent = self.tick(cluster);
+        self.call(call, Pending { request, gateway, sent, due }, cluster);
+    }
+
+    fn call(&mut self, call: Call, mut pending: Pending, cluster: &mut Cluster) {
+        self.tickets += 1;
+        let Some(is_running) = cluster.call(pending.gateway, self.tickets, call) else { return };
+        if !is_running {
+            pending.due = Due::Nothing;
+        }
+        if let Request::Submit(_, Some(place)) = pending.request {
+            self.streams[place].in_flight += 1;
+        }
+        self.pending.insert(self.tickets, pending);
+    }
+
+    /// Takes in what has come back, and gives up on what will not.
+    pub fn listen(&mut self, cluster: &mut Cluster) {
+        for (ticket, reply) in cluster.take_replies() {
+            if let Some(pending) = self.pending.remove(&ticket) {
+                let reply = reply.inspect_err(|error| self.last_error = error.to_string());
+                self.conclude(pending, reply.map_err(Failed::from), cluster);
+            }
+        }
+        let mut lost = Vec::new();
+        for gateway in std::mem::take(&mut cluster.disturbed) {
+            self.pending.values_mut().filter(|it| it.gateway == gateway).for_each(|it| it.due = Due::Nothing);
+            lost.extend(
+                self.pending.extract_if(.., |_, it| it.gateway == gateway && !cluster.world.is_up(gateway)),
+            );
+        }
+        while let Some(oldest) =
+            self.pending.first_entry().filter(|it| cluster.world.now() > it.get().sent + PATIENCE)
+        {
+            lost.push(oldest.remove_entry());
+        }
+        lost.into_iter().for_each(|(_, pending)| self.conclude(pending, Err(Failed::Silence), cluster));
+    }
+
+    fn conclude(&mut self, pending: Pending, reply: Result<Reply, Failed>, cluster: &mut Cluster) {
+        let (Pending { request, gateway, sent, due }, returned) = (pending, self.tick(cluster));
+        match (request, reply) {
+            (Request::Submit(request, place), reply) => {
+                let answer = reply.map(|reply| match reply {
+                    Reply::Results(results) => results,
+                    other => panic!("a submit was answered with {other:?}"),
+                });
+                self.learn(place, Exchange { request, sent, returned, due, answer }, cluster);
+            }
+            (Request::Read(request, _), Err(failed)) => {
+                self.record.reads.push(Exchange { request, sent, returned, due, answer: Err(failed) });
+            }
+            (Request::Read(request, mut replies), Ok(reply)) => {
+                replies.push(reply);
+                match reading::next(&request, &replies) {
+                    Next::Observe(seen) => {
+                        self.record.reads.push(Exchange { request, sent, returned, due, answer: Ok(seen) });
+                    }
+                    Next::Ask(call) => {
+                        let request = Request::Read(request, replies);
+                        self.call(call, Pending { request, gateway, sent: returned, due }, cluster);
+                    }
+                    Next::Nothing => {}
+                }
+            }
+        }
+    }
+
+    fn learn(&mut self, place: Option<usize>, attempt: Exchange<Submit, Results>, cluster: &mut Cluster) {
+        if let (Some(place), Some((_, first))) = (place, &attempt.request.stream) {
+            let stream = &mut self.streams[place];
+            stream.in_flight -= 1;
+            match attempt.answer {
+                Ok(ref results) => stream.learn_next(first + results.len() as u64),
+                Err(Failed::Error(Code::AlreadyApplied, Some(next))) => stream.learn_next(next),
+                Err(_) => {}
+            }
+        }
+        if let Some(&(seq, _)) = attempt.answer.as_ref().ok().and_then(|results| results.last()) {
+            self.acknowledged = self.acknowledged.max(seq);
+            // A read on the heels of a write is the likeliest to be stale.
+            if self.dice.random_ratio(1, 4) {
+                let question = self.question();
+                self.send(Request::Read(question, Vec::new()), cluster);
+            }
+        }
+        self.record.submits.push(attempt);
+    }
+}

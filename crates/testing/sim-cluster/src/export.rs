@@ -1,0 +1,89 @@
+//! Reading the log and the ledger out of a cluster that has healed, by the ways that are open to users.
+
+use std::time::Duration;
+
+use keelhaul_audit::{Audit, Error, Source};
+use keelhaul_clearing::{Outcome, Seq, Transaction};
+use keelhaul_gateway::{Call, Reply};
+use keelhaul_history_checker::{Check, Violation};
+use keelhaul_protocol::{
+    Role,
+    archive::{Looked, Lookup},
+    ledger::{Answer, Author, Request},
+};
+
+use crate::{cluster::Cluster, door::Ticket};
+
+/// No client draws so many tickets.
+const TICKET: Ticket = Ticket::MAX;
+const PATIENCE: Duration = Duration::from_secs(5);
+
+impl Cluster {
+    /// Puts a call to the first gateway, and lets time pass until it is answered.
+    pub fn consult(&mut self, call: Call) -> Result<Reply, Violation> {
+        let failure = |why: String| Check::Recovery.fails(format!("after healing, {call:?} met {why}"));
+        self.call(self.of(Role::Gateway)[0], TICKET, call.clone());
+        let deadline = self.world.now() + PATIENCE;
+        while self.world.now() < deadline {
+            self.world.run_for(Duration::from_millis(1));
+            if let Some((_, reply)) = self.take_replies().into_iter().find(|reply| reply.0 == TICKET) {
+                return reply.map_err(|error| failure(error.to_string()));
+            }
+        }
+        Err(failure("silence".into()))
+    }
+
+    /// The log up to `end`: from the archives, and from the ledger as far as they have pruned it.
+    pub fn export(&mut self, end: Seq) -> Result<Vec<(Transaction, Outcome)>, Violation> {
+        let mut log = Vec::new();
+        while (log.len() as u64) < end.0 {
+            let from = Seq(log.len() as u64 + 1);
+            match self.consult(Call::Lookup(Lookup::History { from, limit: u32::MAX, min_seq: end }))? {
+                Reply::Looked(Looked::History(run)) => {
+                    log.extend(run.transactions.iter().zip(run.outcomes.iter()))
+                }
+                Reply::Looked(Looked::Pruned(kept)) => {
+                    let posted = self.read_ledger(kept).map_err(|error| Check::Chain.fails(error))?;
+                    log.extend(posted.into_iter().skip(log.len()));
+                }
+                _ => {}
+            }
+            if (log.len() as u64) < from.0 {
+                return Err(Check::Durable.fails(format!("neither archives nor ledger have {from}")));
+            }
+        }
+        Ok(log)
+    }
+
+    /// Audits as much as is final.
+    pub fn check_chain(&mut self) -> Result<(), Violation> {
+        self.read_ledger(Seq(u64::MAX)).map(drop).map_err(|error| Check::Chain.fails(error))
+    }
+
+    fn read_ledger(&mut self, before: Seq) -> Result<Vec<(Transaction, Outcome)>, Error> {
+        let (mut audit, mut posted) = (Audit::start(self)?, Vec::new());
+        while let Some(executed) = audit.step()?.filter(|executed| executed.seq < before) {
+            posted.push((executed.transaction, executed.outcome));
+        }
+        Ok(posted)
+    }
+}
+
+/// A replica may drop a request, as when it finds the entry damaged. So they are asked in turn, as the
+/// ledger's own client asks them.
+impl Source for Cluster {
+    fn ask(&mut self, request: Request) -> Result<Answer, Error> {
+        let (replicas, mut answer) = (self.of(Role::Ledger), None);
+        for &replica in &replicas {
+            let receiver = self.ask_ledger(replica, Author::Public, request.clone());
+            let has_answered = |_: &mut _| {
+                answer = receiver.try_recv().ok();
+                answer.is_some()
+            };
+            if self.world.run_until(PATIENCE / replicas.len() as u32, has_answered) {
+                break;
+            }
+        }
+        answer.ok_or_else(|| Error::Unchecked("the ledger does not answer".into()))
+    }
+}

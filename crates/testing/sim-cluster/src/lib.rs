@@ -1,0 +1,91 @@
+//! The whole cluster under faults, in one thread, where one seed replays a failure.
+//!
+//! Every role runs its real code on a simulated network, disk and clock. The seed draws the `shape` of the
+//! `cluster`, what its `clients` do, and the faults that the `nemesis` deals from its `repertoire`. Then the
+//! `run` lets all heal, and the history crate checks the record. Meanwhile a `wiretap` looks for two nodes that
+//! tell different pasts. docs/testing.md says more.
+
+mod clients;
+mod cluster;
+mod door;
+mod drive;
+mod export;
+mod nemesis;
+mod reading;
+mod repertoire;
+mod run;
+mod shape;
+mod stream;
+mod wiretap;
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Mutex, mpsc},
+    thread,
+};
+
+use keelhaul_history_checker::{Incident, Violation};
+use keelhaul_protocol::{NodeId, Report};
+
+/// The source of every choice.
+type Dice = rand_chacha::ChaCha8Rng;
+
+/// How often each thing of note happened, by name.
+pub type Tally = BTreeMap<String, u64>;
+
+/// Why a seed failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// A check failed.
+    #[error(transparent)]
+    Violation(#[from] Violation),
+    /// A node found one of its own invariants broken.
+    #[error("a panic: {0}")]
+    Panic(String),
+}
+
+/// What came of one seed. The same seed always gives the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// The seed.
+    pub seed: u64,
+    /// The cluster and its traffic, in words.
+    pub shape: String,
+    /// The faults that were dealt.
+    pub incidents: Vec<Incident>,
+    /// What happened.
+    pub tally: Tally,
+    /// What each node that was up said of itself at the end.
+    pub reports: Vec<(NodeId, Report)>,
+    /// A number that two runs share only if they went alike.
+    pub fingerprint: u128,
+    /// What went wrong, if anything did.
+    pub failure: Option<Failure>,
+}
+
+/// Runs one seed. Its thread is named after it, so that even a panic that aborts says which it was.
+pub fn simulate(seed: u64) -> Outcome {
+    let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(move || run::run(seed));
+    thread.expect("the process can start a thread").join().expect("a run catches its panics")
+}
+
+/// Runs seeds on `jobs` threads, and shows each outcome to `watch` until that returns false.
+pub fn simulate_all(seeds: Range<u64>, jobs: usize, mut watch: impl FnMut(Outcome) -> bool) {
+    let seeds = Mutex::new(seeds);
+    let next = || seeds.lock().expect("taking a seed cannot panic").next();
+    thread::scope(|scope| {
+        let (sender, outcomes) = mpsc::sync_channel(jobs);
+        for sender in vec![sender; jobs] {
+            scope.spawn(move || {
+                std::iter::from_fn(next).try_for_each(|seed| sender.send(simulate(seed)).ok())
+            });
+        }
+        outcomes.into_iter().all(&mut watch);
+    });
+}
+
+/// Adds to one count of a tally.
+pub fn count(tally: &mut Tally, name: impl ToString, times: u64) {
+    *tally.entry(name.to_string()).or_default() += times;
+}

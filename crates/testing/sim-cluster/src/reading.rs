@@ -1,0 +1,103 @@
+//! A read, from the question to the observation, as the API would put it to a gateway.
+
+use keelhaul_clearing::{Seq, Shard};
+use keelhaul_gateway::{Call, Overview, Reply, StatePage};
+use keelhaul_history_checker::{Observation, Question, Stages};
+use keelhaul_protocol::{
+    archive::{Looked, Lookup, Run},
+    resolve::{Found, Read},
+};
+use keelhaul_state::{BalanceProof, State};
+
+/// A read with this `min_seq` goes the way of `export balances`: a checkpoint, and the changes since.
+pub(crate) const EXPORT: Seq = Seq(0);
+/// An export is ended once so many of its pages have brought it to an exact number.
+const EXPORT_STOPS: usize = 2;
+const LOG_PAGE_TRANSACTIONS: u32 = 50;
+
+/// What follows a reply.
+pub(crate) enum Next {
+    Ask(Call),
+    Observe(Observation),
+    /// What was asked for is pruned, or not there yet.
+    Nothing,
+}
+
+pub(crate) fn first_call(question: &Question) -> Call {
+    match *question {
+        Question::Accounts(_, Some(EXPORT)) => Call::State(None),
+        Question::Accounts(ref accounts, min_seq) => {
+            Call::Read { read: Read::Accounts(accounts.clone()), min_seq }
+        }
+        Question::Stream(ref stream) => Call::Read { read: Read::Stream(stream.clone()), min_seq: None },
+        Question::Log(from) => {
+            Call::Lookup(Lookup::History { from, limit: LOG_PAGE_TRANSACTIONS, min_seq: from })
+        }
+        Question::Proof(account, asset) => Call::Prove(account, asset),
+        Question::Status => Call::Overview,
+    }
+}
+
+/// Goes on from all the replies so far.
+///
+/// # Panics
+/// If a proof does not verify.
+pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
+    Next::Observe(match replies {
+        [.., Reply::State(page)] => return export(question, replies, page),
+        [Reply::Found(seq, Found::Accounts(found))] => {
+            let balances = found.iter().cloned().map(|held| held.map(|it| it.balances).unwrap_or_default());
+            Observation::Accounts(*seq, balances.collect())
+        }
+        [Reply::Found(_, Found::Stream(next))] => Observation::Stream(*next),
+        [Reply::Looked(Looked::History(Run { transactions, outcomes, .. }))] => {
+            Observation::Log(transactions.iter().zip(outcomes.iter()).collect())
+        }
+        [Reply::Overview(overview)] => Observation::Status(stages(overview)),
+        [Reply::Path(batch, _)] if batch.0 > 0 => return Next::Ask(Call::Lookup(Lookup::Roots(*batch))),
+        [Reply::Path(from, _), _] => {
+            return Next::Ask(Call::Lookup(Lookup::Headers { from: *from, limit: 1 }));
+        }
+        [
+            Reply::Path(_, path),
+            Reply::Looked(Looked::Roots(roots)),
+            Reply::Looked(Looked::Headers(headers)),
+        ] => {
+            let Some(header) = headers.first() else { return Next::Nothing };
+            let path = postcard::from_bytes(path).expect("executors encode whole paths");
+            let proof = BalanceProof::new(path, &roots.partitions, roots.catalog);
+            Observation::Proof(header.last, proof.verify(&header.root).expect("a proof verifies"))
+        }
+        _ => return Next::Nothing,
+    })
+}
+
+fn export(question: &Question, replies: &[Reply], last: &StatePage) -> Next {
+    let pages =
+        replies.iter().filter_map(|reply| if let Reply::State(page) = reply { Some(page) } else { None });
+    let is_done = pages.clone().filter(|page| page.seq.is_some()).count() >= EXPORT_STOPS;
+    let (Question::Accounts(accounts, _), Some(seq), true) = (question, last.seq, is_done) else {
+        return Next::Ask(Call::State(last.next));
+    };
+    let mut state = State::genesis(Shard::WHOLE);
+    for page in pages {
+        if page.restart {
+            state = State::genesis(Shard::WHOLE);
+        }
+        page.writes.iter().for_each(|write| state.apply(&write));
+    }
+    let balances = |&account| state.holdings(account).map(|(_, balances)| balances).unwrap_or_default();
+    Next::Observe(Observation::Accounts(seq, accounts.iter().map(balances).collect()))
+}
+
+/// The stages are heard of from different nodes, and a later one proves those before it.
+fn stages(Overview { progress, settled, .. }: &Overview) -> Stages {
+    let executed = progress.executed.max(settled.anchored);
+    Stages {
+        sequenced: progress.sequenced.max(executed),
+        executed,
+        anchored: settled.anchored,
+        published: settled.published,
+        finalized: settled.finalized,
+    }
+}

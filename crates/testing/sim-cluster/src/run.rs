@@ -1,0 +1,266 @@
+//! One seed, from the start of the cluster to the check of its record.
+//!
+//! First comes one fault alone, through which service must go on. Then comes a storm of overlapping ones,
+//! in which only the truth is owed. Then all is healed, and must come back by itself.
+
+use std::{cell::RefCell, ops::Range, panic, rc::Rc, time::Duration};
+
+use keelhaul_clearing::Seq;
+use keelhaul_gateway::{Call, Reply};
+use keelhaul_history_checker::{Check, Failed, FaultKind, Violation};
+use keelhaul_protocol::{
+    Role,
+    ledger::{Author, Request},
+    settle::BatchNumber,
+};
+use keelhaul_settlement::Notice;
+use keelhaul_sim_world::World;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+
+use crate::{
+    Dice, Failure, Outcome, Tally,
+    clients::{Clients, Expectation},
+    cluster::Cluster,
+    count,
+    nemesis::Nemesis,
+    shape::{Shape, pick},
+    wiretap::Wiretap,
+};
+
+/// How often clients and the nemesis act.
+const STEP: Duration = Duration::from_millis(2);
+/// How often a condition that is waited for is looked at.
+const GLANCE: Duration = Duration::from_millis(100);
+/// The mean time between faults is about half of one of these, and a storm is so many times as long.
+const GAPS_MS: [u64; 4] = [300, 800, 2_000, 4_000];
+const STORM_GAPS: u64 = 6;
+/// How long the cluster may take for each part of its recovery.
+const RECOVERY_MAX: Duration = Duration::from_secs(60);
+
+struct Run {
+    dice: Dice,
+    cluster: Cluster,
+    clients: Clients,
+    nemesis: Nemesis,
+    wiretap: Rc<RefCell<Wiretap>>,
+    is_trading: bool,
+    tally: Tally,
+}
+
+pub(crate) fn run(seed: u64) -> Outcome {
+    let mut run = Run::new(seed);
+    let shape = run.cluster.shape.to_string();
+    let failure = match panic::catch_unwind(panic::AssertUnwindSafe(|| run.play())) {
+        Ok(verdict) => verdict.err().map(Failure::from),
+        Err(panic) => {
+            let message = panic.downcast_ref::<String>().map(String::as_str);
+            Some(Failure::Panic(message.or(panic.downcast_ref().copied()).unwrap_or_default().into()))
+        }
+    };
+    let Run { cluster, nemesis, tally, .. } = run;
+    let reports =
+        cluster.nodes().into_iter().filter_map(|id| Some((id, cluster.world.report(id)?))).collect();
+    let (incidents, fingerprint) = (nemesis.incidents, cluster.world.fingerprint());
+    Outcome { seed, shape, incidents, tally, reports, fingerprint, failure }
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let mut dice = Dice::seed_from_u64(seed);
+        let (shape, mut world) = (Shape::draw(&mut dice), World::new(dice.random()));
+        Self {
+            clients: Clients::new(Dice::from_rng(&mut dice), shape.traffic(seed)),
+            nemesis: Nemesis::new(Dice::from_rng(&mut dice)),
+            wiretap: Wiretap::install(&mut world),
+            cluster: Cluster::new(world, shape),
+            dice,
+            is_trading: true,
+            tally: Tally::new(),
+        }
+    }
+
+    fn play(&mut self) -> Result<(), Violation> {
+        // Some storms strike a cluster that has yet to elect its first leader.
+        if self.dice.random_ratio(3, 4) {
+            self.await_health()?;
+            self.deal_alone()?;
+        }
+        self.storm()?;
+        if self.dice.random() {
+            self.limp()?;
+        }
+        self.heal()?;
+        self.judge()
+    }
+
+    fn pass(&mut self, duration: Duration) -> Result<(), Violation> {
+        let (end, cluster) = (self.cluster.world.now() + duration, &mut self.cluster);
+        while cluster.world.now() < end {
+            self.nemesis.step(cluster);
+            self.clients.listen(cluster);
+            if self.is_trading && self.dice.random_bool(STEP.div_duration_f64(cluster.shape.request_gap)) {
+                self.clients.act(cluster);
+            }
+            cluster.world.run_for(STEP);
+            cluster.check_failures()?;
+            self.wiretap.borrow_mut().violation.take().map_or(Ok(()), Err)?;
+        }
+        Ok(())
+    }
+
+    fn pass_some(&mut self, milliseconds: Range<u64>) -> Result<(), Violation> {
+        let duration = Duration::from_millis(self.dice.random_range(milliseconds));
+        self.pass(duration)
+    }
+
+    /// Lets time pass until `lacking` has nothing more to say.
+    fn wait(&mut self, mut lacking: impl FnMut(&mut Self) -> Option<String>) -> Result<(), Violation> {
+        let began = self.cluster.world.now();
+        while let Some(lack) = lacking(self) {
+            if self.cluster.world.now() > began + RECOVERY_MAX {
+                return Err(Check::Recovery.fails(format!("{RECOVERY_MAX:?} after {began:?}, {lack}")));
+            }
+            self.pass(GLANCE)?;
+        }
+        Ok(())
+    }
+
+    fn await_health(&mut self) -> Result<(), Violation> {
+        self.wait(|run| {
+            let unwell = run.cluster.unwell();
+            unwell.first().map(|&id| format!("{id} is not well: {:?}", run.cluster.report(id)))
+        })
+    }
+
+    fn deal_alone(&mut self) -> Result<(), Violation> {
+        self.pass_some(100..500)?;
+        let lasts = Duration::from_millis(pick(&mut self.dice, &[300, 300, 2_000, 5_500]));
+        self.nemesis.deal(pick(&mut self.dice, FaultKind::ALL), lasts, &mut self.cluster);
+        let Some(incident) = self.nemesis.incidents.last() else { return Ok(()) };
+        self.clients.expect(match incident.kind {
+            FaultKind::LostMajority => Expectation::ReadsWithoutMajority,
+            FaultKind::LostRole if incident.nodes[0].role > Role::Resolver => Expectation::Reads(Vec::new()),
+            FaultKind::LostRole | FaultKind::Partition | FaultKind::RoughNetwork => Expectation::None,
+            FaultKind::BareMajority | FaultKind::PowerLoss | FaultKind::RollingRestart => Expectation::None,
+            _ => Expectation::Reads(incident.nodes.clone()),
+        });
+        self.pass(incident.ended - incident.began)?;
+        self.clients.expect(Expectation::None);
+        Ok(())
+    }
+
+    /// Each storm has only a few kinds of fault, since some kinds would always hide what others do.
+    fn storm(&mut self) -> Result<(), Violation> {
+        let variety = pick(&mut self.dice, &[2, 4, 8, FaultKind::ALL.len()]);
+        let kinds: Vec<_> = FaultKind::ALL.choose_multiple(&mut self.dice, variety).copied().collect();
+        let gap_ms = pick(&mut self.dice, &GAPS_MS);
+        let end = self.cluster.world.now() + Duration::from_millis(STORM_GAPS * gap_ms.max(800));
+        let mut floods = self.cluster.shape.has_floods;
+        while self.cluster.world.now() < end {
+            let longest_ms = pick(&mut self.dice, &[50, 400, 2 * gap_ms, 4 * gap_ms]);
+            let lasts_ms = self.dice.random_range(1..=longest_ms);
+            self.nemesis.deal(
+                pick(&mut self.dice, &kinds),
+                Duration::from_millis(lasts_ms),
+                &mut self.cluster,
+            );
+            self.pass_some(1..gap_ms)?;
+            self.is_trading = self.dice.random_ratio(7, 8);
+            if floods && self.dice.random() {
+                floods = false;
+                self.clients.flood(&mut self.cluster);
+            }
+            if self.dice.random_ratio(1, 10) {
+                self.challenge();
+            }
+        }
+        Ok(())
+    }
+
+    /// Challenges a batch, though every one is right.
+    fn challenge(&mut self) {
+        let body = Notice::Challenge(BatchNumber(self.dice.random_range(1..20))).encode();
+        let replica = pick(&mut self.dice, &self.cluster.of(Role::Ledger));
+        self.cluster.ask_ledger(replica, Author::Public, Request::Post { body, stamp: 0 });
+    }
+
+    /// The faults end, but some nodes stay away. Else their return could be what gets the others going.
+    fn limp(&mut self) -> Result<(), Violation> {
+        let withheld = self.nemesis.withhold(&self.cluster).to_vec();
+        let without = |mut violation: Violation| {
+            withheld.iter().for_each(|id| violation.evidence.insert_str(0, &format!("without {id}, ")));
+            violation
+        };
+        self.wait(|run| (!run.nemesis.is_idle()).then(|| "faults go on".into()))?;
+        self.await_service().and_then(|()| self.await_finality()).map_err(without)?;
+        self.nemesis.release();
+        Ok(())
+    }
+
+    fn heal(&mut self) -> Result<(), Violation> {
+        self.wait(|run| (!run.nemesis.is_idle()).then(|| "faults go on".into()))?;
+        // Recovery must not depend on new traffic, nor be held up by it.
+        self.is_trading = self.dice.random();
+        self.await_health()?;
+        self.await_service()
+    }
+
+    /// Trades until a submit and a read have succeeded, and then until nothing is in flight or in doubt.
+    fn await_service(&mut self) -> Result<(), Violation> {
+        let began = self.cluster.world.now();
+        self.is_trading = true;
+        self.wait(|run| {
+            let record = &run.clients.record;
+            let has_written = record.submits.iter().any(|it| it.sent > began && it.answer.is_ok());
+            let has_read = record.reads.iter().any(|it| it.sent > began && it.answer.is_ok());
+            (!has_written || !has_read).then(|| format!("requests fail: {}", run.clients.last_error))
+        })?;
+        self.is_trading = false;
+        self.wait(|run| {
+            run.clients.settle(&mut run.cluster);
+            (!run.clients.are_settled()).then(|| format!("resends fail: {}", run.clients.last_error))
+        })
+    }
+
+    /// Waits until the whole log is final, and says where it ends.
+    fn await_finality(&mut self) -> Result<Seq, Violation> {
+        let mut end = Seq(0);
+        let waited =
+            self.wait(|run| match [Call::Barrier, Call::Overview].map(|call| run.cluster.consult(call)) {
+                [Ok(Reply::Reached(reached)), Ok(Reply::Overview(overview))] => {
+                    end = reached;
+                    let settled = overview.settled;
+                    (settled.finalized < end).then(|| format!("the log ends at {end}, but {settled:?}"))
+                }
+                [barrier, _] => Some(format!("{barrier:?}")),
+            });
+        // A chain that is wrong says more than the stall that follows from it.
+        waited.or_else(|stall| self.cluster.check_chain().and(Err(stall)))?;
+        Ok(end)
+    }
+
+    fn judge(&mut self) -> Result<(), Violation> {
+        let end = self.await_finality()?;
+        self.await_health()?;
+        let mut record = std::mem::take(&mut self.clients.record);
+        (record.incidents, record.results_kept) =
+            (self.nemesis.incidents.clone(), self.cluster.shape.results_kept());
+        let log = self.cluster.export(end)?;
+        let summary = keelhaul_history_checker::check(&record, &log, &mut self.cluster)?;
+        self.cluster.tally(&mut self.tally);
+        let totals = [
+            ("transactions", summary.transactions),
+            ("submits acknowledged", summary.acknowledged),
+            ("reads", summary.reads),
+            ("batches", summary.batches),
+            ("simulated seconds", self.cluster.world.now().as_secs()),
+        ];
+        totals.into_iter().for_each(|(name, total)| count(&mut self.tally, name, total));
+        record.incidents.iter().for_each(|it| count(&mut self.tally, format_args!("fault: {}", it.kind), 1));
+        for failed in record.submits.iter().filter_map(|submit| submit.answer.as_ref().err()) {
+            let name = if let Failed::Error(code, _) = failed { code.name() } else { "silence" };
+            count(&mut self.tally, format_args!("submit failed: {name}"), 1);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! A broker's stream, used in every way that the interface allows and some that it must refuse.
+
+use std::ops::Range;
+
+use keelhaul_clearing::{BrokerId, Transaction};
+use keelhaul_history_checker::Submit;
+use keelhaul_protocol::{api::REQUEST_TRANSACTIONS_MAX, log::StreamId};
+use rand::Rng;
+
+use crate::Dice;
+
+/// Further ahead than any stream gets.
+const GAP: u64 = 1_000_000;
+
+pub(crate) struct Stream {
+    pub id: StreamId,
+    /// Every transaction that has been given a number.
+    numbered: Vec<Transaction>,
+    /// How many of them are known to be applied.
+    applied: usize,
+    pub in_flight: usize,
+}
+
+impl Stream {
+    pub fn new(broker: BrokerId, numbered: Vec<Transaction>) -> Self {
+        Self { id: StreamId { broker, name: "desk".into() }, numbered, applied: 0, in_flight: 0 }
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.applied > 0
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.applied == self.numbered.len()
+    }
+
+    pub fn learn_next(&mut self, next: u64) {
+        self.applied = self.applied.max(next as usize - 1).min(self.numbered.len());
+    }
+
+    /// All that is not known to be applied.
+    pub fn unsettled(&self) -> Submit {
+        self.request(self.applied..self.numbered.len())
+    }
+
+    /// The next request, which may use up `fresh` transactions. It need not wait for those in flight.
+    pub fn draw(&mut self, fresh: Vec<Transaction>, dice: &mut Dice) -> Submit {
+        let (end, earlier) = (self.numbered.len(), dice.random_range(0..=self.applied));
+        let stray = |number| Submit {
+            stream: Some((self.id.clone(), number)),
+            transactions: fresh[..1].iter().collect(),
+        };
+        match dice.random_range(0..40) {
+            0 => stray(end as u64 + GAP),
+            1 if earlier > 0 => stray(earlier as u64),
+            2..4 if earlier < end => self.request(earlier..end.min(earlier + 2 * fresh.len())),
+            choice if !self.is_settled() && (self.in_flight == 0 || choice < 10) => self.unsettled(),
+            choice => {
+                // A request may begin with what was sent before.
+                let overlap = if choice < 14 { fresh.len().min(end) } else { 0 };
+                self.numbered.extend(fresh);
+                self.request(end - overlap..self.numbered.len())
+            }
+        }
+    }
+
+    fn request(&self, places: Range<usize>) -> Submit {
+        let places = places.start..places.end.min(places.start + REQUEST_TRANSACTIONS_MAX);
+        let stream = Some((self.id.clone(), places.start as u64 + 1));
+        Submit { stream, transactions: self.numbered[places].iter().collect() }
+    }
+}

@@ -1,0 +1,67 @@
+//! Listens to every message for two accounts of the same past.
+//!
+//! A client sees a fork only if it happens to ask both sides. The wire shows it at once, and nearer its cause.
+
+use std::{cell::RefCell, collections::BTreeMap, fmt::Debug, rc::Rc};
+
+use keelhaul_history_checker::{Check, Violation};
+use keelhaul_protocol::{
+    Hash, Message, NodeId,
+    archive::{ArchiveMessage, Block},
+    ledger::{Height, LedgerMessage},
+    log::{Command, LogIndex, LogMessage},
+};
+use keelhaul_sim_world::{Fate, World};
+
+#[derive(Default)]
+pub(crate) struct Wiretap {
+    entries: BTreeMap<LogIndex, (NodeId, Command)>,
+    blocks: BTreeMap<LogIndex, (NodeId, Block)>,
+    final_entries: BTreeMap<Height, (NodeId, Hash)>,
+    pub violation: Option<Violation>,
+}
+
+impl Wiretap {
+    pub fn install(world: &mut World) -> Rc<RefCell<Self>> {
+        let wiretap = Rc::<RefCell<Self>>::default();
+        let listener = wiretap.clone();
+        world.set_filter(move |from, _, message| {
+            let mut wiretap = listener.borrow_mut();
+            if let Err(violation) = wiretap.hear(from, message) {
+                wiretap.violation.get_or_insert(violation);
+            }
+            Fate::Pass
+        });
+        wiretap
+    }
+
+    fn hear(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {
+        match message {
+            Message::Log(LogMessage::Entries { first, commands }) => {
+                let mut entries = (first.0..).map(LogIndex).zip(commands);
+                entries.try_for_each(|(index, entry)| {
+                    agree(&mut self.entries, from, index, entry, Check::Durable)
+                })
+            }
+            Message::Archive(ArchiveMessage::Blocks(blocks)) => blocks
+                .iter()
+                .try_for_each(|block| agree(&mut self.blocks, from, block.index, block, Check::Serial)),
+            Message::Ledger(LedgerMessage::Answer { answer, .. }) => {
+                let link = answer.head.finalized;
+                agree(&mut self.final_entries, from, link.height, &link.hash, Check::Chain)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn agree<Place: Ord + Copy + Debug, Fact: PartialEq + Clone>(
+    known: &mut BTreeMap<Place, (NodeId, Fact)>,
+    from: NodeId,
+    place: Place,
+    fact: &Fact,
+    check: Check,
+) -> Result<(), Violation> {
+    let (first, told) = known.entry(place).or_insert_with(|| (from, fact.clone()));
+    if told == fact { Ok(()) } else { Err(check.fails(format!("{from} contradicts {first} at {place:?}"))) }
+}

@@ -1,0 +1,41 @@
+//! A few hundred seeds keep every promise, reach what they are meant to reach, and can be replayed.
+
+use std::{num::NonZeroUsize, thread};
+
+use keelhaul_history_checker::FaultKind;
+use keelhaul_sim_cluster::{Tally, count, simulate, simulate_all};
+
+const SEEDS: u64 = 200;
+
+#[test]
+fn every_promise_holds_through_every_kind_of_fault() {
+    let jobs = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let (mut tally, mut failures) = (Tally::new(), Vec::new());
+    simulate_all(0..SEEDS, jobs, |outcome| {
+        outcome.tally.iter().for_each(|(name, &times)| count(&mut tally, name, times));
+        failures.extend(outcome.failure.map(|failure| format!("seed {}: {failure}", outcome.seed)));
+        true
+    });
+    assert!(failures.is_empty(), "replay with `keelhaul simulate --seed`: {failures:#?}");
+
+    // A run that never got so far would pass as well.
+    let errors = ["already_applied", "out_of_order", "outcome_unknown", "overloaded"].into_iter().chain([
+        "settlement_backlog",
+        "silence",
+        "stream_conflict",
+        "unavailable",
+    ]);
+    errors.for_each(|error| count(&mut tally, format_args!("submit failed: {error}"), 0));
+    FaultKind::ALL.iter().for_each(|kind| count(&mut tally, format_args!("fault: {kind}"), 0));
+    tally.retain(|_, times| *times == 0);
+    assert!(tally.is_empty(), "these never happened: {:?}", tally.keys());
+}
+
+#[test]
+fn a_seed_always_gives_the_same_run() {
+    simulate_all(SEEDS..SEEDS + 8, 4, |outcome| {
+        assert_eq!(outcome, simulate(outcome.seed));
+        true
+    });
+    assert_ne!(simulate(SEEDS).fingerprint, simulate(SEEDS + 1).fingerprint);
+}

@@ -1,0 +1,33 @@
+//! The rules that workloads install, assembled from the sources in rules/.
+
+use keelhaul_clearing::RuleId;
+use keelhaul_rules::Module;
+
+use crate::{
+    Name,
+    market::{CASH, MARKET_MAKER},
+};
+
+pub(crate) const STRESS_CHARGE: &str = include_str!("../../../../rules/stress-charge.wat");
+
+pub(crate) fn assemble(text: &str) -> Box<Module> {
+    Box::new(Module(wat::parse_str(text).expect("the rules in rules/ assemble").into()))
+}
+
+/// The rule that a workload puts on every bond. Each has its own id, so that one venue can hold them all.
+pub(crate) fn of(name: Name) -> Option<(RuleId, Box<Module>)> {
+    Some(match name {
+        Name::Plain | Name::Chain => return None,
+        Name::Close | Name::Heavy | Name::Flat => (RuleId(1), assemble(STRESS_CHARGE)),
+        Name::Storm => (RuleId(2), assemble(&storm(&format!("(i64.const {CASH})")))),
+        Name::StormGroups => (RuleId(3), assemble(&storm("(local.get $asset)"))),
+    })
+}
+
+/// The stress charge, with its scenarios drawn from the market maker's balance in an asset as well as from
+/// the date. So none of the work can be done before that balance is known.
+fn storm(asset: &str) -> String {
+    let import = r#"(module (import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))"#;
+    let seed = format!("(i64.add (call $date) (call $balance (i64.const {MARKET_MAKER}) {asset}))");
+    STRESS_CHARGE.replace("(module", import).replace("(call $date)", &seed)
+}

@@ -1,0 +1,125 @@
+package main
+
+// Keelhaul's own clients, under the same faults: the Python one, and the commands, which use the Rust one.
+// What they tell their user goes into the record, as any other answer does.
+
+import (
+	"bufio"
+	"bytes"
+	_ "embed"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/zeebo/blake3"
+
+	"keelhaul/independent-check/model"
+)
+
+//go:embed python_driver.py
+var pythonDriver string
+
+const libraryChunk = 50
+
+func (r *run) startLibraries(calls *sync.WaitGroup) {
+	calls.Go(r.writeWithPython)
+	calls.Go(func() { r.repeat(200*time.Millisecond, r.submitFile) })
+	calls.Go(func() { r.repeat(3*time.Second, r.exportBalances) })
+}
+
+// converse starts a program that ends when this one does.
+func converse(command *exec.Cmd) (io.WriteCloser, *bufio.Scanner) {
+	command.SysProcAttr, command.Stderr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}, os.Stdout
+	input, _ := command.StdinPipe()
+	output, _ := command.StdoutPipe()
+	must(command.Start())
+	return input, bufio.NewScanner(output)
+}
+
+func (r *run) jsonOf(chunk submission, separator string) []byte {
+	var texts [][]byte
+	for _, t := range r.record.transactions(chunk.id, &chunk.Chunk) {
+		texts = append(texts, t.AppendJSON(nil, true))
+	}
+	return bytes.Join(texts, []byte(separator))
+}
+
+func (r *run) writeWithPython() {
+	const broker, stream = 3, "python"
+	account, next := r.record.hotAccount(broker), uint64(1)
+	python := exec.Command("python3", "-Bc", pythonDriver, r.path, fmt.Sprint(broker), stream, fmt.Sprint(account))
+	python.Env = append(os.Environ(), "PYTHONPATH=../../clients/python/src")
+	input, output := converse(python)
+	defer input.Close()
+	for ; !r.stopping.Load(); time.Sleep(writeGap) {
+		chunk, began := r.newChunk(Chunk{"traffic", stream, broker, next, libraryChunk}), r.now()
+		var told struct {
+			Code     string
+			Results  []Result
+			Seq      uint64
+			Holdings []model.Holding
+		}
+		watchdog := time.AfterFunc(recoveryLimit, func() { python.Process.Kill() })
+		fmt.Fprintf(input, "[%s]\n", r.jsonOf(chunk, ","))
+		answered := output.Scan() && json.Unmarshal(output.Bytes(), &told) == nil
+		if watchdog.Stop(); !r.observe("the Python client brings every request to an outcome", answered, "chunk %d", chunk.id) {
+			return
+		}
+		call := Call{Span{began, r.now()}, library, statusOf(told.Code), told.Code, "from Python"}
+		attempt := r.keepAttempt(Attempt{call, []int{chunk.id}, told.Results})
+		next += uint64(len(told.Results))
+		if told.Seq > 0 {
+			keep(r, &r.record.Queries, Query{call, []uint32{account}, attempt.lastSeq(), false, told.Seq, map[uint32][]model.Holding{account: told.Holdings}})
+		}
+	}
+}
+
+func (r *run) submitFile() {
+	chunk, began := r.newChunk(Chunk{Kind: "traffic", Count: libraryChunk}), r.now()
+	file, results := r.path+".file", r.path+".file-results"
+	must(os.WriteFile(file, r.jsonOf(chunk, "\n"), 0o600))
+	output, err := exec.Command(r.program, "submit", file, "--results", results, "--cluster", r.path).CombinedOutput()
+	if r.observe("`keelhaul submit` rides out faults and refusals", err == nil, "%s", output) {
+		r.keepAttempt(Attempt{Call{Span{began, r.now()}, library, 200, "ok", "from `submit`"}, []int{chunk.id}, readResults(results)})
+	}
+}
+
+func (r *run) exportBalances() {
+	path, export := r.path+".balances", Export{Span: Span{Start: r.now()}}
+	defer os.Remove(path)
+	output, err := exec.Command(r.program, "export", "balances", path, "--cluster", r.path).CombinedOutput()
+	_, said, _ := bytes.Cut(bytes.ReplaceAll(output, []byte(","), nil), []byte("up to transaction "))
+	fmt.Sscanf(string(said), "%d", &export.Seq)
+	if r.observe("`export balances` rides out faults", err == nil && export.Seq > 0, "%s", output) {
+		export.End, export.Digest = r.now(), blake3.Sum256([]byte(readFile(path)))
+		keep(r, &r.record.Exports, export)
+	}
+}
+
+func (r *run) followLedger() {
+	_, output := converse(exec.Command(r.program, "audit", "--follow", "--json", "--cluster", r.path))
+	go func() {
+		for output.Scan() {
+			var line Audit // one that cannot be read is not ok
+			json.Unmarshal(output.Bytes(), &line)
+			keep(r, &r.record.Followed, line)
+		}
+	}()
+}
+
+func (r *run) awaitFollower() {
+	var last Audit
+	r.observe("3 `audit --follow` reaches the end, through rewrites and outages", eventually(recoveryLimit, func() bool {
+		r.lock.Lock()
+		defer r.lock.Unlock()
+		if lines := r.record.Followed; len(lines) > 0 {
+			last = lines[len(lines)-1]
+		}
+		return last.Transactions == uint64(len(r.record.Log))
+	}), "it is at %+v", &last)
+}

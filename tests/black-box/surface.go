@@ -1,0 +1,235 @@
+package main
+
+// The documents' other claims, on a quiet cluster: vectors, limits, keys, proofs, and a venue that posts a false root.
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+const payment = `{"op":"transfer","from":1000,"to":1001,"asset":1,"amount":1}`
+
+func surface() (bool, error) {
+	r, err := launch()
+	if err != nil {
+		return false, err
+	}
+	r.vectors()
+	r.requestLimits()
+	r.keys()
+	r.revocationMissed()
+	r.proofs()
+	r.auditFlags()
+	r.repeatsAcross(r.falseRoot)
+	r.pendingEntries()
+	r.noticeBoard()
+	return observed(r.record).report(), nil
+}
+
+// command runs the program, and holds it to an exit code and to something that it must print.
+func (r *run) command(claim string, code int, says string, arguments ...string) {
+	command := exec.Command("timeout", append([]string{"120", r.program}, arguments...)...)
+	output, _ := command.CombinedOutput()
+	r.observe(claim, command.ProcessState.ExitCode() == code && bytes.Contains(output, []byte(says)), "%v: %v: %s", arguments, command.ProcessState, output)
+}
+
+func (r *run) expect(claim, code string, call Call) {
+	r.observe(claim, call.Code == code, "not %s: %s", code, call.describe())
+}
+
+func (r *run) post(broker uint32, txs string) Call {
+	return r.ask(r.anyGateway(), broker, "/v1/transactions", []byte(`{"txs":[`+txs+`]}`), nil)
+}
+
+func readFile(path string) string {
+	text, err := os.ReadFile(path)
+	must(err)
+	return string(text)
+}
+
+func (r *run) vectors() {
+	results, balances := filepath.Join(*folder, "results"), filepath.Join(*folder, "balances")
+	for _, name := range []string{"basic", "limits", "stress-charge", "extremes"} {
+		_, root, _ := strings.Cut(readFile("../../docs/state-root.md"), name+".jsonl` | `")
+		name = "../vectors/" + name
+		r.command("`replay` gives the vectors' roots", 0, root[:64], "replay", name+".jsonl", "--results", results, "--balances", balances)
+		r.observe("`replay` gives the vectors' files", readFile(results) == readFile(name+".results") && readFile(balances) == readFile(name+".balances"), "%s", name)
+	}
+	for line := range strings.Lines(readFile("../vectors/malformed.jsonl")) {
+		if strings.Contains(line, `"by"`) { // over HTTP, `by` may be left out
+			r.expect("a gateway refuses the malformed vectors", "malformed", r.post(0, line))
+		}
+	}
+}
+
+func (r *run) requestLimits() {
+	const claim = "the limits on requests are as documented"
+	r.expect(claim, "ok", r.post(1, strings.Repeat(payment+",", 7999)+payment))
+	r.expect(claim, "too_large", r.post(1, strings.Repeat(payment+",", 8000)+payment))
+	for length, code := range map[int]string{128: "ok", 129: "malformed"} {
+		body := fmt.Appendf(nil, `{"stream":%q,"first":1,"txs":[%s]}`, strings.Repeat("s", length), payment)
+		r.expect(claim, code, r.ask(0, 1, "/v1/transactions", body, nil))
+	}
+}
+
+func (r *run) keys() {
+	const private, keyed = "a broker sees only its own", "keys are needed, and can be added and revoked"
+	query := []byte(`{"accounts":[1000]}`)
+	r.expect(private, "forbidden", r.ask(0, 2, "/v1/query", query, nil))
+	r.expect(private, "forbidden", r.ask(0, 2, "/v1/query", []byte(`{"accounts":[999]}`), nil))
+	r.expect(private, "forbidden", r.ask(0, 2, "/v1/proof?account=1000&asset=1", nil, nil))
+	r.expect(private, "not_found", r.ask(0, 2, "/v1/transactions/1", nil, nil))
+	r.expect(private, "forbidden", r.ask(0, 2, "/v1/keys", []byte(`{"broker":1}`), nil))
+	r.expect(keyed, "unauthenticated", r.exchange(r.Gateways[0]+"/v1/status", "", nil, nil))
+	var made struct{ ID, Key string }
+	r.expect(keyed, "ok", r.ask(0, 0, "/v1/keys", []byte(`{"broker":1}`), &made))
+	for _, gateway := range r.Gateways {
+		r.expect(keyed, "ok", r.exchange(gateway+"/v1/query", made.Key, query, nil))
+	}
+	r.command(keyed, 0, "", "keys", "--cluster", r.path, "revoke", made.ID)
+	for _, gateway := range r.Gateways {
+		r.expect(keyed, "unauthenticated", r.exchange(gateway+"/v1/query", made.Key, query, nil))
+	}
+	for _, key := range []string{"", r.Keys[0]} {
+		r.expect("only the ledger token may rewrite", "forbidden", r.exchange(r.Ledgers[0]+"/v1/rewrite", key, []byte(`{"depth":1,"replace":false}`), nil))
+	}
+}
+
+// revocationMissed revokes a key while a gateway is dead, and tries it there from the moment that the gateway starts.
+func (r *run) revocationMissed() {
+	const claim = "a gateway that restarts takes no key that was revoked meanwhile"
+	gateway, key := newSaboteur(r).all[slices.IndexFunc(r.Nodes, func(n *node) bool { return n.URL == r.Gateways[1] })], r.Keys[200]
+	var listed struct {
+		Keys []struct {
+			ID     string
+			Broker uint32
+		}
+	}
+	r.expect(claim, "ok", r.exchange(gateway.URL+"/v1/status", key, nil, nil))
+	r.ask(0, 0, "/v1/keys", nil, &listed)
+	kill(gateway)
+	for _, one := range listed.Keys {
+		if one.Broker == 200 { // a first key, which the gateway's own file holds
+			r.command(claim, 0, "", "keys", "--cluster", r.path, "revoke", one.ID)
+		}
+	}
+	start(gateway)
+	var call Call
+	for deadline := r.now() + recoveryLimit; call.Code != "unauthenticated" && call.Code != "ok" && r.now() < deadline; {
+		call = r.exchange(gateway.URL+"/v1/status", key, nil, nil)
+	}
+	r.expect(claim, "unauthenticated", call)
+	eventually(recoveryLimit, func() bool { return r.exchange(gateway.URL+"/health", "", nil, nil).HTTP == 200 })
+}
+
+func (r *run) proofs() {
+	const claim = "a true proof verifies, and a changed one does not"
+	path := filepath.Join(*folder, "proof.json")
+	r.command(claim, 0, "Proven", "prove", "--cluster", r.path, "--account", "1002", "--asset", "1", "--final", "--out", path)
+	r.command(claim, 0, "3000000", "verify", "--cluster", r.path, path)
+	must(os.WriteFile(path, []byte(strings.Replace(readFile(path), "3000000", "3000001", 1)), 0o600))
+	r.command(claim, 1, "", "verify", "--cluster", r.path, path)
+	r.command("a false challenge is rejected, and changes nothing", 0, "Rejected", "challenge", "--cluster", r.path, "--batch", "1")
+	r.expect("a false challenge is rejected, and changes nothing", "ok", r.post(1, payment))
+}
+
+// newestEntry waits for an entry that publishes everything, has a header, and is not final yet.
+func (r *run) newestEntry() (newest LedgerEntry) {
+	last := r.readStatus().Executed
+	eventually(time.Minute, func() bool {
+		head, _ := r.readLedger(1)
+		_, entries := r.readLedger(head.Finalized.Height + 1)
+		for _, newest = range entries {
+			if p, _ := parsePosting(newest.Payload); p.mark.published.seq >= last && len(p.headers) > 0 {
+				return true
+			} else if p.mark.published.seq >= last { // the header went ahead of its body
+				r.post(1, payment)
+				last++
+			}
+		}
+		return false
+	})
+	return newest
+}
+
+// falseRoot plays a dishonest venue: it takes back the newest entry, and posts it again with another root.
+func (r *run) falseRoot() {
+	const claim = "a false root fails the audit, is upheld when challenged, and halts the venue"
+	entry, posters := r.newestEntry(), newSaboteur(r).role("poster")
+	p, err := parsePosting(entry.Payload)
+	must(err)
+	kill(posters...)
+	honest := p.headers[len(p.headers)-1]
+	forged := honest
+	forged.root[0]++
+	forgedHash := forged.hash()
+	payload := bytes.Replace(bytes.Replace(entry.Payload, honest.root[:], forged.root[:], 1), p.mark.headerHash[:], forgedHash[:], 1)
+	body, _ := json.Marshal(map[string]any{"height": entry.Height, "parent": entry.Parent, "payload": payload})
+	r.expect(claim, "ok", r.exchange(r.Ledgers[0]+"/v1/rewrite", r.LedgerToken, []byte(`{"depth":1,"replace":false}`), nil))
+	r.expect(claim, "ok", r.exchange(r.Ledgers[0]+"/v1/append", r.LedgerToken, body, nil))
+	r.expect("the ledger rejects a repeated append", "stale", r.exchange(r.Ledgers[0]+"/v1/append", r.LedgerToken, body, nil))
+	start(posters...)
+	r.command(claim, 0, "Upheld", "challenge", "--cluster", r.path, "--batch", fmt.Sprint(forged.number))
+	r.command(claim, 1, fmt.Sprintf(`"wrong_batch":%d`, forged.number), "audit", "--cluster", r.path, "--json")
+	eventually(time.Minute, func() bool { return r.post(1, payment).Code == "halted" })
+	r.expect(claim, "halted", r.post(1, payment))
+	r.expect(claim, "ok", r.ask(0, 1, "/v1/query", []byte(`{"accounts":[1000]}`), nil))
+}
+
+// auditFlags needs a first batch that is final.
+func (r *run) auditFlags() {
+	const claim = "`audit` stops at --batch, resumes from --state, and exits with 2 if it cannot check"
+	var first struct{ Root string }
+	r.expect(claim, "ok", r.ask(0, 0, "/v1/batches/1", nil, &first))
+	state := filepath.Join(*folder, "audit.state")
+	r.command(claim, 0, `"root":"`+first.Root, "audit", "--cluster", r.path, "--json", "--batch", "1", "--state", state)
+	saved := readFile(state)
+	r.command(claim, 0, `"ok":true`, "audit", "--cluster", r.path, "--json", "--state", state)
+	r.observe(claim, readFile(state) != saved, "the state file did not move on")
+	r.command(claim, 2, "", "audit", "--ledger", r.Gateways[0])
+}
+
+// repeatsAcross holds a stream's request from before a halt against its repeats after it.
+func (r *run) repeatsAcross(halt func()) {
+	const claim = "during a halt a repeat gets its results, unless it is partly new, and the halt outlives a restart"
+	request := func(txs string) []byte { return []byte(`{"stream":"halt","first":1,"txs":[` + txs + `]}`) }
+	var original struct{ Results []Result }
+	r.expect(claim, "ok", r.ask(0, 1, "/v1/transactions", request(payment), &original))
+	halt()
+	s := newSaboteur(r)
+	for _, restart := range []bool{false, true} {
+		if restart {
+			s.round(card{func() { s.crash("kill-everything", s.all, nil) }, true})
+		}
+		for gateway := range r.Gateways {
+			var again struct{ Results []Result }
+			call := r.ask(gateway, 1, "/v1/transactions", request(payment), &again)
+			r.observe(claim, call.Code == "ok" && slices.Equal(again.Results, original.Results), "%v %s", again, call.describe())
+			r.expect(claim, "halted", r.ask(gateway, 1, "/v1/transactions", request(payment+","+payment), nil))
+		}
+	}
+	r.observe(claim, len(r.record.Failures) == 0, "%q", r.record.Failures)
+}
+
+func (r *run) resumption() {
+	const claim = "the nodes end with `up`, even if it is killed, and it resumes on the same ports"
+	executed, nodes := r.readStatus().Executed, newSaboteur(r).all
+	r.up.Process.Kill()
+	r.up.Wait()
+	r.observe(claim, eventually(serviceLimit, func() bool { return !slices.ContainsFunc(nodes, (*process).alive) }), "a node goes on")
+	must(upCommand().Start())
+	for gateway := range r.Gateways {
+		var answer struct {
+			Seq uint64 `json:",string"`
+		}
+		eventually(recoveryLimit, func() bool { return r.ask(gateway, 0, "/v1/query", []byte(`{"accounts":[1]}`), &answer).Code == "ok" })
+		r.observe(claim, answer.Seq == executed, "it is at %d, not %d", answer.Seq, executed)
+	}
+}
