@@ -85,7 +85,7 @@ The fault tests found nothing here. A run at real timing did:
 - **A check that was wrong.** `keelhaul chaos` failed eight runs because a submit was acknowledged with no majority. In the
   six records that we kept, each was a resend, which rightly gets its original results from an archive. The check now allows
   that alone: the same request, first sent before the outage.
-- **A replaced node was heard a moment longer.** A resolver's or archive's courier could have read messages from a node just before the role
+- **A replaced node was heard a moment longer.** A resolver's or archive's I/O thread could have read messages from a node just before the role
   learnt that it was replaced, and they were delivered after. A test of the links failed once on a busy machine. Such messages are now
   dropped, and a second test forces that order.
 

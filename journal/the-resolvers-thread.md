@@ -11,7 +11,7 @@ over a run of `keelhaul bench`. To need few executors, `close` ran with `--param
 
 ## 1. A second thread for the sockets
 
-[The runtime](the-runtime.md) has one thread for a reason, but that reason is an executor's single core. A resolver has cores to spare. A *courier* now
+[The runtime](the-runtime.md) has one thread for a reason, but that reason is an executor's single core. A resolver has cores to spare. An *I/O thread* now
 does its reads, writes, TLS and checksums. One run each, on a busy machine of 32 cores, in ns a transaction:
 
 | | on duty, before | after | spare, before | after |
@@ -19,7 +19,7 @@ does its reads, writes, TLS and checksums. One run each, on a busy machine of 32
 | `plain` at 900,000 | 826 | 679 | 811 | 411 |
 | `close` at 500,000 | 1,876 | 1,459 | 1,167 | 626 |
 
-The process as a whole used 0 to 6% more. Archives got a courier too, and [two workers](archive-workers.md).
+The process as a whole used 0 to 6% more. Archives got an I/O thread too, and [two workers](archive-workers.md).
 
 ## 2. Encoding, which was a wrong guess
 

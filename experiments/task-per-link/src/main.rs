@@ -12,7 +12,7 @@ use std::{
 };
 
 use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology};
-use keelhaul_runtime::{Faults, Identity, Runtime, Sockets, Surroundings};
+use keelhaul_runtime::{Faults, Identity, Runtime, Sockets, ClusterView};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::tcp::{OwnedReadHalf, OwnedWriteHalf},
@@ -63,7 +63,7 @@ fn openers(in_flight: usize) -> Vec<Message> {
 fn inline(in_flight: usize) -> io::Result<Duration> {
     let listeners = [TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?];
     let addresses = [listeners[0].local_addr()?.to_string(), listeners[1].local_addr()?.to_string()];
-    let surroundings = Surroundings {
+    let cluster_view = ClusterView {
         topology: Topology { nodes: NODES.into(), shards: 1, slot: Duration::from_secs(1) },
         addresses: NODES.into_iter().zip(addresses).collect(),
         faults: Faults::default(),
@@ -72,7 +72,7 @@ fn inline(in_flight: usize) -> io::Result<Duration> {
     for (id, listener) in NODES.into_iter().zip(listeners) {
         let (runtime, handle) = Runtime::new(
             Identity { id, secret: [0; 32], tls: None },
-            surroundings.clone(),
+            cluster_view.clone(),
             listener,
             Sockets::Inline,
         )?;

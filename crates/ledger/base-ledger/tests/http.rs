@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     NodeId, Role, Topology,
     ledger::{Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite},
 };
-use keelhaul_runtime::{Faults, Identity, Runtime, Sockets, Surroundings};
+use keelhaul_runtime::{ClusterView, Faults, Identity, Runtime, Sockets};
 use serde_json::{Value, json};
 
 const TOKEN: &str = "the venue's token";
@@ -20,14 +20,14 @@ async fn start(slot: Duration) -> Vec<String> {
     let listeners: Vec<_> = nodes.iter().map(|&id| (id, TcpListener::bind("127.0.0.1:0").unwrap())).collect();
     let addresses =
         listeners.iter().map(|(id, listener)| (*id, listener.local_addr().unwrap().to_string())).collect();
-    let surroundings =
-        Surroundings { topology: Topology { nodes, shards: 1, slot }, addresses, faults: Faults::default() };
+    let cluster_view =
+        ClusterView { topology: Topology { nodes, shards: 1, slot }, addresses, faults: Faults::default() };
     let mut urls = Vec::new();
     for (id, listener) in listeners {
-        let topology = surroundings.topology.clone();
+        let topology = cluster_view.topology.clone();
         let (runtime, handle) = Runtime::new(
             Identity { id, secret: [1; 32], tls: None },
-            surroundings.clone(),
+            cluster_view.clone(),
             listener,
             Sockets::Inline,
         )

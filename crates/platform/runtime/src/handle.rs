@@ -5,18 +5,18 @@ use std::sync::Arc;
 use keelhaul_protocol::{Io, Report};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Surroundings, bed::Bell};
+use crate::{config::ClusterView, poller::Waker};
 
 /// About a second of a busy gateway's requests. Beyond it, callers are told at once.
-const QUEUED_ERRANDS_MAX: usize = 65_536;
+const QUEUED_TASKS_MAX: usize = 65_536;
 
 type Call<N> = Box<dyn FnOnce(&mut N, &mut dyn Io) + Send>;
 
 /// Something for the node's thread to do.
-pub enum Errand<N> {
+pub enum Task<N> {
     Call(Call<N>),
     Report(oneshot::Sender<Report>),
-    Reconfigure(Box<Surroundings>),
+    Reconfigure(Box<ClusterView>),
 }
 
 /// The node has stopped or is too far behind. The call did not run, and never will.
@@ -26,45 +26,45 @@ pub struct Busy;
 
 /// Runs closures on a node's thread. The node's `advance` follows every burst of them.
 pub struct Handle<N> {
-    queue: mpsc::Sender<Errand<N>>,
-    bell: Arc<Bell>,
+    queue: mpsc::Sender<Task<N>>,
+    waker: Arc<Waker>,
 }
 
 /// The node's end of its handles.
-pub struct Errands<N> {
-    queue: mpsc::Receiver<Errand<N>>,
+pub struct TaskQueue<N> {
+    queue: mpsc::Receiver<Task<N>>,
 }
 
-pub fn pair<N>(bell: Arc<Bell>) -> (Handle<N>, Errands<N>) {
-    let (sender, receiver) = mpsc::channel(QUEUED_ERRANDS_MAX);
-    (Handle { queue: sender, bell }, Errands { queue: receiver })
+pub fn pair<N>(waker: Arc<Waker>) -> (Handle<N>, TaskQueue<N>) {
+    let (sender, receiver) = mpsc::channel(QUEUED_TASKS_MAX);
+    (Handle { queue: sender, waker }, TaskQueue { queue: receiver })
 }
 
-impl<N> Errands<N> {
+impl<N> TaskQueue<N> {
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }
 
-    pub fn next(&mut self) -> Option<Errand<N>> {
+    pub fn next(&mut self) -> Option<Task<N>> {
         self.queue.try_recv().ok()
     }
 
     /// Whether every handle has been dropped.
-    pub fn abandoned(&self) -> bool {
+    pub fn is_abandoned(&self) -> bool {
         self.queue.is_closed() && self.queue.is_empty()
     }
 }
 
 impl<N> Clone for Handle<N> {
     fn clone(&self) -> Self {
-        Self { queue: self.queue.clone(), bell: self.bell.clone() }
+        Self { queue: self.queue.clone(), waker: self.waker.clone() }
     }
 }
 
 impl<N> Handle<N> {
     /// Queues a closure without waiting. For an answer that comes later, give the node a channel's sender.
     pub fn cast(&self, call: impl FnOnce(&mut N, &mut dyn Io) + Send + 'static) -> Result<(), Busy> {
-        self.ask(Errand::Call(Box::new(call)))
+        self.enqueue(Task::Call(Box::new(call)))
     }
 
     /// Runs a closure and returns its result.
@@ -80,18 +80,18 @@ impl<N> Handle<N> {
     /// The node's report, with the process's own metrics added.
     pub async fn report(&self) -> Result<Report, Busy> {
         let (sender, report) = oneshot::channel();
-        self.ask(Errand::Report(sender))?;
+        self.enqueue(Task::Report(sender))?;
         report.await.map_err(|_| Busy)
     }
 
     /// Tells the node that the cluster has changed.
-    pub fn reconfigure(&self, surroundings: Surroundings) -> Result<(), Busy> {
-        self.ask(Errand::Reconfigure(Box::new(surroundings)))
+    pub fn reconfigure(&self, cluster_view: ClusterView) -> Result<(), Busy> {
+        self.enqueue(Task::Reconfigure(Box::new(cluster_view)))
     }
 
-    fn ask(&self, errand: Errand<N>) -> Result<(), Busy> {
-        self.queue.try_send(errand).map_err(|_| Busy)?;
-        self.bell.ring();
+    fn enqueue(&self, task: Task<N>) -> Result<(), Busy> {
+        self.queue.try_send(task).map_err(|_| Busy)?;
+        self.waker.wake();
         Ok(())
     }
 }

@@ -10,13 +10,13 @@ use std::{
 };
 
 use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology};
-use keelhaul_runtime::{Cut, Faults, Handle, Identity, Runtime, Sockets, Surroundings, Tls};
+use keelhaul_runtime::{ClusterView, Cut, Faults, Handle, Identity, Runtime, Sockets, Tls};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 
 const ANN: NodeId = NodeId { role: Role::Executor, index: 0 };
 const BEN: NodeId = NodeId { role: Role::Executor, index: 1 };
 const CAT: NodeId = NodeId { role: Role::Executor, index: 2 };
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const RESEND_PERIOD: Duration = Duration::from_millis(20);
 
 /// Passes on whatever it hears, and fails when told to.
@@ -76,7 +76,7 @@ impl Running {
 }
 
 fn until(mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !condition() {
         assert!(Instant::now() < deadline, "it never happened");
         thread::sleep(RESEND_PERIOD);
@@ -107,9 +107,9 @@ struct Network {
 }
 
 impl Network {
-    /// One network whose nodes work their own sockets, and one where they have couriers.
+    /// One network whose nodes work their own sockets, and one where they have I/O threads.
     fn both(signer: fn() -> Option<Authority>) -> [Self; 2] {
-        [Sockets::Inline, Sockets::Courier].map(|sockets| {
+        [Sockets::Inline, Sockets::IoThread].map(|sockets| {
             let listeners = [ANN, BEN, CAT].map(|id| (id, TcpListener::bind("127.0.0.1:0").unwrap())).into();
             Self { listeners, authority: signer(), faults: Faults::default(), sockets }
         })
@@ -128,9 +128,9 @@ impl Network {
     }
 
     /// Names, not numbers, so that lookups are tested too.
-    fn surroundings(&self) -> Surroundings {
+    fn cluster_view(&self) -> ClusterView {
         let address = |listener: &TcpListener| format!("localhost:{}", listener.local_addr().unwrap().port());
-        Surroundings {
+        ClusterView {
             topology: Topology { nodes: vec![ANN, BEN, CAT], shards: 1, slot: Duration::from_secs(1) },
             addresses: self.listeners.iter().map(|(&id, listener)| (id, address(listener))).collect(),
             faults: self.faults.clone(),
@@ -147,7 +147,7 @@ impl Network {
 
     fn start_as(&self, identity: Identity) -> Running {
         let listener = self.listeners[&identity.id].try_clone().unwrap();
-        let (runtime, handle) = Runtime::new(identity, self.surroundings(), listener, self.sockets).unwrap();
+        let (runtime, handle) = Runtime::new(identity, self.cluster_view(), listener, self.sockets).unwrap();
         let (sender, heard) = mpsc::channel();
         Running { handle, heard, thread: thread::spawn(move || runtime.run(Listener(sender))) }
     }
@@ -172,7 +172,7 @@ fn messages_of_every_size_arrive_whole_and_in_order() {
             .map(|size| (0..size).map(|n: u32| (n % 251) as u8).collect())
             .into();
         payloads.iter().for_each(|payload| ann.say(BEN, payload.clone()));
-        let mut heard = std::iter::repeat_with(|| ben.heard.recv_timeout(PATIENCE).unwrap());
+        let mut heard = std::iter::repeat_with(|| ben.heard.recv_timeout(TIMEOUT).unwrap());
         for payload in payloads {
             assert!(heard.find(|(_, bytes)| bytes != b"hello") == Some((ANN, payload)));
         }
@@ -246,7 +246,7 @@ fn a_replaced_node_is_shut_out_and_its_successor_is_heard() {
         let (old_ann, ben) = (network.start(ANN), network.start(BEN));
         old_ann.reach(BEN, &ben, "hello");
         network.listeners.insert(ANN, TcpListener::bind("127.0.0.1:0").unwrap());
-        ben.handle.reconfigure(network.surroundings()).unwrap();
+        ben.handle.reconfigure(network.cluster_view()).unwrap();
         assert_eq!(ben.metric("connections_refused_total"), 0);
         ben.heard.try_iter().count();
         until(|| {
@@ -258,7 +258,7 @@ fn a_replaced_node_is_shut_out_and_its_successor_is_heard() {
 }
 
 #[test]
-fn what_a_courier_read_from_a_node_before_it_was_replaced_is_not_heard_after() {
+fn what_an_io_thread_read_from_a_node_before_it_was_replaced_is_not_heard_after() {
     let [_, mut network] = Network::plain();
     let (old_ann, ben, cat) = (network.start(ANN), network.start(BEN), network.start(CAT));
     old_ann.reach(BEN, &ben, "hello");
@@ -266,14 +266,14 @@ fn what_a_courier_read_from_a_node_before_it_was_replaced_is_not_heard_after() {
     ben.handle.cast(move |_, _| _ = (stopping.send(()), stuck.recv())).unwrap();
     stopped.recv().unwrap();
     ben.heard.try_iter().count();
-    // Only Ben's courier can greet Cat, which shows that it has been at the sockets.
+    // Only Ben's I/O thread can greet Cat, which shows that it has been at the sockets.
     until(|| {
         old_ann.say(BEN, "I am Ann");
         cat.say(BEN, "I am Cat");
         cat.metric("connections_opened_total") > 0
     });
     network.listeners.insert(ANN, TcpListener::bind("127.0.0.1:0").unwrap());
-    ben.handle.reconfigure(network.surroundings()).unwrap();
+    ben.handle.reconfigure(network.cluster_view()).unwrap();
     drop(release);
     assert!(cat.reach(BEN, &ben, "still Cat").iter().all(|&(from, _)| from == CAT));
 }
@@ -286,7 +286,7 @@ fn silent_strangers_are_pushed_out_and_keep_no_member_away() {
         let mut strangers: Vec<TcpStream> = (0..300).map(|_| connect()).collect();
         connect().write_all(&[0xff; 64]).unwrap();
         assert_eq!(network.start(ANN).reach(BEN, &ben, "hello"), []);
-        strangers[0].set_read_timeout(Some(PATIENCE)).unwrap();
+        strangers[0].set_read_timeout(Some(TIMEOUT)).unwrap();
         strangers[0].read_to_end(&mut Vec::new()).unwrap();
     }
 }
@@ -299,7 +299,7 @@ fn a_cut_works_one_way_and_can_be_healed() {
         ben.reach(ANN, &ann, "ping");
         ann.say(BEN, "lost");
         network.faults = Faults::default();
-        ann.handle.reconfigure(network.surroundings()).unwrap();
+        ann.handle.reconfigure(network.cluster_view()).unwrap();
         assert_eq!(ann.reach(BEN, &ben, "healed"), []);
     }
 }
@@ -310,13 +310,13 @@ fn faults_drop_repeat_and_reorder_messages() {
         let (ann, ben) = (network.start(ANN), network.start(BEN));
         ann.reach(BEN, &ben, "hello");
         network.faults = Faults { drop_percent: 20, repeat_percent: 20, jitter_ms: 20, ..Faults::default() };
-        ann.handle.reconfigure(network.surroundings()).unwrap();
+        ann.handle.reconfigure(network.cluster_view()).unwrap();
         ann.handle
             .cast(|_, io| (0..200).for_each(|n| io.send(BEN, Message::Consensus(vec![n].into()))))
             .unwrap();
         // The closing word is held for longer than any of the numbers.
         network.faults = Faults { delay_ms: 21, ..Faults::default() };
-        ann.handle.reconfigure(network.surroundings()).unwrap();
+        ann.handle.reconfigure(network.cluster_view()).unwrap();
         let heard = ann.reach(BEN, &ben, "end");
         let numbers: Vec<u8> =
             heard.iter().filter(|(_, bytes)| bytes.len() == 1).map(|(_, bytes)| bytes[0]).collect();

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_clearing::{BrokerId, PARTITIONS};
 use keelhaul_protocol::{Hash, NodeId, Role, Topology};
-use keelhaul_runtime::{Faults, Identity, Surroundings, Tls};
+use keelhaul_runtime::{ClusterView, Faults, Identity, Tls};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::process::check_settings;
@@ -41,7 +41,7 @@ pub struct Config {
     /// Where every node listens for the others, as `host:port`. A running node follows changes.
     pub nodes: BTreeMap<NodeId, String>,
     /// What to do to outgoing messages, for tests. A running node follows changes.
-    #[serde(default, skip_serializing_if = "Faults::is_calm")]
+    #[serde(default, skip_serializing_if = "Faults::is_empty")]
     pub faults: Faults,
     /// Required unless every node is on loopback.
     pub tls: Option<Certificates>,
@@ -128,8 +128,8 @@ impl Config {
         Topology { nodes, shards: self.shards, slot: Duration::from_millis(self.slot_ms) }
     }
 
-    pub(crate) fn surroundings(&self) -> Surroundings {
-        Surroundings { topology: self.topology(), addresses: self.nodes.clone(), faults: self.faults.clone() }
+    pub(crate) fn cluster_view(&self) -> ClusterView {
+        ClusterView { topology: self.topology(), addresses: self.nodes.clone(), faults: self.faults.clone() }
     }
 
     pub(crate) fn identity(&self) -> anyhow::Result<Identity> {

@@ -10,39 +10,37 @@ use keelhaul_protocol::{Message, NodeId, Time};
 use mio::{event::Event, net::TcpStream};
 use socket2::{SockRef, TcpKeepalive};
 
-use super::{
-    frame::{Frames, PAYLOAD_BYTES_MAX, invalid},
-    greeting::{Greeting, Roster},
-};
+use super::handshake::{Handshake, Membership};
+use crate::frame::{Frames, PAYLOAD_BYTES_MAX, invalid};
 
 /// The kernel gives up on bytes that go unacknowledged for this long. Left to itself it would double its
 /// pauses for minutes, and sit out one of them after a partition had healed.
-const SILENCE_MAX: Duration = Duration::from_secs(2);
+const ACK_TIMEOUT: Duration = Duration::from_secs(2);
 /// An idle connection is probed this often, to find those whose other end is gone.
 const KEEPALIVE: Duration = Duration::from_secs(5);
 /// Long enough for a peer that is busy, as both ends' threads must take several turns.
-const GREETING_TIME_MAX: Duration = Duration::from_secs(5);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Messages that have arrived, each with its sender.
-pub type Arrivals = VecDeque<(NodeId, Message)>;
+pub type Inbox = VecDeque<(NodeId, Message)>;
 
 /// How far a connection has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
     Connecting,
-    Greeting,
+    Handshake,
     Open(NodeId),
 }
 
 pub struct Connection {
     pub socket: TcpStream,
-    /// Whom we called, or `None` if we were called.
+    /// The peer that this node dialed, or `None` if the peer dialed.
     pub dialed: Option<NodeId>,
     pub started: Time,
     pub stage: Stage,
     pub outbox: Frames,
     inbox: Frames,
-    greeting: Greeting,
+    handshake: Handshake,
     tls: Option<rustls::Connection>,
     /// The socket took no more, and will say when it does again.
     blocked: bool,
@@ -51,24 +49,29 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(socket: TcpStream, dialed: Option<NodeId>, roster: &Roster, now: Time) -> io::Result<Self> {
+    pub fn new(
+        socket: TcpStream,
+        dialed: Option<NodeId>,
+        membership: &Membership,
+        now: Time,
+    ) -> io::Result<Self> {
         let options = SockRef::from(&socket);
         options.set_tcp_nodelay(true)?;
         // Or the port that this socket was given could keep a node on this machine from starting.
         options.set_reuse_address(true)?;
-        options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(SILENCE_MAX))?;
+        options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(ACK_TIMEOUT))?;
         #[cfg(target_os = "linux")]
-        options.set_tcp_user_timeout(Some(SILENCE_MAX))?;
+        options.set_tcp_user_timeout(Some(ACK_TIMEOUT))?;
         let mut outbox = Frames::default();
         Ok(Self {
             socket,
             dialed,
             started: now,
-            stage: if dialed.is_some() { Stage::Connecting } else { Stage::Greeting },
-            greeting: Greeting::start(roster, dialed, &mut outbox),
+            stage: if dialed.is_some() { Stage::Connecting } else { Stage::Handshake },
+            handshake: Handshake::start(membership, dialed, &mut outbox),
             outbox,
             inbox: Frames::default(),
-            tls: roster.identity.tls.as_ref().map(|tls| tls.session(dialed)).transpose()?,
+            tls: membership.identity.tls.as_ref().map(|tls| tls.session(dialed)).transpose()?,
             blocked: true,
             closing: false,
         })
@@ -82,20 +85,20 @@ impl Connection {
     /// When to give up on it, unless it is open by then.
     pub fn deadline(&self) -> Option<Time> {
         match self.stage {
-            Stage::Connecting => Some(self.started + SILENCE_MAX),
-            Stage::Greeting => Some(self.started + GREETING_TIME_MAX),
+            Stage::Connecting => Some(self.started + ACK_TIMEOUT),
+            Stage::Handshake => Some(self.started + HANDSHAKE_TIMEOUT),
             Stage::Open(_) => None,
         }
     }
 
     /// Takes note of what the kernel says. Returns whether there may be something to write now.
-    pub fn notice(&mut self, event: &Event) -> bool {
+    pub fn handle_event(&mut self, event: &Event) -> bool {
         self.closing |= event.is_read_closed() || event.is_error();
         let unblocked = self.blocked && event.is_writable() && !self.closing;
         if unblocked {
             self.blocked = false;
             if self.stage == Stage::Connecting {
-                self.stage = Stage::Greeting;
+                self.stage = Stage::Handshake;
             }
         }
         unblocked
@@ -115,12 +118,12 @@ impl Connection {
         Ok((count, count == scratch.len() || self.closing))
     }
 
-    /// Makes sense of what was read: first the greeting, and then messages.
-    pub fn decode(&mut self, roster: &Roster, arrivals: &mut Arrivals) -> io::Result<()> {
-        if self.stage == Stage::Greeting {
+    /// Makes sense of what was read: first the handshake, and then messages.
+    pub fn decode(&mut self, membership: &Membership, arrivals: &mut Inbox) -> io::Result<()> {
+        if self.stage == Stage::Handshake {
             let certificate = self.tls.as_ref().and_then(|tls| tls.peer_certificates()?.first());
-            let peer = self.greeting.advance(roster, certificate, &mut self.inbox, &mut self.outbox)?;
-            self.stage = peer.map_or(Stage::Greeting, Stage::Open);
+            let peer = self.handshake.advance(membership, certificate, &mut self.inbox, &mut self.outbox)?;
+            self.stage = peer.map_or(Stage::Handshake, Stage::Open);
         }
         while let Stage::Open(peer) = self.stage
             && let Some(message) = self.inbox.pop(PAYLOAD_BYTES_MAX)?

@@ -3,14 +3,12 @@
 //! A link is dialed when there is first something to say, and then serves both directions, so that TCP's
 //! acknowledgements ride along with replies. Nothing here waits: what cannot be queued is dropped.
 //!
-//! Each `peer` is reached over a `connection`, perhaps under `tls`. That opens with a `greeting`, and then carries
-//! one `frame` for each message.
+//! Each `peer` is reached over a `connection`, perhaps under TLS. That opens with a `handshake`, and then carries
+//! one frame for each message.
 
 pub mod connection;
-mod frame;
-pub mod greeting;
+pub mod handshake;
 mod peer;
-pub mod tls;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,30 +26,30 @@ use mio::{
 use rustc_hash::FxHashMap;
 
 use self::{
-    connection::{Arrivals, Connection, Stage},
-    greeting::Roster,
+    connection::{Connection, Inbox, Stage},
+    handshake::Membership,
     peer::Peer,
 };
-use crate::bed::BELL;
+use crate::poller::WAKER;
 
-const LISTENER: Token = Token(BELL.0 + 1);
+const LISTENER: Token = Token(WAKER.0 + 1);
 
 /// A peer with this much queued is not keeping up, and further messages to it are dropped.
 const QUEUED_BYTES_MAX: usize = 16 << 20;
-/// The most that is read from one connection in a turn, so that a loud peer cannot drown out the rest.
+/// The most that is read from one connection in a turn, so that one busy peer cannot starve the rest.
 const READ_BYTES_MAX: usize = 256 << 10;
 /// Callers that have not yet proved who they are. One more pushes out the oldest.
-const STRANGERS_MAX: usize = 256;
+const UNAUTHENTICATED_MAX: usize = 256;
 /// A flood of callers takes no more of a turn than this.
 const ACCEPTS_PER_TURN_MAX: usize = 16;
 /// Two connections that start this close together come of both ends dialing at once.
 const CROSSED_DIALS: Duration = Duration::from_millis(100);
-/// Strangers must not be able to fill the log.
+/// Whoever can reach the port must not be able to fill the log.
 const REFUSAL_LOG_PERIOD: Duration = Duration::from_secs(1);
 
 /// What has passed over the links.
 #[derive(Clone, Copy, Default)]
-pub struct Traffic {
+pub struct TrafficCounters {
     pub messages_sent: u64,
     pub messages_dropped: u64,
     pub bytes_sent: u64,
@@ -61,62 +59,66 @@ pub struct Traffic {
 }
 
 pub struct Links {
-    pub traffic: Traffic,
-    roster: Roster,
+    pub traffic: TrafficCounters,
+    membership: Membership,
     registry: Registry,
     listener: TcpListener,
     peers: FxHashMap<NodeId, Peer>,
     connections: FxHashMap<Token, Connection>,
     /// Tokens are never used again, so a lower one is an older connection.
     last_token: Token,
-    strangers: BTreeSet<Token>,
+    unauthenticated: BTreeSet<Token>,
     readable: BTreeSet<Token>,
     unflushed: BTreeSet<Token>,
     scratch: Box<[u8]>,
-    next_upkeep: Time,
+    next_timer: Time,
     next_refusal_log: Time,
 }
 
 impl Links {
-    pub fn new(roster: Roster, listener: std::net::TcpListener, registry: Registry) -> io::Result<Self> {
+    pub fn new(
+        membership: Membership,
+        listener: std::net::TcpListener,
+        registry: Registry,
+    ) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
-            traffic: Traffic::default(),
-            peers: roster.addresses.keys().map(|&id| (id, Peer::default())).collect(),
-            roster,
+            traffic: TrafficCounters::default(),
+            peers: membership.addresses.keys().map(|&id| (id, Peer::default())).collect(),
+            membership,
             registry,
             listener,
             connections: FxHashMap::default(),
             last_token: LISTENER,
-            strangers: BTreeSet::new(),
+            unauthenticated: BTreeSet::new(),
             readable: BTreeSet::new(),
             unflushed: BTreeSet::new(),
             scratch: vec![0; READ_BYTES_MAX].into(),
-            next_upkeep: Time::MAX,
+            next_timer: Time::MAX,
             next_refusal_log: Time::ZERO,
         })
     }
 
     pub fn addresses(&self) -> &BTreeMap<NodeId, String> {
-        &self.roster.addresses
+        &self.membership.addresses
     }
 
-    /// Learns where everybody is now, and hangs up on whoever has moved or left.
-    pub fn readdress(&mut self, addresses: BTreeMap<NodeId, String>) {
-        self.peers.retain(|id, _| addresses.get(id) == self.roster.addresses.get(id));
+    /// Learns where everybody is now, and disconnects whoever has moved or left.
+    pub fn set_addresses(&mut self, addresses: BTreeMap<NodeId, String>) {
+        self.peers.retain(|id, _| addresses.get(id) == self.membership.addresses.get(id));
         self.connections
             .retain(|_, connection| connection.peer().is_none_or(|id| self.peers.contains_key(&id)));
         for &id in addresses.keys() {
             self.peers.entry(id).or_default();
         }
-        self.roster.addresses = addresses;
+        self.membership.addresses = addresses;
     }
 
-    /// When there is next something to do, if no socket stirs before.
+    /// When there is next something to do, unless a socket becomes ready first.
     pub fn due(&self) -> Time {
-        if self.readable.is_empty() { self.next_upkeep } else { Time::ZERO }
+        if self.readable.is_empty() { self.next_timer } else { Time::ZERO }
     }
 
     /// Queues a message for the next [`flush`](Self::flush).
@@ -140,7 +142,7 @@ impl Links {
             let waiting = &mut peer.waiting;
             let bytes =
                 (waiting.frames.bytes().len() < QUEUED_BYTES_MAX).then(|| waiting.push(message, now))?;
-            self.next_upkeep = self.next_upkeep.min(peer.dial_due()?);
+            self.next_timer = self.next_timer.min(peer.dial_due()?);
             bytes
         }
     }
@@ -154,20 +156,21 @@ impl Links {
     }
 
     /// Takes note of what the kernel says about the sockets.
-    pub fn notice(&mut self, events: &Events) {
-        events.iter().for_each(|event| self.notice_one(event));
+    pub fn handle_events(&mut self, events: &Events) {
+        events.iter().for_each(|event| self.handle_event(event));
     }
 
-    fn notice_one(&mut self, event: &Event) {
+    fn handle_event(&mut self, event: &Event) {
         let token = event.token();
         if event.is_readable() || event.is_error() || event.is_read_closed() {
             self.readable.insert(token);
         }
         let Some(connection) = self.connections.get_mut(&token) else { return };
         let (was_connecting, dialed) = (connection.stage == Stage::Connecting, connection.dialed);
-        if connection.notice(event) {
+        if connection.handle_event(event) {
             self.unflushed.insert(token);
             if was_connecting {
+                // Dials overlap, and the first that is answered makes the others needless.
                 self.connections
                     .retain(|_, other| other.stage != Stage::Connecting || other.dialed != dialed);
             }
@@ -175,14 +178,14 @@ impl Links {
     }
 
     /// Reads once from every socket that has something.
-    pub fn receive(&mut self, arrivals: &mut Arrivals, now: Time) {
+    pub fn receive(&mut self, arrivals: &mut Inbox, now: Time) {
         for token in mem::take(&mut self.readable) {
             if token == LISTENER {
                 self.accept(now);
             } else if let Err(error) = self.read(token, arrivals) {
                 if error.kind() == ErrorKind::InvalidData {
                     self.note_refusal(token, &error, now);
-                    // Our half of the greeting still goes out, so that the other end can log the reason too.
+                    // Our half of the handshake still goes out, so that the other end can log the reason too.
                     self.connections.entry(token).and_modify(|connection| _ = connection.flush());
                 }
                 self.close(token, &error);
@@ -190,7 +193,7 @@ impl Links {
         }
     }
 
-    fn read(&mut self, token: Token, arrivals: &mut Arrivals) -> io::Result<()> {
+    fn read(&mut self, token: Token, arrivals: &mut Inbox) -> io::Result<()> {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
         let was_open = matches!(connection.stage, Stage::Open(_));
         let (bytes, more) = connection.read(&mut self.scratch)?;
@@ -198,7 +201,7 @@ impl Links {
         if more {
             self.readable.insert(token);
         }
-        connection.decode(&self.roster, arrivals)?;
+        connection.decode(&self.membership, arrivals)?;
         if !was_open {
             self.unflushed.insert(token);
             if let Stage::Open(peer) = connection.stage {
@@ -212,9 +215,9 @@ impl Links {
         for _ in 0..ACCEPTS_PER_TURN_MAX {
             let Ok((socket, _)) = self.listener.accept() else { return };
             let Ok(token) = self.register(socket, None, now) else { continue };
-            self.strangers.insert(token);
-            if self.strangers.len() > STRANGERS_MAX
-                && let Some(oldest) = self.strangers.pop_first()
+            self.unauthenticated.insert(token);
+            if self.unauthenticated.len() > UNAUTHENTICATED_MAX
+                && let Some(oldest) = self.unauthenticated.pop_first()
             {
                 self.connections.remove(&oldest);
             }
@@ -223,26 +226,26 @@ impl Links {
     }
 
     fn register(&mut self, socket: TcpStream, dialed: Option<NodeId>, now: Time) -> io::Result<Token> {
-        let mut connection = Connection::new(socket, dialed, &self.roster, now)?;
+        let mut connection = Connection::new(socket, dialed, &self.membership, now)?;
         self.last_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut connection.socket, self.last_token, interest)?;
-        self.next_upkeep = self.next_upkeep.min(connection.deadline().unwrap_or(Time::MAX));
+        self.next_timer = self.next_timer.min(connection.deadline().unwrap_or(Time::MAX));
         self.connections.insert(self.last_token, connection);
         Ok(self.last_token)
     }
 
-    /// The newer connection wins, as the older may lead to an earlier life of the peer. When dials cross,
+    /// The newer connection wins, as the older may lead to an earlier process of the peer. When dials cross,
     /// both ends choose the one that the lower name dialed.
     fn open(&mut self, token: Token, id: NodeId) {
         tracing::debug!(peer = %id, "link up");
         self.traffic.connections_opened += 1;
-        self.strangers.remove(&token);
-        let peer = self.peers.get_mut(&id).expect("only a member can finish a greeting");
+        self.unauthenticated.remove(&token);
+        let peer = self.peers.get_mut(&id).expect("only a member can finish a handshake");
         let new = &self.connections[&token];
         let preferred = peer.current.map(|old| &self.connections[&old]).is_none_or(|old| {
             let crossed = old.dialed != new.dialed && old.started.abs_diff(new.started) < CROSSED_DIALS;
-            !crossed || new.dialed.is_some() == (self.roster.identity.id < id)
+            !crossed || new.dialed.is_some() == (self.membership.identity.id < id)
         });
         if let Some(left_over) = peer.adopt(token, preferred) {
             self.connections.remove(&left_over);
@@ -252,7 +255,7 @@ impl Links {
     }
 
     fn close(&mut self, token: Token, reason: &io::Error) {
-        self.strangers.remove(&token);
+        self.unauthenticated.remove(&token);
         if let Some(Stage::Open(id)) = self.connections.remove(&token).map(|connection| connection.stage) {
             tracing::info!(peer = %id, %reason, "link down");
             self.peers.entry(id).and_modify(|peer| peer.forget(token));
@@ -269,26 +272,28 @@ impl Links {
     }
 
     /// Gives up on what has taken too long, and dials whoever has messages waiting.
-    pub fn upkeep(&mut self, now: Time) {
-        if now < self.next_upkeep {
+    pub fn run_timers(&mut self, now: Time) {
+        if now < self.next_timer {
             return;
         }
         self.connections.retain(|_, connection| connection.deadline().is_none_or(|deadline| now < deadline));
-        self.strangers.retain(|token| self.connections.contains_key(token));
+        self.unauthenticated.retain(|token| self.connections.contains_key(token));
         let due = self.peers.iter().filter(|(_, peer)| peer.dial_due().is_some_and(|due| due <= now));
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.dial(id, now);
         }
         let deadlines = self.connections.values().filter_map(Connection::deadline);
         let dials = self.peers.values().filter_map(Peer::dial_due);
-        self.next_upkeep = deadlines.chain(dials).min().unwrap_or(Time::MAX);
+        self.next_timer = deadlines.chain(dials).min().unwrap_or(Time::MAX);
     }
 
     fn dial(&mut self, id: NodeId, now: Time) {
         let peer = self.peers.get_mut(&id).expect("only peers are dialed");
         self.traffic.messages_dropped += peer.waiting.expire(now);
-        let Some(address) = peer.attempt(&self.roster.addresses[&id], now) else { return };
-        if self.connections.values().any(|other| other.dialed == Some(id) && other.stage == Stage::Greeting) {
+        let Some(address) = peer.attempt(&self.membership.addresses[&id], now) else { return };
+        // A peer that has accepted is only slow to finish the handshake, and a second dial would not help.
+        if self.connections.values().any(|other| other.dialed == Some(id) && other.stage == Stage::Handshake)
+        {
             return;
         }
         if let Err(error) =

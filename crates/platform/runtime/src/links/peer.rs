@@ -9,10 +9,10 @@ use std::{
 use keelhaul_protocol::{Message, Time};
 use mio::Token;
 
-use super::frame::Frames;
+use crate::frame::Frames;
 
-/// The pause between dials doubles from the first of these to the second. An unanswered dial does not hold
-/// up the next, so a link is back within the longer pause of a partition's end.
+/// The backoff between dials doubles from the first of these to the second. An unanswered dial does not hold
+/// up the next, so a link is back within the longer backoff of a partition's end.
 const REDIAL_MIN: Duration = Duration::from_millis(10);
 const REDIAL_MAX: Duration = Duration::from_millis(200);
 /// A message that has waited this long for a connection has been sent again, if it still matters.
@@ -25,10 +25,10 @@ pub struct Peer {
     /// The open connection that we send on.
     pub current: Option<Token>,
     /// An earlier one that the peer may be sending on.
-    pub spare: Option<Token>,
+    pub previous: Option<Token>,
     pub waiting: Waiting,
     next_dial: Time,
-    pause: Duration,
+    backoff: Duration,
     found: Vec<SocketAddr>,
     lookup: Option<JoinHandle<Vec<SocketAddr>>>,
     next_lookup: Time,
@@ -64,22 +64,22 @@ impl Peer {
 
     /// Starts an attempt, and returns where to dial if that is known yet.
     pub fn attempt(&mut self, address: &str, now: Time) -> Option<SocketAddr> {
-        self.pause = (self.pause * 2).clamp(REDIAL_MIN, REDIAL_MAX);
-        self.next_dial = now + self.pause;
+        self.backoff = (self.backoff * 2).clamp(REDIAL_MIN, REDIAL_MAX);
+        self.next_dial = now + self.backoff;
         address.parse().ok().or_else(|| self.look_up(address, now))
     }
 
     /// Sends on this connection from now on, or keeps it in reserve. Returns the one that is left over.
     pub fn adopt(&mut self, token: Token, preferred: bool) -> Option<Token> {
-        self.pause = Duration::ZERO;
+        self.backoff = Duration::ZERO;
         let reserve = if preferred { self.current.replace(token) } else { Some(token) };
-        std::mem::replace(&mut self.spare, reserve)
+        std::mem::replace(&mut self.previous, reserve)
     }
 
     pub fn forget(&mut self, token: Token) {
-        self.spare.take_if(|spare| *spare == token);
+        self.previous.take_if(|previous| *previous == token);
         if self.current == Some(token) {
-            self.current = self.spare.take();
+            self.current = self.previous.take();
         }
     }
 

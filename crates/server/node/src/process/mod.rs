@@ -63,7 +63,7 @@ impl Process<'_> {
         let (interface, port) = self.config.endpoint();
         let (peers, clients) = (listen((interface, port))?, listen((interface, self.config.http_port))?);
         let tls = identity.tls.as_ref().map(|tls| tls.public.clone());
-        let (runtime, handle) = Runtime::new(identity, self.config.surroundings(), peers, sockets(id.role))?;
+        let (runtime, handle) = Runtime::new(identity, self.config.cluster_view(), peers, sockets(id.role))?;
 
         let (stopped, stop) = tokio::sync::oneshot::channel();
         let role = thread::Builder::new().name(id.to_string()).stack_size(ROLE_STACK_BYTES);
@@ -89,11 +89,11 @@ impl Process<'_> {
             if version != std::mem::replace(&mut seen, version) {
                 match self.reread(&applied) {
                     Ok(config) if config == applied => {}
-                    Ok(config) if handle.reconfigure(config.surroundings()).is_err() => seen = None,
+                    Ok(config) if handle.reconfigure(config.cluster_view()).is_err() => seen = None,
                     Ok(config) => {
                         tracing::info!(
                             nodes = config.nodes.len(),
-                            faults = !config.faults.is_calm(),
+                            faults = !config.faults.is_empty(),
                             "reconfigured"
                         );
                         applied = config;
@@ -130,7 +130,7 @@ fn listen(address: impl Into<SocketAddr>) -> anyhow::Result<TcpListener> {
 /// Every transaction's writes pass through one resolver's thread and every archive's, so those get help.
 fn sockets(role: Role) -> Sockets {
     let is_busy = matches!(role, Role::Resolver | Role::Archive);
-    if is_busy && cores() > 1 { Sockets::Courier } else { Sockets::Inline }
+    if is_busy && cores() > 1 { Sockets::IoThread } else { Sockets::Inline }
 }
 
 fn cores() -> usize {

@@ -1,4 +1,4 @@
-//! The loop that a node's thread runs.
+//! The event loop that a node's thread runs. One pass through it is a *turn*.
 
 use std::{
     io,
@@ -9,17 +9,18 @@ use std::{
 use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology};
 
 use crate::{
-    Handle, Identity, Surroundings,
-    bed::Bed,
-    handle::{self, Errand, Errands},
-    links::{Links, connection::Arrivals, greeting::Roster},
-    post::{Post, Wire, courier::Courier, faults::Saboteur},
+    config::{ClusterView, Identity},
+    faults::FaultInjector,
+    handle::{self, Handle, Task, TaskQueue},
+    links::{Links, connection::Inbox, handshake::Membership},
+    poller::Poller,
+    transport::{Transport, direct::DirectTransport, io_thread::IoThread},
     usage,
 };
 
 const REPORT_PERIOD: Duration = Duration::from_millis(500);
-/// Other threads can queue errands faster than they are run, and must not keep the sockets waiting.
-const ERRANDS_PER_TURN_MAX: usize = 1024;
+/// Other threads can queue tasks faster than they are run, and must not keep the sockets waiting.
+const TASKS_PER_TURN_MAX: usize = 1024;
 
 /// Which thread works a node's sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,15 +28,15 @@ pub enum Sockets {
     /// The node's own, which costs the least in all.
     Inline,
     /// A second one, which leaves the node's own thread the most time.
-    Courier,
+    IoThread,
 }
 
 /// The sockets and the clock for one node of type `N`.
 pub struct Runtime<N> {
-    bed: Bed,
-    errands: Errands<N>,
+    poller: Poller,
+    tasks: TaskQueue<N>,
     topology: Topology,
-    world: World,
+    io: NodeIo,
     next_advance: Time,
     next_report: Time,
     idle: Duration,
@@ -44,28 +45,29 @@ pub struct Runtime<N> {
 }
 
 /// What the node sees as its [`Io`].
-struct World {
+struct NodeIo {
     id: NodeId,
     started: Instant,
-    post: Box<dyn Post>,
-    arrivals: Arrivals,
+    transport: Box<dyn Transport>,
+    arrivals: Inbox,
 }
 
-impl Io for World {
+impl Io for NodeIo {
     fn now(&self) -> Time {
         self.started.elapsed()
     }
 
     fn send(&mut self, to: NodeId, message: Message) {
         if to == self.id {
+            // A message to itself needs no socket, and meets no injected fault.
             self.arrivals.push_back((to, message));
         } else {
-            self.post.send(to, message, self.now());
+            self.transport.send(to, message, self.now());
         }
     }
 
     fn flush(&mut self) {
-        self.post.flush(self.now());
+        self.transport.flush(self.now());
     }
 
     fn random(&mut self) -> u64 {
@@ -77,28 +79,31 @@ impl<N: Node> Runtime<N> {
     /// Prepares to serve other nodes on `listener`. Nothing happens before [`run`](Self::run).
     pub fn new(
         identity: Identity,
-        surroundings: Surroundings,
+        cluster_view: ClusterView,
         listener: TcpListener,
         sockets: Sockets,
     ) -> io::Result<(Self, Handle<N>)> {
-        let Surroundings { topology, addresses, faults } = surroundings;
-        let (id, started, mut bed) = (identity.id, Instant::now(), Bed::new()?);
-        let links = Links::new(Roster { identity, addresses }, listener, bed.registry()?)?;
-        let wire = Wire { links, saboteur: Saboteur::new(id, faults) };
-        let post: Box<dyn Post> = match sockets {
-            Sockets::Inline => Box::new(wire),
-            Sockets::Courier => {
-                let beside_sockets = std::mem::replace(&mut bed, Bed::new()?);
-                Box::new(Courier::hire(wire, beside_sockets, bed.bell.clone(), started)?)
+        let ClusterView { topology, addresses, faults } = cluster_view;
+        let id = identity.id;
+        let started = Instant::now();
+        let mut poller = Poller::new()?;
+        let links = Links::new(Membership { identity, addresses }, listener, poller.registry()?)?;
+        let direct = DirectTransport { links, fault_injector: FaultInjector::new(id, faults) };
+        let transport: Box<dyn Transport> = match sockets {
+            Sockets::Inline => Box::new(direct),
+            Sockets::IoThread => {
+                // The sockets are registered with the first poller, so that one goes to the I/O thread.
+                let socket_poller = std::mem::replace(&mut poller, Poller::new()?);
+                Box::new(IoThread::spawn(direct, socket_poller, poller.waker.clone(), started)?)
             }
         };
-        let (handle, errands) = handle::pair(bed.bell.clone());
-        let world = World { id, started, post, arrivals: Arrivals::new() };
+        let (handle, tasks) = handle::pair(poller.waker.clone());
+        let io = NodeIo { id, started, transport, arrivals: Inbox::new() };
         let runtime = Self {
-            bed,
-            errands,
+            poller,
+            tasks,
             topology,
-            world,
+            io,
             next_advance: Time::ZERO,
             next_report: Time::ZERO,
             idle: Duration::ZERO,
@@ -110,73 +115,73 @@ impl<N: Node> Runtime<N> {
 
     /// Runs the node on this thread, until it fails or the last [`Handle`] is dropped.
     pub fn run(mut self, mut node: N) -> Result<(), Fatal> {
-        while !self.errands.abandoned() {
+        while !self.tasks.is_abandoned() {
             let woken = self.wait()?;
             self.turn(&mut node, woken)?;
-            self.longest_turn = self.longest_turn.max(self.world.now() - woken);
+            self.longest_turn = self.longest_turn.max(self.io.now() - woken);
         }
         Ok(())
     }
 
     /// Sleeps until there is something to do, and returns the time then.
     fn wait(&mut self) -> io::Result<Time> {
-        let before = self.world.now();
-        self.bed.sleep(|| {
-            let is_idle = self.world.arrivals.is_empty() && self.errands.is_empty();
-            let due = self.next_advance.min(self.next_report).min(self.world.post.due());
+        let before = self.io.now();
+        self.poller.sleep(|| {
+            let is_idle = self.io.arrivals.is_empty() && self.tasks.is_empty();
+            let due = self.next_advance.min(self.next_report).min(self.io.transport.due());
             if is_idle { due.saturating_sub(before) } else { Duration::ZERO }
         })?;
-        let after = self.world.now();
+        let after = self.io.now();
         self.idle += after - before;
         Ok(after)
     }
 
     fn turn(&mut self, node: &mut N, now: Time) -> Result<(), Fatal> {
-        self.world.post.collect(self.bed.events(), &mut self.world.arrivals, now)?;
-        let inputs = self.deliver(node)? + self.run_errands(node);
+        self.io.transport.collect(self.poller.events(), &mut self.io.arrivals, now)?;
+        let inputs = self.deliver(node)? + self.run_tasks(node);
         if inputs > 0 || now >= self.next_advance {
-            self.next_advance = node.advance(&mut self.world)?;
+            self.next_advance = node.advance(&mut self.io)?;
         }
         if now >= self.next_report {
             self.next_report = now + REPORT_PERIOD;
             let report = self.report(node);
             for gateway in self.topology.of(Role::Gateway) {
-                self.world.send(gateway, Message::Report(report.clone()));
+                self.io.send(gateway, Message::Report(report.clone()));
             }
             self.longest_turn = Duration::ZERO;
         }
-        self.world.flush();
+        self.io.flush();
         Ok(())
     }
 
-    /// What the node sends to itself meanwhile waits for the next turn.
+    /// Hands the node all that has arrived. What it sends to itself meanwhile waits for the next turn.
     fn deliver(&mut self, node: &mut N) -> Result<usize, Fatal> {
-        let count = self.world.arrivals.len();
+        let count = self.io.arrivals.len();
         for _ in 0..count {
-            let (from, message) = self.world.arrivals.pop_front().expect("they were counted");
-            node.receive(from, message, &mut self.world)?;
+            let (from, message) = self.io.arrivals.pop_front().expect("they were counted");
+            node.receive(from, message, &mut self.io)?;
         }
         self.messages_received += count as u64;
         Ok(count)
     }
 
-    fn run_errands(&mut self, node: &mut N) -> usize {
+    fn run_tasks(&mut self, node: &mut N) -> usize {
         let mut count = 0;
-        while count < ERRANDS_PER_TURN_MAX
-            && let Some(errand) = self.errands.next()
+        while count < TASKS_PER_TURN_MAX
+            && let Some(task) = self.tasks.next()
         {
-            match errand {
-                Errand::Call(call) => call(node, &mut self.world),
-                Errand::Report(sender) => drop(sender.send(self.report(node))),
-                Errand::Reconfigure(surroundings) => self.reconfigure(node, *surroundings),
+            match task {
+                Task::Call(call) => call(node, &mut self.io),
+                Task::Report(sender) => drop(sender.send(self.report(node))),
+                Task::Reconfigure(cluster_view) => self.reconfigure(node, *cluster_view),
             }
             count += 1;
         }
         count
     }
 
-    fn reconfigure(&mut self, node: &mut N, Surroundings { topology, addresses, faults }: Surroundings) {
-        self.world.post.reconfigure(addresses, faults);
+    fn reconfigure(&mut self, node: &mut N, ClusterView { topology, addresses, faults }: ClusterView) {
+        self.io.transport.reconfigure(addresses, faults);
         if topology != self.topology {
             node.reconfigure(&topology);
             self.topology = topology;
@@ -184,7 +189,7 @@ impl<N: Node> Runtime<N> {
     }
 
     fn report(&self, node: &N) -> Report {
-        let (traffic, uptime) = (self.world.post.traffic(), self.world.now());
+        let (traffic, uptime) = (self.io.transport.traffic(), self.io.now());
         node.report().with([
             ("uptime_ms", uptime.as_millis() as u64),
             ("memory_resident_bytes", usage::resident_bytes().unwrap_or(0)),

@@ -11,7 +11,7 @@ use rustls::{
     version::TLS13,
 };
 
-use super::frame::invalid;
+use crate::frame::invalid;
 
 /// One node's side of every kind of TLS connection.
 #[derive(Clone)]
@@ -35,7 +35,7 @@ impl Tls {
 
         #[expect(
             deprecated,
-            reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
+            reason = "ring lacks transport-quantum key exchange, but builds with only a C compiler"
         )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());

@@ -10,19 +10,19 @@ use keelhaul_protocol::{Hash, NodeId};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
-use super::{
+use crate::{
+    config::Identity,
     frame::{Frames, invalid},
     tls,
 };
-use crate::Identity;
 
 /// Raise it whenever a message's encoding changes, or the block that a resolver makes of an entry.
 const WIRE_VERSION: u32 = 2;
 /// Room for the longest host name, and all that a stranger can make a node hold.
-const GREETING_BYTES_MAX: usize = 512;
+const HANDSHAKE_BYTES_MAX: usize = 512;
 
-/// All that is needed to greet: who this node is, and where every node listens.
-pub struct Roster {
+/// All that a handshake needs: who this node is, and where every node listens.
+pub struct Membership {
     pub identity: Identity,
     pub addresses: BTreeMap<NodeId, String>,
 }
@@ -36,17 +36,17 @@ struct Hello {
 }
 
 /// One end's progress.
-pub struct Greeting {
+pub struct Handshake {
     dialed: Option<NodeId>,
     ours: Hello,
     theirs: Option<Hello>,
 }
 
-impl Greeting {
+impl Handshake {
     /// Says hello, to the peer that was dialed or to whoever has called.
-    pub fn start(roster: &Roster, dialed: Option<NodeId>, outbox: &mut Frames) -> Self {
-        let from = roster.identity.id;
-        let address = roster.addresses.get(&from).cloned().unwrap_or_default();
+    pub fn start(membership: &Membership, dialed: Option<NodeId>, outbox: &mut Frames) -> Self {
+        let from = membership.identity.id;
+        let address = membership.addresses.get(&from).cloned().unwrap_or_default();
         let ours = Hello { version: WIRE_VERSION, from, address, nonce: rand::random() };
         outbox.push(&ours);
         Self { dialed, ours, theirs: None }
@@ -55,31 +55,31 @@ impl Greeting {
     /// Takes in what has arrived. Returns the peer once it has proved who it is.
     pub fn advance(
         &mut self,
-        roster: &Roster,
+        membership: &Membership,
         certificate: Option<&CertificateDer>,
         inbox: &mut Frames,
         outbox: &mut Frames,
     ) -> io::Result<Option<NodeId>> {
-        let secret = &roster.identity.secret;
+        let secret = &membership.identity.secret;
         if self.theirs.is_none()
-            && let Some(theirs) = inbox.pop(GREETING_BYTES_MAX)?
+            && let Some(theirs) = inbox.pop(HANDSHAKE_BYTES_MAX)?
         {
             outbox.push(proof(secret, &self.ours, &theirs).as_bytes());
             self.theirs = Some(theirs);
         }
         let Some(theirs) = &self.theirs else { return Ok(None) };
-        let Some(shown) = inbox.pop::<Hash>(GREETING_BYTES_MAX)? else { return Ok(None) };
+        let Some(shown) = inbox.pop::<Hash>(HANDSHAKE_BYTES_MAX)? else { return Ok(None) };
         if proof(secret, theirs, &self.ours) != shown {
             return Err(invalid("it does not know the cluster's secret"));
         }
-        if roster.identity.tls.is_some() {
+        if membership.identity.tls.is_some() {
             tls::check_name(certificate.ok_or_else(|| invalid("it showed no certificate"))?, theirs.from)?;
         }
-        self.check_membership(roster, theirs)?;
+        self.check_membership(membership, theirs)?;
         Ok(Some(theirs.from))
     }
 
-    fn check_membership(&self, roster: &Roster, hello: &Hello) -> io::Result<()> {
+    fn check_membership(&self, membership: &Membership, hello: &Hello) -> io::Result<()> {
         let Hello { version, from, address, .. } = hello;
         if *version != WIRE_VERSION {
             return Err(invalid(format!("{from} speaks version {version}, not {WIRE_VERSION}")));
@@ -87,7 +87,7 @@ impl Greeting {
         if *from == self.ours.from || self.dialed.is_some_and(|dialed| dialed != *from) {
             return Err(invalid(format!("{from} was not expected on this connection")));
         }
-        if roster.addresses.get(from) != Some(address) {
+        if membership.addresses.get(from) != Some(address) {
             return Err(invalid(format!("the configuration has no {from} at {address}")));
         }
         Ok(())

@@ -1,5 +1,5 @@
-//! Bad weather on demand: a node can mistreat its own outgoing messages, so that tests need no privileges
-//! and no proxy.
+//! Network faults on demand. A node can drop, repeat and delay its own outgoing messages, so that tests need
+//! neither privileges nor a proxy.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -38,44 +38,44 @@ pub struct Cut {
 }
 
 impl Faults {
-    /// Whether messages are left alone.
-    pub fn is_calm(&self) -> bool {
+    /// Whether no fault is configured.
+    pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
 }
 
-/// Carries out one node's [`Faults`].
-pub struct Saboteur {
+/// Applies one node's [`Faults`].
+pub struct FaultInjector {
     id: NodeId,
     faults: Faults,
-    dice: SmallRng,
+    rng: SmallRng,
     /// By when they are due, and then in the order that they were sent.
     held: BTreeMap<(Time, u64), (NodeId, Message)>,
-    taken: u64,
+    held_count: u64,
 }
 
-impl Saboteur {
+impl FaultInjector {
     pub fn new(id: NodeId, faults: Faults) -> Self {
-        let mut saboteur = Self {
+        let mut fault_injector = Self {
             id,
             faults: Faults::default(),
-            dice: SmallRng::seed_from_u64(0),
+            rng: SmallRng::seed_from_u64(0),
             held: BTreeMap::new(),
-            taken: 0,
+            held_count: 0,
         };
-        saboteur.set(faults);
-        saboteur
+        fault_injector.set(faults);
+        fault_injector
     }
 
     pub fn set(&mut self, faults: Faults) {
         let NodeId { role, index } = self.id;
-        self.dice =
+        self.rng =
             SmallRng::seed_from_u64(u64::from(faults.seed) << 32 | (role as u64) << 16 | u64::from(index));
         self.faults = faults;
     }
 
     pub fn is_active(&self) -> bool {
-        !self.faults.is_calm()
+        !self.faults.is_empty()
     }
 
     /// Takes a message, to [`release`](Self::release) it later, twice or never.
@@ -99,13 +99,13 @@ impl Saboteur {
     }
 
     fn draw(&mut self, percent: u8) -> bool {
-        self.dice.random_range(0..100) < percent
+        self.rng.random_range(0..100) < percent
     }
 
     fn hold(&mut self, to: NodeId, message: Message, now: Time) {
-        let jitter = Duration::from_millis(self.faults.jitter_ms.into()).mul_f64(self.dice.random());
+        let jitter = Duration::from_millis(self.faults.jitter_ms.into()).mul_f64(self.rng.random());
         let due = now + Duration::from_millis(self.faults.delay_ms.into()) + jitter;
-        self.taken += 1;
-        self.held.insert((due, self.taken), (to, message));
+        self.held_count += 1;
+        self.held.insert((due, self.held_count), (to, message));
     }
 }

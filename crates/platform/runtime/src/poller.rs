@@ -1,0 +1,67 @@
+//! Puts a thread to sleep until a socket is ready, a timeout passes, or another thread wakes it.
+
+use std::{
+    io::{self, ErrorKind},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use mio::{Events, Poll, Registry, Token};
+
+/// The token of the waker that other threads use.
+pub const WAKER: Token = Token(0);
+/// More sockets than a node of the largest cluster has peers. The rest would come a turn later.
+const EVENTS_PER_TURN_MAX: usize = 1024;
+
+/// Wakes a thread with one system call, and with none if it is awake.
+pub struct Waker {
+    inner: mio::Waker,
+    is_asleep: AtomicBool,
+}
+
+impl Waker {
+    /// Call it after leaving the thread something to do.
+    pub fn wake(&self) {
+        if self.is_asleep.swap(false, Ordering::AcqRel) {
+            self.inner.wake().expect("a waker that is still open can be woken");
+        }
+    }
+}
+
+/// One thread's `epoll`, or its equivalent.
+pub struct Poller {
+    pub waker: Arc<Waker>,
+    poll: Poll,
+    events: Events,
+}
+
+impl Poller {
+    pub fn new() -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let waker =
+            Waker { inner: mio::Waker::new(poll.registry(), WAKER)?, is_asleep: AtomicBool::new(false) };
+        Ok(Self { waker: Arc::new(waker), poll, events: Events::with_capacity(EVENTS_PER_TURN_MAX) })
+    }
+
+    /// Sockets that are registered here wake the sleeper.
+    pub fn registry(&self) -> io::Result<Registry> {
+        self.poll.registry().try_clone()
+    }
+
+    /// Sleeps no longer than `timeout` says, which must look at all that the waker may be used for.
+    pub fn sleep(&mut self, timeout: impl FnOnce() -> Duration) -> io::Result<()> {
+        // Both sides swap, so either `timeout` sees what was left for it, or the waking thread sees the flag.
+        self.waker.is_asleep.swap(true, Ordering::AcqRel);
+        let polled = self.poll.poll(&mut self.events, Some(timeout()));
+        self.waker.is_asleep.swap(false, Ordering::AcqRel);
+        polled.or_else(|error| if error.kind() == ErrorKind::Interrupted { Ok(()) } else { Err(error) })
+    }
+
+    /// The sockets that became ready during the last sleep.
+    pub fn events(&self) -> &Events {
+        &self.events
+    }
+}
