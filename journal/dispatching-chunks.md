@@ -7,7 +7,7 @@ executors may be slow, paused or gone. Yet nobody should wait over 200 ms, also 
 sent twice, or given up, without asking anybody, and no executor has to be declared dead first. A wrong decision only wastes work.
 
 We built one design, and changed it where runs showed a fault. No other scheduler was built or measured against it.
-The code is in [dispatch/](../crates/roles/execution/src/resolver/dispatch/mod.rs).
+The code is in [dispatch/](../crates/roles/resolver/src/dispatch/mod.rs).
 
 ## The choice
 
@@ -37,4 +37,4 @@ The figures are single runs on the reference cluster, and come from the entries 
 - **The forecast must outlive a takeover.** Without it every rule counts as dear, so a new resolver cut chunks of 24 transactions, and
   [the rate collapsed](shards-and-reads.md).
 
-`cargo test -p keelhaul-execution --test engine` runs the dispatcher on a network that loses and delays, and with every executor paused.
+`cargo test -p keelhaul-resolver --test engine` runs the dispatcher on a network that loses and delays, and with every executor paused.

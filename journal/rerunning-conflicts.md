@@ -34,7 +34,7 @@ The price is a weaker bound: a transaction may be dispatched four times, each wi
 
 ## Measured
 
-**In the simulator**, where counts are exact: the rig of `crates/roles/execution/tests` with 64 executors, seed 7, and 150,000
+**In the simulator**, where counts are exact: the rig of `crates/roles/resolver/tests` with 64 executors, seed 7, and 150,000
 transactions of `storm-groups` on 100,000 accounts at `param` 50. The size of its 16 bundles sets how many are in flight.
 
 | in flight | rule cost on the resolver, serial | parallel | dispatched again, parallel |

@@ -2,7 +2,7 @@
 
 Two resolvers reach the same results, so which one is on duty is only a question of time. A takeover throws away the chunks in flight.
 So the spare should take over when it would do better, and at no other time. The rules are in
-[duty.rs](../crates/roles/execution/src/resolver/duty/mod.rs) and [merit.rs](../crates/roles/execution/src/resolver/duty/merit.rs).
+[duty.rs](../crates/roles/resolver/src/failover/mod.rs) and [merit.rs](../crates/roles/resolver/src/failover/merit.rs).
 
 | the one on duty is | when | the rule came from |
 |---|---|---|

@@ -9,9 +9,9 @@ pub mod archive;
 pub mod ledger;
 pub mod log;
 mod node;
-pub mod resolve;
+pub mod results;
 pub mod settle;
-pub mod speculate;
+pub mod speculation;
 pub mod text;
 mod topology;
 
@@ -31,9 +31,9 @@ pub enum Message {
     /// To or from a sequencer.
     Log(log::LogMessage),
     /// Between a resolver and a gateway.
-    Resolve(resolve::ResolveMessage),
+    Results(results::ResultMessage),
     /// Between resolvers and executors.
-    Speculate(speculate::SpeculateMessage),
+    Speculation(speculation::SpeculationMessage),
     /// To or from an archive.
     Archive(archive::ArchiveMessage),
     /// From a poster to gateways and archives.
@@ -56,7 +56,7 @@ macro_rules! conversations {
 
 conversations!(
     Log(log::LogMessage),
-    Resolve(resolve::ResolveMessage),
-    Speculate(speculate::SpeculateMessage),
+    Results(results::ResultMessage),
+    Speculation(speculation::SpeculationMessage),
     Archive(archive::ArchiveMessage)
 );

@@ -14,7 +14,7 @@ use keelhaul_protocol::{
     Hash,
     archive::Position,
     log::{Bundle, Command, LogIndex, Request, StreamId},
-    resolve::Disposition,
+    results::Disposition,
     settle::BatchNumber,
 };
 use serde::{Deserialize, Serialize, Serializer};

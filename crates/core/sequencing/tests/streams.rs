@@ -4,7 +4,7 @@ use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction};
 use keelhaul_protocol::{
     NodeId, Role,
     log::{Bundle, Channel, Command, LogIndex, Request, StreamId},
-    resolve::Disposition::{self, Halted, OutOfOrder, Repeat, Sequenced},
+    results::Disposition::{self, Halted, OutOfOrder, Repeat, Sequenced},
     settle::BatchNumber,
 };
 use keelhaul_sequencing::{Admitted, Registry};

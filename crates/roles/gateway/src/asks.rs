@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     Io, Message, NodeId, Role, Shard, Time, Topology,
     archive::{ArchiveMessage, Lookup},
     log::LogIndex,
-    resolve::{Read, ResolveMessage},
+    results::{Read, ResultMessage},
 };
 
 use crate::StateCursor;
@@ -55,7 +55,7 @@ impl Question {
         let shard = Shard::WHOLE;
         Message::Archive(match *self {
             Self::Read { ref read, min_seq, min_index } => {
-                return Message::Resolve(ResolveMessage::Read { id, min_seq, min_index, read: read.clone() });
+                return Message::Results(ResultMessage::Read { id, min_seq, min_index, read: read.clone() });
             }
             Self::Lookup(ref lookup) => ArchiveMessage::Lookup { id, lookup: lookup.clone() },
             Self::Proof(account, asset) => ArchiveMessage::WantProof { id, account, asset },

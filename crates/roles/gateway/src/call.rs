@@ -6,7 +6,7 @@ use keelhaul_protocol::{
     Hash,
     archive::{Looked, Lookup},
     log::{LogIndex, StreamId},
-    resolve::{Found, Read},
+    results::{Read, ReadResult},
     settle::BatchNumber,
 };
 use serde::{Deserialize, Serialize};
@@ -59,7 +59,7 @@ pub enum Reply {
     /// The last sequence number given out when the call passed through the log.
     Reached(Seq),
     /// What a resolver read, after exactly this many transactions.
-    Found(Seq, Found),
+    Found(Seq, ReadResult),
     /// What an archive looked up.
     Looked(Looked),
     /// The encoded path from a balance to its partition's root in this batch.

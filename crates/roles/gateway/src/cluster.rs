@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     NodeId, Report, Role, Time, Topology,
     archive::Holding,
     log::LogIndex,
-    resolve::Progress,
+    results::Progress,
     settle::{BatchNumber, Settled},
 };
 

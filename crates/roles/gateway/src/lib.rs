@@ -37,7 +37,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::ArchiveMessage,
     log::LogMessage,
-    resolve::ResolveMessage,
+    results::ResultMessage,
 };
 pub use keys::{Keyring, key_hash};
 use serde::{Deserialize, Serialize};
@@ -191,12 +191,12 @@ impl<Ticket> Node for Gateway<Ticket> {
             }
             Message::Log(LogMessage::Echo(sent)) => self.distance.hear_echo(sent, now),
             Message::Log(LogMessage::RoundTrip(theirs)) => self.distance.hear_other(from, theirs, now),
-            Message::Resolve(ResolveMessage::Answers(answers)) => {
+            Message::Results(ResultMessage::Results(answers)) => {
                 self.cluster.hear_resolver(now);
                 answers.iter().for_each(|answer| self.take_answer(answer, io));
             }
-            Message::Resolve(ResolveMessage::Progress(progress)) => self.cluster.hear_progress(progress, now),
-            Message::Resolve(ResolveMessage::Found { id, seq, found }) => {
+            Message::Results(ResultMessage::Progress(progress)) => self.cluster.hear_progress(progress, now),
+            Message::Results(ResultMessage::ReadResult { id, seq, found }) => {
                 self.take_found(from, id, seq, found, io)
             }
             Message::Archive(ArchiveMessage::Holding(holding)) => {

@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     Hash, Io, NodeId, Role, Time,
     api::REQUEST_TRANSACTIONS_MAX,
     log::{Bundle, Channel, Command, LogIndex, LogMessage, Request},
-    resolve::{Read, ResolveMessage},
+    results::{Read, ResultMessage},
 };
 
 use crate::{Results, Submission, cluster::Cluster};
@@ -256,7 +256,7 @@ impl<Ticket> Line<Ticket> {
         let now = io.now();
         if self.answer_timer.fires(now) && from < self.first_uncommitted {
             for resolver in cluster.topology.of(Role::Resolver) {
-                io.send(resolver, ResolveMessage::Repeat { channel, from }.into());
+                io.send(resolver, ResultMessage::Resend { channel, from }.into());
             }
             // A resolver has passed the place where the bundle should be. It was committed out of turn.
             if self.answer_timer.firings > 1 && cluster.progress.index >= self.repeated_at {

@@ -6,7 +6,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{ArchiveMessage, CheckpointPage, Delta, Looked},
     log::LogIndex,
-    resolve::{Found, Read},
+    results::{Read, ReadResult},
 };
 
 use crate::{Gateway, PATIENCE, Reply, StateCursor, StatePage, asks::Question, line::Job};
@@ -82,14 +82,14 @@ impl<Ticket> Gateway<Ticket> {
         }
     }
 
-    pub(crate) fn take_found(&mut self, from: NodeId, id: u64, seq: Seq, found: Found, io: &mut dyn Io) {
+    pub(crate) fn take_found(&mut self, from: NodeId, id: u64, seq: Seq, found: ReadResult, io: &mut dyn Io) {
         let Some(purpose) = self.asks.close(id, from) else { return };
-        if let Found::Keys(version, changes) = &found {
+        if let ReadResult::Keys(version, changes) = &found {
             self.keys.learn(*version, changes);
         }
         match (purpose, found) {
             (Purpose::Reply(ticket), found) => self.reply(ticket, Reply::Found(seq, found)),
-            (Purpose::Refusal(job, failure), Found::Stream(next)) => {
+            (Purpose::Refusal(job, failure), ReadResult::Stream(next)) => {
                 self.resume_refusal(job, failure, next, io)
             }
             (purpose, _) => self.give_up(purpose),

@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{Looked, Lookup, Run},
     log::LogIndex,
-    resolve::{Answer, Disposition, Read},
+    results::{BundleResult, Disposition, Read},
 };
 
 use crate::{
@@ -120,7 +120,7 @@ impl<Ticket> Gateway<Ticket> {
         }
     }
 
-    pub(crate) fn take_answer(&mut self, answer: &Answer, io: &mut dyn Io) {
+    pub(crate) fn take_answer(&mut self, answer: &BundleResult, io: &mut dyn Io) {
         let now = io.now();
         let jobs = self.line.take_answered(answer.channel, answer.number, now);
         let Some(arrived_at) = jobs.first().map(|job| job.arrived_at) else { return };

@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     archive::ArchiveMessage,
     ledger::{Append, ENTRY_BYTES_MAX, LedgerMessage, Reply, Request},
     log::{Command, LogMessage},
-    resolve::ResolveMessage,
+    results::ResultMessage,
     settle::Settled,
 };
 
@@ -161,7 +161,7 @@ impl Node for Poster {
                 self.anchors.receive(id, &looked);
                 self.bodies.receive(id, &looked);
             }
-            Message::Resolve(ResolveMessage::Progress(progress)) => {
+            Message::Results(ResultMessage::Progress(progress)) => {
                 self.halt_is_in |= progress.halted.is_some();
             }
             _ => {}

@@ -11,7 +11,7 @@ use std::{
 use keelhaul_archive::Archive;
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
-use keelhaul_execution::{Executor, Resolver};
+use keelhaul_executor::Executor;
 use keelhaul_gateway::{Call, Gateway, Reply};
 use keelhaul_history_checker::{Check, Violation};
 use keelhaul_protocol::{
@@ -19,6 +19,7 @@ use keelhaul_protocol::{
     api::Failure,
     ledger::{Answer, Author, Request},
 };
+use keelhaul_resolver::Resolver;
 use keelhaul_sequencer::Sequencer;
 use keelhaul_settlement::Poster;
 use keelhaul_sim_world::World;

@@ -5,7 +5,7 @@ use keelhaul_gateway::{Call, Overview, Reply, StatePage};
 use keelhaul_history_checker::{Observation, Question, Stages};
 use keelhaul_protocol::{
     archive::{Looked, Lookup, Run},
-    resolve::{Found, Read},
+    results::{Read, ReadResult},
 };
 use keelhaul_state::{BalanceProof, State};
 
@@ -45,11 +45,11 @@ pub(crate) fn first_call(question: &Question) -> Call {
 pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
     Next::Observe(match replies {
         [.., Reply::State(page)] => return export(question, replies, page),
-        [Reply::Found(seq, Found::Accounts(found))] => {
+        [Reply::Found(seq, ReadResult::Accounts(found))] => {
             let balances = found.iter().cloned().map(|held| held.map(|it| it.balances).unwrap_or_default());
             Observation::Accounts(*seq, balances.collect())
         }
-        [Reply::Found(_, Found::Stream(next))] => Observation::Stream(*next),
+        [Reply::Found(_, ReadResult::Stream(next))] => Observation::Stream(*next),
         [Reply::Looked(Looked::History(Run { transactions, outcomes, .. }))] => {
             Observation::Log(transactions.iter().zip(outcomes.iter()).collect())
         }

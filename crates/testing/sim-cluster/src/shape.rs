@@ -6,8 +6,8 @@
 use std::{fmt, time::Duration};
 
 use keelhaul_clearing::{AccountId, Transaction};
-use keelhaul_execution::Reads;
 use keelhaul_protocol::{NodeId, Role, Topology};
+use keelhaul_resolver::Reads;
 use keelhaul_workload::{Params, Workload, conflict};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -25,7 +25,7 @@ pub(crate) struct Shape {
     pub topology: Topology,
     pub gateway: keelhaul_gateway::Settings,
     pub sequencer: keelhaul_sequencer::Settings,
-    pub resolver: keelhaul_execution::Settings,
+    pub resolver: keelhaul_resolver::Settings,
     pub archive: keelhaul_archive::Settings,
     pub ledger: keelhaul_base_ledger::Settings,
     pub poster_segment_bytes: u64,
@@ -68,7 +68,7 @@ impl Shape {
                 scrub_ms: 100,
                 ..Default::default()
             },
-            resolver: keelhaul_execution::Settings {
+            resolver: keelhaul_resolver::Settings {
                 speculation_cost_min: pick(dice, &[0, 0, 0, 2_000]),
                 chunk_cost_min: pick(dice, &[1_000, 100_000, 10_000_000]),
                 shelf_bytes: pick(dice, &[0, 16 << 10, 32 << 20]),

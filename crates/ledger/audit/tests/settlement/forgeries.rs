@@ -10,7 +10,7 @@ use keelhaul_protocol::{
     Message, Role,
     ledger::{Append, Author, Height},
     log::{Command, LogMessage},
-    resolve::{Progress, ResolveMessage},
+    results::{Progress, ResultMessage},
     settle::{BatchNumber, Header},
 };
 use keelhaul_settlement::{Entry, Mark, Notice, Segment, Stream, Verdict, compose};
@@ -263,7 +263,7 @@ fn an_upheld_challenge_stops_the_posting_and_halts_the_venue() {
 
     stage.world.set_weather(Weather::CALM);
     let progress = Progress { halted: Some(BatchNumber(3)), ..Progress::default() };
-    let progress = Message::Resolve(ResolveMessage::Progress(progress));
+    let progress = Message::Results(ResultMessage::Progress(progress));
     stage.world.send(node(Role::Resolver, 0), node(Role::Poster, 0), progress);
     stage.run_for(SLOT);
     proposed.take();

@@ -23,7 +23,7 @@ use keelhaul_protocol::{
     Time,
     archive::{ArchiveFile, Block, Position},
     log::{Command, LogIndex},
-    resolve::Disposition,
+    results::Disposition,
 };
 use keelhaul_sequencing::{Admitted, Registry};
 

@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Holding, Looked, Lookup, Run},
     log::{Command, LogIndex, LogMessage, Request, StreamId},
-    resolve::{Answer, Disposition, Found, Progress, Read, ResolveMessage},
+    results::{BundleResult, Disposition, Progress, Read, ReadResult, ResultMessage},
 };
 use keelhaul_sequencing::{Admitted, Registry};
 
@@ -32,8 +32,8 @@ pub struct Model {
     pub marks: Vec<u64>,
     streams: BTreeMap<StreamId, Vec<Seq>>,
     /// Answers that are not yet due, and when they will be.
-    queue: VecDeque<(Duration, Answer)>,
-    answered: Vec<Answer>,
+    queue: VecDeque<(Duration, BundleResult)>,
+    answered: Vec<BundleResult>,
     clock: Duration,
 }
 
@@ -65,7 +65,7 @@ impl Model {
         let work = Duration::from_secs((self.marks.len() - before) as u64) / self.rate as u32;
         let due = self.queue.back().map_or(self.clock, |&(due, _)| due) + work;
         let (channel, number, seq) = (bundle.channel, bundle.number, self.registry.position().seq);
-        self.queue.push_back((due, Answer { channel, number, index, seq, dispositions, outcomes }));
+        self.queue.push_back((due, BundleResult { channel, number, index, seq, dispositions, outcomes }));
     }
 
     fn recall(&self, stream: &StreamId, first: u64, count: u32) -> Vec<Run> {
@@ -92,10 +92,10 @@ impl Model {
         }
     }
 
-    fn find(&self, read: &Read) -> Found {
+    fn find(&self, read: &Read) -> ReadResult {
         match read {
-            Read::Stream(stream) => Found::Stream(self.registry.stream_next(stream)),
-            _ => Found::Keys(self.registry.keys_version(), self.registry.keys()),
+            Read::Stream(stream) => ReadResult::Stream(self.registry.stream_next(stream)),
+            _ => ReadResult::Keys(self.registry.keys_version(), self.registry.keys()),
         }
     }
 }
@@ -133,13 +133,13 @@ impl Node for Part {
                 return bundles.into_iter().try_for_each(|bundle| self.receive(from, propose(bundle), io));
             }
             echo @ Message::Log(LogMessage::Echo(_)) => echo,
-            Message::Resolve(ResolveMessage::Repeat { channel, from }) => {
+            Message::Results(ResultMessage::Resend { channel, from }) => {
                 let wanted =
                     model.answered.iter().filter(|answer| answer.channel == channel && answer.number >= from);
-                Message::Resolve(ResolveMessage::Answers(wanted.cloned().collect()))
+                Message::Results(ResultMessage::Results(wanted.cloned().collect()))
             }
-            Message::Resolve(ResolveMessage::Read { id, read, .. }) => {
-                Message::Resolve(ResolveMessage::Found {
+            Message::Results(ResultMessage::Read { id, read, .. }) => {
+                Message::Results(ResultMessage::ReadResult {
                     id,
                     seq: model.progress().executed,
                     found: model.find(&read),
@@ -170,7 +170,7 @@ impl Node for Part {
             while let Some((_, answer)) = model.queue.pop_front_if(|(due, _)| *due <= now) {
                 io.send(
                     answer.channel.gateway,
-                    Message::Resolve(ResolveMessage::Answers(vec![answer.clone()])),
+                    Message::Results(ResultMessage::Results(vec![answer.clone()])),
                 );
                 model.answered.push(answer);
             }
@@ -179,7 +179,7 @@ impl Node for Part {
             (Role::Sequencer, Some((term, index))) if index == self.id.index => {
                 (Message::Log(LogMessage::Leading { term, committed: model.registry.position().index }), 25)
             }
-            (Role::Resolver, _) => (Message::Resolve(ResolveMessage::Progress(model.progress())), 50),
+            (Role::Resolver, _) => (Message::Results(ResultMessage::Progress(model.progress())), 50),
             (Role::Archive, _) => {
                 let holding = Holding { backlog_bytes: model.backlog_bytes, ..Holding::default() };
                 (Message::Archive(ArchiveMessage::Holding(holding)), 100)

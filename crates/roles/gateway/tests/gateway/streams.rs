@@ -2,7 +2,7 @@
 
 use keelhaul_gateway::{Call, Gateway, Reply, Settings, key_hash};
 use keelhaul_protocol::{
-    Message, NodeId, Role, api::Code, log::Command, resolve::ResolveMessage, settle::BatchNumber,
+    Message, NodeId, Role, api::Code, log::Command, results::ResultMessage, settle::BatchNumber,
 };
 use keelhaul_sim_world::Fate;
 
@@ -101,7 +101,7 @@ fn a_request_that_was_given_up_is_not_refused_for_the_numbers_that_it_used_itsel
     let scene = &mut scene();
     scene.model.borrow_mut().forgetful = vec![0, 1, 2];
     scene.world.set_filter(|_, _, message| match message {
-        Message::Resolve(ResolveMessage::Answers(_)) => Fate::Drop,
+        Message::Results(ResultMessage::Results(_)) => Fate::Drop,
         _ => Fate::Pass,
     });
     scene.call(0, 1, submission(7, Some(1), [10]));

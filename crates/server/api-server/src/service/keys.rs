@@ -9,7 +9,7 @@ use keelhaul_gateway::{Call, Keyring, NodeView, key_hash};
 use keelhaul_protocol::{
     Hash, Role,
     api::{Code, Failure},
-    resolve::{Found, Read},
+    results::{Read, ReadResult},
 };
 use tokio::time::{sleep, timeout};
 
@@ -68,7 +68,7 @@ impl Service {
     async fn set_key(&self, hash: Hash, broker: Option<BrokerId>) -> Result<(), Failure> {
         self.call(Call::SetKey(hash, broker)).await?;
         let spread = async {
-            let (_, Found::Keys(version, _)) = self.read(Read::Keys, None).await? else { mismatch() };
+            let (_, ReadResult::Keys(version, _)) = self.read(Read::Keys, None).await? else { mismatch() };
             let lags = |node: &NodeView| {
                 node.id.role == Role::Gateway && node.is_up && node.report.metric("keys_version") < version
             };

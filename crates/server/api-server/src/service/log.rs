@@ -7,7 +7,7 @@ use keelhaul_clearing::{AccountId, BrokerId, Operation, Outcome, Seq, Transactio
 use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{Looked, Lookup},
-    resolve::{Found, Read},
+    results::{Read, ReadResult},
 };
 
 use super::{Service, mismatch, status::stage};
@@ -109,7 +109,7 @@ impl Service {
         let pieces: Vec<_> = named.split_inclusive(is_last_of_piece).collect();
         for piece in pieces {
             let read = Read::Carries(broker, piece.iter().map(|&(_, range)| range).collect());
-            let (_, Found::Carries(carried)) = self.read(read, Some(last)).await? else { mismatch() };
+            let (_, ReadResult::Carries(carried)) = self.read(read, Some(last)).await? else { mismatch() };
             piece.iter().zip(carried).for_each(|(&(place, _), is_carried)| entries[place].2 |= is_carried);
         }
         Ok(entries)

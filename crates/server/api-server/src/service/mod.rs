@@ -15,7 +15,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{Looked, Lookup},
     log::StreamId,
-    resolve::{Found, Read},
+    results::{Read, ReadResult},
 };
 use keelhaul_runtime::Handle;
 use tokio::{sync::oneshot, time::timeout};
@@ -84,7 +84,7 @@ impl Service {
         reply.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because("the gateway has stopped")))
     }
 
-    async fn read(&self, read: Read, min_seq: Option<Seq>) -> Result<(Seq, Found), Failure> {
+    async fn read(&self, read: Read, min_seq: Option<Seq>) -> Result<(Seq, ReadResult), Failure> {
         let Reply::Found(seq, found) = self.call(Call::Read { read, min_seq }).await? else { mismatch() };
         Ok((seq, found))
     }

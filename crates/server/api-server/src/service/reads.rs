@@ -6,7 +6,7 @@ use keelhaul_gateway::{Call, Reply};
 use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{Looked, Lookup},
-    resolve::{Found, Read},
+    results::{Read, ReadResult},
 };
 use keelhaul_state::BalanceProof;
 use rustc_hash::FxHashMap;
@@ -43,7 +43,7 @@ impl Service {
         distinct.dedup();
         let service = self.in_turn(broker, Work::Reading(request.accounts.len())).await?;
         let read = service.read(Read::Accounts(distinct.clone()), request.min_seq.map(Seq));
-        let (seq, Found::Accounts(found)) = read.await? else { mismatch() };
+        let (seq, ReadResult::Accounts(found)) = read.await? else { mismatch() };
         let found: FxHashMap<_, _> = distinct.into_iter().zip(found).collect();
         let mut balances_shown = 0;
         let show = |account| {
@@ -69,7 +69,7 @@ impl Service {
         request: rpc::StreamRequest,
     ) -> Result<rpc::StreamReply, Failure> {
         let read = Read::Stream(stream_id(broker, request.name)?);
-        let (_, Found::Stream(next)) = self.read(read, None).await? else { mismatch() };
+        let (_, ReadResult::Stream(next)) = self.read(read, None).await? else { mismatch() };
         Ok(rpc::StreamReply { next })
     }
 

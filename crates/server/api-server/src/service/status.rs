@@ -8,7 +8,7 @@ use keelhaul_gateway::{Call, NodeView, Reply};
 use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{Looked, Lookup},
-    resolve::Read,
+    results::Read,
     settle::{BatchNumber, Header, Settled},
 };
 use tokio::time::timeout;

@@ -7,9 +7,10 @@ use keelhaul_archive::Archive;
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
 use keelhaul_clearing::BrokerId;
-use keelhaul_execution::{Executor, Resolver};
+use keelhaul_executor::Executor;
 use keelhaul_gateway::Gateway;
 use keelhaul_protocol::{Hash, Role};
+use keelhaul_resolver::Resolver;
 use keelhaul_runtime::Handle;
 use keelhaul_sequencer::Sequencer;
 use keelhaul_settlement::Poster;
@@ -26,7 +27,7 @@ pub fn check_settings(config: &Config) -> anyhow::Result<()> {
     match config.name.role {
         Role::Gateway => config.settings::<keelhaul_gateway::Settings>().map(drop),
         Role::Sequencer => config.settings::<keelhaul_sequencer::Settings>().map(drop),
-        Role::Resolver => config.settings::<keelhaul_execution::Settings>().map(drop),
+        Role::Resolver => config.settings::<keelhaul_resolver::Settings>().map(drop),
         Role::Archive => config.settings::<keelhaul_archive::Settings>().map(drop),
         Role::Ledger => config.settings::<keelhaul_base_ledger::Settings>().map(drop),
         Role::Executor | Role::Poster | Role::Referee => config.settings::<NoSettings>().map(drop),

@@ -1,0 +1,113 @@
+//! Between resolvers and gateways: results and reads.
+
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, BrokerId, Outcome, Packed, Seq};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Hash,
+    log::{Channel, LogIndex, StreamId},
+    settle::BatchNumber,
+};
+
+/// What the log made of one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "`next` is the number that the stream expects")]
+pub enum Disposition {
+    /// Its transactions have the numbers from `first` on.
+    Sequenced { first: Seq, count: u32 },
+    /// Nothing was added, as its first number was used before. An archive can recall for what.
+    Repeat { next: u64 },
+    /// Nothing was added, as it would leave a gap in its stream.
+    OutOfOrder { next: u64 },
+    /// Nothing was added, as it would open one stream more than a broker may have.
+    TooManyStreams,
+    /// Nothing was added, as the venue is halted.
+    Halted,
+    /// The key was set.
+    KeySet,
+}
+
+/// The final word on a bundle.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BundleResult {
+    /// The bundle's channel.
+    pub channel: Channel,
+    /// Its number.
+    pub number: u64,
+    /// Where it took effect in the log.
+    pub index: LogIndex,
+    /// The last sequence number given out, this bundle's included.
+    pub seq: Seq,
+    /// One for each request.
+    pub dispositions: Vec<Disposition>,
+    /// One for each transaction that was sequenced.
+    pub outcomes: Packed<Outcome>,
+}
+
+/// What can be asked of a resolver.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Read {
+    /// These accounts.
+    Accounts(Vec<AccountId>),
+    /// The next number of a stream.
+    Stream(StreamId),
+    /// Every change made to the keys that the cluster started with.
+    Keys,
+    /// For each range of accounts (its first, and a count of at most 1,000): does this broker carry any?
+    Carries(BrokerId, Vec<(AccountId, u32)>),
+}
+
+/// An account with its balances above 0, sorted by asset.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// The account's record.
+    pub record: Account,
+    /// Its balances.
+    pub balances: Vec<(AssetId, Amount)>,
+}
+
+/// The answer to the [`Read`] of the same name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReadResult {
+    /// In the order asked; `None` where there is no such account.
+    Accounts(Vec<Option<Holdings>>),
+    /// The stream's next number.
+    Stream(u64),
+    /// The version, and each changed key's hash and broker; `None` if it is revoked.
+    Keys(u64, Vec<(Hash, Option<BrokerId>)>),
+    /// In the order asked.
+    Carries(Vec<bool>),
+}
+
+/// How far a resolver has come.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    /// The last sequence number that it has seen committed.
+    pub sequenced: Seq,
+    /// The last that has its result.
+    pub executed: Seq,
+    /// The last entry of the log that it has finished.
+    pub index: LogIndex,
+    /// Grows with every change to the keys.
+    pub keys_version: u64,
+    /// The batch whose challenge was upheld.
+    pub halted: Option<BatchNumber>,
+    /// The accounts most named of late, with their share of transactions in basis points.
+    pub hottest: Vec<(AccountId, u16)>,
+}
+
+/// Between a resolver and a gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum ResultMessage {
+    /// Every resolver sends these for every bundle. They are the same, and the first to arrive counts.
+    Results(Vec<BundleResult>),
+    /// Asks again for the answers to a channel's bundles from number `from` on.
+    Resend { channel: Channel, from: u64 },
+    /// Answered once `min_seq` is executed and `min_index` finished, or dropped if that takes 5 s.
+    Read { id: u64, min_seq: Seq, min_index: LogIndex, read: Read },
+    /// Accounts are as they stood after exactly `seq` transactions.
+    ReadResult { id: u64, seq: Seq, found: ReadResult },
+    /// To every gateway, every 50 ms, from a resolver that has its state.
+    Progress(Progress),
+}

@@ -1,0 +1,235 @@
+//! One chunk on its way through an executor: fetch what did not come with it, run, and fetch again for
+//! whatever missed.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_clearing::{Packed, RuleId, Seq, Transaction, execute};
+use keelhaul_protocol::{
+    Io, NodeId, Shard, Time,
+    speculation::{Cell, Chunk, Key, SpeculationMessage, Trace, Traces},
+};
+use keelhaul_rules::Runner;
+use rustc_hash::FxHashSet;
+
+use super::{
+    speculative_view::{KnownState, SpeculativeView, Tracer},
+    versioned_shard::VersionedShard,
+};
+use keelhaul_speculation::AccessPatterns;
+
+/// A rule that follows one read to the next may miss every time. After this many it is left to the resolver.
+const PASSES_MAX: u8 = 4;
+/// A source is given a few round trips. Then the resolver, which holds everything, is asked as well.
+const FETCH_PATIENCE: Duration = Duration::from_millis(12);
+/// By now the resolver has had the work done elsewhere.
+const JOB_LIFE: Duration = Duration::from_secs(5);
+
+/// What all of an executor's jobs share.
+pub(crate) struct JobContext {
+    pub runner: Runner,
+    pub access_patterns: AccessPatterns,
+    pub next_fetch: u64,
+    pub counts: Counts,
+}
+
+#[derive(Default)]
+pub(crate) struct Counts {
+    pub speculated: u64,
+    pub rule_cost: u64,
+    pub local_reads: u64,
+    pub remote_reads: u64,
+    pub fetches: u64,
+    pub fetches_hedged: u64,
+    pub missed: u64,
+}
+
+pub(crate) struct Job {
+    resolver: NodeId,
+    pub first: Seq,
+    repair: u32,
+    predictions: Vec<(Seq, Key, Cell)>,
+    sources: Vec<NodeId>,
+    expires: Time,
+    /// What this pass has yet to run, last first.
+    todo: Vec<(Seq, Transaction)>,
+    /// What the next pass will: the transactions that missed, among the changes to the catalog.
+    again: Vec<(Seq, Transaction)>,
+    passes: u8,
+    wanted: FxHashSet<Key>,
+    known: KnownState,
+    /// The keys of each fetch that is still out.
+    fetches: BTreeMap<u64, Packed<Key>>,
+    hedge_at: Time,
+    traces: Vec<Trace>,
+    busy: Duration,
+    repeated: u32,
+}
+
+impl Job {
+    pub fn start(
+        resolver: NodeId,
+        chunk: Chunk,
+        held: &VersionedShard,
+        context: &mut JobContext,
+        io: &mut dyn Io,
+    ) -> Self {
+        let mut job = Self {
+            resolver,
+            first: chunk.first,
+            repair: chunk.repair,
+            predictions: chunk.predictions.iter().collect(),
+            sources: chunk.sources,
+            expires: io.now() + JOB_LIFE,
+            todo: Vec::new(),
+            again: chunk.transactions.iter().collect(),
+            passes: 0,
+            wanted: FxHashSet::default(),
+            known: KnownState::default(),
+            fetches: BTreeMap::new(),
+            hedge_at: Time::ZERO,
+            traces: Vec::new(),
+            busy: Duration::ZERO,
+            repeated: 0,
+        };
+        for movement in job.again.iter().flat_map(|(_, transaction)| transaction.movements()) {
+            let rule = held.catalog().asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
+            context.access_patterns.predict(rule, movement, |key| _ = job.wanted.insert(key));
+        }
+        for &(_, key, cell) in &job.predictions {
+            job.wanted.remove(&key);
+            job.known.insert(key, cell);
+        }
+        job.begin_pass(held, context, io);
+        job
+    }
+
+    /// Reads the wanted keys: at once from this executor's own shard, and in one message from each other.
+    fn begin_pass(&mut self, held: &VersionedShard, context: &mut JobContext, io: &mut dyn Io) {
+        self.passes += 1;
+        self.todo.extend(self.again.drain(..).rev());
+        self.known.rewind();
+        let mut remote: BTreeMap<NodeId, Vec<Key>> = BTreeMap::new();
+        for key in self.wanted.drain() {
+            if held.shard().contains(key.0) {
+                self.known.insert(key, held.read(key, self.first));
+                context.counts.local_reads += 1;
+            } else {
+                let shard = Shard::of(key.0, self.sources.len() as u16);
+                remote.entry(self.sources[usize::from(shard.index)]).or_default().push(key);
+                context.counts.remote_reads += 1;
+            }
+        }
+        for (source, keys) in remote {
+            let (id, keys): (_, Packed<Key>) = (context.next_fetch, keys.iter().collect());
+            context.next_fetch = id.wrapping_add(1);
+            context.counts.fetches += 1;
+            io.send(source, SpeculationMessage::Fetch { id, before: self.first, keys: keys.clone() }.into());
+            self.fetches.insert(id, keys);
+        }
+        self.hedge_at = io.now() + FETCH_PATIENCE;
+    }
+
+    pub fn on_fetched(&mut self, id: u64, cells: &Packed<Cell>) {
+        if let Some(keys) = self.fetches.remove(&id) {
+            keys.iter().zip(cells.iter()).for_each(|(key, cell)| self.known.insert(key, cell));
+        }
+    }
+
+    /// Asks the resolver for what is overdue, and says when the job next needs attention.
+    pub fn hedge(&mut self, counts: &mut Counts, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        if !self.is_runnable() && now >= self.hedge_at {
+            for (&id, keys) in &self.fetches {
+                io.send(
+                    self.resolver,
+                    SpeculationMessage::Fetch { id, before: self.first, keys: keys.clone() }.into(),
+                );
+                counts.fetches_hedged += 1;
+            }
+            self.hedge_at = now + FETCH_PATIENCE * 8;
+        }
+        if self.is_runnable() { now } else { self.hedge_at }
+    }
+
+    pub fn is_runnable(&self) -> bool {
+        self.fetches.is_empty()
+    }
+
+    pub fn is_expired(&self, now: Time) -> bool {
+        now > self.expires
+    }
+
+    /// Runs transactions for about `slice`. True once the traces have been sent.
+    pub fn run(
+        &mut self,
+        slice: Duration,
+        held: &VersionedShard,
+        context: &mut JobContext,
+        io: &mut dyn Io,
+    ) -> bool {
+        let began = io.now();
+        let mut spent = Duration::ZERO;
+        while spent < slice
+            && let Some((seq, transaction)) = self.todo.pop()
+        {
+            self.run_one(seq, transaction, held, context);
+            spent = io.now() - began;
+        }
+        self.busy += spent;
+        if !self.todo.is_empty() {
+            return false;
+        }
+        if !self.wanted.is_empty() {
+            self.begin_pass(held, context, io);
+            return false;
+        }
+        self.traces.sort_by_key(|trace| trace.seq);
+        let (traces, busy_us) = (self.traces.iter().collect(), self.busy.as_micros() as u32);
+        let (first, repair, repeated) = (self.first, self.repair, self.repeated);
+        let done = SpeculationMessage::Traces(Traces { first, repair, traces, busy_us, repeated });
+        io.send(self.resolver, done.into());
+        true
+    }
+
+    fn run_one(
+        &mut self,
+        seq: Seq,
+        transaction: Transaction,
+        held: &VersionedShard,
+        context: &mut JobContext,
+    ) {
+        let movements = transaction.movements();
+        if movements.is_empty() && seq <= held.head().seq {
+            return;
+        }
+        let later = &self.predictions[self.predictions.partition_point(|&(it, ..)| it < seq)..];
+        for &(_, key, cell) in later.iter().take_while(|&&(it, ..)| it == seq) {
+            self.known.correct(key, cell);
+        }
+        let kept = self.traces.len();
+        let mut speculative_view = SpeculativeView::new(held.catalog(), &mut self.known);
+        execute(
+            &transaction,
+            &mut speculative_view,
+            &mut Tracer { runner: &mut context.runner, seq, traces: &mut self.traces },
+        );
+        let misses = speculative_view.finish();
+        let Some(movement) = movements.first() else { return self.again.push((seq, transaction)) };
+        context.counts.speculated += 1;
+        context.counts.rule_cost += self.traces[kept..].iter().map(|trace| trace.cost).sum::<u64>();
+        if misses.is_empty() || self.passes == PASSES_MAX {
+            return;
+        }
+        for (account, asset) in misses {
+            let key = (account, asset.unwrap_or(movement.asset()));
+            self.wanted.insert(key);
+            self.traces[kept..]
+                .iter()
+                .for_each(|trace| context.access_patterns.learn(trace.rule, movement, key));
+        }
+        context.counts.missed += 1;
+        self.repeated += 1;
+        self.traces.truncate(kept);
+        self.again.push((seq, transaction));
+    }
+}

@@ -1,0 +1,254 @@
+//! The executor: one core that speculates, serves its shard to the others, and hashes it at each seal.
+//!
+//! Each chunk becomes a `job`, which runs its rules on a `speculative_view` at the state. The shard is held as `versions`,
+//! which the `shard_follower` keeps current from an archive. The `root_publisher` hands out the shard's roots and proofs.
+
+mod job;
+mod root_publisher;
+mod shard_follower;
+mod speculative_view;
+mod versioned_shard;
+
+use std::{collections::VecDeque, time::Duration};
+
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Shard, Time, Topology,
+    archive::ArchiveMessage,
+    speculation::{ExecutorStatus, SpeculationMessage},
+};
+use keelhaul_rules::Runner;
+
+use self::{
+    job::{Counts, Job, JobContext},
+    root_publisher::RootPublisher,
+    shard_follower::ShardFollower,
+};
+use keelhaul_speculation::{AccessPatterns, Every, Rotation};
+
+/// Other executors' reads wait this long at most, or for one rule.
+const SPECULATION_SLICE: Duration = Duration::from_millis(1);
+/// Accounts hashed in one turn: a fraction of the slice above, as nobody waits for a root.
+const HASHING_SLICE: usize = 100;
+/// Folding and hashing give way to chunks until they are this late. Then the two take turns.
+const UPKEEP_PATIENCE: Duration = Duration::from_millis(200);
+const JOBS_MAX: usize = 8;
+const STANDING_PERIOD: Duration = Duration::from_millis(100);
+const HOMING_PERIOD: Duration = Duration::from_secs(20);
+
+/// The executor role.
+pub struct Executor {
+    resolvers: Vec<NodeId>,
+    shard_follower: ShardFollower,
+    root_publisher: RootPublisher,
+    jobs: VecDeque<Job>,
+    context: JobContext,
+    status: Every,
+    homing: Every,
+}
+
+impl Executor {
+    /// An executor that has yet to load its shard.
+    pub fn new(id: NodeId, topology: &Topology) -> Self {
+        let shard = Shard { index: id.index % topology.shards, count: topology.shards };
+        Self {
+            resolvers: topology.of(Role::Resolver).collect(),
+            shard_follower: ShardFollower::new(
+                shard,
+                Rotation::new(topology, Role::Archive, id.index.into()),
+            ),
+            root_publisher: RootPublisher::default(),
+            jobs: VecDeque::new(),
+            context: JobContext {
+                runner: Runner::new(),
+                access_patterns: AccessPatterns::default(),
+                next_fetch: 0,
+                counts: Counts::default(),
+            },
+            status: Every::new(STANDING_PERIOD),
+            homing: Every::new(HOMING_PERIOD),
+        }
+    }
+
+    fn reload(&mut self, shard: Shard) {
+        tracing::info!(shard = shard.index, "loading a shard afresh");
+        self.shard_follower.reload(shard);
+        self.root_publisher = RootPublisher::default();
+    }
+
+    fn on_speculate(&mut self, from: NodeId, message: SpeculationMessage, io: &mut dyn Io) {
+        match (message, self.shard_follower.versions()) {
+            (SpeculationMessage::Chunk(chunk), Some(held)) => {
+                // After a pause, the oldest are those that the resolver has given up on.
+                if self.jobs.len() == JOBS_MAX {
+                    self.jobs.pop_front();
+                }
+                self.jobs.push_back(Job::start(from, chunk, held, &mut self.context, io));
+            }
+            (SpeculationMessage::Fetch { id, before, keys }, Some(held)) => {
+                let cells = keys.iter().map(|key| held.read(key, before)).collect();
+                io.send(from, SpeculationMessage::Fetched { id, cells }.into());
+            }
+            (SpeculationMessage::Fetched { id, cells }, _) => {
+                self.jobs.iter_mut().for_each(|job| job.on_fetched(id, &cells));
+            }
+            (SpeculationMessage::Adopt(shard), _) if shard != self.shard_follower.shard() => {
+                self.reload(shard)
+            }
+            _ => {}
+        }
+    }
+
+    fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) {
+        match message {
+            ArchiveMessage::Checkpoint(shard, page) => self.shard_follower.on_page(from, shard, &page),
+            ArchiveMessage::Deltas { shard, after, deltas } => {
+                self.shard_follower.on_deltas(from, shard, after, &deltas, io.now());
+            }
+            ArchiveMessage::WantRoots(batch) => {
+                let stuck_archives = self.root_publisher.resend(from, batch, io);
+                if stuck_archives > self.shard_follower.archives().len() / 2 {
+                    self.reload(self.shard_follower.shard());
+                }
+            }
+            ArchiveMessage::WantProof { id, account, asset }
+                if self.shard_follower.shard().contains(account) =>
+            {
+                self.root_publisher.want_proof(from, id, (account, asset));
+            }
+            _ => {}
+        }
+    }
+
+    fn speculate(&mut self, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        self.jobs.retain(|job| !job.is_expired(now));
+        let Some(held) = self.shard_follower.versions() else { return Time::MAX };
+        let runnable = (0..self.jobs.len()).filter(|&place| self.jobs[place].is_runnable());
+        // What the shard already reflects comes from a resolver that was away, and must not hold up the other.
+        let urgency = |job: &Job| (job.first <= held.head().seq, job.first);
+        if let Some(next) = runnable.min_by_key(|&place| urgency(&self.jobs[place])) {
+            io.flush();
+            if self.jobs[next].run(SPECULATION_SLICE, held, &mut self.context, io) {
+                self.jobs.remove(next);
+            }
+        }
+        self.jobs.iter_mut().map(|job| job.hedge(&mut self.context.counts, io)).min().unwrap_or(Time::MAX)
+    }
+
+    fn keep_shard(&mut self, io: &mut dyn Io) -> Time {
+        let Some(held) = self.shard_follower.versions_mut() else { return Time::MAX };
+        self.root_publisher.prove(held, io);
+        let mut roots = None;
+        let patience = if self.jobs.iter().any(Job::is_runnable) { UPKEEP_PATIENCE } else { Duration::ZERO };
+        if held.next_work().is_some_and(|due| due + patience <= io.now()) {
+            io.flush();
+            roots = held.work(HASHING_SLICE);
+            self.root_publisher.prove(held, io);
+        }
+        let next = held.next_work().unwrap_or(Time::MAX);
+        if let Some(roots) = roots {
+            self.root_publisher.announce(roots, self.shard_follower.archives(), io);
+        }
+        next
+    }
+}
+
+impl Node for Executor {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            Message::Speculation(message) => self.on_speculate(from, message, io),
+            Message::Archive(message) => self.on_archive(from, message, io),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let now = io.now();
+        if self.status.due(now) {
+            let head = self.shard_follower.versions().map(|held| held.head().seq);
+            let status = SpeculationMessage::ExecutorStatus(ExecutorStatus {
+                shard: self.shard_follower.shard(),
+                head,
+            });
+            self.resolvers.iter().for_each(|&resolver| io.send(resolver, status.clone().into()));
+        }
+        if self.homing.due(now) {
+            self.shard_follower.go_home();
+        }
+        let wake = self.speculate(io).min(self.keep_shard(io));
+        Ok(wake.min(self.shard_follower.poll(io)).min(self.status.next()))
+    }
+
+    fn report(&self) -> Report {
+        let (counts, held) = (&self.context.counts, self.shard_follower.versions());
+        Report { ready: held.is_some(), ..Report::default() }.with([
+            ("shard", self.shard_follower.shard().index.into()),
+            ("head_seq", held.map_or(0, |held| held.head().seq.0)),
+            ("hashed_batch", self.root_publisher.last_batch().0),
+            ("speculated_total", counts.speculated),
+            ("speculated_again_total", counts.missed),
+            ("rule_cost_total", counts.rule_cost),
+            ("local_reads_total", counts.local_reads),
+            ("remote_reads_total", counts.remote_reads),
+            ("fetches_total", counts.fetches),
+            ("fetches_hedged_total", counts.fetches_hedged),
+        ])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_clearing::{Packed, Seq};
+    use keelhaul_protocol::{
+        archive::{CheckpointPage, Position},
+        speculation::Chunk,
+    };
+
+    use super::*;
+
+    /// Notes the roles that were sent traces or roots.
+    struct Audience(Time, Vec<Role>);
+
+    impl Io for Audience {
+        fn now(&self) -> Time {
+            self.0
+        }
+
+        fn send(&mut self, to: NodeId, message: Message) {
+            if let Message::Speculation(SpeculationMessage::Traces(_))
+            | Message::Archive(ArchiveMessage::Roots(_)) = message
+            {
+                self.1.push(to.role);
+            }
+        }
+
+        fn random(&mut self) -> u64 {
+            0
+        }
+    }
+
+    /// The order in which an executor serves two chunks and a batch that has waited so long to be hashed.
+    fn order_of_service(waited: Duration) -> Vec<Role> {
+        let nodes = [Role::Executor, Role::Archive, Role::Resolver].map(|role| NodeId { role, index: 0 });
+        let ([id, archive, resolver], io) = (nodes, &mut Audience(waited, Vec::new()));
+        let mut executor =
+            Executor::new(id, &Topology { nodes: nodes.into(), shards: 1, slot: Duration::from_secs(1) });
+        let (position, writes, registry) = (Position::default(), Packed::default(), Default::default());
+        let page = CheckpointPage { position, page: 0, last: true, writes, registry };
+        executor.on_archive(archive, ArchiveMessage::Checkpoint(Shard::WHOLE, page), io);
+        for first in [Seq(1), Seq(2)] {
+            let (transactions, predictions) = Default::default();
+            let chunk = Chunk { first, repair: 0, transactions, predictions, sources: vec![id] };
+            executor.on_speculate(resolver, SpeculationMessage::Chunk(chunk), io);
+        }
+        while executor.advance(io).unwrap() <= waited {}
+        std::mem::take(&mut io.1)
+    }
+
+    #[test]
+    fn chunks_go_ahead_of_hashing_until_it_is_late() {
+        assert_eq!(order_of_service(Duration::ZERO), [Role::Resolver, Role::Resolver, Role::Archive]);
+        assert_eq!(order_of_service(UPKEEP_PATIENCE), [Role::Resolver, Role::Archive, Role::Resolver]);
+    }
+}

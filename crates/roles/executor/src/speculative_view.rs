@@ -1,0 +1,169 @@
+//! The state as a chunk sees it: what was enclosed or fetched, with the chunk's own changes on top.
+//!
+//! It never waits. A read of anything else is answered with a guess and noted as a *miss*.
+//! It is also hopeful: every leg succeeds and every authority is granted, as only the resolver can know,
+//! and a trace that turns out needless costs less than one that is lacking.
+
+use std::cell::RefCell;
+
+use keelhaul_clearing::{
+    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, RuleId, Rules, Seq, View, Write,
+};
+use keelhaul_protocol::speculation::{Cell, Key, ReadSet, Trace};
+use keelhaul_rules::{Arguments, Host, Module, Question, Runner, Verdict};
+use keelhaul_state::Catalog;
+use rustc_hash::FxHashMap;
+
+/// What a chunk knows beyond the catalog.
+#[derive(Default)]
+pub(crate) struct KnownState {
+    accounts: FxHashMap<AccountId, Option<Account>>,
+    balances: FxHashMap<Key, Amount>,
+    assets: FxHashMap<AssetId, Asset>,
+    date: Option<Date>,
+}
+
+impl KnownState {
+    pub fn insert(&mut self, key: Key, cell: Cell) {
+        self.accounts.entry(key.0).or_insert(cell.map(|(record, _)| record));
+        self.balances.entry(key).or_insert(cell.map_or(Amount(0), |(_, amount)| amount));
+    }
+
+    /// Takes the resolver's word over the chunk's own reckoning.
+    pub fn correct(&mut self, key: Key, cell: Cell) {
+        self.balances.remove(&key);
+        self.insert(key, cell);
+    }
+
+    /// Forgets the chunk's changes to the catalog, before its transactions are gone through again.
+    pub fn rewind(&mut self) {
+        self.assets.clear();
+        self.date = None;
+    }
+}
+
+pub(crate) struct SpeculativeView<'a> {
+    /// Rules come only from here, where everything is final, so a rule's id always means one module.
+    catalog: &'a Catalog,
+    known: &'a mut KnownState,
+    /// Missed accounts, with the asset if it was a balance that was wanted.
+    misses: RefCell<Vec<(AccountId, Option<AssetId>)>>,
+    /// The balances that this transaction changed, as they were.
+    undo: Vec<(Key, Amount)>,
+}
+
+impl<'a> SpeculativeView<'a> {
+    pub fn new(catalog: &'a Catalog, known: &'a mut KnownState) -> Self {
+        Self { catalog, known, misses: RefCell::default(), undo: Vec::new() }
+    }
+
+    /// Ends a transaction. If it missed anything, it is taken back and its misses are returned.
+    pub fn finish(mut self) -> Vec<(AccountId, Option<AssetId>)> {
+        if !self.misses.get_mut().is_empty() {
+            self.known.balances.extend(self.undo.into_iter().rev());
+        }
+        self.misses.into_inner()
+    }
+
+    fn shift(&mut self, from: Key, to: Key, amount: Amount) {
+        if self.known.balances.get(&from).is_some_and(|&held| held < amount) {
+            return;
+        }
+        for (key, change) in [(from, -(amount.0 as i64)), (to, amount.0 as i64)] {
+            if let Some(held) = self.known.balances.get_mut(&key) {
+                self.undo.push((key, *held));
+                *held = Amount(held.0.saturating_add_signed(change)).min(Amount::MAX);
+            }
+        }
+    }
+}
+
+impl View for SpeculativeView<'_> {
+    fn date(&self) -> Date {
+        self.known.date.unwrap_or_else(|| self.catalog.date())
+    }
+
+    fn asset(&self, asset: AssetId) -> Option<&Asset> {
+        self.known.assets.get(&asset).or_else(|| self.catalog.asset(asset))
+    }
+
+    fn rule(&self, rule: RuleId) -> Option<&Module> {
+        self.catalog.rule(rule)
+    }
+
+    fn account(&self, account: AccountId) -> Option<Account> {
+        self.known.accounts.get(&account).copied().unwrap_or_else(|| {
+            self.misses.borrow_mut().push((account, None));
+            Some(Account::default())
+        })
+    }
+
+    fn has_authority(&self, _: AccountId, _: BrokerId) -> bool {
+        true
+    }
+
+    fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
+        self.known.balances.get(&(account, asset)).copied().unwrap_or_else(|| {
+            self.misses.borrow_mut().push((account, Some(asset)));
+            Amount(0)
+        })
+    }
+
+    fn try_leg(&mut self, leg: Leg) -> bool {
+        if leg.amount <= Amount::MAX {
+            self.shift((leg.from, leg.asset), (leg.to, leg.asset), leg.amount);
+        }
+        true
+    }
+
+    /// Legs are only ever taken back all together, so the first call takes back them all.
+    fn undo_leg(&mut self, _: Leg) {
+        self.known.balances.extend(self.undo.drain(..).rev());
+    }
+
+    fn write(&mut self, write: Write) {
+        match write {
+            Write::Asset { asset, record } => drop(self.known.assets.insert(asset, *record)),
+            Write::Date(date) => self.known.date = Some(date),
+            _ => {}
+        }
+    }
+}
+
+/// Runs one transaction's rules, and keeps a trace of each.
+pub(crate) struct Tracer<'a> {
+    pub runner: &'a mut Runner,
+    pub seq: Seq,
+    pub traces: &'a mut Vec<Trace>,
+}
+
+struct RecordingHost<'a, V> {
+    view: &'a V,
+    read_set: ReadSet,
+}
+
+impl<V: View> Host for RecordingHost<'_, V> {
+    fn answer(&mut self, question: Question) -> Option<i64> {
+        let answer = keelhaul_clearing::answer(self.view, question);
+        self.read_set.push((question, answer));
+        Some(answer)
+    }
+}
+
+impl<V: View> Rules<V> for Tracer<'_> {
+    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
+        let module = view.rule(rule).expect("an asset's rule is installed");
+        let mut witness = RecordingHost { view, read_set: ReadSet::new() };
+        let run = self.runner.run(rule.0, module, arguments, &mut witness);
+        let (seq, read_set) = (self.seq, witness.read_set);
+        self.traces.push(Trace {
+            seq,
+            rule,
+            arguments: *arguments,
+            read_set,
+            verdict: run.verdict,
+            cost: run.cost,
+        });
+        run.verdict
+    }
+}

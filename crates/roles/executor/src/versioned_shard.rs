@@ -1,0 +1,267 @@
+//! One shard's multi-version state.
+//!
+//! Recent writes wait in a queue, where the balances that hash alike are *chained* newest first, so a reader
+//! gets the last value from before its own transaction. As they age they are folded into the *base*, which
+//! stops at every seal to be hashed. So hashing sees a still picture while reads keep moving. Nothing is ever
+//! unlinked: a chain ends where it leads out of the queue.
+
+use std::{collections::VecDeque, hash::BuildHasher, time::Duration};
+
+use keelhaul_clearing::{AccountId, Amount, AssetId, Seq, Write};
+use keelhaul_protocol::{
+    Shard, Time,
+    archive::{Delta, Position, ShardRoots},
+    settle::BatchNumber,
+    speculation::{Cell, Key},
+};
+use keelhaul_state::{Catalog, Commitment, PartitionPath, State};
+use rustc_hash::FxBuildHasher;
+
+/// How long a version stays apart: longer than any chunk is in flight.
+const VERSION_LIFE: Duration = Duration::from_millis(150);
+/// Past this many waiting writes, none waits for its age and no more are asked for.
+const QUEUE_MAX: usize = 200_000;
+/// Their heads stay in the cache, and even a full queue has only six versions in each.
+const CHAINS: usize = 1 << 15;
+
+/// A write's place among all that were ever queued, from 1.
+type Slot = u64;
+
+struct Version {
+    write: Write,
+    /// It is the value after this transaction.
+    seq: Seq,
+    /// The next in its chain.
+    older: Slot,
+}
+
+/// The end of one delta in the queue.
+struct Mark {
+    slot: Slot,
+    position: Position,
+    ripe: Time,
+}
+
+pub(crate) struct VersionedShard {
+    shard: Shard,
+    base: State,
+    commitment: Commitment,
+    /// The last batch whose seal the base has reached.
+    batch: BatchNumber,
+    phase: Phase,
+    head: Position,
+    queue: VecDeque<Version>,
+    front: Slot,
+    /// The head of each chain.
+    newest: Vec<Slot>,
+    marks: VecDeque<Mark>,
+    /// The date, assets and rules as of `head`.
+    catalog: Catalog,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The base stands at a seal, and its tree is being brought up to date.
+    Hashing { since: Time },
+    /// The base still stands there, and the tree matches it.
+    Hashed,
+    /// The base has moved on.
+    Folding,
+}
+
+impl VersionedShard {
+    /// An empty shard, to be filled from the checkpoint at `position`.
+    pub fn new(shard: Shard, position: Position) -> Self {
+        Self {
+            shard,
+            base: State::genesis(shard),
+            commitment: Commitment::new(shard),
+            batch: position.batch,
+            phase: Phase::Hashing { since: Time::ZERO },
+            head: position,
+            queue: VecDeque::new(),
+            front: 1,
+            newest: vec![0; CHAINS],
+            marks: VecDeque::new(),
+            catalog: Catalog::default(),
+        }
+    }
+
+    /// Takes one write of the checkpoint.
+    pub fn load(&mut self, write: &Write) {
+        self.catalog.apply(write);
+        self.base.apply(write);
+        self.commitment.touch(write);
+    }
+
+    /// Takes the next delta.
+    pub fn push(&mut self, delta: &Delta, now: Time) {
+        let mut ripe = now + VERSION_LIFE;
+        for write in delta.writes.iter() {
+            let (slot, mut older) = (self.end(), 0);
+            match write {
+                Write::Balance { account, asset, .. } => {
+                    older = std::mem::replace(&mut self.newest[chain((account, asset))], slot);
+                }
+                // These have no versions, and show once they are in the base.
+                Write::Credit { .. } | Write::Accounts { .. } => ripe = now,
+                _ => self.catalog.apply(&write),
+            }
+            self.queue.push_back(Version { write, seq: delta.end.seq, older });
+        }
+        self.marks.push_back(Mark { slot: self.end(), position: delta.end, ripe });
+        self.head = delta.end;
+    }
+
+    fn end(&self) -> Slot {
+        self.front + self.queue.len() as Slot
+    }
+
+    pub fn shard(&self) -> Shard {
+        self.shard
+    }
+
+    pub fn head(&self) -> Position {
+        self.head
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queue.len() > QUEUE_MAX
+    }
+
+    /// The newest value from before transaction `before`, or the oldest that is left.
+    pub fn read(&self, key: Key, before: Seq) -> Cell {
+        let (record, folded) = keelhaul_speculation::read_cell(&self.base, key)?;
+        Some((record, self.version(key, before).unwrap_or(folded)))
+    }
+
+    fn version(&self, key: Key, before: Seq) -> Option<Amount> {
+        let mut slot = self.newest[chain(key)];
+        loop {
+            let version = &self.queue[slot.checked_sub(self.front)? as usize];
+            match version.write {
+                Write::Balance { account, asset, amount }
+                    if (account, asset) == key && version.seq < before =>
+                {
+                    return Some(amount);
+                }
+                _ => slot = version.older,
+            }
+        }
+    }
+
+    /// When [`Self::work`] next has something to do.
+    pub fn next_work(&self) -> Option<Time> {
+        match self.phase {
+            _ if self.is_full() => Some(Time::ZERO),
+            Phase::Hashing { since } => Some(since),
+            _ => self.marks.front().map(|mark| mark.ripe),
+        }
+    }
+
+    /// Folds or hashes about `budget` accounts, and gives the roots if that finished a batch.
+    pub fn work(&mut self, budget: usize) -> Option<ShardRoots> {
+        if !matches!(self.phase, Phase::Hashing { .. }) {
+            self.fold(budget * 8);
+            return None;
+        }
+        self.commitment.update(&self.base, budget).then(|| {
+            self.phase = Phase::Hashed;
+            let (partitions, catalog) = (self.commitment.partition_roots(), self.commitment.catalog_root());
+            ShardRoots { batch: self.batch, shard: self.shard, partitions, catalog }
+        })
+    }
+
+    fn fold(&mut self, budget: usize) {
+        let Some(mark) = self.marks.front() else { return };
+        let mut spent = 0;
+        let affordable = self.queue.range(..(mark.slot - self.front) as usize).take_while(|version| {
+            let within_budget = spent < budget;
+            spent += self.weight(&version.write);
+            within_budget
+        });
+        let count = affordable.count();
+        if count > 0 {
+            let writes = self.queue.drain(..count).map(|version| version.write);
+            self.base.apply_all(writes.inspect(|write| self.commitment.touch(write)));
+            (self.front, self.phase) = (self.front + count as Slot, Phase::Folding);
+        }
+        if self.front < mark.slot {
+            return;
+        }
+        if mark.position.batch > self.batch {
+            (self.batch, self.phase) = (mark.position.batch, Phase::Hashing { since: mark.ripe });
+        }
+        self.marks.pop_front();
+    }
+
+    /// The cost of folding a write, in balances.
+    fn weight(&self, write: &Write) -> usize {
+        match *write {
+            Write::Credit { count, .. } | Write::Accounts { count, .. } => {
+                1 + count as usize / usize::from(self.shard.count) / 4
+            }
+            _ => 1,
+        }
+    }
+
+    /// A balance's path as of the last seal, while the base still stands there.
+    pub fn prove(&self, account: AccountId, asset: AssetId) -> Option<(BatchNumber, PartitionPath)> {
+        (self.phase == Phase::Hashed).then(|| (self.batch, self.commitment.prove(&self.base, account, asset)))
+    }
+}
+
+fn chain(key: Key) -> usize {
+    FxBuildHasher.hash_one(key) as usize % CHAINS
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_clearing::Account;
+
+    use super::*;
+
+    const KEY: Key = (AccountId(7), AssetId(1));
+
+    fn delta(seq: u64, batch: u64, amount: u64) -> Delta {
+        let write = Write::Balance { account: KEY.0, asset: KEY.1, amount: Amount(amount) };
+        let end = Position { seq: Seq(seq), batch: BatchNumber(batch), ..Position::default() };
+        Delta { end, writes: [write].iter().collect() }
+    }
+
+    fn shard_after(deltas: &[Delta]) -> VersionedShard {
+        let mut versions = VersionedShard::new(Shard::WHOLE, Position::default());
+        versions.load(&Write::Accounts { first: KEY.0, count: 1, record: Account::default() });
+        while versions.work(100).is_none() {}
+        deltas.iter().for_each(|delta| versions.push(delta, Time::ZERO));
+        versions
+    }
+
+    #[test]
+    fn a_reader_sees_the_last_version_before_its_own_transaction() {
+        let versions = shard_after(&[delta(10, 0, 100), delta(20, 0, 200)]);
+        let seen = [10, 11, 20, 21].map(|before| versions.read(KEY, Seq(before)).unwrap().1.0);
+        assert_eq!(seen, [0, 100, 100, 200]);
+    }
+
+    #[test]
+    fn balances_that_share_a_chain_are_told_apart() {
+        let mut others = (2..).map(|asset| (KEY.0, AssetId(asset)));
+        let other = others.find(|&other| chain(other) == chain(KEY)).unwrap();
+        assert_eq!(shard_after(&[delta(10, 0, 100)]).read(other, Seq(11)).unwrap().1, Amount(0));
+    }
+
+    #[test]
+    fn a_batch_is_hashed_as_it_was_at_its_seal_while_later_writes_are_readable() {
+        let first_roots = |versions: &mut VersionedShard| {
+            std::iter::repeat_with(|| versions.work(1)).find_map(|roots| roots)
+        };
+        let mut ahead = shard_after(&[delta(10, 1, 100), delta(20, 1, 200)]);
+        assert_eq!(first_roots(&mut ahead), first_roots(&mut shard_after(&[delta(10, 1, 100)])));
+        assert_eq!(ahead.read(KEY, Seq(21)).unwrap().1, Amount(200));
+    }
+}

@@ -1,0 +1,130 @@
+//! Serving gateways: answers to their bundles, and reads.
+//!
+//! Reads are served between two transactions, from the one exact state, so they always show a prefix.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use keelhaul_clearing::{Seq, View};
+use keelhaul_protocol::{
+    Io, NodeId, Time,
+    log::{Channel, LogIndex},
+    results::{BundleResult, Holdings, Read, ReadResult, ResultMessage},
+};
+
+use super::pipeline::Pipeline;
+
+/// Answers are kept for asking again, up to about this many bytes a gateway.
+const KEPT_BYTES: usize = 8 << 20;
+const READS_WAITING_MAX: usize = 16_384;
+const READ_LIFE: Duration = Duration::from_secs(5);
+/// Under load, answers this close together share a message.
+const ANSWER_GAP: Duration = Duration::from_millis(1);
+
+pub(crate) struct PendingRead {
+    pub gateway: NodeId,
+    pub id: u64,
+    pub min_seq: Seq,
+    pub min_index: LogIndex,
+    pub read: Read,
+    pub asked: Time,
+}
+
+#[derive(Default)]
+struct Outbox {
+    answers: VecDeque<BundleResult>,
+    bytes: usize,
+    unsent: usize,
+    not_before: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct GatewayService {
+    outboxes: BTreeMap<NodeId, Outbox>,
+    reads: VecDeque<PendingRead>,
+    /// Waiting reads were last looked at in this state, unless one has come since.
+    served_at: Option<(Seq, LogIndex)>,
+}
+
+fn size(answer: &BundleResult) -> usize {
+    256 + answer.outcomes.bytes().len() + size_of_val(&answer.dispositions[..])
+}
+
+impl GatewayService {
+    /// Keeps an answer, and sends it unasked if it is `fresh`.
+    pub fn file(&mut self, answer: BundleResult, fresh: bool) {
+        let outbox = self.outboxes.entry(answer.channel.gateway).or_default();
+        outbox.bytes += size(&answer);
+        outbox.answers.push_back(answer);
+        outbox.unsent = if fresh { outbox.unsent + 1 } else { 0 };
+        while outbox.bytes > KEPT_BYTES && outbox.answers.len() > outbox.unsent {
+            outbox.bytes -= outbox.answers.pop_front().as_ref().map_or(0, size);
+        }
+    }
+
+    pub fn repeat(&self, channel: Channel, from: u64, io: &mut dyn Io) {
+        let kept = self.outboxes.get(&channel.gateway).into_iter().flat_map(|outbox| &outbox.answers);
+        let answers: Vec<_> = kept.filter(|it| it.channel == channel && it.number >= from).cloned().collect();
+        if !answers.is_empty() {
+            io.send(channel.gateway, ResultMessage::Results(answers).into());
+        }
+    }
+
+    pub fn ask(&mut self, reading: PendingRead) {
+        if self.reads.len() == READS_WAITING_MAX {
+            self.reads.pop_front();
+        }
+        self.reads.push_back(reading);
+        self.served_at = None;
+    }
+
+    /// Sends what is ready, and says when more will be.
+    pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        self.serve_reads(pipeline, now, io);
+        let mut next = Time::MAX;
+        for (&gateway, outbox) in self.outboxes.iter_mut().filter(|(_, outbox)| outbox.unsent > 0) {
+            if now < outbox.not_before {
+                next = next.min(outbox.not_before);
+                continue;
+            }
+            let answers = outbox.answers.range(outbox.answers.len() - outbox.unsent..).cloned().collect();
+            io.send(gateway, ResultMessage::Results(answers).into());
+            (outbox.unsent, outbox.not_before) = (0, now + ANSWER_GAP);
+        }
+        next
+    }
+
+    fn serve_reads(&mut self, pipeline: &Pipeline, now: Time, io: &mut dyn Io) {
+        let (seq, index) = (pipeline.executed(), pipeline.finished());
+        if self.served_at.replace((seq, index)) == Some((seq, index)) {
+            return;
+        }
+        self.reads.retain(|reading| {
+            let ready = reading.min_seq <= seq && reading.min_index <= index;
+            if ready {
+                let found = find(&reading.read, pipeline);
+                io.send(reading.gateway, ResultMessage::ReadResult { id: reading.id, seq, found }.into());
+            }
+            !ready && now < reading.asked + READ_LIFE
+        });
+    }
+}
+
+fn find(read: &Read, pipeline: &Pipeline) -> ReadResult {
+    let holdings =
+        |&account| pipeline.state.holdings(account).map(|(record, balances)| Holdings { record, balances });
+    match read {
+        Read::Accounts(accounts) => ReadResult::Accounts(accounts.iter().map(holdings).collect()),
+        Read::Stream(stream) => ReadResult::Stream(pipeline.registry.stream_next(stream)),
+        Read::Keys => ReadResult::Keys(pipeline.registry.keys_version(), pipeline.registry.keys()),
+        Read::Carries(broker, ranges) => {
+            let is_carried = |id| pipeline.state.account(id).is_some_and(|account| account.broker == *broker);
+            ReadResult::Carries(
+                ranges.iter().map(|&(first, count)| first.range(count).any(is_carried)).collect(),
+            )
+        }
+    }
+}

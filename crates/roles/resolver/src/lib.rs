@@ -1,0 +1,249 @@
+//! The resolver: the one place where transactions meet in sequence order.
+//!
+//! Of a cluster's resolvers, one is *on duty* and executes the log. Another, the *spare*, stands by: it applies
+//! the blocks that the first has made, and so is ready to take over. Start reading at `turn`, which is one round
+//! of the loop. An entry of the log passes through these modules:
+//!
+//! | module | does |
+//! |---|---|
+//! | `intake` | gets entries from the sequencers, and blocks that are already made |
+//! | `pipeline` | queues them, and executes or applies each on the exact state |
+//! | `validator` | gives each rule's verdict: from a trace if that still holds, or else by running the rule |
+//! | `gateway_service` | sends gateways their results, and answers their reads |
+//! | `block buffer` | keeps finished blocks for the archives and the spare |
+//!
+//! The others only decide who does which work, and can change no result:
+//!
+//! | module | decides |
+//! |---|---|
+//! | `failover` | which resolver is on duty |
+//! | `dispatch` | which transactions go to which executor, and what is done when one is late |
+//! | `read predictor` | what rules are likely to read, while they keep conflicting |
+
+mod block_buffer;
+mod dispatch;
+mod failover;
+mod gateway_service;
+mod intake;
+mod pipeline;
+mod read_predictor;
+mod settings;
+mod turn;
+mod validator;
+
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Shard, Time, Topology,
+    archive::{ArchiveMessage, CheckpointPage},
+    log::{LogIndex, LogMessage},
+    results::ResultMessage,
+    speculation::{Cell, Key, SpeculationMessage},
+};
+use keelhaul_sequencing::Registry;
+use keelhaul_state::{HANDFUL, State};
+
+pub use self::settings::{Reads, Reruns, Settings};
+use self::{
+    block_buffer::BlockBuffer,
+    dispatch::Dispatcher,
+    failover::{Failover, LAG_MAX, Own},
+    gateway_service::{GatewayService, PendingRead},
+    intake::{BlockFetcher, LogFollower},
+    pipeline::Pipeline,
+    turn::{Readiness, Rhythm},
+    validator::Validator,
+};
+use keelhaul_speculation::{CheckpointLoader, Rotation};
+
+/// The resolver role.
+pub struct Resolver {
+    id: NodeId,
+    topology: Topology,
+    settings: Settings,
+    readiness: Readiness,
+    rhythm: Rhythm,
+    follower: LogFollower,
+    block_fetcher: BlockFetcher,
+    failover: Failover,
+    pipeline: Pipeline,
+    dispatcher: Dispatcher,
+    validator: Validator,
+    gateway_service: GatewayService,
+    block_buffer: BlockBuffer,
+}
+
+impl Resolver {
+    /// A resolver that has yet to load the state.
+    pub fn new(id: NodeId, topology: &Topology, settings: Settings) -> Self {
+        let archives = Rotation::new(topology, Role::Archive, id.index.into());
+        Self {
+            id,
+            topology: topology.clone(),
+            settings,
+            readiness: Readiness::Loading(CheckpointLoader::new(Shard::WHOLE, archives)),
+            rhythm: Rhythm::new(),
+            follower: LogFollower::new(Rotation::new(topology, Role::Sequencer, 0)),
+            block_fetcher: BlockFetcher::default(),
+            failover: Failover::new(id),
+            pipeline: Pipeline::new(State::genesis(Shard::WHOLE), Registry::default()),
+            dispatcher: Dispatcher::new(id, topology.shards, settings),
+            validator: Validator::new(),
+            gateway_service: GatewayService::default(),
+            block_buffer: BlockBuffer::new(LogIndex(0)),
+        }
+    }
+
+    /// Drops the state, to load it again from `archive`.
+    fn reload(&mut self, archive: NodeId) {
+        tracing::warn!(%archive, finished = self.pipeline.finished().0, "loading the state afresh");
+        let mut archives = Rotation::new(&self.topology, Role::Archive, 0);
+        archives.choose(archive);
+        self.readiness = Readiness::Loading(CheckpointLoader::new(Shard::WHOLE, archives));
+        self.failover.stand_down();
+        self.dispatcher.forget();
+        self.validator.forget();
+    }
+
+    fn on_page(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage) {
+        let Readiness::Loading(loader) = &mut self.readiness else { return };
+        if !loader.accepts(from, shard, page) {
+            return;
+        }
+        if page.page == 0 {
+            self.pipeline = Pipeline::new(State::genesis(Shard::WHOLE), Registry::default());
+        }
+        self.pipeline.state.apply_all(page.writes.iter());
+        if page.last {
+            let registry = Registry::decode(&page.registry).expect("an archive checks what it reads");
+            assert_eq!(registry.position(), page.position, "a checkpoint's parts are of one moment");
+            tracing::info!(seq = page.position.seq.0, "loaded a checkpoint");
+            let state = std::mem::replace(&mut self.pipeline.state, State::genesis(Shard::WHOLE));
+            self.pipeline = Pipeline::new(state, registry);
+            self.block_buffer = BlockBuffer::new(page.position.index);
+            self.readiness = Readiness::CatchingUp(None);
+        }
+    }
+
+    fn on_log(&mut self, from: NodeId, message: LogMessage, now: Time) {
+        match message {
+            LogMessage::Leading { term, committed } => self.follower.on_leading(from, term, committed, now),
+            LogMessage::Entries { first, commands } if self.is_loaded() => {
+                self.follower.on_entries(first, commands, &mut self.pipeline, now);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, now: Time) {
+        match message {
+            ArchiveMessage::Holding(holding) => self.block_fetcher.on_holding(from, holding, now),
+            ArchiveMessage::Checkpoint(shard, page) => self.on_page(from, shard, &page),
+            _ if !self.is_loaded() => {}
+            ArchiveMessage::WantBlocks { after } => self.block_buffer.want(from, after),
+            ArchiveMessage::Blocks(blocks) if blocks.is_empty() => {
+                let gone =
+                    from.role == Role::Archive && self.block_fetcher.is_waiting_on(from, &self.pipeline);
+                if gone {
+                    self.reload(from);
+                }
+            }
+            ArchiveMessage::Blocks(blocks) => {
+                blocks.into_iter().for_each(|block| self.pipeline.push_block(block))
+            }
+            _ => {}
+        }
+    }
+
+    fn on_speculate(&mut self, from: NodeId, message: SpeculationMessage, io: &mut dyn Io) {
+        let now = io.now();
+        match message {
+            SpeculationMessage::ExecutorStatus(status) => {
+                self.dispatcher.executor_pool.hear(from, status, now)
+            }
+            SpeculationMessage::Traces(traces) => self.dispatcher.on_traces(from, traces, now),
+            SpeculationMessage::Fetch { id, keys, .. } if self.is_loaded() => {
+                let keys: Vec<_> = keys.iter().collect();
+                let cells = cells(&self.pipeline.state, &keys).map(|(_, cell)| cell).collect();
+                io.send(from, SpeculationMessage::Fetched { id, cells }.into());
+            }
+            SpeculationMessage::Heartbeat(beat) => {
+                let (taken, finished) = (self.pipeline.taken(), self.pipeline.finished());
+                if beat.term.is_none() && beat.finished.0 + LAG_MAX >= finished.0 {
+                    self.dispatcher.pressure.hear_spare(from, now);
+                }
+                self.failover.hear(
+                    from,
+                    beat,
+                    Own { taken, finished, executed: self.pipeline.executed() },
+                    now,
+                );
+            }
+            _ => {}
+        }
+    }
+
+    fn on_gateway(&mut self, gateway: NodeId, message: ResultMessage, io: &mut dyn Io) {
+        match message {
+            ResultMessage::Resend { channel, from } => self.gateway_service.repeat(channel, from, io),
+            ResultMessage::Read { id, min_seq, min_index, read } => {
+                self.gateway_service.ask(PendingRead {
+                    gateway,
+                    id,
+                    min_seq,
+                    min_index,
+                    read,
+                    asked: io.now(),
+                });
+            }
+            _ => {}
+        }
+    }
+
+    fn is_loaded(&self) -> bool {
+        !matches!(self.readiness, Readiness::Loading(_))
+    }
+
+    fn is_current(&self) -> bool {
+        matches!(self.readiness, Readiness::Current)
+    }
+}
+
+/// What some keys hold.
+fn cells<'a>(state: &'a State, keys: &'a [Key]) -> impl Iterator<Item = (Key, Cell)> {
+    keys.chunks(HANDFUL).flat_map(move |handful| {
+        state.prefetch_balances(handful.iter().copied());
+        handful.iter().map(move |&key| (key, keelhaul_speculation::read_cell(state, key)))
+    })
+}
+
+impl Node for Resolver {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            Message::Log(message) => self.on_log(from, message, io.now()),
+            Message::Archive(message) => self.on_archive(from, message, io.now()),
+            Message::Speculation(message) => self.on_speculate(from, message, io),
+            Message::Results(message) => self.on_gateway(from, message, io),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        Ok(match &mut self.readiness {
+            Readiness::Loading(loader) => loader.poll(io),
+            _ => self.turn(io),
+        })
+    }
+
+    fn report(&self) -> Report {
+        Report { ready: self.is_current(), leader: self.failover.term().is_some(), ..Report::default() }
+            .with([
+                ("sequenced_seq", self.pipeline.sequenced().0),
+                ("executed_seq", self.pipeline.executed().0),
+                ("shelf_bytes", self.block_buffer.bytes() as u64),
+                ("takeovers_total", self.failover.takeovers()),
+                ("executions_total", self.validator.executions() + self.dispatcher.speculated_again()),
+            ])
+            .with(self.validator.metrics())
+            .with(self.dispatcher.metrics())
+    }
+}

@@ -1,0 +1,37 @@
+//! The accounts that most transactions name, from a small sample.
+
+use std::cmp::Reverse;
+
+use keelhaul_clearing::{AccountId, Seq, Transaction};
+
+/// A prime, so as not to fall in step with any pattern in the traffic.
+const SAMPLE_PERIOD: u64 = 31;
+const SAMPLE_SIZE: usize = 512;
+const SHOWN: usize = 5;
+
+#[derive(Default)]
+pub(crate) struct HotAccounts {
+    named: Vec<AccountId>,
+    sampled: usize,
+    /// With each one's share in basis points, from the last full sample.
+    pub accounts: Vec<(AccountId, u16)>,
+}
+
+impl HotAccounts {
+    pub fn sample(&mut self, seq: Seq, transaction: &Transaction) {
+        if !seq.0.is_multiple_of(SAMPLE_PERIOD) {
+            return;
+        }
+        self.named.extend(transaction.movements().iter().take(1).flat_map(|movement| movement.accounts()));
+        self.sampled += 1;
+        if self.sampled == SAMPLE_SIZE {
+            self.named.sort_unstable();
+            let share = |same: &[AccountId]| (same[0], (same.len() * 10_000 / SAMPLE_SIZE) as u16);
+            self.accounts = self.named.chunk_by(PartialEq::eq).map(share).collect();
+            self.accounts.sort_by_key(|&(_, share)| Reverse(share));
+            self.accounts.truncate(SHOWN);
+            self.named.clear();
+            self.sampled = 0;
+        }
+    }
+}

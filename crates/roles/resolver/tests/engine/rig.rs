@@ -1,0 +1,219 @@
+//! Sequencers, archives, resolvers and executors in a simulated world, fed by the simplest possible gateway.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_archive::Archive;
+use keelhaul_clearing::{Outcome, Packed, Seq, Transaction};
+use keelhaul_disk::SimulatedDisk;
+use keelhaul_executor::Executor;
+use keelhaul_protocol::{
+    Fatal, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    archive::{ArchiveMessage, Looked, Lookup},
+    log::{Bundle, Channel, Command, LogIndex, LogMessage, Request},
+    results::ResultMessage,
+};
+use keelhaul_resolver::{Reads, Reruns, Resolver, Settings};
+use keelhaul_sequencer::Sequencer;
+use keelhaul_sim_world::World;
+use keelhaul_state::Serial;
+
+pub const PATIENCE: Duration = Duration::from_secs(120);
+const GATEWAY: NodeId = node(Role::Gateway, 0);
+const CHANNEL: Channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
+const BUNDLES_IN_FLIGHT: u64 = 16;
+
+pub const fn node(role: Role, index: u16) -> NodeId {
+    NodeId { role, index }
+}
+
+/// Proposes bundles until they are answered, and asks for the root of the last transaction's batch.
+struct Feeder {
+    topology: Topology,
+    bundles: Vec<Packed<Transaction>>,
+    answers: BTreeMap<u64, Packed<Outcome>>,
+    answered: u64,
+    sent: u64,
+    retry_at: Time,
+    root: Option<(Seq, Hash)>,
+}
+
+impl Feeder {
+    fn tell(&self, role: Role, message: impl Into<Message>, io: &mut dyn Io) {
+        let message = message.into();
+        self.topology.of(role).for_each(|node| io.send(node, message.clone()));
+    }
+}
+
+impl Node for Feeder {
+    fn receive(&mut self, _: NodeId, message: Message, _: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            Message::Results(ResultMessage::Results(answers)) => {
+                for answer in answers {
+                    let first = self.answers.entry(answer.number).or_insert_with(|| answer.outcomes.clone());
+                    assert_eq!(*first, answer.outcomes, "resolvers agree");
+                }
+            }
+            Message::Archive(ArchiveMessage::Looked { looked: Looked::HeaderOf(Some(header)), .. }) => {
+                self.root = Some((header.last, header.root));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        while self.answers.contains_key(&self.answered) {
+            self.answered += 1;
+        }
+        if io.now() >= self.retry_at {
+            (self.sent, self.retry_at) = (self.answered, io.now() + Duration::from_millis(50));
+            self.tell(Role::Resolver, ResultMessage::Resend { channel: CHANNEL, from: self.answered }, io);
+            let last = Seq(self.bundles.iter().map(|bundle| bundle.len() as u64).sum());
+            self.tell(Role::Archive, ArchiveMessage::Lookup { id: 0, lookup: Lookup::HeaderOf(last) }, io);
+        }
+        while self.sent < self.answered + BUNDLES_IN_FLIGHT
+            && let Some(transactions) = self.bundles.get(self.sent as usize).cloned()
+        {
+            let requests = vec![Request::Submit { stream: None, transactions }];
+            let bundle = Bundle { channel: CHANNEL, number: self.sent, requests };
+            self.tell(Role::Sequencer, LogMessage::Propose(Command::Bundle(bundle)), io);
+            self.sent += 1;
+        }
+        Ok(self.retry_at)
+    }
+
+    fn report(&self) -> Report {
+        Report::default()
+    }
+}
+
+pub struct Rig {
+    pub world: World,
+    topology: Topology,
+    reruns: Reruns,
+    /// This and the next are for resolvers that are started from now on.
+    pub reads: Reads,
+    pub shelf_bytes: usize,
+    log: Vec<Transaction>,
+}
+
+impl Rig {
+    pub fn new(seed: u64, executors: u16) -> Self {
+        Self::with(seed, executors, Settings::default().reruns)
+    }
+
+    /// An odd seed has executors fetch what they read. The even ones take turns with the other two ways.
+    pub fn with(seed: u64, executors: u16, reruns: Reruns) -> Self {
+        let counts =
+            [(Role::Sequencer, 3), (Role::Resolver, 2), (Role::Executor, executors), (Role::Archive, 3)];
+        let nodes =
+            counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| node(role, index)));
+        let nodes = std::iter::once(GATEWAY).chain(nodes).collect();
+        let topology =
+            Topology { nodes, shards: (executors / 2).clamp(1, 8), slot: Duration::from_millis(1200) };
+        let reads = [Reads::Enclosed, Reads::Fetched, Reads::Adaptive, Reads::Fetched][seed as usize % 4];
+        let mut rig = Self {
+            reads,
+            world: World::new(seed),
+            topology: topology.clone(),
+            reruns,
+            shelf_bytes: 0,
+            log: Vec::new(),
+        };
+        topology.nodes.iter().for_each(|&id| rig.start(id));
+        rig.wait_for("every executor", |rig| rig.total("executors_usable") == 2 * u64::from(executors));
+        rig
+    }
+
+    /// Starts a node, with an empty disk if it has one.
+    pub fn start(&mut self, id: NodeId) {
+        let (topology, disk) = (&self.topology, Box::new(SimulatedDisk::new()));
+        match id.role {
+            Role::Sequencer => {
+                self.world.start(id, Sequencer::new(id, topology, Default::default(), disk).unwrap())
+            }
+            Role::Archive => {
+                self.world.start(
+                    id,
+                    Archive::new(id, topology, keelhaul_archive::Settings::small(), disk).unwrap(),
+                );
+            }
+            Role::Resolver => self.world.start(id, self.resolver(id)),
+            Role::Executor => self.world.start(id, Executor::new(id, topology)),
+            _ => {
+                let (topology, bundles, answers) = (topology.clone(), Vec::new(), BTreeMap::new());
+                let retry_at = Time::ZERO;
+                self.world.start(
+                    id,
+                    Feeder { topology, bundles, answers, answered: 0, sent: 0, retry_at, root: None },
+                );
+            }
+        }
+    }
+
+    /// Even the cheapest rule is speculated on, in chunks of a few transactions.
+    pub fn resolver(&self, id: NodeId) -> Resolver {
+        let settings = Settings {
+            speculation_cost_min: 0,
+            chunk_cost_min: 100_000,
+            reads: self.reads,
+            reruns: self.reruns,
+            shelf_bytes: self.shelf_bytes,
+            ..Settings::default()
+        };
+        Resolver::new(id, &self.topology, settings)
+    }
+
+    fn feeder(&self) -> &Feeder {
+        self.world.node(GATEWAY).unwrap()
+    }
+
+    pub fn wait_for(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
+        let deadline = self.world.now() + PATIENCE;
+        while !done(self) {
+            assert!(self.world.now() < deadline, "gave up waiting for {what}");
+            self.world.run_for(Duration::from_millis(1));
+        }
+    }
+
+    /// Queues transactions in bundles of `size`.
+    pub fn send(&mut self, transactions: impl IntoIterator<Item = Transaction>, size: usize) {
+        let before = self.log.len();
+        self.log.extend(transactions);
+        let bundles = self.log[before..].chunks(size).map(|bundle| bundle.iter().collect::<Packed<_>>());
+        self.world.call(GATEWAY, |feeder: &mut Feeder, _| feeder.bundles.extend(bundles));
+    }
+
+    pub fn wait_for_answers(&mut self) {
+        self.wait_for("the answers", |rig| rig.feeder().answered == rig.feeder().bundles.len() as u64);
+    }
+
+    /// Waits until all is answered and hashed, holds it against serial execution, and gives the outcomes.
+    pub fn check(&mut self) -> Vec<Outcome> {
+        self.wait_for_answers();
+        let last = Seq(self.log.len() as u64);
+        self.wait_for("the root", |rig| rig.feeder().root.is_some_and(|(seq, _)| seq == last));
+        let mut serial = Serial::new();
+        let outcomes: Vec<_> = self.feeder().answers.values().flat_map(Packed::iter).collect();
+        assert!(outcomes == serial.execute_all(&self.log), "the results are not the serial ones");
+        assert_eq!(self.feeder().root, Some((last, serial.root())));
+        outcomes
+    }
+
+    pub fn reports(&self, role: Role) -> impl Iterator<Item = (NodeId, Report)> {
+        self.topology.of(role).filter_map(|id| Some((id, self.world.report(id)?)))
+    }
+
+    /// A metric, summed over resolvers and executors.
+    pub fn total(&self, name: &str) -> u64 {
+        self.reports(Role::Resolver)
+            .chain(self.reports(Role::Executor))
+            .map(|(_, report)| report.metric(name))
+            .sum()
+    }
+
+    pub fn reruns(&self) -> u64 {
+        let causes = ["arguments", "balance", "predicate", "record"];
+        causes.iter().map(|cause| self.total(&format!("reruns_{cause}_total"))).sum()
+    }
+}
