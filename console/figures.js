@@ -1,6 +1,6 @@
 // From the nodes' counters, which only grow, to what happened lately.
 
-const BUCKET_PREFIX = "wait_us_bucket:";
+const WAIT_BUCKET = /^wait_seconds_bucket\{le="(.*)"\}$/;
 
 export const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 
@@ -13,7 +13,7 @@ export class Span {
     for (const { name, role, metrics } of statuses.flatMap((status) => status.nodes)) {
       if (!this.nodes.has(name)) this.nodes.set(name, { role, steps: [] });
       const before = last.get(name);
-      if (metrics.uptime_ms > before?.uptime_ms) this.nodes.get(name).steps.push([before, metrics]);
+      if (metrics.uptime_seconds > before?.uptime_seconds) this.nodes.get(name).steps.push([before, metrics]);
       last.set(name, metrics);
     }
   }
@@ -24,7 +24,7 @@ export class Span {
   }
 
   rate(name, metric) {
-    return (1000 * this.growth(name, metric)) / this.growth(name, "uptime_ms") || 0;
+    return this.growth(name, metric) / this.growth(name, "uptime_seconds") || 0;
   }
 
   roleGrowth(role, metric) {
@@ -33,25 +33,27 @@ export class Span {
 
   refusalRate() {
     const refusals = ["overloaded", "settlement_backlog", "unavailable", "halted"];
-    const rates = (name) => refusals.map((code) => this.rate(name, `failed_${code}_total`));
+    const rates = (name) => refusals.map((code) => this.rate(name, `errors_total{code="${code}"}`));
     return sum(this.#names("gateway").flatMap(rates));
   }
 
   // The wait that this share of transactions stayed within, interpolated inside its bucket as Prometheus
   // does. It is null if none was confirmed.
   waitMs(share) {
-    const rank = share * this.roleGrowth("gateway", "wait_us_count");
+    const rank = share * this.roleGrowth("gateway", "wait_seconds_count");
     if (rank === 0) return null;
     const [, metrics] = this.#names("gateway").flatMap((name) => this.nodes.get(name).steps)[0];
-    const buckets = Object.keys(metrics).filter((name) => name.startsWith(BUCKET_PREFIX));
-    const boundsUs = buckets.map((name) => Number(name.slice(BUCKET_PREFIX.length))).filter(Number.isFinite);
-    let [lowUs, below] = [0, 0];
-    for (const highUs of boundsUs.sort((left, right) => left - right)) {
-      const within = this.roleGrowth("gateway", BUCKET_PREFIX + highUs);
-      if (within >= rank) return (lowUs + ((highUs - lowUs) * (rank - below)) / (within - below)) / 1000;
-      [lowUs, below] = [highUs, within];
+    const buckets = Object.keys(metrics).flatMap((name) => {
+      const bound = WAIT_BUCKET.exec(name)?.[1];
+      return bound ? [{ name, highMs: 1000 * Number(bound) }] : [];
+    });
+    let [lowMs, below] = [0, 0];
+    for (const { name, highMs } of buckets.sort((left, right) => left.highMs - right.highMs)) {
+      const within = this.roleGrowth("gateway", name);
+      if (within >= rank) return lowMs + ((highMs - lowMs) * (rank - below)) / (within - below);
+      [lowMs, below] = [highMs, within];
     }
-    return lowUs / 1000;
+    return lowMs;
   }
 
   #names(role) {

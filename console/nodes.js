@@ -50,11 +50,11 @@ function makeGroup(role, nodes) {
 function showTile({ name, up, ready, leader, metrics }, share, shareMax, span) {
   const tile = byId(name);
   const [tone, state] = !up ? ["red", "down"] : ready ? ["teal", "healthy"] : ["amber", "not ready"];
-  const load = `${percent(span.rate(name, "cpu_us_total") / 1e6)} of a core`;
+  const load = `${percent(span.rate(name, "cpu_seconds_total"))} of a core`;
   const details = () => [
     load,
     bytes(metrics.memory_resident_bytes ?? 0),
-    `up ${duration(metrics.uptime_ms ?? 0)}`,
+    `up ${duration(1000 * (metrics.uptime_seconds ?? 0))}`,
   ];
   tile.className = tone;
   tile.title = `${name}: ${[state, ...(up ? details() : [])].join(", ")}`;
@@ -83,7 +83,7 @@ export function showNodes({ nodes, broker }, span) {
     `with each one's share of its role's work${mayKill ? ". Kill any of them, and watch" : ""}`,
   );
   for (const [role, group] of groups) {
-    const metric = ROLES[role].metric ?? "loop_busy_us_total";
+    const metric = ROLES[role].metric ?? "loop_busy_seconds_total";
     const total = span.roleGrowth(role, metric);
     const shares = group.map(({ name }) => span.growth(name, metric) / total || 0);
     // Among many, every share is tiny, so the bars compare them with the largest.

@@ -22,7 +22,7 @@ func (o *operator) expectShutOut(p *process, what string) {
 	deaf := func(p *process) bool {
 		heard := p.metric("messages_received_total")
 		time.Sleep(1500 * time.Millisecond)
-		return p.metric("messages_received_total") == heard && p.metric("uptime_ms") > 1500
+		return p.metric("messages_received_total") == heard && p.metric("uptime_seconds") >= 2
 	}
 	o.observe(shutOut, eventually(serviceLimit, func() bool { return deaf(p) }), "%s still hears from the cluster, or has ended", what)
 	o.observe(shutOut, !deaf(o.role(p.Role)[0]), "no member hears anything either")

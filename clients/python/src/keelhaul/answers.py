@@ -46,7 +46,7 @@ class Node:
     up: bool
     ready: bool
     leader: bool
-    metrics: dict[str, int]
+    metrics: dict[str, float]
 
 
 @dataclass(frozen=True)

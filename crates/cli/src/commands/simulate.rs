@@ -57,8 +57,12 @@ fn describe(outcome: &Outcome) {
     say!("seed {}: {}", outcome.seed, outcome.shape);
     outcome.incidents.iter().for_each(|incident| say!("{incident}"));
     for (id, report) in outcome.reports.iter().filter(|_| outcome.failure.is_some()) {
-        let metrics: Vec<_> = report.metrics.iter().map(|(name, value)| format!("{name}={value}")).collect();
-        say!("{id}: ready={} leader={} {}", report.ready, report.leader, metrics.join(" "));
+        let metrics: Vec<_> = report
+            .metrics
+            .iter()
+            .map(|metric| format!("{}={}", metric.name, report.fractional_metric(&metric.name)))
+            .collect();
+        say!("{id}: not_ready={:?} leader={} {}", report.not_ready, report.leader, metrics.join(" "));
     }
     say!("fingerprint {:x}", outcome.fingerprint);
 }

@@ -34,9 +34,9 @@ fn print_nodes(nodes: &[NodeStatus]) {
         let mut line = format!("{:<10} {up} of {} up", role[0].role, role.len());
         for node in role {
             let remark = match node {
-                NodeStatus { up: false, .. } => "is down",
-                NodeStatus { ready: false, .. } => "is not ready",
-                NodeStatus { leader: true, .. } => "leads",
+                NodeStatus { up: false, .. } => "is down".to_owned(),
+                NodeStatus { not_ready: Some(reason), .. } => format!("is not ready ({reason})"),
+                NodeStatus { leader: true, .. } => "leads".to_owned(),
                 _ => continue,
             };
             line += &format!("; {} {remark}", node.name);

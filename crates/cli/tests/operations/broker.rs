@@ -60,6 +60,7 @@ impl Connection {
             .iter()
             .filter(|node| node.name.starts_with(nodes))
             .filter_map(|node| node.metrics.get(name))
+            .map(|&value| value as u64)
             .sum()
     }
 }

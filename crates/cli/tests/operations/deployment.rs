@@ -94,7 +94,7 @@ fn nodes_run_from_their_own_files_and_follow_a_second_init() {
     for node in
         manifest.nodes.iter().filter(|node| !["sequencer-0", "sequencer-1"].contains(&node.name.as_str()))
     {
-        let series = format!(r#"keelhaul_cpu_us_total{{node="{}",role="{}"}}"#, node.name, node.role);
+        let series = format!(r#"keelhaul_cpu_seconds_total{{node="{}",role="{}"}}"#, node.name, node.role);
         assert!(get(node, "/metrics").unwrap().contains(&series));
     }
     drop(running);

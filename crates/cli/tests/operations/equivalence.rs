@@ -66,7 +66,7 @@ impl Venue {
             self.submit(STREAMS, &traffic.by_ref().take(REQUEST_TRANSACTIONS * STREAMS).collect::<Vec<_>>());
             let nodes = self.connection.status().nodes;
             let mut executors = nodes.iter().filter(|node| node.role == "executor");
-            executors.all(|node| node.metrics.get("rule_cost_total").is_some_and(|&cost| cost > 0))
+            executors.all(|node| node.metrics.get("rule_cost_total").is_some_and(|&cost| cost > 0.0))
         });
     }
 

@@ -9,6 +9,7 @@ pub mod archive;
 pub mod ledger;
 pub mod log;
 mod node;
+mod report;
 pub mod results;
 pub mod settle;
 pub mod speculation;
@@ -17,7 +18,9 @@ mod topology;
 
 use serde::{Deserialize, Serialize};
 
-pub use node::{Fatal, Io, Node, Report, Time};
+pub use keelhaul_timing::{self as timing, Time};
+pub use node::{Fatal, Io, Node};
+pub use report::{Histogram, Metric, Quantity, Report, Value};
 pub use topology::{NodeId, Role, Shard, Topology};
 
 /// A BLAKE3 digest.

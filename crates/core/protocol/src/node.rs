@@ -1,13 +1,6 @@
 //! The boundary between a role's logic and the world.
 
-use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
-
-use crate::{Message, NodeId, Topology};
-
-/// Time since this node started. It decides when to try again, and never what is true.
-pub type Time = Duration;
+use crate::{Message, NodeId, Report, Time, Topology};
 
 /// A failure that a node cannot work around, such as a failed fsync. The process stops.
 pub type Fatal = std::io::Error;
@@ -38,29 +31,4 @@ pub trait Node {
 
     /// Describes the node for status pages, metrics and health checks.
     fn report(&self) -> Report;
-}
-
-/// A node's account of itself.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
-    /// Whether it has caught up and does its job.
-    pub ready: bool,
-    /// Whether it leads its role.
-    pub leader: bool,
-    /// Metrics by name. Those that end in `_total` only grow.
-    pub metrics: Vec<(String, u64)>,
-}
-
-impl Report {
-    /// Adds metrics.
-    #[must_use]
-    pub fn with<'a>(mut self, metrics: impl IntoIterator<Item = (&'a str, u64)>) -> Self {
-        self.metrics.extend(metrics.into_iter().map(|(name, value)| (name.to_owned(), value)));
-        self
-    }
-
-    /// One metric, or 0 if the node has none of that name.
-    pub fn metric(&self, name: &str) -> u64 {
-        self.metrics.iter().find(|(known, _)| known == name).map_or(0, |&(_, value)| value)
-    }
 }

@@ -158,11 +158,15 @@ impl Node for Referee {
     }
 
     fn report(&self) -> Report {
-        Report { ready: self.head.is_some(), ..Report::default() }.with([
-            ("challenges_open", self.open.len() as u64),
-            ("verdicts_total", self.decided.len() as u64),
-            ("challenges_upheld_total", self.upheld),
-            ("verified_batch", self.auditor.verified.batch.0),
-        ])
+        Report::healthy()
+            .not_ready_if(self.head.is_none(), "it has not yet heard from the base ledger")
+            .gauge("challenges_open", "Challenges that wait for a verdict.", self.open.len())
+            .counter("verdicts_total", "Challenges decided.", self.decided.len())
+            .counter("challenges_upheld_total", "Challenges that showed a wrong state root.", self.upheld)
+            .gauge(
+                "verified_batch",
+                "The last batch that the referee has executed again.",
+                self.auditor.verified.batch.0,
+            )
     }
 }

@@ -314,15 +314,15 @@ impl Node for Ledger {
 
     fn report(&self) -> Report {
         let head = self.head();
-        let mut report = self.replica.report();
-        report.ready &= self.lead.as_ref().is_none_or(|lead| lead.is_current);
-        report.with([
-            ("slots_total", head.slot),
-            ("height", head.included().height.0),
-            ("final_height", head.finalized.height.0),
-            ("pending_appends", head.pending.len() as u64),
-            ("rewrites_total", head.rewrites),
-            ("notes_total", head.notes),
-        ])
+        let is_replaying = self.lead.as_ref().is_some_and(|lead| !lead.is_current);
+        self.replica
+            .report()
+            .not_ready_if(is_replaying, "it leads, but has not yet applied the whole log")
+            .counter("slots_total", "Slots since the base ledger began.", head.slot)
+            .gauge("height", "The newest entry on the base ledger.", head.included().height.0)
+            .gauge("final_height", "The newest entry that no rewrite can reach.", head.finalized.height.0)
+            .gauge("pending_appends", "Entries that wait for a slot.", head.pending.len())
+            .counter("rewrites_total", "Times that the newest entries were rewritten.", head.rewrites)
+            .counter("notes_total", "Challenges and verdicts recorded.", head.notes)
     }
 }

@@ -137,7 +137,7 @@ impl Cluster {
         }
         self.start(index);
         accepted.extend(self.post_for(SLOT));
-        assert!(self.world.run_until(PATIENCE, |world| world.report(replica(index)).unwrap().ready));
+        assert!(self.world.run_until(PATIENCE, |world| world.report(replica(index)).unwrap().is_ready()));
         accepted
     }
 }

@@ -190,19 +190,42 @@ impl<N: Node> Runtime<N> {
 
     fn report(&self, node: &N) -> Report {
         let (traffic, uptime) = (self.io.transport.traffic(), self.io.now());
-        node.report().with([
-            ("uptime_ms", uptime.as_millis() as u64),
-            ("memory_resident_bytes", usage::resident_bytes().unwrap_or(0)),
-            ("cpu_us_total", usage::cpu_time().as_micros() as u64),
-            ("loop_busy_us_total", (uptime - self.idle).as_micros() as u64),
-            ("loop_recent_turn_us_max", self.longest_turn.as_micros() as u64),
-            ("messages_sent_total", traffic.messages_sent),
-            ("messages_received_total", self.messages_received),
-            ("messages_dropped_total", traffic.messages_dropped),
-            ("bytes_sent_total", traffic.bytes_sent),
-            ("bytes_received_total", traffic.bytes_received),
-            ("connections_opened_total", traffic.connections_opened),
-            ("connections_refused_total", traffic.connections_refused),
-        ])
+        node.report()
+            .gauge("uptime_seconds", "Time since the process started.", uptime)
+            .gauge(
+                "memory_resident_bytes",
+                "Resident memory of the process.",
+                usage::resident_bytes().unwrap_or(0),
+            )
+            .counter("cpu_seconds_total", "Processor time used by all threads.", usage::cpu_time())
+            .counter(
+                "loop_busy_seconds_total",
+                "Time that the role's own thread was working.",
+                uptime - self.idle,
+            )
+            .gauge(
+                "loop_longest_turn_seconds",
+                "The longest recent stall of the role's thread.",
+                self.longest_turn,
+            )
+            .counter("messages_sent_total", "Messages sent to other nodes.", traffic.messages_sent)
+            .counter("messages_received_total", "Messages received from other nodes.", self.messages_received)
+            .counter(
+                "messages_dropped_total",
+                "Messages dropped, as a peer was down or slow.",
+                traffic.messages_dropped,
+            )
+            .counter("sent_bytes_total", "Bytes sent to other nodes.", traffic.bytes_sent)
+            .counter("received_bytes_total", "Bytes received from other nodes.", traffic.bytes_received)
+            .counter(
+                "connections_opened_total",
+                "Connections made with other nodes.",
+                traffic.connections_opened,
+            )
+            .counter(
+                "connections_refused_total",
+                "Connections that failed the handshake.",
+                traffic.connections_refused,
+            )
     }
 }

@@ -257,23 +257,33 @@ impl Node for Archive {
     fn report(&self) -> Report {
         let (holding, checkpoint) = (self.holding(), &self.store.checkpoints.newest);
         let behind = self.peers.any(|peer| peer.stored.batch.0 > holding.stored.batch.0 + READY_LAG_BATCHES);
-        Report { ready: !behind && !self.repair.is_transferring(), ..Report::default() }.with([
-            ("stored_index", holding.stored.index.0),
-            ("stored_seq", holding.stored.seq.0),
-            ("durable_index", holding.durable.0),
-            ("rooted_batch", holding.rooted.0),
-            ("backlog_bytes", holding.backlog_bytes),
-            ("pruned_seq", self.store.floor().seq.0),
-            ("history_bytes", self.store.segments().map(|segment| segment.history().end).sum()),
-            ("checkpoint_index", checkpoint.position.index.0),
-            ("checkpoint_bytes", checkpoint.state().end),
-            ("checkpoints_total", self.checkpoint_count),
-            ("answers_total", self.lines.answered_count),
-            ("disk_read_bytes_total", self.files.read_bytes),
-            ("files_lacking", self.repair.files_lacking() as u64),
-            ("damaged_files_total", self.repair.damage_count),
-            ("repair_bytes_total", self.repair.fetched_bytes),
-        ])
+        let history_bytes: u64 = self.store.segments().map(|segment| segment.history().end).sum();
+        Report::healthy()
+            .not_ready_if(behind, "it is behind another archive")
+            .not_ready_if(self.repair.is_transferring(), "it is copying another archive's files")
+            .gauge("stored_index", "The last entry of the log that is stored.", holding.stored.index.0)
+            .gauge("stored_seq", "The last transaction that is stored.", holding.stored.seq.0)
+            .gauge("durable_index", "The last entry of the log that is synced to disk.", holding.durable.0)
+            .gauge("rooted_batch", "The last batch that has its state root.", holding.rooted.0)
+            .gauge("backlog_bytes", "Size of the transactions not yet published.", holding.backlog_bytes)
+            .gauge("pruned_seq", "The last transaction whose history was pruned.", self.store.floor().seq.0)
+            .gauge("history_bytes", "Size of the history on disk.", history_bytes)
+            .gauge(
+                "checkpoint_index",
+                "The entry of the log at the newest checkpoint.",
+                checkpoint.position.index.0,
+            )
+            .gauge("checkpoint_bytes", "Size of the newest checkpoint.", checkpoint.state().end)
+            .counter("checkpoints_total", "Checkpoints written.", self.checkpoint_count)
+            .counter("answers_total", "Requests answered for other nodes.", self.lines.answered_count)
+            .counter("disk_read_bytes_total", "Bytes read from disk.", self.files.read_bytes)
+            .gauge(
+                "files_lacking",
+                "Files that are missing or damaged, and await repair.",
+                self.repair.files_lacking(),
+            )
+            .counter("damaged_files_total", "Files found damaged.", self.repair.damage_count)
+            .counter("repair_bytes_total", "Bytes copied from other archives.", self.repair.fetched_bytes)
     }
 }
 

@@ -182,18 +182,30 @@ impl Node for Executor {
 
     fn report(&self) -> Report {
         let (counts, held) = (&self.context.counts, self.shard_follower.versions());
-        Report { ready: held.is_some(), ..Report::default() }.with([
-            ("shard", self.shard_follower.shard().index.into()),
-            ("head_seq", held.map_or(0, |held| held.head().seq.0)),
-            ("hashed_batch", self.root_publisher.last_batch().0),
-            ("speculated_total", counts.speculated),
-            ("speculated_again_total", counts.missed),
-            ("rule_cost_total", counts.rule_cost),
-            ("local_reads_total", counts.local_reads),
-            ("remote_reads_total", counts.remote_reads),
-            ("fetches_total", counts.fetches),
-            ("fetches_hedged_total", counts.fetches_hedged),
-        ])
+        Report::healthy()
+            .not_ready_if(held.is_none(), "it is loading its shard from an archive")
+            .gauge("shard", "The shard of the state that it holds.", self.shard_follower.shard().index)
+            .gauge(
+                "head_seq",
+                "The last transaction whose writes it has.",
+                held.map_or(0, |held| held.head().seq.0),
+            )
+            .gauge(
+                "hashed_batch",
+                "The last batch whose shard root it computed.",
+                self.root_publisher.last_batch().0,
+            )
+            .counter("speculated_total", "Transactions executed ahead of their turn.", counts.speculated)
+            .counter("speculated_again_total", "Transactions run again after a missing read.", counts.missed)
+            .counter("rule_cost_total", "The cost of all rule calls made here.", counts.rule_cost)
+            .counter("local_reads_total", "Balances read from its own shard.", counts.local_reads)
+            .counter("remote_reads_total", "Balances read from other nodes.", counts.remote_reads)
+            .counter("fetches_total", "Requests for balances sent to other nodes.", counts.fetches)
+            .counter(
+                "fetches_hedged_total",
+                "Such requests also sent to a second node.",
+                counts.fetches_hedged,
+            )
     }
 }
 

@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Seq};
-use keelhaul_protocol::{Time, log::StreamId};
+use keelhaul_protocol::{Report, Time, log::StreamId};
 
 use crate::{
     Submission,
@@ -196,8 +196,11 @@ impl Admission {
         self.shed_until = now + CALM_PERIOD;
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 2] {
-        [("transactions_in_flight", self.in_flight), ("transactions_shed_total", self.shed)]
+    /// Adds its metrics to a report.
+    pub fn report(&self, report: Report) -> Report {
+        report
+            .gauge("transactions_in_flight", "Transactions admitted and not yet answered.", self.in_flight)
+            .counter("transactions_shed_total", "Transactions refused for overload.", self.shed)
     }
 }
 

@@ -198,7 +198,7 @@ impl Cluster {
             let (mut report, heard_at) = self.reports.get(&id).cloned().unwrap_or_default();
             let has_reported = self.reports.contains_key(&id) && now < heard_at + NODE_SILENCE_MAX;
             let is_up = has_reported || leader == Some(id);
-            report.ready &= is_up;
+            report = report.not_ready_if(!is_up, "it has stopped reporting");
             report.leader =
                 if id.role == Role::Sequencer { leader == Some(id) } else { report.leader && is_up };
             NodeView { id, is_up, report }

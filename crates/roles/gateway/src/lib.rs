@@ -12,7 +12,7 @@
 //! | a submission | `writes` follows it: past `admission`, and along the `line` into the log. `recalls` bounds repeats. |
 //! | a read | `reads` says what is asked, and `asks` puts the question to other nodes. |
 //! | what the gateway knows | the `keys`, the rest of the `cluster`, and its own `distance` from the log |
-//! | what it measures | the rate of answers, in `meter`, and their `waits` |
+//! | what it measures | the rate of answers, in `meter` |
 
 mod admission;
 mod asks;
@@ -24,7 +24,6 @@ mod line;
 mod meter;
 mod reads;
 mod recalls;
-mod waits;
 mod writes;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -33,7 +32,7 @@ pub use call::{Call, Reply, Results, StateCursor, StatePage, Submission};
 pub use cluster::{NodeView, Overview};
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
-    Fatal, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    Fatal, Hash, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     api::{Code, Failure},
     archive::ArchiveMessage,
     log::LogMessage,
@@ -51,7 +50,6 @@ use crate::{
     line::{Job, Line, Task},
     reads::Purpose,
     recalls::Recalls,
-    waits::Waits,
 };
 
 /// Every call is answered within this time, which leaves some of the promised 5 s for the network.
@@ -87,9 +85,9 @@ pub struct Gateway<Ticket = u64> {
     failures: BTreeMap<Code, u64>,
     confirmed: u64,
     /// From a transaction's arrival to its result.
-    waits: Waits,
+    waits: Histogram,
     /// The log's part of that: from a bundle's proposal to its commit.
-    commits: Waits,
+    commits: Histogram,
     recalls: Recalls,
     is_ready: bool,
 }
@@ -115,8 +113,8 @@ impl<Ticket> Gateway<Ticket> {
             replies: Vec::new(),
             failures: BTreeMap::new(),
             confirmed: 0,
-            waits: Waits::default(),
-            commits: Waits::default(),
+            waits: Histogram::default(),
+            commits: Histogram::default(),
             recalls: Recalls::default(),
             is_ready: false,
         }
@@ -186,7 +184,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Log(LogMessage::Committed { channel, number }) => {
                 if let Some(delay) = self.line.commit(channel, number, now) {
                     self.admission.note_commit(delay);
-                    self.commits.count(1, delay);
+                    self.commits.observe(1, delay);
                 }
             }
             Message::Log(LogMessage::Echo(sent)) => self.distance.hear_echo(sent, now),
@@ -223,16 +221,18 @@ impl<Ticket> Node for Gateway<Ticket> {
     }
 
     fn report(&self) -> Report {
-        let mut report = Report { ready: self.is_ready, ..Report::default() }.with([
-            ("transactions_confirmed_total", self.confirmed),
-            ("recalls_total", self.recalls.begun),
-            ("keys_version", self.keys.version()),
-        ]);
-        let failed =
-            self.failures.iter().map(|(code, &count)| (format!("failed_{}_total", code.name()), count));
-        report
-            .metrics
-            .extend(failed.chain(self.waits.metrics("wait_us")).chain(self.commits.metrics("commit_us")));
-        report.with(self.line.metrics()).with(self.admission.metrics())
+        let mut report = Report::healthy()
+            .not_ready_if(!self.is_ready, "it cannot reach a leader and a resolver")
+            .counter("transactions_confirmed_total", "Transactions answered with a result.", self.confirmed)
+            .counter("recalls_total", "Lookups of the results of a repeated request.", self.recalls.begun)
+            .gauge("keys_version", "The number of key changes that this gateway knows.", self.keys.version())
+            .histogram("wait_seconds", "Time from a transaction's arrival to its result.", &self.waits)
+            .histogram("commit_seconds", "Time from proposing a bundle to its commit.", &self.commits);
+        for (code, &count) in &self.failures {
+            report = report
+                .counter("errors_total", "Transactions answered with an error.", count)
+                .label("code", code.name());
+        }
+        self.admission.report(self.line.report(report))
     }
 }

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 use keelhaul_clearing::BrokerId;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
-    Hash, Io, NodeId, Role, Time,
+    Hash, Io, NodeId, Report, Role, Time,
     api::REQUEST_TRANSACTIONS_MAX,
     log::{Bundle, Channel, Command, LogIndex, LogMessage, Request},
     results::{Read, ResultMessage},
@@ -285,7 +285,10 @@ impl<Ticket> Line<Ticket> {
         self.sent.drain(..).flat_map(|sent| sent.jobs).map(|job| Job { is_in_doubt: true, ..job }).collect()
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 2] {
-        [("bundles_total", self.bundles), ("bundles_resent_total", self.resends)]
+    /// Adds its metrics to a report.
+    pub fn report(&self, report: Report) -> Report {
+        report
+            .counter("bundles_total", "Bundles of requests proposed to the sequencers.", self.bundles)
+            .counter("bundles_resent_total", "Bundles that were proposed again.", self.resends)
     }
 }

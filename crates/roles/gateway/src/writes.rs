@@ -159,7 +159,7 @@ impl<Ticket> Gateway<Ticket> {
                 let Task::Submit { mut recalled, .. } = job.task else {
                     panic!("only submissions are sequenced")
                 };
-                self.waits.count(count.into(), io.now() - job.arrived_at);
+                self.waits.observe(count.into(), io.now() - job.arrived_at);
                 recalled.extend(numbered(first, outcomes.take(count as usize)));
                 return self.reply(job.ticket, Reply::Results(recalled));
             }

@@ -235,15 +235,20 @@ impl Node for Resolver {
     }
 
     fn report(&self) -> Report {
-        Report { ready: self.is_current(), leader: self.failover.term().is_some(), ..Report::default() }
-            .with([
-                ("sequenced_seq", self.pipeline.sequenced().0),
-                ("executed_seq", self.pipeline.executed().0),
-                ("shelf_bytes", self.block_buffer.bytes() as u64),
-                ("takeovers_total", self.failover.takeovers()),
-                ("executions_total", self.validator.executions() + self.dispatcher.speculated_again()),
-            ])
-            .with(self.validator.metrics())
-            .with(self.dispatcher.metrics())
+        let executions = self.validator.executions() + self.dispatcher.speculated_again();
+        let report = Report::healthy()
+            .not_ready_if(!self.is_loaded(), "it is loading the state from an archive")
+            .not_ready_if(!self.is_current(), "it is catching up with the log")
+            .leading(self.failover.term().is_some())
+            .gauge("sequenced_seq", "The last transaction seen committed.", self.pipeline.sequenced().0)
+            .gauge("executed_seq", "The last transaction that has its result.", self.pipeline.executed().0)
+            .gauge("shelf_bytes", "Size of the blocks held for the archives.", self.block_buffer.bytes())
+            .counter(
+                "takeovers_total",
+                "Times that this resolver became the active one.",
+                self.failover.takeovers(),
+            )
+            .counter("executions_total", "Executions of transactions, repeats included.", executions);
+        self.dispatcher.report(self.validator.report(report))
     }
 }

@@ -130,9 +130,13 @@ impl Node for Sequencer {
     }
 
     fn report(&self) -> Report {
-        self.replica.report().with([
-            ("proposals_taken_total", self.proposals_taken),
-            ("proposals_ignored_total", self.proposals_ignored),
-        ])
+        self.replica
+            .report()
+            .counter("proposals_taken_total", "Proposals appended as leader.", self.proposals_taken)
+            .counter(
+                "proposals_ignored_total",
+                "Proposals that could not be appended.",
+                self.proposals_ignored,
+            )
     }
 }

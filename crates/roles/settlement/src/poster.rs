@@ -184,14 +184,22 @@ impl Node for Poster {
         let has_diverged = tip.is_some_and(|tip| {
             stream.ready() >= tip.cursor.offset && stream.following(tip.cursor, tip.anchored.batch).is_none()
         });
-        Report { ready: tip.is_some(), ..Report::default() }.with([
-            ("appends_total", self.appends),
-            ("appends_rejected_total", self.appends_rejected),
-            ("body_mismatches_total", self.bodies.mismatches),
-            ("encoded_seq", stream.done().seq.0),
-            ("stream_window_bytes", stream.window_bytes() as u64),
-            ("stream_diverged", has_diverged.into()),
-            ("halted_batch", self.watch.upheld.map_or(0, |batch| batch.0)),
-        ])
+        Report::healthy()
+            .not_ready_if(tip.is_none(), "it has not yet heard from the base ledger")
+            .counter("appends_total", "Entries offered to the base ledger.", self.appends)
+            .counter("appends_rejected_total", "Offers that the base ledger rejected.", self.appends_rejected)
+            .counter(
+                "body_mismatches_total",
+                "Bodies that differed from their header.",
+                self.bodies.mismatches,
+            )
+            .gauge("encoded_seq", "The last transaction that is compressed for posting.", stream.done().seq.0)
+            .gauge("stream_window_bytes", "Compressed bytes held in memory.", stream.window_bytes())
+            .gauge("stream_diverged", "Whether the ledger holds other bytes than ours.", has_diverged)
+            .gauge(
+                "halted_batch",
+                "The batch whose challenge was upheld, or 0.",
+                self.watch.upheld.map_or(0, |batch| batch.0),
+            )
     }
 }

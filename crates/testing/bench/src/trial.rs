@@ -123,15 +123,15 @@ fn show(logs: &[Arc<Log>], progress: &ProgressBar) {
 
 /// The resolvers' own count. It includes any other traffic, and leaves out a resolver that is gone.
 fn executions_per_transaction(before: &StatusReply, after: &StatusReply) -> Option<f64> {
-    let growth = |metric: &str| -> u64 {
-        let value = |node: &NodeStatus| node.metrics.get(metric).copied().unwrap_or(0);
+    let growth = |metric: &str| -> f64 {
+        let value = |node: &NodeStatus| node.metrics.get(metric).copied().unwrap_or(0.0);
         let growth = |node: &NodeStatus| {
-            let earlier = before.nodes.iter().find(|earlier| earlier.name == node.name).map_or(0, value);
+            let earlier = before.nodes.iter().find(|earlier| earlier.name == node.name).map_or(0.0, value);
             // A node that restarted counts from 0 again.
-            value(node).checked_sub(earlier).unwrap_or(value(node))
+            if value(node) < earlier { value(node) } else { value(node) - earlier }
         };
         after.nodes.iter().filter(|node| node.role == "resolver").map(growth).sum()
     };
     let transactions = growth("transactions_total");
-    (transactions > 0).then(|| growth("executions_total") as f64 / transactions as f64)
+    (transactions > 0.0).then(|| growth("executions_total") / transactions)
 }

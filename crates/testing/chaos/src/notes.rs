@@ -93,7 +93,8 @@ impl Notes {
     /// Whether all submits up to a time have their answers, a later submit and read have succeeded, and no
     /// archive has files to repair.
     pub fn is_well(&self, since: Time) -> bool {
-        let is_whole = |node: &NodeStatus| node.metrics.get("files_lacking").is_none_or(|&count| count == 0);
+        let is_whole =
+            |node: &NodeStatus| node.metrics.get("files_lacking").is_none_or(|&count| count == 0.0);
         self.submits_in_flight.first().is_none_or(|&(sent, _)| sent > since)
             && self.written_at.min(self.read_at) > since
             && self

@@ -91,7 +91,8 @@ impl Cluster {
     pub fn unwell(&self) -> Vec<NodeId> {
         let is_well = |report: Report| {
             let flaws = ["files_lacking", "log_damaged_entries", "stream_diverged"];
-            report.ready && flaws.iter().all(|flaw| report.metric(flaw) == 0)
+            let mut shown = flaws.iter().filter(|&flaw| report.metrics.iter().any(|it| it.name == *flaw));
+            report.is_ready() && shown.all(|flaw| report.metric(flaw) == 0)
         };
         self.nodes().into_iter().filter(|&id| !is_well(self.report(id))).collect()
     }
@@ -164,7 +165,7 @@ impl Cluster {
     }
 
     fn sample(&mut self, id: NodeId) {
-        let report = self.report(id);
+        let Some(report) = self.world.report(id) else { return };
         for (peak, (_, metric, _)) in self.peaks.iter_mut().zip(TALLIED).filter(|(_, it)| it.0 == id.role) {
             *peak = report.metric(metric).max(*peak);
         }

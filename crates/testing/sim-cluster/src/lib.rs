@@ -46,7 +46,7 @@ pub enum Failure {
 }
 
 /// What came of one seed. The same seed always gives the same.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Outcome {
     /// The seed.
     pub seed: u64,

@@ -97,7 +97,7 @@ impl Suspects {
         let stored = |id| cluster.report(id).metric("stored_index");
         self.forgetful.retain(|&id, (forgotten_at, goal)| {
             let report = cluster.report(id);
-            if cluster.world.now() <= *forgotten_at || !report.ready {
+            if cluster.world.now() <= *forgotten_at || !report.is_ready() {
                 return true;
             }
             if id.role != Role::Archive {

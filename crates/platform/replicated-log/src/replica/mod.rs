@@ -186,18 +186,23 @@ impl Replica {
     /// Its state and metrics.
     pub fn report(&self) -> Report {
         let log = self.log();
-        Report { ready: self.is_ready(), leader: self.leading().is_some(), metrics: Vec::new() }.with([
-            ("term", self.raft.term),
-            ("log_last_index", log.last().index),
-            ("log_committed_index", self.committed().0),
-            ("log_pruned_index", log.pruned().index),
-            ("log_segments", log.segment_count() as u64),
-            ("log_damaged_entries", log.holes().len() as u64),
-            ("log_repairs_total", self.repair.mended),
-            ("log_syncs_total", self.outbox.syncs),
-            ("log_sync_us_total", self.outbox.sync_time_total.as_micros() as u64),
-            ("election_timeout_ms", self.timers.timeout().as_millis() as u64),
-        ])
+        Report::healthy()
+            .not_ready_if(!self.is_ready(), "it has not caught up with its peers")
+            .leading(self.leading().is_some())
+            .gauge("term", "The Raft term, which grows with each election.", self.raft.term)
+            .gauge("log_last_index", "The last entry in this replica's log.", log.last().index)
+            .gauge("log_committed_index", "The last entry known to be committed.", self.committed().0)
+            .gauge("log_pruned_index", "The last entry that was pruned.", log.pruned().index)
+            .gauge("log_segments", "Files that hold the log.", log.segment_count())
+            .gauge(
+                "log_damaged_entries",
+                "Entries that failed their checksum and await repair.",
+                log.holes().len(),
+            )
+            .counter("log_repairs_total", "Damaged entries repaired from a peer.", self.repair.mended)
+            .counter("log_syncs_total", "Syncs of the log to disk.", self.outbox.syncs)
+            .counter("log_sync_seconds_total", "Time spent syncing the log.", self.outbox.sync_time_total)
+            .gauge("election_timeout_seconds", "How long a leader may now be silent.", self.timers.timeout())
     }
 
     fn begin_turn(&mut self, io: &mut dyn Io) -> Life {

@@ -168,5 +168,7 @@ fn timeouts_grow_until_a_starved_cluster_commits_and_shrink_again_afterwards() {
 
     cluster.world.set_weather(Weather::CALM);
     cluster.all().for_each(|index| cluster.world.set_slow(node(index), None));
-    cluster.until("timeouts shrank", |cluster| cluster.metric(0, "election_timeout_ms") == 100);
+    cluster.until("timeouts shrank", |cluster| {
+        cluster.world.report(node(0)).unwrap().fractional_metric("election_timeout_seconds") == 0.1
+    });
 }

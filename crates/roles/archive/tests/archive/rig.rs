@@ -189,7 +189,7 @@ impl Rig {
         let settled = self.world.run_until(Duration::from_secs(30), |world| {
             ARCHIVES.into_iter().filter_map(|index| world.report(archive(index))).all(|report| {
                 let seen = ["durable_index", "rooted_batch", "files_lacking"].map(|name| report.metric(name));
-                report.ready && seen == [end.index.0, end.batch.0, 0]
+                report.is_ready() && seen == [end.index.0, end.batch.0, 0]
             })
         });
         assert!(settled, "{end:?} {:?}", ARCHIVES.map(|index| self.world.report(archive(index))));

@@ -18,7 +18,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Operation, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Io, NodeId, Time,
+    Io, NodeId, Report, Time,
     speculation::{Trace, Traces},
 };
 
@@ -261,19 +261,19 @@ impl Dispatcher {
         self.counts.speculated_again + self.counts.repaired
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 11] {
-        [
-            ("executors_usable", self.executor_pool.usable() as u64),
-            ("chunks_out", self.out as u64),
-            ("chunk_lateness_us", self.lateness.as_micros() as u64),
-            ("chunks_total", self.counts.chunks),
-            ("chunks_hedged_total", self.counts.hedged),
-            ("chunks_abandoned_total", self.counts.abandoned),
-            ("scouting", self.read_predictor.is_some().into()),
-            ("repairs_total", self.counts.repairs),
-            ("repaired_total", self.counts.repaired),
-            ("reads_enclosed_total", self.counts.enclosed),
-            ("dispatched_total", self.counts.speculated),
-        ]
+    /// Adds its metrics to a report.
+    pub fn report(&self, report: Report) -> Report {
+        report
+            .gauge("executors_usable", "Executors that can be given work.", self.executor_pool.usable())
+            .gauge("chunks_out", "Chunks that executors are working on.", self.out)
+            .gauge("chunk_lateness_seconds", "How late chunks usually come back.", self.lateness)
+            .counter("chunks_total", "Chunks sent to executors.", self.counts.chunks)
+            .counter("chunks_hedged_total", "Late chunks sent to a second executor.", self.counts.hedged)
+            .counter("chunks_abandoned_total", "Chunks that the resolver ran itself.", self.counts.abandoned)
+            .gauge("scouting", "Whether reads are being predicted.", self.read_predictor.is_some())
+            .counter("repairs_total", "Rounds of sending conflicts out again.", self.counts.repairs)
+            .counter("repaired_total", "Transactions sent out again after a conflict.", self.counts.repaired)
+            .counter("reads_enclosed_total", "Balances sent along with chunks.", self.counts.enclosed)
+            .counter("dispatched_total", "Transactions sent to executors.", self.counts.speculated)
     }
 }

@@ -9,6 +9,7 @@
 mod cost_estimator;
 mod hot_accounts;
 
+use keelhaul_protocol::Report;
 use std::collections::{BTreeMap, VecDeque};
 
 use keelhaul_clearing::{AccountId, AssetId, Packed, RuleId, Rules, Seq, Transaction, View, answer};
@@ -156,18 +157,46 @@ impl Validator {
         self.costs.transactions + self.rules_run() - self.runs[Cause::Unspeculated as usize]
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 9] {
-        [
-            ("transactions_total", self.costs.transactions),
-            ("rule_cost_upheld_total", self.costs.validated),
-            ("rule_cost_in_place_total", self.cost_run),
-            ("traces_upheld_total", self.validated),
-            ("rules_unspeculated_total", self.runs[Cause::Unspeculated as usize]),
-            ("reruns_arguments_total", self.runs[Cause::Arguments as usize]),
-            ("reruns_balance_total", self.runs[Cause::Balance as usize]),
-            ("reruns_predicate_total", self.runs[Cause::Predicate as usize]),
-            ("reruns_record_total", self.runs[Cause::Record as usize]),
-        ]
+    /// Adds its metrics to a report.
+    pub fn report(&self, report: Report) -> Report {
+        report
+            .counter(
+                "transactions_total",
+                "Transactions executed in sequence order.",
+                self.costs.transactions,
+            )
+            .counter(
+                "rule_cost_upheld_total",
+                "The cost of rule calls taken from traces.",
+                self.costs.validated,
+            )
+            .counter(
+                "rule_cost_in_place_total",
+                "The cost of rule calls made by the resolver.",
+                self.cost_run,
+            )
+            .counter("traces_upheld_total", "Traces whose read set was still valid.", self.validated)
+            .counter(
+                "rules_unspeculated_total",
+                "Rule calls that had no trace.",
+                self.runs[Cause::Unspeculated as usize],
+            )
+            .counter(
+                "reruns_arguments_total",
+                "Traces with other arguments.",
+                self.runs[Cause::Arguments as usize],
+            )
+            .counter(
+                "reruns_balance_total",
+                "Traces with a stale balance.",
+                self.runs[Cause::Balance as usize],
+            )
+            .counter(
+                "reruns_predicate_total",
+                "Traces with a stale `holds`.",
+                self.runs[Cause::Predicate as usize],
+            )
+            .counter("reruns_record_total", "Traces with a stale record.", self.runs[Cause::Record as usize])
     }
 
     fn recall(&self, rule: RuleId, arguments: &Arguments, view: &impl View) -> Result<&Trace, Conflict> {

@@ -14,7 +14,7 @@ use crate::{
 
 /// The resolver on duty, and the other.
 fn resolvers(rig: &mut Rig) -> (NodeId, NodeId) {
-    rig.wait_for("both resolvers", |rig| rig.reports(Role::Resolver).all(|(_, report)| report.ready));
+    rig.wait_for("both resolvers", |rig| rig.reports(Role::Resolver).all(|(_, report)| report.is_ready()));
     rig.wait_for("one on failover", |rig| {
         rig.reports(Role::Resolver).filter(|(_, it)| it.leader).count() == 1
     });

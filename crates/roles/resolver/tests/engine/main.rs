@@ -140,7 +140,9 @@ fn resolvers_take_over_from_each_other_in_mid_stream() {
         let mut rig = Rig::new(seed, 4);
         rig.world.set_weather([Weather::CALM, Weather::ROUGH][seed as usize % 2]);
         for part in conflict::random(seed, 12_000).chunks(3000) {
-            rig.wait_for("both resolvers", |rig| rig.reports(Role::Resolver).all(|(_, report)| report.ready));
+            rig.wait_for("both resolvers", |rig| {
+                rig.reports(Role::Resolver).all(|(_, report)| report.is_ready())
+            });
             rig.wait_for("one on failover", |rig| {
                 rig.reports(Role::Resolver).any(|(_, report)| report.leader)
             });

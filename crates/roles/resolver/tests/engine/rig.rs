@@ -208,8 +208,10 @@ impl Rig {
     pub fn total(&self, name: &str) -> u64 {
         self.reports(Role::Resolver)
             .chain(self.reports(Role::Executor))
+            .filter(|(_, report)| report.metrics.iter().any(|metric| metric.name == name))
             .map(|(_, report)| report.metric(name))
-            .sum()
+            .reduce(|sum, value| sum + value)
+            .unwrap_or_else(|| panic!("no node has the metric {name}"))
     }
 
     pub fn reruns(&self) -> u64 {

@@ -213,9 +213,9 @@ async fn revoke_key(service: Called, caller: By, Name(id): Name<String>) -> Answ
 async fn metrics(service: Called) -> Result<impl IntoResponse, Refusal> {
     let service = service.in_public_turn().await.map_err(Refusal)?;
     let nodes = service.overview().await.map_err(Refusal)?.nodes;
-    Ok(prometheus_page(
-        nodes.into_iter().map(|node| (node.id, node.report.with([("up", node.is_up.into())]))),
-    ))
+    Ok(prometheus_page(nodes.into_iter().map(|node| {
+        (node.id, node.report.gauge("up", "Whether the gateway hears from the node.", node.is_up))
+    })))
 }
 
 #[derive(OpenApi)]

@@ -124,7 +124,8 @@ fn describe_node(NodeView { id, is_up, report }: NodeView) -> rpc::NodeStatus {
         role: id.role.to_string(),
         up: is_up,
         leader: report.leader,
-        ready: report.ready,
-        metrics: report.metrics.into_iter().collect(),
+        ready: report.is_ready(),
+        metrics: crate::metrics::by_series_name(&report).into_iter().collect(),
+        not_ready: report.not_ready,
     }
 }

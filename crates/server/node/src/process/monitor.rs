@@ -21,9 +21,10 @@ async fn report<N>(handle: &Handle<N>) -> Report {
 }
 
 async fn health<N>(State((id, handle)): State<(NodeId, Handle<N>)>) -> impl IntoResponse {
-    let Report { ready, leader, .. } = report(&handle).await;
+    let Report { not_ready, leader, .. } = report(&handle).await;
+    let ready = not_ready.is_none();
     let status = if ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    (status, Json(serde_json::json!({ "name": id, "ready": ready, "leader": leader })))
+    (status, Json(serde_json::json!({ "name": id, "ready": ready, "leader": leader, "reason": not_ready })))
 }
 
 async fn metrics<N>(State((id, handle)): State<(NodeId, Handle<N>)>) -> impl IntoResponse {

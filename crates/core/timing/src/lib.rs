@@ -1,0 +1,17 @@
+//! Every timeout that depends on another, and the small timers that all roles share.
+//!
+//! A timeout that concerns one module alone stays in that module. One that must stay in step with a period or a
+//! timeout elsewhere is defined here, where it is derived from the other or checked against it at compile time.
+
+mod backoff;
+mod moving_average;
+mod periodic;
+mod timeouts;
+
+pub use backoff::Backoff;
+pub use moving_average::MovingAverage;
+pub use periodic::{LogLimiter, Periodic};
+pub use timeouts::*;
+
+/// The time since a node started. It decides when to try again, and never what is true.
+pub type Time = std::time::Duration;

@@ -1,0 +1,76 @@
+//! The periods of heartbeats, and the timeouts that follow from them.
+
+use std::time::Duration;
+
+/// Fails the build unless each duration is shorter than the next.
+macro_rules! assert_ascending {
+    ($only:expr) => {};
+    ($shorter:expr, $longer:expr $(, $rest:expr)*) => {
+        const _: () = assert!($shorter.as_nanos() < $longer.as_nanos());
+        assert_ascending!($longer $(, $rest)*);
+    };
+}
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// The time in which `count` heartbeats fail to come. The last one is given most of a period to be late.
+const fn missed(count: u32, period: Duration) -> Duration {
+    period.saturating_mul(count).saturating_sub(period.checked_div(5).unwrap())
+}
+
+// A request's deadlines, from the innermost layer to the outermost. Each layer gives up before the one around
+// it does, so that the caller gets the most exact error that is known.
+
+/// The API promises an answer to every request within this time.
+pub const REQUEST_DEADLINE: Duration = Duration::from_secs(5);
+/// The gateway's logic answers every call within this time.
+pub const GATEWAY_CALL_TIMEOUT: Duration = REQUEST_DEADLINE.saturating_sub(millis(600));
+/// The API server answers by this time whatever else happens, which leaves the rest for the network.
+pub const API_RESPONSE_TIMEOUT: Duration = REQUEST_DEADLINE.saturating_sub(millis(200));
+/// A client gives a gateway up when the promised answer is overdue.
+pub const CLIENT_ATTEMPT_TIMEOUT: Duration = REQUEST_DEADLINE.saturating_add(millis(500));
+
+/// An ordinary failover is over well within this time. A gateway treats anything longer as an outage.
+pub const FAILOVER_MAX: Duration = millis(1_200);
+/// A read barrier outlasts a failover, so that a read fails only in an outage.
+pub const READ_BARRIER_TIMEOUT: Duration = FAILOVER_MAX.saturating_add(millis(300));
+
+assert_ascending!(READ_BARRIER_TIMEOUT, GATEWAY_CALL_TIMEOUT, API_RESPONSE_TIMEOUT, REQUEST_DEADLINE);
+
+// Heartbeats, each with the silence after which its listeners take the sender to be gone.
+
+/// The sequencers' leader tells gateways, resolvers and posters this often that it still leads.
+pub const LEADER_ANNOUNCEMENT_PERIOD: Duration = millis(25);
+/// A gateway stops counting on a leader after three missed announcements.
+pub const LEADER_TIMEOUT: Duration = missed(3, LEADER_ANNOUNCEMENT_PERIOD);
+
+/// A resolver tells the gateways this often how far it has executed.
+pub const RESOLVER_PROGRESS_PERIOD: Duration = millis(50);
+/// A gateway stops counting on a resolver after three missed reports of progress.
+pub const RESOLVER_TIMEOUT: Duration = missed(3, RESOLVER_PROGRESS_PERIOD);
+
+/// An executor tells the resolvers this often which shard it holds.
+pub const EXECUTOR_HEARTBEAT_PERIOD: Duration = millis(100);
+/// A resolver sends no more work to an executor after four missed heartbeats.
+pub const EXECUTOR_TIMEOUT: Duration = missed(4, EXECUTOR_HEARTBEAT_PERIOD);
+
+/// An archive tells its peers and the resolvers this often what it holds.
+pub const ARCHIVE_HEARTBEAT_PERIOD: Duration = millis(100);
+/// What an archive said that it holds is believed for ten of its heartbeats.
+pub const ARCHIVE_TIMEOUT: Duration = ARCHIVE_HEARTBEAT_PERIOD.saturating_mul(10);
+
+/// A resolver renews its subscription to the log this often.
+pub const LOG_SUBSCRIPTION_PERIOD: Duration = millis(100);
+/// A sequencer forgets a subscriber after five missed renewals.
+pub const LOG_SUBSCRIPTION_TIMEOUT: Duration = LOG_SUBSCRIPTION_PERIOD.saturating_mul(5);
+
+/// Every node sends the gateways its health and metrics this often.
+pub const REPORT_PERIOD: Duration = millis(500);
+/// The status shows a node as down after three missed reports.
+pub const REPORT_TIMEOUT: Duration = REPORT_PERIOD.saturating_mul(3);
+
+// A gateway must notice that a node is gone, and find another, well before it declares an outage.
+assert_ascending!(LEADER_TIMEOUT.saturating_mul(2), FAILOVER_MAX);
+assert_ascending!(RESOLVER_TIMEOUT.saturating_mul(2), FAILOVER_MAX);
