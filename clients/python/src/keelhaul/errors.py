@@ -29,7 +29,10 @@ class OutcomeUnknown(Error):
 
 
 class AlreadyApplied(Error):
-    """The request's numbers were used so long ago that the results are no longer kept."""
+    """The request's numbers were used too long ago for the venue to say for what.
+
+    That need not have been for these transactions: check your own records before you drop them.
+    """
 
 
 def unknown(message: str) -> OutcomeUnknown:

@@ -114,3 +114,32 @@ async fn a_revoked_key_stays_revoked(venue: &mut Venue) {
     assert_refused(old.get("/v1/status").await, 401, "unauthenticated");
     new.post("/v1/query", json!({"accounts": [10]})).await.unwrap();
 }
+
+/// Each of two keys revokes itself, or the other, at a gateway of its own and at the same moment.
+#[tokio::test]
+async fn two_revocations_at_once_leave_the_venue_a_key() {
+    let venue = Venue::empty();
+    let mut survivor = venue.broker(0, 0).key;
+    for round in 0..4 {
+        let at = |gateway, key: &str| Caller { key: key.to_owned(), ..venue.broker(0, gateway) };
+        let added = at(0, &survivor).post("/v1/keys", json!({"broker": 0})).await.unwrap();
+        let keys = [survivor, added["key"].as_str().unwrap().to_owned()];
+        until(async || at(1, &keys[1]).get("/v1/keys").await.ok()).await;
+        let revoke = async |caller: usize| {
+            let target = &keys[(caller + round) % 2];
+            let path = format!("/v1/keys/{}", blake3::hash(target.as_bytes()).to_hex());
+            at(caller, &keys[caller]).call_once(Method::DELETE, &path, String::new()).await
+        };
+        let (first, second) = tokio::join!(revoke(0), revoke(1));
+        assert!(first.is_err() || second.is_err(), "both were revoked in round {round}");
+        let mut working = Vec::new();
+        for key in keys {
+            // Listing the keys brings the gateway up to date, so only the second answer counts.
+            _ = at(0, &key).get("/v1/keys").await;
+            if at(0, &key).get("/v1/keys").await.is_ok() {
+                working.push(key);
+            }
+        }
+        survivor = working.pop().expect("the venue has a key left");
+    }
+}

@@ -74,8 +74,24 @@ pub enum Request {
         /// The transactions.
         transactions: Packed<Transaction>,
     },
-    /// Gives the key with this hash to a broker, or with `None` revokes it.
-    SetKey(Hash, Option<BrokerId>),
+    /// Adds or revokes an API key.
+    SetKey(KeyChange),
+}
+
+/// A change to the API keys, which are known by their hashes.
+///
+/// Whether it is allowed is decided where it stands in the log, because a gateway cannot know what other
+/// changes are on their way there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyChange {
+    /// The key to change.
+    pub key: Hash,
+    /// The broker who gets it, or `None` to revoke it.
+    pub broker: Option<BrokerId>,
+    /// The venue's key that asked for the change.
+    pub author: Hash,
+    /// The venue's keys when the cluster was made. The log holds only the changes since then.
+    pub initial_venue_keys: Vec<Hash>,
 }
 
 /// To or from a sequencer.

@@ -25,6 +25,10 @@ pub enum Disposition {
     Halted,
     /// The key was set.
     KeySet,
+    /// The key was not set, as the key that asked for it had been revoked by then.
+    AuthorRevoked,
+    /// The key was not revoked, as the venue would have had none left.
+    LastVenueKey,
 }
 
 /// The final word on a bundle.

@@ -13,7 +13,7 @@ use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Hash,
     archive::Position,
-    log::{Bundle, Command, LogIndex, Request, StreamId},
+    log::{Bundle, Command, KeyChange, LogIndex, Request, StreamId},
     results::Disposition,
     settle::BatchNumber,
 };
@@ -112,12 +112,23 @@ impl Registry {
             Request::Submit { stream, transactions } => {
                 self.submit(stream.as_ref(), transactions.len() as u32)
             }
-            Request::SetKey(hash, broker) => {
-                self.keys.insert(*hash, *broker);
-                self.keys_version += 1;
-                Disposition::KeySet
-            }
+            Request::SetKey(change) => self.set_key(change),
         }
+    }
+
+    fn set_key(&mut self, change: &KeyChange) -> Disposition {
+        if self.keys.get(&change.author) == Some(&None) {
+            return Disposition::AuthorRevoked;
+        }
+        let unchanged = change.initial_venue_keys.iter().filter(|key| !self.keys.contains_key(*key));
+        let added = self.keys.iter().filter(|(_, broker)| **broker == Some(BrokerId::VENUE));
+        let venue_keys: Vec<_> = unchanged.chain(added.map(|(key, _)| key)).collect();
+        if venue_keys == [&change.key] && change.broker != Some(BrokerId::VENUE) {
+            return Disposition::LastVenueKey;
+        }
+        self.keys.insert(change.key, change.broker);
+        self.keys_version += 1;
+        Disposition::KeySet
     }
 
     fn submit(&mut self, stream: Option<&(StreamId, u64)>, count: u32) -> Disposition {

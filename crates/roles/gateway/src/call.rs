@@ -33,8 +33,8 @@ pub struct Submission {
 pub enum Call {
     /// `Results`.
     Submit(Submission),
-    /// Gives the key with this hash to a broker, or revokes it: `Reached`.
-    SetKey(Hash, Option<BrokerId>),
+    /// Gives a key to a broker or revokes it, as asked by the venue's key `author`: `Reached`.
+    SetKey { key: Hash, broker: Option<BrokerId>, author: Hash },
     /// `Reached`, with a sequence number that covers all that was acknowledged before.
     Barrier,
     /// `Found`. Without `min_seq` it comes after a barrier.

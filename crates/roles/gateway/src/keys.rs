@@ -25,6 +25,10 @@ impl Keys {
         Self { first: first.into_iter().collect(), current: None, is_asking: false }
     }
 
+    pub fn initial_venue_keys(&self) -> Vec<Hash> {
+        self.first.iter().filter(|(_, broker)| **broker == BrokerId::VENUE).map(|(&key, _)| key).collect()
+    }
+
     pub fn ring(&self) -> Option<&Arc<Keyring>> {
         self.current.as_ref().map(|(_, ring)| ring)
     }

@@ -35,7 +35,7 @@ use keelhaul_protocol::{
     Fatal, Hash, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     api::{Code, Failure},
     archive::ArchiveMessage,
-    log::LogMessage,
+    log::{KeyChange, LogMessage},
     results::ResultMessage,
 };
 pub use keys::{Keyring, key_hash};
@@ -128,7 +128,10 @@ impl<Ticket> Gateway<Ticket> {
                 return self.reply(ticket, Reply::Results(Results::new()));
             }
             Call::Submit(submission) => Task::Submit { submission, recalled: Results::new() },
-            Call::SetKey(hash, broker) => Task::SetKey(hash, broker),
+            Call::SetKey { key, broker, author } => {
+                let initial_venue_keys = self.keys.initial_venue_keys();
+                Task::SetKey(KeyChange { key, broker, author, initial_venue_keys })
+            }
             Call::Barrier => Task::Barrier(None),
             Call::Read { read, min_seq: None } => Task::Barrier(Some(read)),
             Call::Read { read, min_seq: Some(min_seq) } => return self.read(ticket, read, min_seq, io),

@@ -5,12 +5,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use keelhaul_clearing::BrokerId;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
-    Hash, Io, NodeId, Report, Role, Time,
+    Io, NodeId, Report, Role, Time,
     api::REQUEST_TRANSACTIONS_MAX,
-    log::{Bundle, Channel, Command, LogIndex, LogMessage, Request},
+    log::{Bundle, Channel, Command, KeyChange, LogIndex, LogMessage, Request},
     results::{Read, ResultMessage},
 };
 
@@ -46,7 +45,7 @@ pub(crate) enum Task {
         submission: Submission,
         recalled: Results,
     },
-    SetKey(Hash, Option<BrokerId>),
+    SetKey(KeyChange),
     /// It adds no request to its bundle. The read, if any, follows the bundle's answer.
     Barrier(Option<Read>),
 }
@@ -67,7 +66,7 @@ impl Task {
             Self::Submit { submission: Submission { stream, transactions, .. }, .. } => {
                 Some(Request::Submit { stream: stream.clone(), transactions: transactions.clone() })
             }
-            Self::SetKey(hash, broker) => Some(Request::SetKey(*hash, *broker)),
+            Self::SetKey(change) => Some(Request::SetKey(change.clone())),
             Self::Barrier(_) => None,
         }
     }

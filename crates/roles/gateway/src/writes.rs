@@ -164,6 +164,10 @@ impl<Ticket> Gateway<Ticket> {
                 return self.reply(job.ticket, Reply::Results(recalled));
             }
             Disposition::KeySet => return self.reply(job.ticket, Reply::Reached(reached)),
+            Disposition::AuthorRevoked => Code::Unauthenticated.because("this key has just been revoked"),
+            Disposition::LastVenueKey => {
+                Code::Forbidden.because("this is the venue's last key: add another first")
+            }
             Disposition::Repeat { next } => return self.recall(job, next, io),
             Disposition::OutOfOrder { next } => {
                 Code::OutOfOrder.because(format_args!("the stream expects number {next}")).with_next(next)
@@ -218,7 +222,9 @@ impl<Ticket> Gateway<Ticket> {
         job.is_in_doubt &= !matches!(looked, Looked::Pruned(kept) if kept.0 <= job.arrived_after.0 + 1);
         let Looked::Recall(runs) = looked else {
             let failure =
-                Code::AlreadyApplied.because("these numbers are used, and their results are no longer kept");
+                Code::AlreadyApplied.because(
+                "these numbers were used so long ago that it cannot be told for what: if these transactions are \
+                 new, they were not applied, so send them again from `next`");
             return self.refuse_repeat(job, failure.with_next(next));
         };
         if !runs.iter().all(|run| strip(submission, run)) {

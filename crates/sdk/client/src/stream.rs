@@ -25,8 +25,14 @@ impl Stream {
     }
 
     /// Submits up to 8,000 transactions, all or none. The request is on its way when this returns, so
-    /// submit several before awaiting any. Any failure but [`Code::OutcomeUnknown`] means that it was not
-    /// applied and never will be.
+    /// submit several before awaiting any.
+    ///
+    /// # Errors
+    /// Two failures leave it open whether the transactions ran. Any other means that they never will.
+    ///
+    /// - [`Code::OutcomeUnknown`]: the request was sent, and no answer came in time.
+    /// - [`Code::AlreadyApplied`]: its numbers were used too long ago for the venue to say for what. Check your
+    ///   own records before you drop these transactions or send them again. The stream goes on after them.
     pub fn submit(
         &self,
         transactions: Packed<Transaction>,

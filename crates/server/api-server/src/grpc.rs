@@ -66,6 +66,16 @@ macro_rules! serve {
                 Ok(Response::new(session::open(self.0.clone(), caller, request.into_inner()).boxed()))
             }
 
+            async fn add_key(&self, request: Request<rpc::AddKeyRequest>) -> Result<Response<rpc::Key>, Status> {
+                let caller = caller(&request).clone();
+                self.0.add_key(&caller, request.into_inner()).await.map(Response::new).map_err(status_of)
+            }
+
+            async fn revoke_key(&self, request: Request<rpc::RevokeKeyRequest>) -> Result<Response<rpc::Key>, Status> {
+                let caller = caller(&request).clone();
+                self.0.revoke_key(&caller, request.into_inner()).await.map(Response::new).map_err(status_of)
+            }
+
             $(async fn $name(&self, request: Request<rpc::$request>) -> Result<Response<rpc::$reply>, Status> {
                 let broker = caller(&request).broker;
                 self.0.$method(broker, request.into_inner()).await.map(Response::new).map_err(status_of)
@@ -84,7 +94,5 @@ serve! {
     get_batch: batch(BatchRequest) -> Batch;
     get_proof: proof(ProofRequest) -> ProofReply;
     get_state: state(StateRequest) -> StateReply;
-    add_key: add_key(AddKeyRequest) -> Key;
-    revoke_key: revoke_key(RevokeKeyRequest) -> Key;
     list_keys: list_keys(ListKeysRequest) -> ListKeysReply;
 }

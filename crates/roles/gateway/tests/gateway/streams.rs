@@ -140,7 +140,7 @@ fn a_restarted_gateway_knows_no_key_until_it_knows_the_revocations() {
         keyring.map(|keyring| keyring.contains_key(&key_hash("first")))
     };
     assert_eq!(knows_key(scene), Some(true));
-    scene.ask(0, Call::SetKey(key_hash("first"), None)).unwrap();
+    scene.ask(0, Call::SetKey { key: key_hash("first"), broker: None, author: key_hash("venue") }).unwrap();
     scene.world.run_for(ms(100));
     assert_eq!(knows_key(scene), Some(false));
     scene.world.cut(NodeId { role: Role::Resolver, index: 0 }, gateway(1));

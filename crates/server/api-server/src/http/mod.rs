@@ -201,13 +201,13 @@ struct KeyBody {
 /// For the venue: makes a key for a broker.
 #[utoipa::path(post, path = "/v1/keys", request_body = rpc::AddKeyRequest, responses((status = OK, body = rpc::Key)))]
 async fn add_key(service: Called, caller: By, Body(body): Body<KeyBody>) -> Answer<rpc::Key> {
-    answer(service.add_key(caller.broker, rpc::AddKeyRequest { broker: body.broker.0 }).await)
+    answer(service.add_key(&caller, rpc::AddKeyRequest { broker: body.broker.0 }).await)
 }
 
 /// For the venue: revokes a key.
 #[utoipa::path(delete, path = "/v1/keys/{id}", params(("id" = String, Path)), responses((status = OK, body = rpc::Key)))]
 async fn revoke_key(service: Called, caller: By, Name(id): Name<String>) -> Answer<rpc::Key> {
-    answer(service.revoke_key(caller.broker, rpc::RevokeKeyRequest { id }).await)
+    answer(service.revoke_key(&caller, rpc::RevokeKeyRequest { id }).await)
 }
 
 async fn metrics(service: Called) -> Result<impl IntoResponse, Refusal> {

@@ -14,35 +14,33 @@ use keelhaul_protocol::{
 use tokio::time::{sleep, timeout};
 
 use super::{Service, mismatch, require_venue};
+use crate::door::Caller;
 
 /// Gateways report twice a second.
 const SPREAD_WAIT_MAX: Duration = Duration::from_millis(1_200);
 const SPREAD_POLL: Duration = Duration::from_millis(20);
 
 impl Service {
-    pub async fn add_key(&self, caller: BrokerId, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
-        require_venue(caller)?;
+    pub async fn add_key(&self, caller: &Caller, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
+        require_venue(caller.broker)?;
         let broker = u16::try_from(request.broker)
             .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
         let key = hex::encode(rand::random::<[u8; 24]>());
         let hash = key_hash(&key);
-        self.set_key(hash, Some(BrokerId(broker))).await?;
+        self.set_key(caller, hash, Some(BrokerId(broker))).await?;
         Ok(rpc::Key { key: Some(key), ..describe(&hash, BrokerId(broker)) })
     }
 
     pub async fn revoke_key(
         &self,
-        caller: BrokerId,
+        caller: &Caller,
         request: rpc::RevokeKeyRequest,
     ) -> Result<rpc::Key, Failure> {
-        require_venue(caller)?;
+        require_venue(caller.broker)?;
         let keyring = self.keyring().await?;
         let found = Hash::from_hex(&request.id).ok().and_then(|hash| keyring.get_key_value(&hash));
         let (&hash, &broker) = found.ok_or_else(|| Code::NotFound.because("no key in force has this id"))?;
-        if broker == BrokerId::VENUE && keyring.values().filter(|&&holder| holder == broker).count() == 1 {
-            return Err(Code::Forbidden.because("this is the venue's last key: add another first"));
-        }
-        self.set_key(hash, None).await?;
+        self.set_key(caller, hash, None).await?;
         Ok(describe(&hash, broker))
     }
 
@@ -65,8 +63,8 @@ impl Service {
     }
 
     /// Changes a key, and waits a little until every gateway that is up says that it knows.
-    async fn set_key(&self, hash: Hash, broker: Option<BrokerId>) -> Result<(), Failure> {
-        self.call(Call::SetKey(hash, broker)).await?;
+    async fn set_key(&self, caller: &Caller, key: Hash, broker: Option<BrokerId>) -> Result<(), Failure> {
+        self.call(Call::SetKey { key, broker, author: caller.key }).await?;
         let spread = async {
             let (_, ReadResult::Keys(version, _)) = self.read(Read::Keys, None).await? else { mismatch() };
             let lags = |node: &NodeView| {
