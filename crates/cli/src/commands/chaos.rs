@@ -131,10 +131,11 @@ fn source(args: &Args) -> anyhow::Result<Source> {
 
 impl Own {
     fn start(&self, dir: &Path) -> anyhow::Result<LocalCluster> {
-        let Tuning { shards, slot_ms, tls, settings } = self.tuning.clone();
+        let Tuning { shards, slot_ms, tls, store, settings } = self.tuning.clone();
         let counts = [(Role::Sequencer, self.sequencers), (Role::Executor, self.executors)].into();
         let (slot_ms, base_port) = (slot_ms.or(Some(SLOT_MS)), self.base_port);
-        let options = Options { counts, shards, slot_ms, base_port, tls, settings, ..Options::default() };
+        let options =
+            Options { counts, shards, slot_ms, base_port, tls, store, settings, ..Options::default() };
         LocalCluster::start(&std::env::current_exe()?, dir, options)
     }
 }

@@ -48,10 +48,20 @@ impl<T: Send + 'static> Worker<T> {
         disk: &dyn Disk,
         work: impl FnOnce(Box<dyn Disk>) -> T + Send + 'static,
     ) -> io::Result<()> {
+        let handle = disk.share();
+        self.start_job(disk.is_simulated(), move || work(handle))
+    }
+
+    /// As [`Self::start`], for a job that needs no disk, such as one on the object store.
+    pub fn start_job(
+        &mut self,
+        is_simulated: bool,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> io::Result<()> {
         assert!(!self.is_busy(), "a worker has one job at a time");
-        let (handle, (sender, receiver)) = (disk.share(), mpsc::sync_channel(1));
-        let job: Job = Box::new(move || drop(sender.send(work(handle))));
-        if disk.is_simulated() {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let job: Job = Box::new(move || drop(sender.send(work())));
+        if is_simulated {
             self.held = Some((job, HELD_POLLS[self.held_count % HELD_POLLS.len()]));
             self.held_count += 1;
             self.pass_polls(0);

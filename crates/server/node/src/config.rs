@@ -12,6 +12,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_clearing::{BrokerId, PARTITIONS};
 use keelhaul_protocol::{Hash, NodeId, Role, Topology};
 use keelhaul_runtime::{ClusterView, Faults, Identity, Tls};
+use keelhaul_store::{Location, SharedStore};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::process::check_settings;
@@ -35,6 +36,11 @@ pub struct Config {
     pub slot_ms: u64,
     /// The cluster's secret, in hexadecimal.
     pub secret: String,
+    /// The venue's name, which marks the store as its own. It is random, and no secret.
+    #[serde(default)]
+    pub venue: String,
+    /// The object store's URL. Without one, a node that needs a store keeps its own in its data folder.
+    pub store: Option<String>,
     /// The settings of the node's role.
     #[serde(default)]
     pub settings: toml::Table,
@@ -92,6 +98,7 @@ impl Config {
         check_topology(&self.topology())?;
         self.identity()?;
         self.keys()?;
+        self.store_location()?;
         check_settings(self).with_context(|| format!("the {}'s settings", self.name.role))
     }
 
@@ -137,6 +144,19 @@ impl Config {
             self.tls.as_ref().map(|pem| Tls::new(self.name, &pem.authority, &pem.certificate, &pem.key));
         let tls = tls.transpose().context("[tls] cannot be used; take a fresh copy from `keelhaul init`")?;
         Ok(Identity { id: self.name, secret: from_hex(&self.secret).context("secret")?, tls })
+    }
+
+    fn store_location(&self) -> anyhow::Result<Option<Location>> {
+        self.store.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg).context("store")
+    }
+
+    /// Opens the venue's store, or else this node's private one, which lies in its data folder.
+    pub fn open_store(&self, data_dir: &Path) -> anyhow::Result<SharedStore> {
+        let store = match self.store_location()? {
+            Some(location) => keelhaul_store::open(&location),
+            None => keelhaul_store::open_private_folder(&data_dir.join("store")),
+        };
+        store.context("cannot open the store")
     }
 
     pub(crate) fn keys(&self) -> anyhow::Result<Vec<(Hash, BrokerId)>> {

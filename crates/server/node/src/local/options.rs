@@ -6,6 +6,7 @@ use std::{
 };
 
 use keelhaul_protocol::{NodeId, Role};
+use keelhaul_store::Location;
 
 use super::ports::Ports;
 use crate::{Plan, Tuning, plan::count};
@@ -23,6 +24,8 @@ pub struct Options {
     pub base_port: Option<u16>,
     /// Whether to use TLS, which loopback does not need.
     pub tls: bool,
+    /// The object store. By default it is the folder `store` in the cluster's own.
+    pub store: Option<Location>,
     /// Changes to the roles' settings, each as `role.key=value`.
     pub settings: Vec<String>,
     /// Once this is set, waiting for nodes to be ready fails.
@@ -60,6 +63,13 @@ impl Options {
         }
         plan.place(places)?;
         let &Self { shards, slot_ms, tls, .. } = self;
-        plan.tune(&Tuning { shards, slot_ms, tls, settings: self.settings.clone() })
+        plan.keep_store_beside();
+        plan.tune(&Tuning {
+            shards,
+            slot_ms,
+            tls,
+            store: self.store.clone(),
+            settings: self.settings.clone(),
+        })
     }
 }

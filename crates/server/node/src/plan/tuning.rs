@@ -2,6 +2,7 @@
 
 use anyhow::Context;
 use keelhaul_protocol::Role;
+use keelhaul_store::Location;
 
 use super::{Plan, count};
 
@@ -23,6 +24,10 @@ pub struct Tuning {
     /// Use TLS even on loopback
     #[arg(long)]
     pub tls: bool,
+    /// Where history and backups go: file:///FOLDER or s3://BUCKET/PREFIX [default: for `up`, the folder
+    /// DIR/store; for `init`, a folder on each archive, which is no backup]
+    #[arg(long, value_name = "URL")]
+    pub store: Option<Location>,
     /// Change one of a role's settings; may be repeated
     #[arg(long = "set", value_name = "ROLE.KEY=VALUE")]
     pub settings: Vec<String>,
@@ -35,12 +40,25 @@ impl Plan {
         self.shards = Some(tuning.shards.unwrap_or(self.shards()));
         self.slot_ms = tuning.slot_ms.or(self.slot_ms);
         self.tls |= tuning.tls;
+        if let Some(store) = &tuning.store {
+            self.store = Some(store.to_string());
+        }
         tuning.settings.iter().try_for_each(|text| self.set(text).with_context(|| format!("--set {text}")))
     }
 
     /// Lets the next [`tune`](Self::tune) fit the shards to the executors.
     pub(crate) fn forget_shards(&mut self) {
         self.shards = None;
+    }
+
+    /// Keeps the store in the plan's own folder, wherever that is moved to, unless another store is named.
+    pub(crate) fn keep_store_beside(&mut self) {
+        self.is_store_beside = true;
+    }
+
+    pub(super) fn store(&self) -> Option<String> {
+        let beside = || Location::Folder(self.dir.join("store")).to_string();
+        self.store.clone().or_else(|| self.is_store_beside.then(beside))
     }
 
     pub(super) fn shards(&self) -> u16 {

@@ -1,0 +1,75 @@
+//! The object store, which keeps what must outlive the cluster: all history, and what recovery needs.
+//!
+//! A role reaches it only through [`Store`], so the same code runs on a folder or on S3 (see [`open`]) and on
+//! a [`MemoryStore`], which a simulation can take away or fill up.
+//!
+//! Every call blocks, for seconds if the store is in trouble. So a role calls it from a worker's thread, never
+//! from its own, and treats every error as passing: it tries again later, and goes on with its other work.
+
+mod backend;
+mod location;
+mod memory;
+
+use std::{io, ops::Range, sync::Arc};
+
+pub use backend::{open, open_private_folder};
+use bytes::Bytes;
+pub use location::Location;
+pub use memory::{Condition, MemoryStore};
+
+/// The object that says which venue a store belongs to.
+const OWNER_KEY: &str = "venue";
+
+/// A store that many threads use.
+pub type SharedStore = Arc<dyn Store>;
+
+/// An object, as a listing shows it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    /// Its whole key, such as `legs/000000/0000000000000001.parquet`.
+    pub key: String,
+    /// Its size in bytes.
+    pub size: u64,
+}
+
+/// Whole objects under keys. A key is a path of letters, digits, `-`, `_` and `.`, with `/` between its parts.
+///
+/// An object appears all at once, and is durable when the call that wrote it returns. A write that fails may
+/// still have taken effect. Reading an object that does not exist fails with [`io::ErrorKind::NotFound`].
+pub trait Store: Send + Sync {
+    /// Writes an object, replacing any other under that key.
+    fn put(&self, key: &str, bytes: Bytes) -> io::Result<()>;
+    /// Writes an object unless the key is taken, and says whether it did. Of two rivals, exactly one succeeds.
+    fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool>;
+    /// Reads a whole object.
+    fn get(&self, key: &str) -> io::Result<Bytes>;
+    /// Reads a range that is not empty and lies within the object.
+    fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes>;
+    /// An object's size in bytes.
+    fn size(&self, key: &str) -> io::Result<u64>;
+    /// Every object at any depth under a folder, such as `snapshots`, in order of key.
+    fn list(&self, folder: &str) -> io::Result<Vec<Object>>;
+    /// Deletes an object, if it exists.
+    fn delete(&self, key: &str) -> io::Result<()>;
+    /// Whether it belongs to a simulation, in which nothing may happen on another thread.
+    fn is_simulated(&self) -> bool;
+}
+
+/// Marks an unused store as this venue's, and fails if it is another's.
+///
+/// Keys are made of sequence numbers, so two venues in one store would take each other's files for their own.
+pub fn claim(store: &dyn Store, venue: &str) -> io::Result<()> {
+    let owner = match store.get(OWNER_KEY) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            store.create(OWNER_KEY, Bytes::copy_from_slice(venue.as_bytes()))?;
+            store.get(OWNER_KEY)?
+        }
+        other => other?,
+    };
+    if owner == venue.as_bytes() {
+        return Ok(());
+    }
+    let owner = String::from_utf8_lossy(&owner);
+    let reason = format!("the store belongs to venue {owner}, not to {venue}; give this venue an empty one");
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, reason))
+}

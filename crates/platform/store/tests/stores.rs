@@ -1,0 +1,77 @@
+//! Every kind of store keeps the same contract.
+
+use std::io::ErrorKind;
+
+use bytes::Bytes;
+use keelhaul_store::{Condition, Location, MemoryStore, Store, claim, open};
+
+fn keeps_the_contract(store: &dyn Store) {
+    assert_eq!(store.list("a").unwrap(), []);
+    assert_eq!(store.get("a/b/1").unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(store.size("a/b/1").unwrap_err().kind(), ErrorKind::NotFound);
+    assert!(store.create("a/b/1", "first".into()).unwrap());
+    assert!(!store.create("a/b/1", "second".into()).unwrap());
+    assert_eq!(store.get("a/b/1").unwrap(), "first");
+    assert_eq!(store.get_range("a/b/1", 1..3).unwrap(), "ir");
+    assert!(store.get_range("a/b/1", 1..9).is_err());
+
+    store.put("a/0", "old".into()).unwrap();
+    store.put("a/0", "newer".into()).unwrap();
+    store.put("ab/0", Bytes::new()).unwrap();
+    let listed: Vec<_> =
+        store.list("a").unwrap().into_iter().map(|object| (object.key, object.size)).collect();
+    assert_eq!(listed, [("a/0".to_owned(), 5), ("a/b/1".to_owned(), 5)]);
+
+    store.delete("a/0").unwrap();
+    store.delete("a/0").unwrap();
+    assert_eq!(store.list("a").unwrap().len(), 1);
+
+    claim(store, "ours").unwrap();
+    claim(store, "ours").unwrap();
+    assert_eq!(claim(store, "theirs").unwrap_err().kind(), ErrorKind::PermissionDenied);
+}
+
+#[test]
+fn memory_keeps_the_contract() {
+    keeps_the_contract(&MemoryStore::default());
+}
+
+#[test]
+fn a_folder_keeps_the_contract() {
+    let folder = tempfile::tempdir().unwrap();
+    keeps_the_contract(&*open(&Location::Folder(folder.path().join("a store"))).unwrap());
+}
+
+#[test]
+fn a_folder_that_is_gone_is_away_and_not_empty() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, elsewhere) = (folder.path().join("store"), folder.path().join("elsewhere"));
+    let store = open(&Location::Folder(path.clone())).unwrap();
+    store.put("a/1", "kept".into()).unwrap();
+    std::fs::rename(&path, &elsewhere).unwrap();
+    assert_ne!(store.get("a/1").unwrap_err().kind(), ErrorKind::NotFound);
+    assert!(store.list("a").is_err() && store.put("a/2", "lost".into()).is_err());
+    std::fs::rename(&elsewhere, &path).unwrap();
+    assert_eq!(store.get("a/1").unwrap(), "kept");
+}
+
+#[test]
+fn a_flaky_store_fails_both_before_and_after_a_write() {
+    let store = MemoryStore::default();
+    store.set_condition(Condition::Flaky(1));
+    assert!(store.put("a/1", Bytes::new()).is_err() && store.put("a/2", Bytes::new()).is_err());
+    assert_eq!(store.list("a").unwrap().len(), 1);
+}
+
+#[test]
+fn urls_are_checked_and_written_back() {
+    for url in ["file:///var/store", "s3://venue/history", "s3://venue/?endpoint=http://[::1]:9000&region=x"]
+    {
+        assert_eq!(url.parse::<Location>().unwrap().to_string(), url);
+    }
+    for url in
+        ["/var/store", "gs://venue", "s3://", "s3://key:secret@venue", "s3://venue?secret=1", "file://"]
+    {
+        assert!(url.parse::<Location>().is_err(), "{url}");
+    }
+}
