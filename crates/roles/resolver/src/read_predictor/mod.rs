@@ -140,7 +140,7 @@ impl<V: View> Rules<V> for Guesser<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
         let mut guess = Verdict::Charge(0);
         for trace in self.validator.filed(self.seq) {
-            if super::validator::conflict(trace, rule, arguments, view).is_none() {
+            if keelhaul_engine::find_conflict(trace, rule, arguments, view).is_none() {
                 return trace.verdict;
             } else if trace.arguments.asset == arguments.asset {
                 guess = trace.verdict;

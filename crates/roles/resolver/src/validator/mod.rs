@@ -12,7 +12,8 @@ mod hot_accounts;
 use keelhaul_protocol::Report;
 use std::collections::{BTreeMap, VecDeque};
 
-use keelhaul_clearing::{AccountId, AssetId, Packed, RuleId, Rules, Seq, Transaction, View, answer};
+use keelhaul_clearing::{Packed, RuleId, Rules, Seq, Transaction, View, answer};
+use keelhaul_engine::{Conflict, find_conflict};
 use keelhaul_protocol::speculation::{Key, Trace};
 use keelhaul_rules::{Arguments, Host, Question, Runner, Verdict};
 
@@ -199,41 +200,24 @@ impl Validator {
             .counter("reruns_record_total", "Traces with a stale record.", self.runs[Cause::Record as usize])
     }
 
-    fn recall(&self, rule: RuleId, arguments: &Arguments, view: &impl View) -> Result<&Trace, Conflict> {
-        let mut found = (Cause::Unspeculated, None);
+    /// A valid trace of this call, or else the conflict in one that is not, if there is any trace at all.
+    fn recall(
+        &self,
+        rule: RuleId,
+        arguments: &Arguments,
+        view: &impl View,
+    ) -> Result<&Trace, Option<Conflict>> {
+        let mut found = None;
         for trace in self.traces.iter().take_while(|trace| trace.seq == self.seq) {
-            match conflict(trace, rule, arguments, view) {
+            match find_conflict(trace, rule, arguments, view) {
                 None => return Ok(trace),
-                Some((Cause::Arguments, _)) if !matches!(found.0, Cause::Unspeculated) => {}
-                Some(conflict) => found = conflict,
+                // It is probably the trace of another member of the group, so an earlier conflict says more.
+                Some(Conflict::Arguments) if found.is_some() => {}
+                conflict => found = conflict,
             }
         }
         Err(found)
     }
-}
-
-/// A cause, with the account and asset if it was a stale balance.
-type Conflict = (Cause, Option<(i64, i64)>);
-
-/// The first thing in a trace that `view` contradicts.
-pub(super) fn conflict(
-    trace: &Trace,
-    rule: RuleId,
-    arguments: &Arguments,
-    view: &impl View,
-) -> Option<Conflict> {
-    if (trace.rule, Arguments { quantity: arguments.quantity, ..trace.arguments }) != (rule, *arguments) {
-        return Some((Cause::Arguments, None));
-    }
-    if trace.arguments.quantity != arguments.quantity {
-        return Some((Cause::Balance, Some((arguments.from, arguments.asset))));
-    }
-    let (question, _) = trace.read_set.iter().find(|&&(question, seen)| answer(view, question) != seen)?;
-    Some(match *question {
-        Question::Balance { account, asset } => (Cause::Balance, Some((account, asset))),
-        Question::Holds { account, asset, .. } => (Cause::Predicate, Some((account, asset))),
-        _ => (Cause::Record, None),
-    })
 }
 
 struct Exact<'a, V>(&'a V);
@@ -246,7 +230,7 @@ impl<V: View> Host for Exact<'_, V> {
 
 impl<V: View> Rules<V> for Validator {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
-        let (cause, stale) = match self.recall(rule, arguments, view) {
+        let conflict = match self.recall(rule, arguments, view) {
             Ok(&Trace { verdict, cost, .. }) => {
                 self.costs.validated += cost;
                 self.validated += 1;
@@ -256,12 +240,18 @@ impl<V: View> Rules<V> for Validator {
         };
         let module = view.rule(rule).expect("an asset's rule is installed");
         let run = self.runner.run(rule.0, module, arguments, &mut Exact(view));
+        let cause = match conflict {
+            None => Cause::Unspeculated,
+            Some(Conflict::Arguments) => Cause::Arguments,
+            Some(Conflict::Balance(_)) => Cause::Balance,
+            Some(Conflict::Predicate(_)) => Cause::Predicate,
+            Some(Conflict::Record) => Cause::Record,
+        };
         self.runs[cause as usize] += 1;
         self.cost_run += run.cost;
-        if let Some((account, asset)) = stale {
+        if let Some(key) = conflict.and_then(Conflict::stale_balance) {
             self.costs.stale += run.cost;
-            // An id out of range always reads as 0, and so is never stale.
-            self.lessons.push((rule, arguments.asset, (AccountId(account as u32), AssetId(asset as u32))));
+            self.lessons.push((rule, arguments.asset, key));
         }
         self.cost_estimator.observe(rule, arguments, run.cost);
         run.verdict

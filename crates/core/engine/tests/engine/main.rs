@@ -1,0 +1,3 @@
+//! The engine's tests, in one program so that they are linked once.
+
+mod validation;

@@ -1,0 +1,92 @@
+//! A trace is refused if any one thing in it is wrong.
+//!
+//! Classes and coupons never change once they are set, so random traffic hardly ever makes those answers stale.
+//! These tests falsify each part of a valid trace in turn instead.
+
+use keelhaul_clearing::{AccountId, AssetId, RuleId, Rules, Seq, Shard, View, answer, execute};
+use keelhaul_engine::{Conflict, find_conflict};
+use keelhaul_protocol::speculation::Trace;
+use keelhaul_rules::{Arguments, Question, Verdict};
+use keelhaul_state::State;
+use keelhaul_workload::{Params, Workload};
+
+/// Notes the first call to a rule, and denies it.
+struct FirstCall(Option<(RuleId, Arguments)>);
+
+impl<V: View> Rules<V> for FirstCall {
+    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, _: &V) -> Verdict {
+        self.0.get_or_insert((rule, *arguments));
+        Verdict::Denied
+    }
+}
+
+/// A venue, and a trace that is valid on it and asks every kind of question.
+fn valid_trace() -> (State, Trace) {
+    let workload = Workload::new(Params::named("close", 2000, 1));
+    let (mut state, mut first_call) = (State::genesis(Shard::WHOLE), FirstCall(None));
+    for transaction in workload.setup().chain(workload.traffic().take(100)) {
+        execute(&transaction, &mut state, &mut first_call);
+    }
+    let (rule, arguments) = first_call.0.expect("the traffic has a trade in a bond");
+    let (account, asset) = (arguments.to, arguments.asset);
+    let questions = [
+        Question::Balance { account, asset },
+        Question::Holds { account, asset, amount: 1 },
+        Question::Class { account },
+        Question::Price { asset },
+        Question::CouponBps { asset },
+        Question::Frequency { asset },
+        Question::CouponsLeft { asset },
+        Question::Date,
+    ];
+    let read_set = questions.map(|question| (question, answer(&state, question))).into_iter().collect();
+    let trace = Trace { seq: Seq(1), rule, arguments, read_set, verdict: Verdict::Charge(1), cost: 1 };
+    assert_eq!(find_conflict(&trace, rule, &arguments, &state), None);
+    (state, trace)
+}
+
+#[test]
+fn a_wrong_answer_to_any_question_is_a_conflict() {
+    let (state, valid) = valid_trace();
+    let key = (AccountId(valid.arguments.to as u32), AssetId(valid.arguments.asset as u32));
+    for (place, &(question, _)) in valid.read_set.iter().enumerate() {
+        let mut trace = valid.clone();
+        trace.read_set[place].1 ^= 1;
+        // There is no wildcard, so that a new kind of question cannot be forgotten here.
+        let expected = match question {
+            Question::Balance { .. } => Conflict::Balance(key),
+            Question::Holds { .. } => Conflict::Predicate(key),
+            Question::Class { .. }
+            | Question::Price { .. }
+            | Question::CouponBps { .. }
+            | Question::Frequency { .. }
+            | Question::CouponsLeft { .. }
+            | Question::Date => Conflict::Record,
+        };
+        assert_eq!(
+            find_conflict(&trace, valid.rule, &valid.arguments, &state),
+            Some(expected),
+            "{question:?}"
+        );
+    }
+}
+
+#[test]
+fn a_trace_of_another_rule_or_with_any_other_argument_is_a_conflict() {
+    let (state, valid) = valid_trace();
+    let falsifications: [fn(&mut Trace); _] = [
+        |trace| trace.rule.0 += 1,
+        |trace| trace.arguments.op += 1,
+        |trace| trace.arguments.from += 1,
+        |trace| trace.arguments.to += 1,
+        |trace| trace.arguments.asset += 1,
+        |trace| trace.arguments.quantity += 1,
+        |trace| trace.arguments.price += 1,
+        |trace| trace.arguments.param += 1,
+    ];
+    for falsify in falsifications {
+        let mut trace = valid.clone();
+        falsify(&mut trace);
+        assert!(find_conflict(&trace, valid.rule, &valid.arguments, &state).is_some(), "{trace:?}");
+    }
+}
