@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, ensure};
 use clap::{builder::TypedValueParser, value_parser};
 use keelhaul_bench::Source;
-use keelhaul_chaos::{KINDS, Report, Subject, Trial};
+use keelhaul_chaos::{KINDS, Report, Target, Trial};
 use keelhaul_history_checker::{FaultKind, Record};
 use keelhaul_manifest::Manifest;
 use keelhaul_node::{LocalCluster, Options, Tuning};
@@ -102,20 +102,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         duration: Duration::from_secs(args.seconds.into()),
         kinds: if args.faults.is_empty() { KINDS.into() } else { args.faults.clone() },
         has_deadlines: !args.no_deadlines,
-        narrate: |line| remark!("{line}"),
+        print_progress: |line| remark!("{line}"),
     };
     if let Some(path) = &args.cluster {
-        let (record, report) = trial.run(Subject::Foreign(Manifest::read(path)?))?;
+        let (record, report) = trial.run(Target::Foreign(Manifest::read(path)?))?;
         return conclude(&args, &record, report);
     }
     let dir = args.own.dir.clone().unwrap_or_else(|| format!("chaos-{}", args.seed).into());
     ensure!(!dir.exists(), "{} exists; delete it, or name a new folder with --dir", dir.display());
-    let (record, report) = trial.run(Subject::Own(&mut args.own.start(&dir)?))?;
+    let (record, report) = trial.run(Target::Own(&mut args.own.start(&dir)?))?;
     if report.verdict.is_ok() {
         fs::remove_dir_all(&dir)?;
     } else {
         save(&record, &dir.join("record"))?;
-        (trial.narrate)(&format!("The record, and the nodes' disks and logs, are in {}.", dir.display()));
+        (trial.print_progress)(&format!(
+            "The record, and the nodes' disks and logs, are in {}.",
+            dir.display()
+        ));
     }
     conclude(&args, &record, report)
 }

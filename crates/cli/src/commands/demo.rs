@@ -58,7 +58,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let duration = Duration::from_secs(u64::from(args.minutes) * 60);
 
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    let (address, mut orders) = runtime.block_on(async {
+    let (address, mut commands) = runtime.block_on(async {
         let client = Client::new(Options::of(&manifest))?;
         // The demo can do without this, should it be refused.
         _ = client.new_stream().submit(keelhaul_demo::careless_rule(&params)).await;
@@ -71,7 +71,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         anyhow::Ok((listener.local_addr()?, keelhaul_demo::front(listener, manifest)?))
     })?;
     announce(&welcome(&cluster, &format!("http://{address}/"), args.rate, args.minutes));
-    watch(&mut cluster, &interrupted, |cluster| orders.carry_out(cluster));
+    watch(&mut cluster, &interrupted, |cluster| commands.execute(cluster));
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, thread, time::Instant};
 
 use indicatif::ProgressBar;
-use keelhaul_sim_cluster::{Outcome, Tally, count, simulate_all};
+use keelhaul_sim_cluster::{Coverage, Outcome, count, simulate_all};
 
 /// Run the whole cluster on a simulated network, disk and clock, under faults, and check every promise
 #[derive(clap::Args)]
@@ -29,13 +29,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (first, total) = args.seed.map_or((args.from, args.seeds), |seed| (seed, 1));
     let jobs = args.jobs.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let (began, bar) = (Instant::now(), ProgressBar::new(total));
-    let (mut tally, mut passed, mut failed) = (Tally::new(), 0, Vec::new());
+    let (mut coverage, mut passed, mut failed) = (Coverage::new(), 0, Vec::new());
     simulate_all(first..first.saturating_add(total), jobs, |outcome| {
         bar.inc(1);
         if args.seed.is_some() {
             bar.suspend(|| describe(&outcome));
         }
-        outcome.tally.iter().for_each(|(name, &times)| count(&mut tally, name, times));
+        outcome.coverage.iter().for_each(|(name, &times)| count(&mut coverage, name, times));
         let Some(failure) = outcome.failure else {
             passed += 1;
             return true;
@@ -45,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         !args.fail_fast
     });
     bar.finish_and_clear();
-    tally.iter().for_each(|(name, times)| say!("{times:>12}  {name}"));
+    coverage.iter().for_each(|(name, times)| say!("{times:>12}  {name}"));
     say!("{passed} passed and {} failed in {:.1?}", failed.len(), began.elapsed());
     match failed.iter().min() {
         Some(seed) => anyhow::bail!("a seed failed: replay it with `keelhaul simulate --seed {seed}`"),
@@ -54,7 +54,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn describe(outcome: &Outcome) {
-    say!("seed {}: {}", outcome.seed, outcome.shape);
+    say!("seed {}: {}", outcome.seed, outcome.scenario);
     outcome.incidents.iter().for_each(|incident| say!("{incident}"));
     for (id, report) in outcome.reports.iter().filter(|_| outcome.failure.is_some()) {
         let metrics: Vec<_> = report

@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     Message, NodeId, Role, Topology,
     ledger::{Answer, Append, Author, Head, Height, LedgerMessage, Link, Rejection, Reply, Request, Rewrite},
 };
-use keelhaul_sim_world::{Fate, Weather, World};
+use keelhaul_sim_world::{Delivery, NetworkConditions, World};
 use rand::Rng;
 
 const SLOT: Duration = Duration::from_millis(300);
@@ -172,7 +172,7 @@ fn an_append_is_not_included_before_a_whole_slot_has_passed() {
 fn no_accepted_append_is_lost_to_crashes_pauses_cuts_or_old_disks() {
     for seed in 0..12 {
         let mut cluster = Cluster::new(seed, NO_REWRITES);
-        cluster.world.set_weather(Weather::ROUGH);
+        cluster.world.set_network_conditions(NetworkConditions::LOSSY);
         let accepted: Vec<_> = (0..10).flat_map(|_| cluster.strike()).collect();
         let chain = cluster.final_chain();
         assert!(accepted.len() > 30, "seed {seed}");
@@ -184,7 +184,7 @@ fn no_accepted_append_is_lost_to_crashes_pauses_cuts_or_old_disks() {
 fn what_was_shown_as_final_stays_through_faults_and_rewrites() {
     for seed in 100..112 {
         let mut cluster = Cluster::new(seed, Settings { rewrite_one_in: 6, rewrite_seed: seed });
-        cluster.world.set_weather(Weather::ROUGH);
+        cluster.world.set_network_conditions(NetworkConditions::LOSSY);
         for round in 0..10 {
             cluster.strike();
             cluster.ask(Request::Rewrite(Rewrite { depth: 1 + round % 2, replace: round % 3 == 0 }));
@@ -230,7 +230,7 @@ fn a_nodes_role_decides_whether_it_may_append() {
         {
             sender.send(answer.reply.clone()).unwrap();
         }
-        Fate::Pass
+        Delivery::Pass
     });
     for role in [Role::Gateway, Role::Referee, Role::Poster] {
         let request = Request::Append(Append { height: Height(1), parent: [0; 32], payload: "a".into() });

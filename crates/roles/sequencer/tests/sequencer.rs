@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     log::{Bundle, Channel, Command, LogIndex, LogMessage},
 };
 use keelhaul_sequencer::{Sequencer, Settings};
-use keelhaul_sim_world::{Fate, World};
+use keelhaul_sim_world::{Delivery, World};
 
 const GATEWAY: NodeId = NodeId { role: Role::Gateway, index: 0 };
 const RESOLVER: NodeId = NodeId { role: Role::Resolver, index: 0 };
@@ -38,7 +38,7 @@ impl Scene {
             if let (Role::Sequencer, Message::Log(message)) = (from.role, message) {
                 record.borrow_mut().push((from, message.clone()));
             }
-            Fate::Pass
+            Delivery::Pass
         });
         Self { world, topology, heard }
     }

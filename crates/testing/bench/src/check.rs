@@ -16,11 +16,11 @@ use keelhaul_manifest::Manifest;
 use keelhaul_state::Serial;
 use serde::Serialize;
 
-use crate::{Record, WORK_PATIENCE, as_venue, record::Receipt};
+use crate::{PROGRESS_TIMEOUT, Record, as_venue, record::Receipt};
 
 const PAGE_ENTRIES: u64 = 10_000;
 /// How long the cluster may go without a new root before the check gives up.
-const ROOT_PATIENCE: Duration = Duration::from_secs(60);
+const ROOT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// A check that passed.
@@ -49,7 +49,7 @@ impl fmt::Display for Checked {
 /// Checks a record whose trial kept its receipts. Any difference is an error.
 pub fn check(manifest: &Manifest, record: &Record, progress: &ProgressBar) -> anyhow::Result<Checked> {
     let mut replay = Replay::new(record.receipts.clone());
-    as_venue(manifest, WORK_PATIENCE, async |client| {
+    as_venue(manifest, PROGRESS_TIMEOUT, async |client| {
         let acknowledged =
             record.receipts.iter().map(|receipt| receipt.first.0 + u64::from(receipt.count) - 1);
         let batch = batch_covering(client, acknowledged.max().unwrap_or(0)).await?;
@@ -79,7 +79,7 @@ async fn batch_covering(client: &Client, acknowledged: u64) -> anyhow::Result<Ba
         match client.status().await?.batch {
             Some(batch) if batch.last >= wanted => return Ok(batch),
             Some(batch) if batch.last > covered => (covered, since) = (batch.last, Instant::now()),
-            _ => ensure!(since.elapsed() < ROOT_PATIENCE, "no state root covers transaction {wanted}"),
+            _ => ensure!(since.elapsed() < ROOT_TIMEOUT, "no state root covers transaction {wanted}"),
         }
         tokio::time::sleep(POLL_PERIOD).await;
     }

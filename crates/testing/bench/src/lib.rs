@@ -8,7 +8,7 @@
 //! [`Report`], and held against the log by [`check`].
 
 mod check;
-mod lane;
+mod load_thread;
 mod record;
 mod report;
 mod schedule;
@@ -32,12 +32,12 @@ use keelhaul_client::{Client, OnRefusal, Options, rpc::StatusReply};
 use keelhaul_manifest::Manifest;
 
 /// A cluster that gives no status in this time is taken to be down.
-const STATUS_PATIENCE: Duration = Duration::from_secs(5);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// Long enough for a cluster that is busy opening millions of accounts.
-const WORK_PATIENCE: Duration = Duration::from_secs(60);
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn status(manifest: &Manifest) -> anyhow::Result<StatusReply> {
-    as_venue(manifest, STATUS_PATIENCE, async |client| Ok(client.status().await?))
+    as_venue(manifest, STATUS_TIMEOUT, async |client| Ok(client.status().await?))
 }
 
 /// Does untimed work as the venue, with a client that waits out refusals.

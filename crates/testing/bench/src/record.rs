@@ -18,8 +18,8 @@ pub struct Record {
     pub(crate) schedule: Schedule,
     pub(crate) traffic_seed: u64,
     /// Transactions, by the second in which they were due.
-    pub(crate) seconds: Vec<Tally>,
-    pub(crate) reads: Tally,
+    pub(crate) seconds: Vec<Counts>,
+    pub(crate) reads: Counts,
     /// How many transactions missed, by the error's code.
     pub(crate) misses: BTreeMap<String, u64>,
     /// The longest that the load itself took to send a transaction that was due.
@@ -33,9 +33,9 @@ pub struct Record {
 
 /// What became of some transactions or reads.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Tally {
-    pub confirmed: Waits,
-    pub refused: Waits,
+pub(crate) struct Counts {
+    pub confirmed: LatencyHistogram,
+    pub refused: LatencyHistogram,
     pub unknown: u64,
     pub in_time: u64,
     /// Those confirmed with a status other than `ok`.
@@ -66,7 +66,7 @@ impl Receipt {
 impl Record {
     /// Adds the record of another part of the same load.
     pub fn merge(&mut self, other: Self) {
-        self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Tally::default);
+        self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Counts::default);
         self.seconds.iter_mut().zip(&other.seconds).for_each(|(second, other)| second.add(other));
         self.reads.add(&other.reads);
         for (code, count) in other.misses {
@@ -97,7 +97,7 @@ impl Record {
         for (index, &due) in due.iter().enumerate() {
             let second = due.as_secs() as usize;
             if self.seconds.len() <= second {
-                self.seconds.resize_with(second + 1, Tally::default);
+                self.seconds.resize_with(second + 1, Counts::default);
             }
             let status = answer.map(|results| results.get(index).map(|(_, outcome)| outcome.status));
             self.seconds[second].count(now.saturating_sub(due), answer.err());
@@ -109,7 +109,7 @@ impl Record {
     }
 }
 
-impl Tally {
+impl Counts {
     pub fn count(&mut self, wait: Duration, failure: Option<&Failure>) {
         match failure.map(|failure| failure.code) {
             None => {
@@ -130,9 +130,9 @@ impl Tally {
         self.not_ok += other.not_ok;
     }
 
-    pub fn sum<'a>(tallies: impl IntoIterator<Item = &'a Self>) -> Self {
+    pub fn sum<'a>(counts_by_second: impl IntoIterator<Item = &'a Self>) -> Self {
         let mut sum = Self::default();
-        tallies.into_iter().for_each(|tally| sum.add(tally));
+        counts_by_second.into_iter().for_each(|counts| sum.add(counts));
         sum
     }
 }
@@ -140,15 +140,15 @@ impl Tally {
 /// A distribution of waits, in microseconds. Each reads back less than 1% too long, and never too short.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
-pub(crate) struct Waits(Histogram<u64>);
+pub(crate) struct LatencyHistogram(Histogram<u64>);
 
-impl Default for Waits {
+impl Default for LatencyHistogram {
     fn default() -> Self {
         Self(Histogram::new(2).expect("two significant figures are supported"))
     }
 }
 
-impl Waits {
+impl LatencyHistogram {
     pub fn record(&mut self, wait: Duration, count: u64) {
         if count > 0 {
             self.0
@@ -170,13 +170,13 @@ impl Waits {
     }
 }
 
-impl From<Waits> for Vec<(u64, u64)> {
-    fn from(waits: Waits) -> Self {
+impl From<LatencyHistogram> for Vec<(u64, u64)> {
+    fn from(waits: LatencyHistogram) -> Self {
         waits.0.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
     }
 }
 
-impl From<Vec<(u64, u64)>> for Waits {
+impl From<Vec<(u64, u64)>> for LatencyHistogram {
     fn from(buckets: Vec<(u64, u64)>) -> Self {
         let mut waits = Self::default();
         buckets.into_iter().for_each(|(wait_us, count)| waits.record(Duration::from_micros(wait_us), count));

@@ -6,12 +6,12 @@ use serde::Serialize;
 
 use crate::{
     Checked, Record,
-    record::{IN_TIME, Tally},
+    record::{Counts, IN_TIME},
 };
 
 /// How long the load waits for an answer. A miss counts as having waited this long, so that a cluster cannot
 /// improve its percentiles by refusing.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const MISS_LATENCY: Duration = Duration::from_secs(10);
 
 /// What became of the transactions, or the reads, that were due in some stretch of time.
 #[derive(Clone, Debug, Serialize)]
@@ -50,24 +50,24 @@ pub struct Report {
 }
 
 impl Summary {
-    pub(crate) fn new(tally: &Tally, seconds: usize) -> Self {
+    pub(crate) fn new(counts: &Counts, seconds: usize) -> Self {
         let rate = |count: u64| (count as f64 * 10.0 / seconds.max(1) as f64).round() / 10.0;
-        let (confirmed, refused) = (tally.confirmed.count(), tally.refused.count());
-        let mut waits = tally.confirmed.clone();
-        waits.record(PATIENCE, refused + tally.unknown);
+        let (confirmed, refused) = (counts.confirmed.count(), counts.refused.count());
+        let mut waits = counts.confirmed.clone();
+        waits.record(MISS_LATENCY, refused + counts.unknown);
         Self {
             rate: rate(confirmed),
             offered_rate: rate(waits.count()),
-            within_200ms_rate: rate(tally.in_time),
+            within_200ms_rate: rate(counts.in_time),
             confirmed,
-            not_ok: tally.not_ok,
+            not_ok: counts.not_ok,
             refused,
-            unknown: tally.unknown,
+            unknown: counts.unknown,
             p50_ms: waits.quantile_ms(0.5),
             p99_ms: waits.quantile_ms(0.99),
             max_ms: waits.quantile_ms(1.0),
-            confirmed_p99_ms: tally.confirmed.quantile_ms(0.99),
-            refusal_p99_ms: tally.refused.quantile_ms(0.99),
+            confirmed_p99_ms: counts.confirmed.quantile_ms(0.99),
+            refusal_p99_ms: counts.refused.quantile_ms(0.99),
         }
     }
 
@@ -80,7 +80,7 @@ impl Summary {
 impl Report {
     /// Sums up a record.
     pub fn new(record: &Record) -> Self {
-        let of_seconds = |seconds: &[Tally]| Summary::new(&Tally::sum(seconds), seconds.len());
+        let of_seconds = |seconds: &[Counts]| Summary::new(&Counts::sum(seconds), seconds.len());
         let series: Vec<_> = record.seconds.chunks(1).map(of_seconds).collect();
         Self {
             whole: of_seconds(&record.seconds),
@@ -124,7 +124,7 @@ impl fmt::Display for Report {
         line("confirmed", format_args!("{rate:.0}/s, and {within_200ms_rate:.0}/s within 200 ms"))?;
         line("worst second", format_args!("p99 {:.1} ms", self.worst_second_p99_ms))?;
         if !self.misses.is_empty() {
-            line("misses", format_args!("{:?}, each counted as a wait of {PATIENCE:?}", self.misses))?;
+            line("misses", format_args!("{:?}, each counted as a wait of {MISS_LATENCY:?}", self.misses))?;
             line(
                 "",
                 format_args!("p99 {confirmed_p99_ms:.1} ms if confirmed, {refusal_p99_ms:.1} ms if refused"),

@@ -10,7 +10,7 @@ use keelhaul_clearing::{Packed, Seq, Status, Transaction};
 use keelhaul_client::{Client, Code, Stream};
 use keelhaul_manifest::Manifest;
 
-use crate::{Source, WORK_PATIENCE, as_venue, status};
+use crate::{PROGRESS_TIMEOUT, Source, as_venue, status};
 
 /// Even this many of the largest rules fit in one request.
 const REQUEST_TRANSACTIONS: usize = 80;
@@ -29,7 +29,7 @@ pub struct Prepared {
 /// Submits whatever part of the source's set-up the cluster does not have yet.
 pub fn prepare(manifest: &Manifest, source: &Source, progress: &ProgressBar) -> anyhow::Result<Prepared> {
     let executed_before = Seq(status(manifest)?.executed);
-    as_venue(manifest, WORK_PATIENCE, async |client| {
+    as_venue(manifest, PROGRESS_TIMEOUT, async |client| {
         let failed = match source {
             Source::File { setup, .. } => submit_once(client, setup, progress).await?,
             Source::Workload(workload) => {

@@ -15,8 +15,8 @@ use keelhaul_workload::Lane;
 
 use crate::{
     Record, Schedule, Source, Summary,
-    lane::{self, Log},
-    record::Tally,
+    load_thread::{self, Log},
+    record::Counts,
 };
 
 /// Nodes report twice a second, so after this long their counters are up to date.
@@ -96,7 +96,7 @@ impl Trial<'_> {
                 let log = log.clone();
                 scope.spawn(move || {
                     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                    runtime.block_on(lane::run(self, lane, log))
+                    runtime.block_on(load_thread::run(self, lane, log))
                 })
             };
             let threads: Vec<_> = logs.iter().zip(0..).map(spawn).collect();
@@ -115,8 +115,10 @@ fn show(logs: &[Arc<Log>], progress: &ProgressBar) {
     let elapsed_seconds = logs[0].start.elapsed().as_secs();
     progress.set_position(elapsed_seconds);
     let Some(second) = (elapsed_seconds as usize).checked_sub(1) else { return };
-    let tallies: Vec<_> = logs.iter().filter_map(|log| log.record().seconds.get(second).cloned()).collect();
-    let Summary { confirmed, refused, unknown, p99_ms, .. } = Summary::new(&Tally::sum(&tallies), 1);
+    let counts_by_second: Vec<_> =
+        logs.iter().filter_map(|log| log.record().seconds.get(second).cloned()).collect();
+    let Summary { confirmed, refused, unknown, p99_ms, .. } =
+        Summary::new(&Counts::sum(&counts_by_second), 1);
     progress
         .set_message(format!("{confirmed}/s confirmed, {}/s missed, p99 {p99_ms:.1} ms", refused + unknown));
 }

@@ -41,25 +41,25 @@ impl Damage {
     pub fn inflict(self, data_dir: &Path) -> io::Result<()> {
         let disk = data_dir.join("disk");
         let files = files_by_age(&disk)?;
-        let dice = ChaCha8Rng::seed_from_u64;
+        let rng = ChaCha8Rng::seed_from_u64;
         match (self, files.last()) {
             (Self::Empty, _) => unless_gone(fs::remove_dir_all(data_dir)),
             (Self::Old, _) => swap(&disk, &old_copy(data_dir)),
             (_, None) => Ok(()),
             (Self::Torn(seed), Some((path, length))) => {
-                open(path)?.set_len(length.saturating_sub(dice(seed).random_range(1..=TEAR_BYTES_MAX)))
+                open(path)?.set_len(length.saturating_sub(rng(seed).random_range(1..=TEAR_BYTES_MAX)))
             }
             (Self::HalfWritten(seed), Some((path, length))) => {
-                let count = dice(seed).random_range(1..=TEAR_BYTES_MAX);
+                let count = rng(seed).random_range(1..=TEAR_BYTES_MAX);
                 open(path)?
-                    .write_all_at(&dice(seed).random_iter().take(count as usize).collect::<Vec<_>>(), *length)
+                    .write_all_at(&rng(seed).random_iter().take(count as usize).collect::<Vec<_>>(), *length)
             }
             (Self::Flipped(seed), _) => {
-                let mut dice = dice(seed);
-                let chosen: Vec<_> = files.choose_multiple(&mut dice, FLIPS).collect();
+                let mut rng = rng(seed);
+                let chosen: Vec<_> = files.choose_multiple(&mut rng, FLIPS).collect();
                 chosen
                     .into_iter()
-                    .try_for_each(|(path, length)| unless_gone(flip(path, dice.random_range(0..length * 8))))
+                    .try_for_each(|(path, length)| unless_gone(flip(path, rng.random_range(0..length * 8))))
             }
         }
     }

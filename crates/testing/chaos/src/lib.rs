@@ -1,23 +1,23 @@
 //! Faults on real processes under load, recorded and checked. docs/chaos.md is the guide.
 //!
 //! The *load* trades and reads without a break, and writes down all that it sends and gets. Meanwhile the
-//! *nemesis* deals faults in *rounds*: one fault or several that overlap, after which the cluster must heal
+//! *nemesis* injects faults in *rounds*: one fault or several that overlap, after which the cluster must heal
 //! by itself. At the end the record, the exported log and the base ledger are held against the five promises.
 
+mod check;
 mod damage;
-mod deck;
+mod fault_schedule;
 mod load;
 mod nemesis;
-mod notes;
-mod questions;
+mod reads;
+mod recorder;
 mod report;
 mod sender;
 mod stalls;
-mod verdict;
 
 use std::time::{Duration, Instant, SystemTime};
 
-pub use deck::KINDS;
+pub use fault_schedule::KINDS;
 use keelhaul_bench::Source;
 use keelhaul_history_checker::{FaultKind, Record};
 use keelhaul_manifest::Manifest;
@@ -27,7 +27,7 @@ pub use report::Report;
 use crate::{load::Load, nemesis::Nemesis};
 
 /// A cluster that makes no progress for this long, with no fault in force, has failed to heal.
-const PATIENCE: Duration = Duration::from_secs(120);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One run.
 pub struct Trial {
@@ -46,12 +46,12 @@ pub struct Trial {
     /// Whether a healthy gateway that takes over 5 s to answer fails the run.
     pub has_deadlines: bool,
     /// Told what is happening, a line at a time.
-    pub narrate: fn(&str),
+    pub print_progress: fn(&str),
 }
 
 /// What a trial runs on.
-pub enum Subject<'a> {
-    /// A cluster of its own, to which it deals the faults. Everything must become final.
+pub enum Target<'a> {
+    /// A cluster of its own, into which it injects the faults. Everything must become final.
     Own(&'a mut LocalCluster),
     /// A running cluster, whose faults are somebody else's business. Everything must be anchored.
     Foreign(Manifest),
@@ -59,18 +59,18 @@ pub enum Subject<'a> {
 
 impl Trial {
     /// Runs it to its end. An error means that it could not be run; a broken promise is in the report.
-    pub fn run(&self, subject: Subject) -> anyhow::Result<(Record, Report)> {
-        let (manifest, cluster) = match subject {
-            Subject::Own(cluster) => (cluster.manifest(), Some(cluster)),
-            Subject::Foreign(manifest) => (manifest, None),
+    pub fn run(&self, target: Target) -> anyhow::Result<(Record, Report)> {
+        let (manifest, cluster) = match target {
+            Target::Own(cluster) => (cluster.manifest(), Some(cluster)),
+            Target::Foreign(manifest) => (manifest, None),
         };
         let must_settle = cluster.is_some();
-        (self.narrate)("Setting up.");
+        (self.print_progress)("Setting up.");
         let load = Load::prepare(self, &manifest)?;
         let nemesis = cluster.map(|cluster| Nemesis::new(self, cluster)).transpose()?;
 
         let (start, started_at) = (Instant::now(), SystemTime::now());
-        (self.narrate)(&format!("Offering {} a second.", self.rate));
+        (self.print_progress)(&format!("Offering {} a second.", self.rate));
         load.start(self, &manifest, start)?;
         let (rounds, failure) = match nemesis {
             Some(nemesis) => nemesis.run(start, &load)?,
@@ -82,14 +82,14 @@ impl Trial {
         let (mut record, read_gateways) = load.finish(failure.is_none());
         record.incidents = rounds.iter().flat_map(|round| round.incidents.clone()).collect();
         if must_settle && self.has_deadlines {
-            verdict::set_deadlines(&mut record, &read_gateways);
+            check::set_deadlines(&mut record, &read_gateways);
         }
         let mut report = Report::new(self, started_at, &record, &rounds);
 
-        (self.narrate)("Checking.");
+        (self.print_progress)("Checking.");
         report.verdict = match failure {
             Some(violation) => Err(violation),
-            None => verdict::judge(&load, &manifest, &mut record, must_settle)?,
+            None => check::check_run(&load, &manifest, &mut record, must_settle)?,
         };
         Ok((record, report))
     }

@@ -14,8 +14,8 @@ use keelhaul_manifest::Manifest;
 use tokio::runtime::Runtime;
 
 use crate::{
-    PATIENCE, Trial,
-    notes::{Notebook, Notes},
+    RECOVERY_TIMEOUT, Trial,
+    recorder::{Recorder, SharedRecorder},
     sender::Sender,
 };
 
@@ -27,7 +27,7 @@ pub(crate) struct Load {
     pub venue: Client,
     /// How many transactions the cluster had before the load began.
     pub before: Seq,
-    notebook: Notebook,
+    notebook: SharedRecorder,
 }
 
 impl Load {
@@ -36,10 +36,11 @@ impl Load {
         keelhaul_bench::prepare(manifest, &trial.source, &ProgressBar::hidden())?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let _inside = runtime.enter();
-        let options = Options { patience: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
+        let options =
+            Options { patience: RECOVERY_TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
         let venue = Client::new(options)?;
         let before = Seq(runtime.block_on(venue.query_at(&[AccountId::FEES], None))?.seq);
-        Ok(Self { runtime, venue, before, notebook: Notebook::default() })
+        Ok(Self { runtime, venue, before, notebook: SharedRecorder::default() })
     }
 
     /// The record's times count from `start`.
@@ -50,16 +51,16 @@ impl Load {
         Ok(())
     }
 
-    pub fn notes(&self) -> MutexGuard<'_, Notes> {
+    pub fn recorder(&self) -> MutexGuard<'_, Recorder> {
         self.notebook.open()
     }
 
     /// Stops sending. Gives the record, and the number of the gateway that each of its reads went to.
     pub fn finish(&self, awaits_answers: bool) -> (Record, Vec<usize>) {
-        self.notes().is_closed = true;
-        while awaits_answers && self.notes().is_awaiting() {
+        self.recorder().is_closed = true;
+        while awaits_answers && self.recorder().is_awaiting() {
             thread::sleep(POLL_PERIOD);
         }
-        self.notes().take_record()
+        self.recorder().take_record()
     }
 }

@@ -1,6 +1,6 @@
 //! Carries out faults on a cluster of processes.
 //!
-//! Faults overlap, so none is ever undone as such. At every tick the nemesis works out from the harms in
+//! Faults overlap, so none is ever undone as such. At every tick the nemesis works out from the phases in
 //! force what each node and link should be, and makes it so.
 
 use std::{
@@ -15,8 +15,8 @@ use keelhaul_node::{Faults, LocalCluster};
 use keelhaul_protocol::{NodeId, Time, ledger::Request};
 
 use crate::{
-    PATIENCE, Trial, damage,
-    deck::{Deck, Fault, Harm},
+    RECOVERY_TIMEOUT, Trial, damage,
+    fault_schedule::{Fault, FaultSchedule, Phase},
     load::Load,
 };
 
@@ -25,9 +25,9 @@ const TICK: Duration = Duration::from_millis(5);
 const SLOWDOWN: u64 = 10;
 /// Keeps one round's stall apart from the next one's, and outlasts the time that nodes take to learn of a
 /// healed network.
-const REST: Duration = Duration::from_millis(500);
+const ROUND_GAP: Duration = Duration::from_millis(500);
 /// A rewrite is skipped if the ledger is down.
-const LEDGER_PATIENCE: Duration = Duration::from_millis(300);
+const LEDGER_TIMEOUT: Duration = Duration::from_millis(300);
 const ROUGH: Faults =
     Faults { seed: 1, drop_percent: 3, repeat_percent: 10, delay_ms: 1, jitter_ms: 10, cuts: Vec::new() };
 
@@ -38,21 +38,21 @@ pub(crate) struct Round {
 }
 
 /// A fault under way.
-struct Playing {
+struct ActiveFault {
     incident: Incident,
-    in_force: Option<Harm>,
+    in_force: Option<Phase>,
     next_at: Time,
-    coming: VecDeque<Harm>,
+    coming: VecDeque<Phase>,
 }
 
 pub(crate) struct Nemesis<'a> {
     trial: &'a Trial,
     cluster: &'a mut LocalCluster,
     ledger: Remote,
-    deck: Deck,
+    fault_schedule: FaultSchedule,
     down: BTreeSet<NodeId>,
     frozen: BTreeSet<NodeId>,
-    weather: Faults,
+    network_faults: Faults,
     ticks: u64,
 }
 
@@ -65,37 +65,45 @@ impl<'a> Nemesis<'a> {
             cluster.resume(id)?;
         }
         let manifest = cluster.manifest();
-        let ledger = crate::verdict::ledger_client(&manifest)?.with_token(&manifest.ledger_token);
-        let ledger = Remote::new(ledger.with_patience(LEDGER_PATIENCE))?;
-        let deck = Deck::new(trial.seed, &trial.kinds, cluster.topology());
-        let (down, frozen, weather) = Default::default();
-        Ok(Self { trial, cluster, ledger, deck, down, frozen, weather, ticks: 0 })
+        let ledger = crate::check::ledger_client(&manifest)?.with_token(&manifest.ledger_token);
+        let ledger = Remote::new(ledger.with_patience(LEDGER_TIMEOUT))?;
+        let fault_schedule = FaultSchedule::new(trial.seed, &trial.kinds, cluster.topology());
+        Ok(Self {
+            trial,
+            cluster,
+            ledger,
+            fault_schedule,
+            down: BTreeSet::new(),
+            frozen: BTreeSet::new(),
+            network_faults: Faults::default(),
+            ticks: 0,
+        })
     }
 
-    /// Deals rounds until the time is up, or until a node dies by itself or the cluster fails to heal.
+    /// Runs rounds until the time is up, or until a node dies by itself or the cluster fails to heal.
     pub fn run(mut self, start: Instant, load: &Load) -> anyhow::Result<(Vec<Round>, Option<Violation>)> {
         let mut rounds = Vec::new();
-        thread::sleep(REST);
+        thread::sleep(ROUND_GAP);
         while rounds.is_empty() || start.elapsed() < self.trial.duration {
-            let faults = self.deck.deal(&load.notes().leaders());
-            let mut playing: Vec<_> =
-                faults.into_iter().map(|fault| Playing::new(fault, start.elapsed())).collect();
-            let outcome = self.play(&mut playing, start).and_then(|()| self.await_health(load, start));
-            let incidents = playing.into_iter().map(|playing| playing.incident).collect();
+            let faults = self.fault_schedule.next_round(&load.recorder().leaders());
+            let mut active: Vec<_> =
+                faults.into_iter().map(|fault| ActiveFault::new(fault, start.elapsed())).collect();
+            let outcome = self.play(&mut active, start).and_then(|()| self.await_health(load, start));
+            let incidents = active.into_iter().map(|active| active.incident).collect();
             rounds.push(Round { incidents, healed: start.elapsed() });
             if let Err(error) = outcome {
                 return Ok((rounds, Some(error.downcast()?)));
             }
-            thread::sleep(REST);
+            thread::sleep(ROUND_GAP);
         }
         Ok((rounds, None))
     }
 
-    fn play(&mut self, faults: &mut [Playing], start: Instant) -> anyhow::Result<()> {
-        while faults.iter().any(Playing::is_unfinished) {
+    fn play(&mut self, faults: &mut [ActiveFault], start: Instant) -> anyhow::Result<()> {
+        while faults.iter().any(ActiveFault::is_unfinished) {
             for place in 0..faults.len() {
                 if faults[place].is_unfinished() && faults[place].next_at <= start.elapsed() {
-                    self.move_on(faults, place, start)?;
+                    self.next_phase(faults, place, start)?;
                 }
             }
             self.ticks += 1;
@@ -105,10 +113,10 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// Ends one fault's present harm, and begins its next.
-    fn move_on(&mut self, faults: &mut [Playing], place: usize, start: Instant) -> anyhow::Result<()> {
+    /// Ends one fault's present phase, and begins its next.
+    fn next_phase(&mut self, faults: &mut [ActiveFault], place: usize, start: Instant) -> anyhow::Result<()> {
         let is_first = faults[place].in_force.take().is_none();
-        if faults[place].coming.front().is_some_and(|harm| harm.awaits_health) {
+        if faults[place].coming.front().is_some_and(|phase| phase.awaits_health) {
             self.enforce(faults)?;
             self.await_nodes()?;
         }
@@ -118,27 +126,27 @@ impl<'a> Nemesis<'a> {
         if is_first {
             fault.incident.began = fault.incident.ended;
         }
-        let Some(harm) = &faults[place].in_force else {
-            (self.trial.narrate)(&faults[place].incident.to_string());
+        let Some(phase) = &faults[place].in_force else {
+            (self.trial.print_progress)(&faults[place].incident.to_string());
             return Ok(());
         };
         self.enforce(faults)?;
-        for &(id, damage) in &harm.damage {
+        for &(id, damage) in &phase.damage {
             damage.inflict(&self.cluster.data_dir(id))?;
         }
-        if let Some(rewrite) = harm.rewrite {
+        if let Some(rewrite) = phase.rewrite {
             _ = self.ledger.ask(Request::Rewrite(rewrite));
         }
-        faults[place].next_at = start.elapsed() + harm.lasts;
+        faults[place].next_at = start.elapsed() + phase.duration;
         Ok(())
     }
 
-    fn enforce(&mut self, faults: &[Playing]) -> anyhow::Result<()> {
-        self.check_lives()?;
-        let harms = || faults.iter().filter_map(|fault| fault.in_force.as_ref());
-        let down: BTreeSet<_> = harms().flat_map(|harm| &harm.down).copied().collect();
-        let slowed = harms().flat_map(|harm| &harm.slow).filter(|_| !self.ticks.is_multiple_of(SLOWDOWN));
-        let frozen = harms().flat_map(|harm| &harm.frozen).chain(slowed);
+    fn enforce(&mut self, faults: &[ActiveFault]) -> anyhow::Result<()> {
+        self.check_no_node_exited()?;
+        let phases = || faults.iter().filter_map(|fault| fault.in_force.as_ref());
+        let down: BTreeSet<_> = phases().flat_map(|phase| &phase.down).copied().collect();
+        let slowed = phases().flat_map(|phase| &phase.slow).filter(|_| !self.ticks.is_multiple_of(SLOWDOWN));
+        let frozen = phases().flat_map(|phase| &phase.frozen).chain(slowed);
         let frozen: BTreeSet<_> = frozen.filter(|id| !down.contains(id)).copied().collect();
 
         // All stop before any is killed, so that those that die together do so at one instant.
@@ -150,13 +158,13 @@ impl<'a> Nemesis<'a> {
         thawed.try_for_each(|&id| self.cluster.resume(id))?;
         (self.down, self.frozen) = (down, frozen);
 
-        let weather = Faults {
-            cuts: harms().flat_map(|harm| &harm.cuts).copied().collect(),
-            ..if harms().any(|harm| harm.is_rough) { ROUGH } else { Faults::default() }
+        let network_faults = Faults {
+            cuts: phases().flat_map(|phase| &phase.cuts).copied().collect(),
+            ..if phases().any(|phase| phase.is_rough) { ROUGH } else { Faults::default() }
         };
-        if weather != self.weather {
-            self.cluster.set_faults(weather.clone())?;
-            self.weather = weather;
+        if network_faults != self.network_faults {
+            self.cluster.set_faults(network_faults.clone())?;
+            self.network_faults = network_faults;
         }
         Ok(())
     }
@@ -165,7 +173,7 @@ impl<'a> Nemesis<'a> {
         self.await_nodes()?;
         let since = start.elapsed();
         self.await_that("service has not come back, or an archive lacks files", |_| {
-            load.notes().is_well(since)
+            load.recorder().is_healthy(since)
         })
     }
 
@@ -176,12 +184,12 @@ impl<'a> Nemesis<'a> {
     }
 
     fn await_that(&mut self, complaint: &str, is_so: impl Fn(&LocalCluster) -> bool) -> anyhow::Result<()> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
         while !is_so(self.cluster) {
-            self.check_lives()?;
+            self.check_no_node_exited()?;
             if Instant::now() > deadline {
                 return Err(Check::Recovery
-                    .fails(format!("{PATIENCE:?} after the faults, {complaint}"))
+                    .fails(format!("{RECOVERY_TIMEOUT:?} after the faults, {complaint}"))
                     .into());
             }
             thread::sleep(4 * TICK);
@@ -189,8 +197,8 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// No fault that is dealt is a reason for a node to end.
-    fn check_lives(&mut self) -> Result<(), Violation> {
+    /// No fault that is injected is a reason for a node to end.
+    fn check_no_node_exited(&mut self) -> Result<(), Violation> {
         let Some((id, status)) = self.cluster.ended().pop() else { return Ok(()) };
         let log = fs::read_to_string(self.cluster.log_path(id)).unwrap_or_default();
         let last_life = log.rsplit(" started ").next().unwrap_or_default().lines().skip(1);
@@ -199,10 +207,10 @@ impl<'a> Nemesis<'a> {
     }
 }
 
-impl Playing {
-    fn new(Fault { kind, victims, delay, harms }: Fault, now: Time) -> Self {
+impl ActiveFault {
+    fn new(Fault { kind, victims, delay, phases }: Fault, now: Time) -> Self {
         let incident = Incident { kind, nodes: victims, began: now + delay, ended: now + delay };
-        Self { incident, in_force: None, next_at: now + delay, coming: harms.into() }
+        Self { incident, in_force: None, next_at: now + delay, coming: phases.into() }
     }
 
     fn is_unfinished(&self) -> bool {

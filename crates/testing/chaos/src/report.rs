@@ -31,7 +31,7 @@ pub struct Report {
     answers: BTreeMap<&'static str, u64>,
     delay_ms_max: u128,
     stalls: Vec<Stall>,
-    faults: BTreeMap<FaultKind, Toll>,
+    faults: BTreeMap<FaultKind, StallSummary>,
     /// How much was checked, or the first broken promise.
     pub verdict: Result<Summary, Violation>,
 }
@@ -47,7 +47,7 @@ struct Stall {
 
 /// What one kind of fault cost, from its start until its round had healed.
 #[derive(Default, Serialize)]
-struct Toll {
+struct StallSummary {
     count: u32,
     alone_delay_ms: Option<u128>,
     overlapped_delay_ms: Option<u128>,
@@ -81,7 +81,7 @@ impl Report {
             answers,
             delay_ms_max: longest(&delays, Duration::ZERO, Duration::MAX),
             stalls: stalls::stalls(&delays).into_iter().map(stall).collect(),
-            faults: tolls(rounds, &delays),
+            faults: stall_summaries(rounds, &delays),
             verdict: Ok(Summary::default()),
         }
     }
@@ -89,10 +89,14 @@ impl Report {
     fn write_faults(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(out, "\n                        longest stall, in ms")?;
         writeln!(out, "fault            times    alone   overlapped   healed in ms")?;
-        for (kind, toll) in &self.faults {
-            let [alone, overlapped] = [toll.alone_delay_ms, toll.overlapped_delay_ms]
+        for (kind, summary) in &self.faults {
+            let [alone, overlapped] = [summary.alone_delay_ms, summary.overlapped_delay_ms]
                 .map(|delay| delay.map_or("-".into(), |delay| delay.to_string()));
-            writeln!(out, "{kind:16} {:5} {alone:>8} {overlapped:>12} {:14}", toll.count, toll.heal_ms)?;
+            writeln!(
+                out,
+                "{kind:16} {:5} {alone:>8} {overlapped:>12} {:14}",
+                summary.count, summary.heal_ms
+            )?;
         }
         Ok(())
     }
@@ -112,20 +116,23 @@ fn longest(delays: &[stalls::Stall], from: Duration, to: Duration) -> u128 {
     met.map(|each| each.delay.as_millis()).max().unwrap_or_default()
 }
 
-fn tolls(rounds: &[Round], delays: &[stalls::Stall]) -> BTreeMap<FaultKind, Toll> {
-    let mut tolls = BTreeMap::<_, Toll>::new();
+fn stall_summaries(rounds: &[Round], delays: &[stalls::Stall]) -> BTreeMap<FaultKind, StallSummary> {
+    let mut stall_summaries = BTreeMap::<_, StallSummary>::new();
     for Round { incidents, healed } in rounds {
         let ended = incidents.iter().map(|incident| incident.ended).max().unwrap_or_default();
         for incident in incidents {
-            let toll = tolls.entry(incident.kind).or_default();
-            toll.count += 1;
-            toll.heal_ms = toll.heal_ms.max(healed.saturating_sub(ended).as_millis());
-            let delay =
-                if incidents.len() == 1 { &mut toll.alone_delay_ms } else { &mut toll.overlapped_delay_ms };
+            let summary = stall_summaries.entry(incident.kind).or_default();
+            summary.count += 1;
+            summary.heal_ms = summary.heal_ms.max(healed.saturating_sub(ended).as_millis());
+            let delay = if incidents.len() == 1 {
+                &mut summary.alone_delay_ms
+            } else {
+                &mut summary.overlapped_delay_ms
+            };
             *delay = (*delay).max(Some(longest(delays, incident.began, *healed)));
         }
     }
-    tolls
+    stall_summaries
 }
 
 impl fmt::Display for Report {

@@ -20,7 +20,7 @@ use keelhaul_workload::Lane;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{PATIENCE, Trial, notes::Notebook, questions::ask};
+use crate::{RECOVERY_TIMEOUT, Trial, reads::ask, recorder::SharedRecorder};
 
 /// How often all that has come due is sent.
 const TICK: Duration = Duration::from_millis(10);
@@ -34,10 +34,10 @@ const DEALERS_PER_READ: usize = 2;
 const CASH: AssetId = AssetId(1);
 
 pub(crate) struct Sender {
-    notebook: Notebook,
+    notebook: SharedRecorder,
     start: Instant,
     name: String,
-    dice: ChaCha8Rng,
+    rng: ChaCha8Rng,
     traffic: Box<dyn Iterator<Item = Transaction> + Send>,
     rate: u32,
     read_rate: u32,
@@ -54,17 +54,17 @@ impl Sender {
         trial: &Trial,
         manifest: &Manifest,
         name: String,
-        notebook: Notebook,
+        notebook: SharedRecorder,
         start: Instant,
     ) -> Result<Self, Failure> {
-        let options = Options { patience: PATIENCE, ..Options::of(manifest) };
+        let options = Options { patience: RECOVERY_TIMEOUT, ..Options::of(manifest) };
         let reader = |url: &String| Client::new(Options { gateways: vec![url.clone()], ..options.clone() });
         let readers = manifest.gateways.iter().map(reader).collect::<Result<_, _>>()?;
         let writer = Client::new(options)?;
         let open = |id: StreamId| (id.clone(), writer.stream(&id.name, 1));
         Ok(Self {
             streams: (0..STREAMS).map(|index| open(stream_id(format!("{name}-{index}")))).collect(),
-            dice: ChaCha8Rng::seed_from_u64(trial.seed),
+            rng: ChaCha8Rng::seed_from_u64(trial.seed),
             traffic: match &trial.source {
                 Source::Workload(workload) => Box::new(workload.lane(Lane::WHOLE, trial.seed)),
                 Source::File { traffic, .. } => Box::new(traffic.clone().into_iter().cycle()),
@@ -106,7 +106,7 @@ impl Sender {
         let id = stream_id(format!("{}-echo-{tick}", self.name));
         let transactions: Vec<_> = self.traffic.by_ref().take(ECHO_TRANSACTIONS).collect();
         let new = Submit { stream: Some((id, 1)), transactions: transactions.iter().collect() };
-        for request in self.echoes.choose(&mut self.dice).cloned().into_iter().chain([new.clone()]) {
+        for request in self.echoes.choose(&mut self.rng).cloned().into_iter().chain([new.clone()]) {
             let (id, first) = request.stream.as_ref().expect("an echo has a stream");
             self.submit(&self.writer.stream(&id.name, *first), request, tick);
         }
@@ -114,7 +114,7 @@ impl Sender {
         self.echoes.drain(..self.echoes.len().saturating_sub(ECHOES_MAX));
     }
 
-    /// Of accounts that were just dealt in, and of the fee account, which tells any two prefixes apart.
+    /// Of accounts that were just traded in, and of the fee account, which tells any two prefixes apart.
     fn read_balances(&self, transactions: &[Transaction], tick: u32) {
         let movements = transactions.iter().flat_map(Transaction::movements);
         let mut dealers = movements.filter_map(|movement| movement.accounts().max());
@@ -126,8 +126,8 @@ impl Sender {
     }
 
     fn read_the_rest(&mut self, turn: usize) {
-        let stream = self.streams[self.dice.random_range(0..STREAMS)].0.clone();
-        let past = Seq(self.dice.random_range(1..=self.writer.seen().0.max(1)));
+        let stream = self.streams[self.rng.random_range(0..STREAMS)].0.clone();
+        let past = Seq(self.rng.random_range(1..=self.writer.seen().0.max(1)));
         let proof = Question::Proof(AccountId::FEES, CASH);
         for question in [Question::Status, Question::Stream(stream), Question::Log(past), proof] {
             self.read(turn, question);
@@ -136,12 +136,12 @@ impl Sender {
 
     fn submit(&self, stream: &Stream, request: Submit, tick: u32) {
         let (notebook, start, sent) = (self.notebook.clone(), self.start, TICK * tick);
-        let Some(ticket) = notebook.open().begin_submit(sent) else { return };
+        let Some(submit_id) = notebook.open().begin_submit(sent) else { return };
         stream.submit_then(request.transactions.clone(), move |answer| {
             let (returned, answer) = (start.elapsed(), answer.map_err(Into::into));
             notebook
                 .open()
-                .end_submit(ticket, Exchange { request, sent, returned, due: Due::Nothing, answer });
+                .end_submit(submit_id, Exchange { request, sent, returned, due: Due::Nothing, answer });
         });
     }
 

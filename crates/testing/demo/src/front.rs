@@ -2,7 +2,7 @@
 //!
 //! It passes every request on to a gateway that is alive, so the console outlives any one of them. It marks
 //! the answers with the header `keelhaul-demo`, by which the console knows that it may also call
-//! `POST /demo/nodes/NAME/kill` and `/restart`. Those take the venue's key, and become [`Orders`].
+//! `POST /demo/nodes/NAME/kill` and `/restart`. Those take the venue's key, and become [`NodeCommands`].
 
 use std::{
     sync::{
@@ -37,7 +37,7 @@ use tokio::{
 /// A gateway answers within 5 s.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(6);
 /// More clicks than anybody makes while one is carried out.
-const ORDERS_MAX: usize = 64;
+const COMMANDS_MAX: usize = 64;
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,19 +46,19 @@ enum Action {
     Restart,
 }
 
-struct Order {
+struct NodeCommand {
     action: Action,
     node: NodeId,
     done: oneshot::Sender<anyhow::Result<()>>,
 }
 
 /// What the console has asked to be done to nodes.
-pub struct Orders(mpsc::Receiver<Order>);
+pub struct NodeCommands(mpsc::Receiver<NodeCommand>);
 
-impl Orders {
+impl NodeCommands {
     /// Carries out those that wait.
-    pub fn carry_out(&mut self, cluster: &mut LocalCluster) {
-        while let Ok(Order { action, node, done }) = self.0.try_recv() {
+    pub fn execute(&mut self, cluster: &mut LocalCluster) {
+        while let Ok(NodeCommand { action, node, done }) = self.0.try_recv() {
             _ = done.send(match action {
                 Action::Kill => cluster.kill(node),
                 Action::Restart => cluster.restart(node),
@@ -74,25 +74,25 @@ struct Front {
     http: reqwest::Client,
     /// The gateway to try first.
     preferred: AtomicUsize,
-    orders: mpsc::Sender<Order>,
+    commands: mpsc::Sender<NodeCommand>,
 }
 
 /// Serves a cluster's front, in the background of the current tokio runtime.
-pub fn front(listener: TcpListener, manifest: Manifest) -> anyhow::Result<Orders> {
+pub fn front(listener: TcpListener, manifest: Manifest) -> anyhow::Result<NodeCommands> {
     let key = manifest.keys.get(&BrokerId::VENUE.0).context("the cluster has no key of the venue")?;
     let venue = blake3::hash(format!("Bearer {key}").as_bytes());
     let mut http = reqwest::Client::builder().no_proxy().timeout(ANSWER_TIME_MAX);
     if let Some(authority) = &manifest.ca {
         http = http.add_root_certificate(reqwest::Certificate::from_pem(authority.as_bytes())?);
     }
-    let (orders, taken) = mpsc::channel(ORDERS_MAX);
-    let front = Front { manifest, venue, http: http.build()?, preferred: 0.into(), orders };
-    let routes = Router::new().route("/demo/nodes/{name}/{action}", post(order)).fallback(pass_on);
+    let (commands, taken) = mpsc::channel(COMMANDS_MAX);
+    let front = Front { manifest, venue, http: http.build()?, preferred: 0.into(), commands };
+    let routes = Router::new().route("/demo/nodes/{name}/{action}", post(command)).fallback(pass_on);
     tokio::spawn(axum::serve(listener, routes.with_state(Arc::new(front))).into_future());
-    Ok(Orders(taken))
+    Ok(NodeCommands(taken))
 }
 
-async fn order(
+async fn command(
     State(front): State<Arc<Front>>,
     Path((node, action)): Path<(NodeId, Action)>,
     headers: HeaderMap,
@@ -104,7 +104,7 @@ async fn order(
         return refuse(Code::NotFound.because(format_args!("there is no {node}")));
     }
     let (done, outcome) = oneshot::channel();
-    _ = front.orders.try_send(Order { action, node, done });
+    _ = front.commands.try_send(NodeCommand { action, node, done });
     match outcome.await {
         Ok(Ok(())) => Json(serde_json::json!({})).into_response(),
         Ok(Err(error)) => refuse(Code::Unavailable.because(format_args!("{error:#}"))),

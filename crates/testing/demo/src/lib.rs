@@ -6,5 +6,5 @@
 mod front;
 mod traffic;
 
-pub use front::{Orders, front};
+pub use front::{NodeCommands, front};
 pub use traffic::{careless_rule, trade};

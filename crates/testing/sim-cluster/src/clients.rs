@@ -12,18 +12,18 @@ use keelhaul_protocol::{
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
-    Dice,
+    SeededRng,
     cluster::Cluster,
-    door::Ticket,
+    gateway_host::CallId,
     reading::{self, Next},
-    shape::{Traffic, pick},
+    scenario::{Traffic, pick},
     stream::Stream,
 };
 
 const STREAMS: u16 = 5;
 const STREAM_IN_FLIGHT_MAX: usize = 3;
 /// A little longer than a gateway may take.
-const PATIENCE: Duration = Duration::from_millis(5_100);
+const TIMEOUT: Duration = Duration::from_millis(5_100);
 /// Enough of the largest requests to fill more than one entry of the ledger.
 const FLOOD_REQUESTS: usize = 10;
 
@@ -52,12 +52,12 @@ struct Pending {
 }
 
 pub(crate) struct Clients {
-    dice: Dice,
+    rng: SeededRng,
     traffic: Traffic,
     /// The first is the venue's, and begins with the set-up.
     streams: Vec<Stream>,
-    pending: BTreeMap<Ticket, Pending>,
-    tickets: Ticket,
+    pending: BTreeMap<CallId, Pending>,
+    last_call_id: CallId,
     /// Runs a nanosecond ahead at each use, so that events of one instant keep their order.
     clock: Time,
     acknowledged: Seq,
@@ -68,22 +68,20 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    pub fn new(dice: Dice, mut traffic: Traffic) -> Self {
+    pub fn new(rng: SeededRng, mut traffic: Traffic) -> Self {
         let stream = |broker| Stream::new(BrokerId(broker), std::mem::take(&mut traffic.setup));
         let streams = (0..STREAMS).map(stream).collect();
-        let (pending, tickets, clock, acknowledged, record, last_error) = Default::default();
-        let expectation = Expectation::None;
         Self {
-            dice,
+            rng,
             traffic,
             streams,
-            pending,
-            tickets,
-            clock,
-            acknowledged,
-            expectation,
-            record,
-            last_error,
+            pending: BTreeMap::new(),
+            last_call_id: 0,
+            clock: Time::ZERO,
+            acknowledged: Seq(0),
+            expectation: Expectation::None,
+            record: Record::default(),
+            last_error: String::new(),
         }
     }
 
@@ -101,13 +99,13 @@ impl Clients {
 
     /// Sends a submit or a read.
     pub fn act(&mut self, cluster: &mut Cluster) {
-        let place = self.dice.random_range(0..self.streams.len());
-        let count = pick(&mut self.dice, &[1, 1, 2, 3, 5, 8, 30]);
+        let place = self.rng.random_range(0..self.streams.len());
+        let count = pick(&mut self.rng, &[1, 1, 2, 3, 5, 8, 30]);
         let fresh = self.traffic.endless.by_ref().take(count);
-        let request = match self.dice.random_range(0..10) {
+        let request = match self.rng.random_range(0..10) {
             _ if !self.streams[0].has_begun() => return self.settle(cluster),
             0..5 if self.streams[place].in_flight < STREAM_IN_FLIGHT_MAX => {
-                Request::Submit(self.streams[place].draw(fresh.collect(), &mut self.dice), Some(place))
+                Request::Submit(self.streams[place].draw(fresh.collect(), &mut self.rng), Some(place))
             }
             5..7 => Request::Submit(Submit { stream: None, transactions: fresh.collect() }, None),
             _ => Request::Read(self.question(), Vec::new()),
@@ -133,14 +131,14 @@ impl Clients {
     }
 
     fn question(&mut self) -> Question {
-        let accounts: Vec<_> = self.traffic.accounts.choose_multiple(&mut self.dice, 6).copied().collect();
-        match self.dice.random_range(0..16) {
+        let accounts: Vec<_> = self.traffic.accounts.choose_multiple(&mut self.rng, 6).copied().collect();
+        match self.rng.random_range(0..16) {
             0..6 => Question::Accounts(accounts, None),
             6..11 => Question::Accounts(accounts, Some(self.acknowledged)),
-            11 => Question::Stream(self.streams[self.dice.random_range(0..self.streams.len())].id.clone()),
-            12 => Question::Log(Seq(self.dice.random_range(1..=self.acknowledged.0.max(1)))),
-            13 => Question::Proof(accounts[0], AssetId(self.dice.random_range(1..4))),
-            14 if self.dice.random_ratio(1, 4) => Question::Accounts(accounts, Some(reading::EXPORT)),
+            11 => Question::Stream(self.streams[self.rng.random_range(0..self.streams.len())].id.clone()),
+            12 => Question::Log(Seq(self.rng.random_range(1..=self.acknowledged.0.max(1)))),
+            13 => Question::Proof(accounts[0], AssetId(self.rng.random_range(1..4))),
+            14 if self.rng.random_ratio(1, 4) => Question::Accounts(accounts, Some(reading::EXPORT)),
             _ => Question::Status,
         }
     }
@@ -151,7 +149,7 @@ impl Clients {
     }
 
     fn send(&mut self, request: Request, cluster: &mut Cluster) {
-        let gateway = pick(&mut self.dice, &cluster.of(Role::Gateway));
+        let gateway = pick(&mut self.rng, &cluster.of(Role::Gateway));
         let call = match &request {
             Request::Submit(Submit { stream, transactions }, _) => Call::Submit(Submission {
                 broker: stream.as_ref().map_or(BrokerId::VENUE, |(id, _)| id.broker),
@@ -170,21 +168,21 @@ impl Clients {
     }
 
     fn call(&mut self, call: Call, mut pending: Pending, cluster: &mut Cluster) {
-        self.tickets += 1;
-        let Some(is_running) = cluster.call(pending.gateway, self.tickets, call) else { return };
+        self.last_call_id += 1;
+        let Some(is_running) = cluster.call(pending.gateway, self.last_call_id, call) else { return };
         if !is_running {
             pending.due = Due::Nothing;
         }
         if let Request::Submit(_, Some(place)) = pending.request {
             self.streams[place].in_flight += 1;
         }
-        self.pending.insert(self.tickets, pending);
+        self.pending.insert(self.last_call_id, pending);
     }
 
     /// Takes in what has come back, and gives up on what will not.
     pub fn listen(&mut self, cluster: &mut Cluster) {
-        for (ticket, reply) in cluster.take_replies() {
-            if let Some(pending) = self.pending.remove(&ticket) {
+        for (call_id, reply) in cluster.take_replies() {
+            if let Some(pending) = self.pending.remove(&call_id) {
                 let reply = reply.inspect_err(|error| self.last_error = error.to_string());
                 self.conclude(pending, reply.map_err(Failed::from), cluster);
             }
@@ -197,7 +195,7 @@ impl Clients {
             );
         }
         while let Some(oldest) =
-            self.pending.first_entry().filter(|it| cluster.world.now() > it.get().sent + PATIENCE)
+            self.pending.first_entry().filter(|it| cluster.world.now() > it.get().sent + TIMEOUT)
         {
             lost.push(oldest.remove_entry());
         }
@@ -246,7 +244,7 @@ impl Clients {
         if let Some(&(seq, _)) = attempt.answer.as_ref().ok().and_then(|results| results.last()) {
             self.acknowledged = self.acknowledged.max(seq);
             // A read on the heels of a write is the likeliest to be stale.
-            if self.dice.random_ratio(1, 4) {
+            if self.rng.random_ratio(1, 4) {
                 let question = self.question();
                 self.send(Request::Read(question, Vec::new()), cluster);
             }

@@ -25,14 +25,14 @@ use keelhaul_settlement::Poster;
 use keelhaul_sim_world::World;
 
 use crate::{
-    Tally, count,
-    door::{Connection, Door, Ticket},
-    drive::Drive,
-    shape::Shape,
+    Coverage, count,
+    faulty_disk::FaultyDisk,
+    gateway_host::{CallId, Connection, GatewayHost},
+    scenario::Scenario,
 };
 
 /// The metrics that show whether a run reached the code that it is meant to test.
-const TALLIED: [(Role, &str, &str); 16] = [
+const COVERAGE_METRICS: [(Role, &str, &str); 16] = [
     (Role::Gateway, "bundles_resent_total", "bundles resent"),
     (Role::Gateway, "recalls_total", "results recalled"),
     (Role::Sequencer, "log_repairs_total", "log entries repaired"),
@@ -53,32 +53,32 @@ const TALLIED: [(Role, &str, &str); 16] = [
 
 pub(crate) struct Cluster {
     pub world: World,
-    pub shape: Shape,
-    drives: BTreeMap<NodeId, Drive>,
+    pub scenario: Scenario,
+    drives: BTreeMap<NodeId, FaultyDisk>,
     connections: BTreeMap<NodeId, Rc<RefCell<Connection>>>,
     /// The gateways that were stopped or paused since the clients last looked.
     pub disturbed: Vec<NodeId>,
     /// The highest that each tallied metric has been, on any node.
-    peaks: [u64; TALLIED.len()],
+    peaks: [u64; COVERAGE_METRICS.len()],
     failures: Vec<(NodeId, Fatal)>,
 }
 
 impl Cluster {
     /// A cluster of which no node runs yet.
-    pub fn new(world: World, shape: Shape) -> Self {
+    pub fn new(world: World, scenario: Scenario) -> Self {
         let (drives, connections, disturbed, peaks, failures) = Default::default();
-        Self { world, shape, drives, connections, disturbed, peaks, failures }
+        Self { world, scenario, drives, connections, disturbed, peaks, failures }
     }
 
     pub fn of(&self, role: Role) -> Vec<NodeId> {
-        self.shape.topology.of(role).collect()
+        self.scenario.topology.of(role).collect()
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
-        self.shape.topology.nodes.clone()
+        self.scenario.topology.nodes.clone()
     }
 
-    pub fn drive(&mut self, id: NodeId) -> &mut Drive {
+    pub fn drive(&mut self, id: NodeId) -> &mut FaultyDisk {
         self.drives.entry(id).or_default()
     }
 
@@ -88,13 +88,13 @@ impl Cluster {
     }
 
     /// The nodes that are down, not ready, or mending.
-    pub fn unwell(&self) -> Vec<NodeId> {
-        let is_well = |report: Report| {
+    pub fn unhealthy(&self) -> Vec<NodeId> {
+        let is_healthy = |report: Report| {
             let flaws = ["files_lacking", "log_damaged_entries", "stream_diverged"];
             let mut shown = flaws.iter().filter(|&flaw| report.metrics.iter().any(|it| it.name == *flaw));
             report.is_ready() && shown.all(|flaw| report.metric(flaw) == 0)
         };
-        self.nodes().into_iter().filter(|&id| !is_well(self.report(id))).collect()
+        self.nodes().into_iter().filter(|&id| !is_healthy(self.report(id))).collect()
     }
 
     pub fn start(&mut self, id: NodeId) {
@@ -105,22 +105,24 @@ impl Cluster {
 
     fn try_start(&mut self, id: NodeId) -> Result<(), Fatal> {
         let disk = Box::new(self.drive(id).clone());
-        let Self { world, shape, .. } = self;
-        let topology = &shape.topology;
+        let Self { world, scenario, .. } = self;
+        let topology = &scenario.topology;
         match id.role {
             Role::Gateway => {
-                let gateway = Gateway::new(id, topology, shape.gateway.clone(), []);
-                world
-                    .start(id, Door { gateway, connection: self.connections.entry(id).or_default().clone() });
+                let gateway = Gateway::new(id, topology, scenario.gateway.clone(), []);
+                world.start(
+                    id,
+                    GatewayHost { gateway, connection: self.connections.entry(id).or_default().clone() },
+                );
             }
-            Role::Sequencer => world.start(id, Sequencer::new(id, topology, shape.sequencer, disk)?),
-            Role::Resolver => world.start(id, Resolver::new(id, topology, shape.resolver)),
+            Role::Sequencer => world.start(id, Sequencer::new(id, topology, scenario.sequencer, disk)?),
+            Role::Resolver => world.start(id, Resolver::new(id, topology, scenario.resolver)),
             Role::Executor => world.start(id, Executor::new(id, topology)),
-            Role::Archive => world.start(id, Archive::new(id, topology, shape.archive, disk)?),
+            Role::Archive => world.start(id, Archive::new(id, topology, scenario.archive, disk)?),
             Role::Poster => {
-                world.start(id, Poster::new(id, topology).with_segment_bytes(shape.poster_segment_bytes));
+                world.start(id, Poster::new(id, topology).with_segment_bytes(scenario.poster_segment_bytes));
             }
-            Role::Ledger => world.start(id, Ledger::new(id, topology, shape.ledger.clone(), disk)?),
+            Role::Ledger => world.start(id, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
             Role::Referee => world.start(id, Referee::new(id, topology)),
         }
         Ok(())
@@ -147,12 +149,12 @@ impl Cluster {
     }
 
     /// Hands a call to a gateway. `None` if it is down, and otherwise whether it is running.
-    pub fn call(&mut self, gateway: NodeId, ticket: Ticket, call: Call) -> Option<bool> {
-        self.connections.get(&gateway)?.borrow_mut().calls.push((ticket, call));
-        Some(self.world.call(gateway, |_: &mut Door, _| ()).is_some())
+    pub fn call(&mut self, gateway: NodeId, call_id: CallId, call: Call) -> Option<bool> {
+        self.connections.get(&gateway)?.borrow_mut().calls.push((call_id, call));
+        Some(self.world.call(gateway, |_: &mut GatewayHost, _| ()).is_some())
     }
 
-    pub fn take_replies(&mut self) -> Vec<(Ticket, Result<Reply, Failure>)> {
+    pub fn take_replies(&mut self) -> Vec<(CallId, Result<Reply, Failure>)> {
         self.connections.values().flat_map(|it| std::mem::take(&mut it.borrow_mut().replies)).collect()
     }
 
@@ -166,13 +168,15 @@ impl Cluster {
 
     fn sample(&mut self, id: NodeId) {
         let Some(report) = self.world.report(id) else { return };
-        for (peak, (_, metric, _)) in self.peaks.iter_mut().zip(TALLIED).filter(|(_, it)| it.0 == id.role) {
+        for (peak, (_, metric, _)) in
+            self.peaks.iter_mut().zip(COVERAGE_METRICS).filter(|(_, it)| it.0 == id.role)
+        {
             *peak = report.metric(metric).max(*peak);
         }
     }
 
-    pub fn tally(&mut self, tally: &mut Tally) {
+    pub fn coverage(&mut self, coverage: &mut Coverage) {
         self.nodes().into_iter().for_each(|id| self.sample(id));
-        self.peaks.iter().zip(TALLIED).for_each(|(&peak, (_, _, name))| count(tally, name, peak));
+        self.peaks.iter().zip(COVERAGE_METRICS).for_each(|(&peak, (_, _, name))| count(coverage, name, peak));
     }
 }

@@ -12,18 +12,18 @@ use keelhaul_protocol::{
     ledger::{Answer, Author, Request},
 };
 
-use crate::{cluster::Cluster, door::Ticket};
+use crate::{cluster::Cluster, gateway_host::CallId};
 
-/// No client draws so many tickets.
-const TICKET: Ticket = Ticket::MAX;
-const PATIENCE: Duration = Duration::from_secs(5);
+/// No client draws so many call ids.
+const TICKET: CallId = CallId::MAX;
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Cluster {
     /// Puts a call to the first gateway, and lets time pass until it is answered.
-    pub fn consult(&mut self, call: Call) -> Result<Reply, Violation> {
+    pub fn call_and_wait(&mut self, call: Call) -> Result<Reply, Violation> {
         let failure = |why: String| Check::Recovery.fails(format!("after healing, {call:?} met {why}"));
         self.call(self.of(Role::Gateway)[0], TICKET, call.clone());
-        let deadline = self.world.now() + PATIENCE;
+        let deadline = self.world.now() + TIMEOUT;
         while self.world.now() < deadline {
             self.world.run_for(Duration::from_millis(1));
             if let Some((_, reply)) = self.take_replies().into_iter().find(|reply| reply.0 == TICKET) {
@@ -38,7 +38,7 @@ impl Cluster {
         let mut log = Vec::new();
         while (log.len() as u64) < end.0 {
             let from = Seq(log.len() as u64 + 1);
-            match self.consult(Call::Lookup(Lookup::History { from, limit: u32::MAX, min_seq: end }))? {
+            match self.call_and_wait(Call::Lookup(Lookup::History { from, limit: u32::MAX, min_seq: end }))? {
                 Reply::Looked(Looked::History(run)) => {
                     log.extend(run.transactions.iter().zip(run.outcomes.iter()))
                 }
@@ -80,7 +80,7 @@ impl Source for Cluster {
                 answer = receiver.try_recv().ok();
                 answer.is_some()
             };
-            if self.world.run_until(PATIENCE / replicas.len() as u32, has_answered) {
+            if self.world.run_until(TIMEOUT / replicas.len() as u32, has_answered) {
                 break;
             }
         }

@@ -1,22 +1,22 @@
 //! The whole cluster under faults, in one thread, where one seed replays a failure.
 //!
-//! Every role runs its real code on a simulated network, disk and clock. The seed draws the `shape` of the
-//! `cluster`, what its `clients` do, and the faults that the `nemesis` deals from its `repertoire`. Then the
-//! `run` lets all heal, and the history crate checks the record. Meanwhile a `wiretap` looks for two nodes that
-//! tell different pasts. docs/testing.md says more.
+//! Every role runs its real code on a simulated network, disk and clock. The seed draws a `scenario` (the size
+//! and settings of the `cluster`), what the `clients` do, and the faults that the `nemesis` injects. A `run` then
+//! lets the cluster heal, and the history checker holds what the clients saw against the promises. Meanwhile the
+//! `fork_detector` watches every message for two nodes that disagree about the past. See docs/testing.md.
 
 mod clients;
 mod cluster;
-mod door;
-mod drive;
 mod export;
+mod fault_scripts;
+mod faulty_disk;
+mod fork_detector;
+mod gateway_host;
 mod nemesis;
 mod reading;
-mod repertoire;
 mod run;
-mod shape;
+mod scenario;
 mod stream;
-mod wiretap;
 
 use std::{
     collections::BTreeMap,
@@ -29,10 +29,10 @@ use keelhaul_history_checker::{Incident, Violation};
 use keelhaul_protocol::{NodeId, Report};
 
 /// The source of every choice.
-type Dice = rand_chacha::ChaCha8Rng;
+type SeededRng = rand_chacha::ChaCha8Rng;
 
 /// How often each thing of note happened, by name.
-pub type Tally = BTreeMap<String, u64>;
+pub type Coverage = BTreeMap<String, u64>;
 
 /// Why a seed failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,11 +51,11 @@ pub struct Outcome {
     /// The seed.
     pub seed: u64,
     /// The cluster and its traffic, in words.
-    pub shape: String,
-    /// The faults that were dealt.
+    pub scenario: String,
+    /// The faults that were injected.
     pub incidents: Vec<Incident>,
     /// What happened.
-    pub tally: Tally,
+    pub coverage: Coverage,
     /// What each node that was up said of itself at the end.
     pub reports: Vec<(NodeId, Report)>,
     /// A number that two runs share only if they went alike.
@@ -85,7 +85,7 @@ pub fn simulate_all(seeds: Range<u64>, jobs: usize, mut watch: impl FnMut(Outcom
     });
 }
 
-/// Adds to one count of a tally.
-pub fn count(tally: &mut Tally, name: impl ToString, times: u64) {
-    *tally.entry(name.to_string()).or_default() += times;
+/// Adds to one of the coverage counts.
+pub fn count(coverage: &mut Coverage, name: impl ToString, times: u64) {
+    *coverage.entry(name.to_string()).or_default() += times;
 }

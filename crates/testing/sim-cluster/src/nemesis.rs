@@ -1,6 +1,6 @@
-//! Deals faults, and keeps them inside the fault model.
+//! Injects faults, and keeps them inside the fault model.
 //!
-//! A fault is a script of acts. While an act lasts its *conditions* hold, whatever other faults overlap it,
+//! A fault is a script of phases. While a phase lasts its *conditions* hold, whatever other faults overlap it,
 //! and any node that no condition keeps down is started again. Anything may be down at once. The one limit
 //! is on forgetting: of the sequencers, of the archives and of the ledger's replicas, only a minority may
 //! have a disk that lost something, until it has caught up.
@@ -16,10 +16,10 @@ use keelhaul_protocol::{
     NodeId, Role, Time,
     ledger::{Author, Request, Rewrite},
 };
-use keelhaul_sim_world::Weather;
+use keelhaul_sim_world::NetworkConditions;
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::{Dice, cluster::Cluster, repertoire::Playwright, shape::pick};
+use crate::{SeededRng, cluster::Cluster, fault_scripts::ScriptBuilder, scenario::pick};
 
 /// How often nodes that stopped by themselves are started again.
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
@@ -29,7 +29,7 @@ const FOCUSES: [Role; 10] = {
     [Gateway, Sequencer, Sequencer, Resolver, Resolver, Executor, Archive, Archive, Poster, Ledger]
 };
 
-/// Holds while an act lasts.
+/// Holds while a phase lasts.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Condition {
     Down(NodeId),
@@ -38,16 +38,16 @@ pub(crate) enum Condition {
     Slow(NodeId, Duration),
     /// From the first to the second.
     Cut(NodeId, NodeId),
-    Weather(Weather),
+    Network(NetworkConditions),
     SyncFails(NodeId),
     Full(NodeId),
 }
 
-/// Happens as an act begins, after its conditions are set.
+/// Happens as a phase begins, after its conditions are set.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Deed {
+pub(crate) enum Action {
     /// The disk takes so many more changes.
-    Fuse(NodeId, u64),
+    FailDiskAfter(NodeId, u64),
     LosePower(NodeId),
     Wipe(NodeId),
     BackUp(NodeId),
@@ -59,36 +59,36 @@ pub(crate) enum Deed {
     Leave(NodeId),
 }
 
-pub(crate) struct Act {
-    pub lasts: Duration,
+pub(crate) struct Phase {
+    pub duration: Duration,
     pub conditions: Vec<Condition>,
-    pub deeds: Vec<Deed>,
+    pub actions: Vec<Action>,
 }
 
 /// The disks that may lack something that they had synced.
 #[derive(Default)]
-pub(crate) struct Suspects {
+pub(crate) struct UntrustedDisks {
     /// When each has done its forgetting, and for an archive the entry that it must then reach.
     forgetful: BTreeMap<NodeId, (Time, Option<u64>)>,
     /// Nothing tells when a flipped bit has been found, so these stay suspect.
     flipped: BTreeSet<NodeId>,
 }
 
-impl Suspects {
+impl UntrustedDisks {
     pub fn has_room_for(&self, node: NodeId, cluster: &Cluster) -> bool {
-        let is_suspect =
+        let is_untrusted =
             |id: &&NodeId| **id == node || self.forgetful.contains_key(id) || self.flipped.contains(id);
         let replicas = cluster.of(node.role);
-        replicas.iter().filter(is_suspect).count() <= replicas.len() / 2
+        replicas.iter().filter(is_untrusted).count() <= replicas.len() / 2
     }
 
-    fn note(&mut self, deed: Deed, ends: Time) {
-        match deed {
-            Deed::Wipe(id) | Deed::Restore(id) => {
+    fn note(&mut self, action: Action, ends: Time) {
+        match action {
+            Action::Wipe(id) | Action::Restore(id) => {
                 let forgetting = self.forgetful.entry(id).or_default();
                 *forgetting = (forgetting.0.max(ends), None);
             }
-            Deed::FlipBit(id) => _ = self.flipped.insert(id),
+            Action::FlipBit(id) => _ = self.flipped.insert(id),
             _ => {}
         }
     }
@@ -115,11 +115,11 @@ impl Suspects {
 }
 
 pub(crate) struct Nemesis {
-    dice: Dice,
-    /// When each running script's first act ends, and the acts from that one on.
-    scripts: Vec<(Time, VecDeque<Act>)>,
+    rng: SeededRng,
+    /// When each running script's first phase ends, and the phases from that one on.
+    scripts: Vec<(Time, VecDeque<Phase>)>,
     focus: Role,
-    suspects: Suspects,
+    untrusted_disks: UntrustedDisks,
     withheld: Vec<NodeId>,
     review_at: Time,
     /// Whether the cluster may differ from what the conditions say.
@@ -128,10 +128,18 @@ pub(crate) struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn new(mut dice: Dice) -> Self {
-        let focus = pick(&mut dice, &FOCUSES);
-        let (scripts, suspects, withheld, review_at, is_stale, incidents) = Default::default();
-        Self { dice, scripts, focus, suspects, withheld, review_at, is_stale, incidents }
+    pub fn new(mut rng: SeededRng) -> Self {
+        let focus = pick(&mut rng, &FOCUSES);
+        Self {
+            rng,
+            scripts: Vec::new(),
+            focus,
+            untrusted_disks: UntrustedDisks::default(),
+            withheld: Vec::new(),
+            review_at: Time::ZERO,
+            is_stale: false,
+            incidents: Vec::new(),
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -139,33 +147,38 @@ impl Nemesis {
     }
 
     /// Begins a fault that will last about so long, unless the fault model has no room for it.
-    pub fn deal(&mut self, kind: FaultKind, lasts: Duration, cluster: &mut Cluster) {
-        let playwright =
-            Playwright { dice: &mut self.dice, cluster, suspects: &self.suspects, focus: self.focus, lasts };
-        let Some((nodes, acts)) = playwright.write(kind) else { return };
+    pub fn inject(&mut self, kind: FaultKind, duration: Duration, cluster: &mut Cluster) {
+        let builder = ScriptBuilder {
+            rng: &mut self.rng,
+            cluster,
+            untrusted_disks: &self.untrusted_disks,
+            focus: self.focus,
+            duration,
+        };
+        let Some((nodes, phases)) = builder.build(kind) else { return };
         let began = cluster.world.now();
-        let ended = began + acts.iter().map(|act| act.lasts).sum();
-        // An act ends at the first step after its time, so the script may overrun a little.
-        let deeds = acts.iter().flat_map(|act| &act.deeds);
-        deeds.for_each(|&deed| self.suspects.note(deed, ended + REVIEW_PERIOD));
+        let ended = began + phases.iter().map(|phase| phase.duration).sum();
+        // A phase ends at the first step after its time, so the script may overrun a little.
+        let actions = phases.iter().flat_map(|phase| &phase.actions);
+        actions.for_each(|&action| self.untrusted_disks.note(action, ended + REVIEW_PERIOD));
         self.incidents.push(Incident { kind, nodes, began, ended });
-        let prologue = Act { lasts: Duration::ZERO, conditions: Vec::new(), deeds: Vec::new() };
-        self.scripts.push((began, [prologue].into_iter().chain(acts).collect()));
+        let empty_phase = Phase { duration: Duration::ZERO, conditions: Vec::new(), actions: Vec::new() };
+        self.scripts.push((began, [empty_phase].into_iter().chain(phases).collect()));
     }
 
     pub fn step(&mut self, cluster: &mut Cluster) {
-        let (now, mut deeds) = (cluster.world.now(), Vec::new());
-        for (ends, acts) in self.scripts.iter_mut().filter(|(ends, _)| *ends <= now) {
-            acts.pop_front();
-            if let Some(act) = acts.front() {
-                *ends = now + act.lasts;
-                deeds.extend(&act.deeds);
+        let (now, mut actions) = (cluster.world.now(), Vec::new());
+        for (ends, phases) in self.scripts.iter_mut().filter(|(ends, _)| *ends <= now) {
+            phases.pop_front();
+            if let Some(phase) = phases.front() {
+                *ends = now + phase.duration;
+                actions.extend(&phase.actions);
             }
             self.is_stale = true;
         }
         if now >= self.review_at {
             self.review_at = now + REVIEW_PERIOD;
-            self.suspects.review(cluster);
+            self.untrusted_disks.review(cluster);
             self.is_stale |= cluster
                 .nodes()
                 .into_iter()
@@ -173,9 +186,9 @@ impl Nemesis {
         }
         // Imposing wakes every node, which would hide one that oversleeps.
         if std::mem::take(&mut self.is_stale) {
-            self.scripts.retain(|(_, acts)| !acts.is_empty());
-            self.impose(cluster);
-            deeds.into_iter().for_each(|deed| self.commit(deed, cluster));
+            self.scripts.retain(|(_, phases)| !phases.is_empty());
+            self.apply_conditions(cluster);
+            actions.into_iter().for_each(|action| self.perform(action, cluster));
         }
     }
 
@@ -184,13 +197,13 @@ impl Nemesis {
     pub fn withhold(&mut self, cluster: &Cluster) -> &[NodeId] {
         for role in [Role::Resolver, Role::Executor, Role::Archive, Role::Poster] {
             let nodes = cluster.of(role);
-            let node = pick(&mut self.dice, &nodes);
+            let node = pick(&mut self.rng, &nodes);
             let is_spare = match role {
-                Role::Archive => self.suspects.has_room_for(node, cluster),
-                Role::Executor => nodes.len() > cluster.shape.topology.shards.into(),
+                Role::Archive => self.untrusted_disks.has_room_for(node, cluster),
+                Role::Executor => nodes.len() > cluster.scenario.topology.shards.into(),
                 _ => true,
             };
-            self.withheld.extend((is_spare && (role == self.focus || self.dice.random())).then_some(node));
+            self.withheld.extend((is_spare && (role == self.focus || self.rng.random())).then_some(node));
         }
         self.is_stale = true;
         &self.withheld
@@ -201,12 +214,12 @@ impl Nemesis {
         self.is_stale = true;
     }
 
-    /// Makes the cluster be as the running acts say, and otherwise well.
-    fn impose(&self, cluster: &mut Cluster) {
-        let conditions: Vec<_> = self.scripts.iter().flat_map(|(_, acts)| &acts[0].conditions).collect();
+    /// Makes the cluster be as the running phases say, and otherwise well.
+    fn apply_conditions(&self, cluster: &mut Cluster) {
+        let conditions: Vec<_> = self.scripts.iter().flat_map(|(_, phases)| &phases[0].conditions).collect();
         let holds = |condition| conditions.contains(&&condition);
         cluster.world.heal();
-        cluster.world.set_weather(Weather::CALM);
+        cluster.world.set_network_conditions(NetworkConditions::RELIABLE);
         for id in cluster.nodes() {
             let disk = &cluster.drive(id).disk;
             disk.fail_syncs(holds(Condition::SyncFails(id)));
@@ -224,36 +237,36 @@ impl Nemesis {
                 Condition::Paused(id) => cluster.disturbed.push(id),
                 Condition::Slow(id, turn) => cluster.world.set_slow(id, Some(turn)),
                 Condition::Cut(from, to) => cluster.world.cut(from, to),
-                Condition::Weather(weather) => cluster.world.set_weather(weather),
+                Condition::Network(network) => cluster.world.set_network_conditions(network),
                 Condition::Down(_) | Condition::SyncFails(_) | Condition::Full(_) => {}
             }
         }
     }
 
-    fn commit(&mut self, deed: Deed, cluster: &mut Cluster) {
-        match deed {
-            Deed::Fuse(id, changes) => cluster.drive(id).set_fuse(changes),
-            Deed::LosePower(id) => {
-                cluster.drive(id).disk.lose_power(self.dice.random());
-                cluster.drive(id).set_fuse(u64::MAX);
+    fn perform(&mut self, action: Action, cluster: &mut Cluster) {
+        match action {
+            Action::FailDiskAfter(id, changes) => cluster.drive(id).fail_after(changes),
+            Action::LosePower(id) => {
+                cluster.drive(id).disk.lose_power(self.rng.random());
+                cluster.drive(id).fail_after(u64::MAX);
             }
-            Deed::Wipe(id) => cluster.drive(id).disk.wipe(),
-            Deed::BackUp(id) => cluster.drive(id).backup = cluster.drive(id).disk.snapshot(),
-            Deed::Restore(id) => {
+            Action::Wipe(id) => cluster.drive(id).disk.wipe(),
+            Action::BackUp(id) => cluster.drive(id).backup = cluster.drive(id).disk.snapshot(),
+            Action::Restore(id) => {
                 let drive = cluster.drive(id);
                 drive.disk.restore(&drive.backup);
             }
-            Deed::FlipBit(id) => flip_bit(id, &mut self.dice, cluster),
-            Deed::JumpClock(id, by) => cluster.world.jump_clock(id, by),
-            Deed::Rewrite(id, rewrite) => {
+            Action::FlipBit(id) => flip_bit(id, &mut self.rng, cluster),
+            Action::JumpClock(id, by) => cluster.world.jump_clock(id, by),
+            Action::Rewrite(id, rewrite) => {
                 drop(cluster.ask_ledger(id, Author::Venue, Request::Rewrite(rewrite)))
             }
-            Deed::Join(id) | Deed::Leave(id) => {
-                let nodes = &mut cluster.shape.topology.nodes;
+            Action::Join(id) | Action::Leave(id) => {
+                let nodes = &mut cluster.scenario.topology.nodes;
                 nodes.retain(|&node| node != id);
-                nodes.extend(matches!(deed, Deed::Join(_)).then_some(id));
+                nodes.extend(matches!(action, Action::Join(_)).then_some(id));
                 nodes.sort_unstable();
-                cluster.world.reconfigure(&cluster.shape.topology);
+                cluster.world.reconfigure(&cluster.scenario.topology);
                 cluster.kill(id);
             }
         }
@@ -261,10 +274,10 @@ impl Nemesis {
 }
 
 /// Every file is as likely as any other, or the small ones that say what the rest mean would never be hit.
-fn flip_bit(id: NodeId, dice: &mut Dice, cluster: &mut Cluster) {
+fn flip_bit(id: NodeId, rng: &mut SeededRng, cluster: &mut Cluster) {
     let disk = &cluster.drive(id).disk;
-    if let Some(name) = disk.list().unwrap_or_default().choose(dice) {
+    if let Some(name) = disk.list().unwrap_or_default().choose(rng) {
         let bits = 8 * disk.filled_bytes(name);
-        disk.flip_bit_in(name, dice.random_range(0..=bits));
+        disk.flip_bit_in(name, rng.random_range(0..=bits));
     }
 }

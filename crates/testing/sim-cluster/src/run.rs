@@ -18,19 +18,19 @@ use keelhaul_sim_world::World;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 
 use crate::{
-    Dice, Failure, Outcome, Tally,
+    Coverage, Failure, Outcome, SeededRng,
     clients::{Clients, Expectation},
     cluster::Cluster,
     count,
+    fork_detector::ForkDetector,
     nemesis::Nemesis,
-    shape::{Shape, pick},
-    wiretap::Wiretap,
+    scenario::{Scenario, pick},
 };
 
 /// How often clients and the nemesis act.
 const STEP: Duration = Duration::from_millis(2);
 /// How often a condition that is waited for is looked at.
-const GLANCE: Duration = Duration::from_millis(100);
+const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// The mean time between faults is about half of one of these, and a storm is so many times as long.
 const GAPS_MS: [u64; 4] = [300, 800, 2_000, 4_000];
 const STORM_GAPS: u64 = 6;
@@ -38,59 +38,59 @@ const STORM_GAPS: u64 = 6;
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
 
 struct Run {
-    dice: Dice,
+    rng: SeededRng,
     cluster: Cluster,
     clients: Clients,
     nemesis: Nemesis,
-    wiretap: Rc<RefCell<Wiretap>>,
+    fork_detector: Rc<RefCell<ForkDetector>>,
     is_trading: bool,
-    tally: Tally,
+    coverage: Coverage,
 }
 
 pub(crate) fn run(seed: u64) -> Outcome {
     let mut run = Run::new(seed);
-    let shape = run.cluster.shape.to_string();
-    let failure = match panic::catch_unwind(panic::AssertUnwindSafe(|| run.play())) {
+    let scenario = run.cluster.scenario.to_string();
+    let failure = match panic::catch_unwind(panic::AssertUnwindSafe(|| run.run_scenario())) {
         Ok(verdict) => verdict.err().map(Failure::from),
         Err(panic) => {
             let message = panic.downcast_ref::<String>().map(String::as_str);
             Some(Failure::Panic(message.or(panic.downcast_ref().copied()).unwrap_or_default().into()))
         }
     };
-    let Run { cluster, nemesis, tally, .. } = run;
+    let Run { cluster, nemesis, coverage, .. } = run;
     let reports =
         cluster.nodes().into_iter().filter_map(|id| Some((id, cluster.world.report(id)?))).collect();
     let (incidents, fingerprint) = (nemesis.incidents, cluster.world.fingerprint());
-    Outcome { seed, shape, incidents, tally, reports, fingerprint, failure }
+    Outcome { seed, scenario, incidents, coverage, reports, fingerprint, failure }
 }
 
 impl Run {
     fn new(seed: u64) -> Self {
-        let mut dice = Dice::seed_from_u64(seed);
-        let (shape, mut world) = (Shape::draw(&mut dice), World::new(dice.random()));
+        let mut rng = SeededRng::seed_from_u64(seed);
+        let (scenario, mut world) = (Scenario::draw(&mut rng), World::new(rng.random()));
         Self {
-            clients: Clients::new(Dice::from_rng(&mut dice), shape.traffic(seed)),
-            nemesis: Nemesis::new(Dice::from_rng(&mut dice)),
-            wiretap: Wiretap::install(&mut world),
-            cluster: Cluster::new(world, shape),
-            dice,
+            clients: Clients::new(SeededRng::from_rng(&mut rng), scenario.traffic(seed)),
+            nemesis: Nemesis::new(SeededRng::from_rng(&mut rng)),
+            fork_detector: ForkDetector::install(&mut world),
+            cluster: Cluster::new(world, scenario),
+            rng,
             is_trading: true,
-            tally: Tally::new(),
+            coverage: Coverage::new(),
         }
     }
 
-    fn play(&mut self) -> Result<(), Violation> {
+    fn run_scenario(&mut self) -> Result<(), Violation> {
         // Some storms strike a cluster that has yet to elect its first leader.
-        if self.dice.random_ratio(3, 4) {
+        if self.rng.random_ratio(3, 4) {
             self.await_health()?;
-            self.deal_alone()?;
+            self.single_fault()?;
         }
         self.storm()?;
-        if self.dice.random() {
-            self.limp()?;
+        if self.rng.random() {
+            self.run_degraded()?;
         }
         self.heal()?;
-        self.judge()
+        self.check()
     }
 
     fn pass(&mut self, duration: Duration) -> Result<(), Violation> {
@@ -98,18 +98,18 @@ impl Run {
         while cluster.world.now() < end {
             self.nemesis.step(cluster);
             self.clients.listen(cluster);
-            if self.is_trading && self.dice.random_bool(STEP.div_duration_f64(cluster.shape.request_gap)) {
+            if self.is_trading && self.rng.random_bool(STEP.div_duration_f64(cluster.scenario.request_gap)) {
                 self.clients.act(cluster);
             }
             cluster.world.run_for(STEP);
             cluster.check_failures()?;
-            self.wiretap.borrow_mut().violation.take().map_or(Ok(()), Err)?;
+            self.fork_detector.borrow_mut().violation.take().map_or(Ok(()), Err)?;
         }
         Ok(())
     }
 
     fn pass_some(&mut self, milliseconds: Range<u64>) -> Result<(), Violation> {
-        let duration = Duration::from_millis(self.dice.random_range(milliseconds));
+        let duration = Duration::from_millis(self.rng.random_range(milliseconds));
         self.pass(duration)
     }
 
@@ -120,22 +120,22 @@ impl Run {
             if self.cluster.world.now() > began + RECOVERY_MAX {
                 return Err(Check::Recovery.fails(format!("{RECOVERY_MAX:?} after {began:?}, {lack}")));
             }
-            self.pass(GLANCE)?;
+            self.pass(POLL_PERIOD)?;
         }
         Ok(())
     }
 
     fn await_health(&mut self) -> Result<(), Violation> {
         self.wait(|run| {
-            let unwell = run.cluster.unwell();
-            unwell.first().map(|&id| format!("{id} is not well: {:?}", run.cluster.report(id)))
+            let unhealthy = run.cluster.unhealthy();
+            unhealthy.first().map(|&id| format!("{id} is not well: {:?}", run.cluster.report(id)))
         })
     }
 
-    fn deal_alone(&mut self) -> Result<(), Violation> {
+    fn single_fault(&mut self) -> Result<(), Violation> {
         self.pass_some(100..500)?;
-        let lasts = Duration::from_millis(pick(&mut self.dice, &[300, 300, 2_000, 5_500]));
-        self.nemesis.deal(pick(&mut self.dice, FaultKind::ALL), lasts, &mut self.cluster);
+        let duration = Duration::from_millis(pick(&mut self.rng, &[300, 300, 2_000, 5_500]));
+        self.nemesis.inject(pick(&mut self.rng, FaultKind::ALL), duration, &mut self.cluster);
         let Some(incident) = self.nemesis.incidents.last() else { return Ok(()) };
         self.clients.expect(match incident.kind {
             FaultKind::LostMajority => Expectation::ReadsWithoutMajority,
@@ -151,26 +151,26 @@ impl Run {
 
     /// Each storm has only a few kinds of fault, since some kinds would always hide what others do.
     fn storm(&mut self) -> Result<(), Violation> {
-        let variety = pick(&mut self.dice, &[2, 4, 8, FaultKind::ALL.len()]);
-        let kinds: Vec<_> = FaultKind::ALL.choose_multiple(&mut self.dice, variety).copied().collect();
-        let gap_ms = pick(&mut self.dice, &GAPS_MS);
+        let variety = pick(&mut self.rng, &[2, 4, 8, FaultKind::ALL.len()]);
+        let kinds: Vec<_> = FaultKind::ALL.choose_multiple(&mut self.rng, variety).copied().collect();
+        let gap_ms = pick(&mut self.rng, &GAPS_MS);
         let end = self.cluster.world.now() + Duration::from_millis(STORM_GAPS * gap_ms.max(800));
-        let mut floods = self.cluster.shape.has_floods;
+        let mut floods = self.cluster.scenario.has_floods;
         while self.cluster.world.now() < end {
-            let longest_ms = pick(&mut self.dice, &[50, 400, 2 * gap_ms, 4 * gap_ms]);
-            let lasts_ms = self.dice.random_range(1..=longest_ms);
-            self.nemesis.deal(
-                pick(&mut self.dice, &kinds),
-                Duration::from_millis(lasts_ms),
+            let longest_ms = pick(&mut self.rng, &[50, 400, 2 * gap_ms, 4 * gap_ms]);
+            let duration_ms = self.rng.random_range(1..=longest_ms);
+            self.nemesis.inject(
+                pick(&mut self.rng, &kinds),
+                Duration::from_millis(duration_ms),
                 &mut self.cluster,
             );
             self.pass_some(1..gap_ms)?;
-            self.is_trading = self.dice.random_ratio(7, 8);
-            if floods && self.dice.random() {
+            self.is_trading = self.rng.random_ratio(7, 8);
+            if floods && self.rng.random() {
                 floods = false;
                 self.clients.flood(&mut self.cluster);
             }
-            if self.dice.random_ratio(1, 10) {
+            if self.rng.random_ratio(1, 10) {
                 self.challenge();
             }
         }
@@ -179,13 +179,13 @@ impl Run {
 
     /// Challenges a batch, though every one is right.
     fn challenge(&mut self) {
-        let body = Notice::Challenge(BatchNumber(self.dice.random_range(1..20))).encode();
-        let replica = pick(&mut self.dice, &self.cluster.of(Role::Ledger));
+        let body = Notice::Challenge(BatchNumber(self.rng.random_range(1..20))).encode();
+        let replica = pick(&mut self.rng, &self.cluster.of(Role::Ledger));
         self.cluster.ask_ledger(replica, Author::Public, Request::Post { body, stamp: 0 });
     }
 
     /// The faults end, but some nodes stay away. Else their return could be what gets the others going.
-    fn limp(&mut self) -> Result<(), Violation> {
+    fn run_degraded(&mut self) -> Result<(), Violation> {
         let withheld = self.nemesis.withhold(&self.cluster).to_vec();
         let without = |mut violation: Violation| {
             withheld.iter().for_each(|id| violation.evidence.insert_str(0, &format!("without {id}, ")));
@@ -200,7 +200,7 @@ impl Run {
     fn heal(&mut self) -> Result<(), Violation> {
         self.wait(|run| (!run.nemesis.is_idle()).then(|| "faults go on".into()))?;
         // Recovery must not depend on new traffic, nor be held up by it.
-        self.is_trading = self.dice.random();
+        self.is_trading = self.rng.random();
         self.await_health()?;
         self.await_service()
     }
@@ -225,29 +225,30 @@ impl Run {
     /// Waits until the whole log is final, and says where it ends.
     fn await_finality(&mut self) -> Result<Seq, Violation> {
         let mut end = Seq(0);
-        let waited =
-            self.wait(|run| match [Call::Barrier, Call::Overview].map(|call| run.cluster.consult(call)) {
+        let waited = self.wait(|run| {
+            match [Call::Barrier, Call::Overview].map(|call| run.cluster.call_and_wait(call)) {
                 [Ok(Reply::Reached(reached)), Ok(Reply::Overview(overview))] => {
                     end = reached;
                     let settled = overview.settled;
                     (settled.finalized < end).then(|| format!("the log ends at {end}, but {settled:?}"))
                 }
                 [barrier, _] => Some(format!("{barrier:?}")),
-            });
+            }
+        });
         // A chain that is wrong says more than the stall that follows from it.
         waited.or_else(|stall| self.cluster.check_chain().and(Err(stall)))?;
         Ok(end)
     }
 
-    fn judge(&mut self) -> Result<(), Violation> {
+    fn check(&mut self) -> Result<(), Violation> {
         let end = self.await_finality()?;
         self.await_health()?;
         let mut record = std::mem::take(&mut self.clients.record);
         (record.incidents, record.results_kept) =
-            (self.nemesis.incidents.clone(), self.cluster.shape.results_kept());
+            (self.nemesis.incidents.clone(), self.cluster.scenario.results_kept());
         let log = self.cluster.export(end)?;
         let summary = keelhaul_history_checker::check(&record, &log, &mut self.cluster)?;
-        self.cluster.tally(&mut self.tally);
+        self.cluster.coverage(&mut self.coverage);
         let totals = [
             ("transactions", summary.transactions),
             ("submits acknowledged", summary.acknowledged),
@@ -255,11 +256,14 @@ impl Run {
             ("batches", summary.batches),
             ("simulated seconds", self.cluster.world.now().as_secs()),
         ];
-        totals.into_iter().for_each(|(name, total)| count(&mut self.tally, name, total));
-        record.incidents.iter().for_each(|it| count(&mut self.tally, format_args!("fault: {}", it.kind), 1));
+        totals.into_iter().for_each(|(name, total)| count(&mut self.coverage, name, total));
+        record
+            .incidents
+            .iter()
+            .for_each(|it| count(&mut self.coverage, format_args!("fault: {}", it.kind), 1));
         for failed in record.submits.iter().filter_map(|submit| submit.answer.as_ref().err()) {
             let name = if let Failed::Error(code, _) = failed { code.name() } else { "silence" };
-            count(&mut self.tally, format_args!("submit failed: {name}"), 1);
+            count(&mut self.coverage, format_args!("submit failed: {name}"), 1);
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use keelhaul_history_checker::Submit;
 use keelhaul_protocol::{api::REQUEST_TRANSACTIONS_MAX, log::StreamId};
 use rand::Rng;
 
-use crate::Dice;
+use crate::SeededRng;
 
 /// Further ahead than any stream gets.
 const GAP: u64 = 1_000_000;
@@ -44,13 +44,13 @@ impl Stream {
     }
 
     /// The next request, which may use up `fresh` transactions. It need not wait for those in flight.
-    pub fn draw(&mut self, fresh: Vec<Transaction>, dice: &mut Dice) -> Submit {
-        let (end, earlier) = (self.numbered.len(), dice.random_range(0..=self.applied));
+    pub fn draw(&mut self, fresh: Vec<Transaction>, rng: &mut SeededRng) -> Submit {
+        let (end, earlier) = (self.numbered.len(), rng.random_range(0..=self.applied));
         let stray = |number| Submit {
             stream: Some((self.id.clone(), number)),
             transactions: fresh[..1].iter().collect(),
         };
-        match dice.random_range(0..40) {
+        match rng.random_range(0..40) {
             0 => stray(end as u64 + GAP),
             1 if earlier > 0 => stray(earlier as u64),
             2..4 if earlier < end => self.request(earlier..end.min(earlier + 2 * fresh.len())),

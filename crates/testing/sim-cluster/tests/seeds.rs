@@ -3,16 +3,16 @@
 use std::{num::NonZeroUsize, thread};
 
 use keelhaul_history_checker::FaultKind;
-use keelhaul_sim_cluster::{Tally, count, simulate, simulate_all};
+use keelhaul_sim_cluster::{Coverage, count, simulate, simulate_all};
 
 const SEEDS: u64 = 200;
 
 #[test]
 fn every_promise_holds_through_every_kind_of_fault() {
     let jobs = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let (mut tally, mut failures) = (Tally::new(), Vec::new());
+    let (mut coverage, mut failures) = (Coverage::new(), Vec::new());
     simulate_all(0..SEEDS, jobs, |outcome| {
-        outcome.tally.iter().for_each(|(name, &times)| count(&mut tally, name, times));
+        outcome.coverage.iter().for_each(|(name, &times)| count(&mut coverage, name, times));
         failures.extend(outcome.failure.map(|failure| format!("seed {}: {failure}", outcome.seed)));
         true
     });
@@ -25,10 +25,10 @@ fn every_promise_holds_through_every_kind_of_fault() {
         "stream_conflict",
         "unavailable",
     ]);
-    errors.for_each(|error| count(&mut tally, format_args!("submit failed: {error}"), 0));
-    FaultKind::ALL.iter().for_each(|kind| count(&mut tally, format_args!("fault: {kind}"), 0));
-    tally.retain(|_, times| *times == 0);
-    assert!(tally.is_empty(), "these never happened: {:?}", tally.keys());
+    errors.for_each(|error| count(&mut coverage, format_args!("submit failed: {error}"), 0));
+    FaultKind::ALL.iter().for_each(|kind| count(&mut coverage, format_args!("fault: {kind}"), 0));
+    coverage.retain(|_, times| *times == 0);
+    assert!(coverage.is_empty(), "these never happened: {:?}", coverage.keys());
 }
 
 #[test]

@@ -8,5 +8,5 @@ mod world;
 
 #[cfg(doc)]
 use keelhaul_protocol::Node;
-pub use network::{Fate, Weather};
+pub use network::{Delivery, NetworkConditions};
 pub use world::World;

@@ -7,7 +7,7 @@ use rand::Rng;
 
 /// The conditions on every link.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Weather {
+pub struct NetworkConditions {
     /// The least time that a message takes.
     pub delay: Duration,
     /// A random extra of up to this much, which lets messages pass each other.
@@ -20,9 +20,9 @@ pub struct Weather {
     pub straggle: f64,
 }
 
-impl Weather {
+impl NetworkConditions {
     /// A 2 ms round trip, in order and without loss.
-    pub const CALM: Self = Self {
+    pub const RELIABLE: Self = Self {
         delay: Duration::from_millis(1),
         jitter: Duration::ZERO,
         loss: 0.0,
@@ -31,16 +31,16 @@ impl Weather {
     };
 
     /// Messages delayed, lost, repeated and reordered.
-    pub const ROUGH: Self =
-        Self { jitter: Duration::from_millis(4), loss: 0.02, repeat: 0.03, straggle: 0.01, ..Self::CALM };
+    pub const LOSSY: Self =
+        Self { jitter: Duration::from_millis(4), loss: 0.02, repeat: 0.03, straggle: 0.01, ..Self::RELIABLE };
 }
 
 const STRAGGLE_MAX: Duration = Duration::from_millis(500);
 
-/// A test's ruling on one message.
+/// What a test's filter decides for one message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
-    /// The weather decides.
+pub enum Delivery {
+    /// The network conditions decide.
     Pass,
     /// It is lost.
     Drop,
@@ -48,17 +48,21 @@ pub enum Fate {
     Delay(Duration),
 }
 
-pub(crate) type Filter = Box<dyn FnMut(NodeId, NodeId, &Message) -> Fate>;
+pub(crate) type Filter = Box<dyn FnMut(NodeId, NodeId, &Message) -> Delivery>;
 
 pub(crate) struct Network {
-    pub weather: Weather,
+    pub conditions: NetworkConditions,
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub filter: Filter,
 }
 
 impl Network {
-    pub fn calm() -> Self {
-        Self { weather: Weather::CALM, cuts: BTreeSet::new(), filter: Box::new(|_, _, _| Fate::Pass) }
+    pub fn reliable() -> Self {
+        Self {
+            conditions: NetworkConditions::RELIABLE,
+            cuts: BTreeSet::new(),
+            filter: Box::new(|_, _, _| Delivery::Pass),
+        }
     }
 
     /// How long each copy of a message takes. There may be none, one or two.
@@ -69,19 +73,19 @@ impl Network {
         message: &Message,
         rng: &mut impl Rng,
     ) -> Vec<Duration> {
-        let weather = self.weather;
+        let conditions = self.conditions;
         let extra = match (self.filter)(from, to, message) {
-            Fate::Pass => Duration::ZERO,
-            Fate::Delay(extra) => extra,
-            Fate::Drop => return Vec::new(),
+            Delivery::Pass => Duration::ZERO,
+            Delivery::Delay(extra) => extra,
+            Delivery::Drop => return Vec::new(),
         };
-        if self.cuts.contains(&(from, to)) || rng.random_bool(weather.loss) {
+        if self.cuts.contains(&(from, to)) || rng.random_bool(conditions.loss) {
             return Vec::new();
         }
-        let copies = 1 + usize::from(rng.random_bool(weather.repeat));
+        let copies = 1 + usize::from(rng.random_bool(conditions.repeat));
         let draw = |_| {
-            let spread = if rng.random_bool(weather.straggle) { STRAGGLE_MAX } else { weather.jitter };
-            weather.delay + extra + spread.mul_f64(rng.random())
+            let spread = if rng.random_bool(conditions.straggle) { STRAGGLE_MAX } else { conditions.jitter };
+            conditions.delay + extra + spread.mul_f64(rng.random())
         };
         (0..copies).map(draw).collect()
     }

@@ -11,12 +11,12 @@ use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, Topology
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::network::{Fate, Network, Weather};
+use crate::network::{Delivery, Network, NetworkConditions};
 
 /// What one call to `advance` takes, so that a node that always has work does not stop the clock.
 const TURN: Duration = Duration::from_micros(100);
 /// What one look at the clock takes, so that a loop that watches it ends.
-const GLANCE: Duration = Duration::from_micros(1);
+const POLL_PERIOD: Duration = Duration::from_micros(1);
 /// How many messages wait for a paused node, as in its sockets' buffers.
 const INBOX_MAX: usize = 4096;
 
@@ -41,15 +41,15 @@ enum Event {
     Wake(NodeId),
 }
 
-struct Port<'a> {
+struct SimulatedIo<'a> {
     now: Cell<Time>,
     sent: Vec<(NodeId, Message)>,
     rng: &'a mut ChaCha8Rng,
 }
 
-impl Io for Port<'_> {
+impl Io for SimulatedIo<'_> {
     fn now(&self) -> Time {
-        self.now.replace(self.now.get() + GLANCE)
+        self.now.replace(self.now.get() + POLL_PERIOD)
     }
 
     fn send(&mut self, to: NodeId, message: Message) {
@@ -73,12 +73,12 @@ pub struct World {
 }
 
 impl World {
-    /// An empty world in calm weather.
+    /// An empty world in reliable conditions.
     pub fn new(seed: u64) -> Self {
         Self {
             now: Time::ZERO,
             rng: ChaCha8Rng::seed_from_u64(seed),
-            network: Network::calm(),
+            network: Network::reliable(),
             processes: BTreeMap::new(),
             events: BTreeMap::new(),
             events_made: 0,
@@ -148,12 +148,12 @@ impl World {
     }
 
     /// Sets the conditions on every link.
-    pub fn set_weather(&mut self, weather: Weather) {
-        self.network.weather = weather;
+    pub fn set_network_conditions(&mut self, conditions: NetworkConditions) {
+        self.network.conditions = conditions;
     }
 
     /// Shows every message to `filter` as it is sent, even one to a node that does not exist.
-    pub fn set_filter(&mut self, filter: impl FnMut(NodeId, NodeId, &Message) -> Fate + 'static) {
+    pub fn set_filter(&mut self, filter: impl FnMut(NodeId, NodeId, &Message) -> Delivery + 'static) {
         self.network.filter = Box::new(filter);
     }
 
@@ -252,7 +252,7 @@ impl World {
     fn enter<R>(&mut self, id: NodeId, work: impl FnOnce(&mut Process, &mut dyn Io) -> R) -> Option<R> {
         let process = self.processes.get_mut(&id).filter(|process| !process.paused)?;
         let now = Cell::new(self.now - process.born + process.jumped);
-        let mut port = Port { now, sent: Vec::new(), rng: &mut self.rng };
+        let mut port = SimulatedIo { now, sent: Vec::new(), rng: &mut self.rng };
         let result = work(process, &mut port);
         // Glances are kept, so that the node's clock never goes back.
         process.jumped = port.now.get() - (self.now - process.born);

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     ledger::{LedgerMessage, Reply, Request, Rewrite},
 };
 use keelhaul_rules::Module;
-use keelhaul_sim_world::{Fate, Weather};
+use keelhaul_sim_world::{Delivery, NetworkConditions};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -55,16 +55,16 @@ fn kill_at_every_step(rewrite: Option<Rewrite>) {
         let counted = steps.clone();
         stage.world.set_filter(move |from, _, message| {
             if counted.get() >= fatal_step && from.role == Role::Poster {
-                return Fate::Drop;
+                return Delivery::Drop;
             }
             counted.set(counted.get() + u64::from(is_step(message)));
-            Fate::Pass
+            Delivery::Pass
         });
         stage.start_poster(0);
         if !stage.run_until(SLOT, |_| steps.get() >= fatal_step) {
             return assert!(fatal_step > 20, "a slot has only {fatal_step} steps");
         }
-        stage.world.set_filter(|_, _, _| Fate::Pass);
+        stage.world.set_filter(|_, _, _| Delivery::Pass);
         stage.start_poster(0);
         if let Some(rewrite) = rewrite {
             assert_eq!(stage.chain().rewrite(rewrite), Ok(rewrite.depth));
@@ -129,7 +129,7 @@ fn two_posters_share_a_backlog_through_crashes_pauses_outages_and_rewrites() {
     for seed in 0..size_from_environment("SETTLEMENT_SEEDS", 2) {
         let mut stage = Stage::new(seed, history.clone());
         stage.segment_bytes = Some(200_000);
-        stage.world.set_weather(Weather::ROUGH);
+        stage.world.set_network_conditions(NetworkConditions::LOSSY);
         (0..2).for_each(|index| stage.start_poster(index));
         for _ in 0..30 {
             let gap = SLOT.mul_f64(stage.world.rng().random());
@@ -148,7 +148,7 @@ fn two_posters_share_a_backlog_through_crashes_pauses_outages_and_rewrites() {
 fn under_backlog_every_slot_is_full_and_headers_still_go_first() {
     let history = Rc::new(History::new(bulky_traffic(150_000), repeat(5000)));
     let mut stage = Stage::new(1, history);
-    stage.world.set_weather(Weather::ROUGH);
+    stage.world.set_network_conditions(NetworkConditions::LOSSY);
     stage.world.kill(node(Role::Ledger, 0));
     stage.world.kill(node(Role::Archive, 1));
     (0..2).for_each(|index| stage.start_poster(index));

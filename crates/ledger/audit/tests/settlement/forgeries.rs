@@ -14,7 +14,7 @@ use keelhaul_protocol::{
     settle::{BatchNumber, Header},
 };
 use keelhaul_settlement::{Entry, Mark, Notice, Segment, Stream, Verdict, compose};
-use keelhaul_sim_world::{Fate, Weather};
+use keelhaul_sim_world::{Delivery, NetworkConditions};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -105,7 +105,7 @@ fn challenge(stage: &mut Stage, batch: u64) -> Verdict {
 fn stage_with_referee(history: History, chain: Chain) -> Stage {
     let mut stage = Stage::new(1, Rc::new(history));
     *stage.chain() = chain;
-    stage.world.set_weather(Weather::ROUGH);
+    stage.world.set_network_conditions(NetworkConditions::LOSSY);
     start_referee(&mut stage);
     stage
 }
@@ -221,7 +221,7 @@ fn a_false_challenge_waits_for_its_batch_and_changes_nothing() {
     let mut stage = stage_with_referee(History::new(traffic(5, 2000), repeat(40)), Chain::default());
     stage.world.set_filter(|_, _, message| {
         assert!(!matches!(message, Message::Log(_)), "a poster proposed {message:?}");
-        Fate::Pass
+        Delivery::Pass
     });
     stage.start_poster(0);
     let forged = Verdict { batch: BatchNumber(1), wrong: Some(BatchNumber(1)), reason: "I say so".into() };
@@ -248,7 +248,7 @@ fn an_upheld_challenge_stops_the_posting_and_halts_the_venue() {
         if let Message::Log(LogMessage::Propose(command)) = message {
             seen.borrow_mut().push(command.clone());
         }
-        Fate::Pass
+        Delivery::Pass
     });
     stage.start_poster(0);
     assert_eq!(challenge(&mut stage, 3).wrong, Some(BatchNumber(3)));
@@ -261,7 +261,7 @@ fn an_upheld_challenge_stops_the_posting_and_halts_the_venue() {
     assert_eq!(stage.chain().head().tip(), tip, "a restarted poster posts no more either");
     assert!(!proposed.take().is_empty());
 
-    stage.world.set_weather(Weather::CALM);
+    stage.world.set_network_conditions(NetworkConditions::RELIABLE);
     let progress = Progress { halted: Some(BatchNumber(3)), ..Progress::default() };
     let progress = Message::Results(ResultMessage::Progress(progress));
     stage.world.send(node(Role::Resolver, 0), node(Role::Poster, 0), progress);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_protocol::NodeId;
-use keelhaul_sim_world::{Fate, Weather};
+use keelhaul_sim_world::{Delivery, NetworkConditions};
 
 use crate::{
     cluster::{Cluster, node},
@@ -17,7 +17,10 @@ fn assert_quick_failover(what: &str, fault: impl Fn(&mut Cluster, usize)) {
     let mut stalls = Vec::new();
     for seed in 0..40 {
         let mut cluster = Cluster::new([3, 5][seed as usize % 2], seed);
-        cluster.world.set_weather(Weather { jitter: Duration::from_micros(500), ..Weather::CALM });
+        cluster.world.set_network_conditions(NetworkConditions {
+            jitter: Duration::from_micros(500),
+            ..NetworkConditions::RELIABLE
+        });
         cluster.load_for(100 + 2 * seed);
         let [leader] = cluster.ranks();
         fault(&mut cluster, leader);
@@ -69,9 +72,9 @@ fn a_leader_with_a_slow_disk_is_replaced() {
 fn creep(cluster: &mut Cluster, is_slow: impl Fn(NodeId) -> bool + Clone + 'static) {
     for delay in (10..=80).step_by(10).map(Duration::from_millis) {
         let is_slow = is_slow.clone();
-        cluster
-            .world
-            .set_filter(move |from, _, _| if is_slow(from) { Fate::Delay(delay) } else { Fate::Pass });
+        cluster.world.set_filter(
+            move |from, _, _| if is_slow(from) { Delivery::Delay(delay) } else { Delivery::Pass },
+        );
         cluster.load_for(100);
     }
 }
@@ -157,16 +160,19 @@ fn followers_that_come_back_or_lose_track_of_time_disturb_nobody() {
 #[test]
 fn timeouts_grow_until_a_starved_cluster_commits_and_shrink_again_afterwards() {
     let mut cluster = Cluster::new(5, 0);
-    let weather =
-        Weather { delay: Duration::from_millis(150), jitter: Duration::from_millis(150), ..Weather::CALM };
-    cluster.world.set_weather(weather);
+    let weather = NetworkConditions {
+        delay: Duration::from_millis(150),
+        jitter: Duration::from_millis(150),
+        ..NetworkConditions::RELIABLE
+    };
+    cluster.world.set_network_conditions(weather);
     cluster.all().for_each(|index| cluster.world.set_slow(node(index), Some(Duration::from_millis(30))));
     cluster.load_for(15_000);
     let before = cluster.committed();
     cluster.load_for(15_000);
     assert!(cluster.committed().0 > before.0 + 500, "{before:?} to {:?}", cluster.committed());
 
-    cluster.world.set_weather(Weather::CALM);
+    cluster.world.set_network_conditions(NetworkConditions::RELIABLE);
     cluster.all().for_each(|index| cluster.world.set_slow(node(index), None));
     cluster.until("timeouts shrank", |cluster| {
         cluster.world.report(node(0)).unwrap().fractional_metric("election_timeout_seconds") == 0.1

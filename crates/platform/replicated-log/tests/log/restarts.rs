@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_protocol::log::LogIndex;
-use keelhaul_sim_world::Fate;
+use keelhaul_sim_world::Delivery;
 
 use crate::cluster::{Cluster, node};
 
@@ -72,9 +72,9 @@ fn an_acknowledgement_that_outlives_its_disk_loses_nothing() {
     let [leader, late, forgetful] = cluster.ranks();
     cluster.world.run_for(Duration::from_millis(30));
     cluster.world.set_filter(move |from, to, _| match to {
-        _ if from != node(leader) || to == node(forgetful) => Fate::Pass,
-        _ if to == node(late) => Fate::Delay(Duration::from_millis(40)),
-        _ => Fate::Drop,
+        _ if from != node(leader) || to == node(forgetful) => Delivery::Pass,
+        _ if to == node(late) => Delivery::Delay(Duration::from_millis(40)),
+        _ => Delivery::Drop,
     });
     let before = cluster.committed();
     cluster.propose();
@@ -86,7 +86,7 @@ fn an_acknowledgement_that_outlives_its_disk_loses_nothing() {
     cluster.until("the old acknowledgement counted", |cluster| cluster.committed() > before);
     cluster.isolate(&[leader, late]);
     assert!(cluster.load_for(1000) >= 1000);
-    cluster.world.set_filter(|_, _, _| Fate::Pass);
+    cluster.world.set_filter(|_, _, _| Delivery::Pass);
     cluster.world.heal();
     cluster.settle();
 }

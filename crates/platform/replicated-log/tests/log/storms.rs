@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use keelhaul_disk::DiskImage;
 use keelhaul_protocol::log::LogIndex;
-use keelhaul_sim_world::Weather;
+use keelhaul_sim_world::NetworkConditions;
 use rand::Rng;
 
 use crate::cluster::{Cluster, node};
@@ -23,7 +23,11 @@ struct Storm {
 impl Storm {
     fn new(seed: u64) -> Self {
         let mut cluster = Cluster::new([3, 5][seed as usize % 2], seed);
-        cluster.world.set_weather(if seed.is_multiple_of(3) { Weather::CALM } else { Weather::ROUGH });
+        cluster.world.set_network_conditions(if seed.is_multiple_of(3) {
+            NetworkConditions::RELIABLE
+        } else {
+            NetworkConditions::LOSSY
+        });
         let backups = cluster.disks.iter().map(|disk| disk.snapshot()).collect();
         Self { cluster, backups, forgetful: BTreeSet::new(), flaky: (seed % 5 < 2).then_some(0) }
     }

@@ -6,7 +6,7 @@ use keelhaul_archive::Settings;
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_disk::{Disk, DiskImage};
 use keelhaul_protocol::{Role, settle::Settled};
-use keelhaul_sim_world::{Fate, Weather};
+use keelhaul_sim_world::{Delivery, NetworkConditions};
 use rand::Rng;
 
 use crate::{
@@ -48,8 +48,8 @@ fn emptied_archive() -> Rig {
 
 fn withhold_history(rig: &mut Rig) {
     rig.world.set_filter(|_, _, message| match format!("{message:?}") {
-        text if text.contains("WantRecords { file: History") => Fate::Drop,
-        _ => Fate::Pass,
+        text if text.contains("WantRecords { file: History") => Delivery::Drop,
+        _ => Delivery::Pass,
     });
 }
 
@@ -83,7 +83,7 @@ fn an_empty_disk_is_filled_from_peers_and_releases_nothing_until_then() {
     assert_silent_though_all_is_final(&mut rig);
     assert_eq!(rig.metric(0, "stored_index"), 800);
 
-    rig.world.set_filter(|_, _, _| Fate::Pass);
+    rig.world.set_filter(|_, _, _| Delivery::Pass);
     rig.settle();
     rig.examine(0).unwrap();
     assert!(contents(&rig, 0, "history") == contents(&rig, 1, "history"));
@@ -173,7 +173,7 @@ fn random_faults_cost_time_but_never_an_answer() {
     for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(ONCE_FAILED) {
         println!("seed {seed}");
         let mut rig = Rig::new(seed, 1000, Settings { compaction_bytes: 8 << 10, ..Settings::small() });
-        rig.world.set_weather(Weather::ROUGH);
+        rig.world.set_network_conditions(NetworkConditions::LOSSY);
         rig.play(150);
         let old = rig.disks[0].snapshot();
         for _ in 0..20 {
@@ -185,7 +185,7 @@ fn random_faults_cost_time_but_never_an_answer() {
             rig.stage.dropped.update(|dropped| dropped.max(durable as usize));
         }
         rig.world.heal();
-        rig.world.set_weather(Weather::CALM);
+        rig.world.set_network_conditions(NetworkConditions::RELIABLE);
         for id in ARCHIVES.map(archive) {
             if !rig.world.is_up(id) {
                 rig.start(id);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keelhaul_gateway::{Call, Reply, Settings};
 use keelhaul_protocol::api::Code;
-use keelhaul_sim_world::{Fate, Weather};
+use keelhaul_sim_world::{Delivery, NetworkConditions};
 use rand::Rng;
 
 use crate::{GATEWAYS, Scene, gateway, ms, submission};
@@ -30,7 +30,7 @@ fn an_acknowledged_request_is_in_the_log_once_and_a_refused_one_never() {
     let mut codes = BTreeMap::<Code, u64>::new();
     for seed in 0..12 {
         let mut scene = Scene::new(seed, 50_000, Settings::default());
-        scene.world.set_weather(Weather::ROUGH);
+        scene.world.set_network_conditions(NetworkConditions::LOSSY);
         let mut replies = Vec::new();
         // A request's ticket and mark are the millisecond in which it was made.
         for now_ms in 1..FAULTS_MS + CALM_MS + 5_000 {
@@ -78,9 +78,9 @@ fn a_gateway_sends_clients_away_only_while_another_is_much_nearer_to_the_log() {
     let mut scene = Scene::new(0, 100_000, Settings::default());
     let welcomes = |scene: &mut Scene, index, slow_gateways: &'static [u16]| {
         let is_slow = |from| slow_gateways.iter().any(|&slow| gateway(slow) == from);
-        scene
-            .world
-            .set_filter(move |from, _, _| if is_slow(from) { Fate::Delay(ms(100)) } else { Fate::Pass });
+        scene.world.set_filter(
+            move |from, _, _| if is_slow(from) { Delivery::Delay(ms(100)) } else { Delivery::Pass },
+        );
         scene.world.run_for(ms(1_000));
         matches!(scene.ask(index, Call::Ping), Ok(Reply::Connected(true)))
     };

@@ -4,7 +4,7 @@ use keelhaul_gateway::{Call, Gateway, Reply, Settings, key_hash};
 use keelhaul_protocol::{
     Message, NodeId, Role, api::Code, log::Command, results::ResultMessage, settle::BatchNumber,
 };
-use keelhaul_sim_world::Fate;
+use keelhaul_sim_world::Delivery;
 
 use crate::{Scene, gateway, ms, submission};
 
@@ -101,8 +101,8 @@ fn a_request_that_was_given_up_is_not_refused_for_the_numbers_that_it_used_itsel
     let scene = &mut scene();
     scene.model.borrow_mut().forgetful = vec![0, 1, 2];
     scene.world.set_filter(|_, _, message| match message {
-        Message::Results(ResultMessage::Results(_)) => Fate::Drop,
-        _ => Fate::Pass,
+        Message::Results(ResultMessage::Results(_)) => Delivery::Drop,
+        _ => Delivery::Pass,
     });
     scene.call(0, 1, submission(7, Some(1), [10]));
     scene.world.run_for(ms(20));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Transaction};
 use keelhaul_protocol::{NodeId, Role};
-use keelhaul_sim_world::Fate;
+use keelhaul_sim_world::Delivery;
 use keelhaul_workload::{Params, Workload};
 
 use crate::{
@@ -33,8 +33,9 @@ fn trade(rig: &mut Rig, workload: &Workload, period_ms: usize) {
 /// Delays the links that `is_slow` picks by more and more, so that nobody is ever silent for long.
 fn creep(rig: &mut Rig, workload: &Workload, is_slow: impl Fn(NodeId, NodeId) -> bool + Copy + 'static) {
     for delay in (20..=100).step_by(20).map(Duration::from_millis) {
-        rig.world
-            .set_filter(move |from, to, _| if is_slow(from, to) { Fate::Delay(delay) } else { Fate::Pass });
+        rig.world.set_filter(
+            move |from, to, _| if is_slow(from, to) { Delivery::Delay(delay) } else { Delivery::Pass },
+        );
         trade(rig, workload, 100);
     }
 }

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     Role,
     log::{LogIndex, LogMessage},
 };
-use keelhaul_sim_world::Weather;
+use keelhaul_sim_world::NetworkConditions;
 use keelhaul_workload::{Params, Workload, conflict};
 
 use crate::rig::{Rig, node};
@@ -32,9 +32,13 @@ fn set_up(mut rig: Rig, params: Params) -> (Rig, Workload) {
 #[test]
 fn every_workload_gives_the_serial_results_and_root_on_any_number_of_executors() {
     for (seed, name) in (1..).zip(["close", "heavy", "plain", "flat", "chain", "storm", "storm-groups"]) {
-        for (executors, weather) in [(1, Weather::CALM), (4, Weather::ROUGH), (64, Weather::CALM)] {
+        for (executors, weather) in [
+            (1, NetworkConditions::RELIABLE),
+            (4, NetworkConditions::LOSSY),
+            (64, NetworkConditions::RELIABLE),
+        ] {
             let (mut rig, workload) = venue(Params::named(name, 2000, seed), executors);
-            rig.world.set_weather(weather);
+            rig.world.set_network_conditions(weather);
             rig.send(workload.traffic().take(600), 40);
             rig.check();
         }
@@ -46,7 +50,9 @@ fn conflicts_of_every_kind_are_caught_in_any_weather() {
     let mut caught = [0; 5];
     for seed in 0..18 {
         let mut rig = Rig::new(seed, [1, 4, 64][seed as usize % 3]);
-        rig.world.set_weather([Weather::CALM, Weather::ROUGH][seed as usize % 2]);
+        rig.world.set_network_conditions(
+            [NetworkConditions::RELIABLE, NetworkConditions::LOSSY][seed as usize % 2],
+        );
         let transactions = conflict::random(seed, 4000);
         rig.send(transactions[..300].to_vec(), 50);
         rig.check();
@@ -138,7 +144,9 @@ fn results_come_with_every_executor_paused() {
 fn resolvers_take_over_from_each_other_in_mid_stream() {
     for seed in 0..8 {
         let mut rig = Rig::new(seed, 4);
-        rig.world.set_weather([Weather::CALM, Weather::ROUGH][seed as usize % 2]);
+        rig.world.set_network_conditions(
+            [NetworkConditions::RELIABLE, NetworkConditions::LOSSY][seed as usize % 2],
+        );
         for part in conflict::random(seed, 12_000).chunks(3000) {
             rig.wait_for("both resolvers", |rig| {
                 rig.reports(Role::Resolver).all(|(_, report)| report.is_ready())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_protocol::Role;
 use keelhaul_resolver::Reruns;
-use keelhaul_sim_world::Weather;
+use keelhaul_sim_world::NetworkConditions;
 use keelhaul_workload::{Params, Workload};
 
 use crate::{rig::Rig, set_up};
@@ -39,7 +39,7 @@ fn conflicts_in_separate_groups_leave_the_resolver() {
 fn repairs_that_are_lost_late_or_repeated_change_no_result() {
     let repairs = |name, seed| {
         let (mut rig, workload) = venue(name, Reruns::Parallel, seed);
-        rig.world.set_weather(Weather::ROUGH);
+        rig.world.set_network_conditions(NetworkConditions::LOSSY);
         rig.send(workload.traffic().take(4000), 50);
         rig.check();
         rig.total("repairs_total")

@@ -18,21 +18,21 @@ const RESULTS_KEPT: Time = Time::from_secs(600);
 pub(crate) type Attempt = Exchange<Submit, Vec<(Seq, Outcome)>>;
 
 /// Orders submits by when they were sent.
-pub(crate) type Ticket = (Time, u64);
+pub(crate) type SubmitId = (Time, u64);
 
-/// Notes that many tasks share.
+/// A recorder that many tasks share.
 #[derive(Clone, Default)]
-pub(crate) struct Notebook(Arc<Mutex<Notes>>);
+pub(crate) struct SharedRecorder(Arc<Mutex<Recorder>>);
 
 #[derive(Default)]
-pub(crate) struct Notes {
+pub(crate) struct Recorder {
     /// Nothing more may be sent.
     pub is_closed: bool,
     /// The latest, and when it was asked for.
     pub status: Option<(Time, StatusReply)>,
-    tickets: u64,
-    submits: Vec<(Ticket, Attempt)>,
-    submits_in_flight: BTreeSet<Ticket>,
+    last_submit_id: u64,
+    submits: Vec<(SubmitId, Attempt)>,
+    submits_in_flight: BTreeSet<SubmitId>,
     /// With the number of the gateway that was asked.
     reads: Vec<(usize, Exchange<Question, Observation>)>,
     reads_in_flight: usize,
@@ -42,27 +42,27 @@ pub(crate) struct Notes {
     read_at: Time,
 }
 
-impl Notebook {
-    pub fn open(&self) -> MutexGuard<'_, Notes> {
-        self.0.lock().expect("nobody panics while taking notes")
+impl SharedRecorder {
+    pub fn open(&self) -> MutexGuard<'_, Recorder> {
+        self.0.lock().expect("nobody panics while recording")
     }
 }
 
-impl Notes {
+impl Recorder {
     /// `None` if it may not be sent.
-    pub fn begin_submit(&mut self, sent: Time) -> Option<Ticket> {
-        self.tickets += 1;
+    pub fn begin_submit(&mut self, sent: Time) -> Option<SubmitId> {
+        self.last_submit_id += 1;
         (!self.is_closed)
-            .then_some((sent, self.tickets))
-            .inspect(|&ticket| _ = self.submits_in_flight.insert(ticket))
+            .then_some((sent, self.last_submit_id))
+            .inspect(|&submit_id| _ = self.submits_in_flight.insert(submit_id))
     }
 
-    pub fn end_submit(&mut self, ticket: Ticket, attempt: Attempt) {
+    pub fn end_submit(&mut self, submit_id: SubmitId, attempt: Attempt) {
         if attempt.answer.is_ok() {
             self.written_at = self.written_at.max(attempt.sent);
         }
-        self.submits_in_flight.remove(&ticket);
-        self.submits.push((ticket, attempt));
+        self.submits_in_flight.remove(&submit_id);
+        self.submits.push((submit_id, attempt));
     }
 
     /// Whether it may be sent.
@@ -92,7 +92,7 @@ impl Notes {
 
     /// Whether all submits up to a time have their answers, a later submit and read have succeeded, and no
     /// archive has files to repair.
-    pub fn is_well(&self, since: Time) -> bool {
+    pub fn is_healthy(&self, since: Time) -> bool {
         let is_whole =
             |node: &NodeStatus| node.metrics.get("files_lacking").is_none_or(|&count| count == 0.0);
         self.submits_in_flight.first().is_none_or(|&(sent, _)| sent > since)
@@ -108,7 +108,7 @@ impl Notes {
     /// The client picks a request's stream numbers unseen, so until now those are 0. Each gets the numbers
     /// that the client promises it: the next in order, and none if it was refused.
     pub fn take_record(&mut self) -> (Record, Vec<usize>) {
-        self.submits.sort_unstable_by_key(|&(ticket, _)| ticket);
+        self.submits.sort_unstable_by_key(|&(submit_id, _)| submit_id);
         let mut submits: Vec<_> = self.submits.drain(..).map(|(_, attempt)| attempt).collect();
         let mut next_numbers = BTreeMap::new();
         for submit in &mut submits {

@@ -12,7 +12,7 @@ use keelhaul_history_checker::{
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::{NodeId, Role, Time};
 
-use crate::{PATIENCE, load::Load};
+use crate::{RECOVERY_TIMEOUT, load::Load};
 
 const PAGE_ENTRIES: u64 = 32_768;
 const POLL_PERIOD: Duration = Duration::from_millis(300);
@@ -20,13 +20,13 @@ const POLL_PERIOD: Duration = Duration::from_millis(300);
 const KILL_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// Holds the record against the promises. Unless it `must_settle`, the ledger may have a backlog.
-pub(crate) fn judge(
+pub(crate) fn check_run(
     load: &Load,
     manifest: &Manifest,
     record: &mut Record,
     must_settle: bool,
 ) -> anyhow::Result<Result<Summary, Violation>> {
-    let mut ledger = Remote::new(ledger_client(manifest)?.with_patience(PATIENCE))?;
+    let mut ledger = Remote::new(ledger_client(manifest)?.with_patience(RECOVERY_TIMEOUT))?;
     let log = match load.runtime.block_on(export(&load.venue)) {
         Ok(log) => log,
         Err(failure) => return Ok(Err(Check::Recovery.fails(format!("the log cannot be read: {failure}")))),
@@ -68,7 +68,7 @@ async fn export(venue: &Client) -> Result<Vec<(Transaction, Outcome)>, Failure> 
     let end = venue.query_at(&[AccountId::FEES], None).await?.seq;
     let mut log = Vec::with_capacity(end as usize);
     let mut moved_at = Instant::now();
-    while (log.len() as u64) < end && moved_at.elapsed() < PATIENCE {
+    while (log.len() as u64) < end && moved_at.elapsed() < RECOVERY_TIMEOUT {
         let entries = venue.log(Seq(log.len() as u64 + 1), PAGE_ENTRIES).await?.entries;
         moved_at = if entries.is_empty() { moved_at } else { Instant::now() };
         log.extend(entries.into_iter().map(|entry| (entry.transaction, entry.outcome)));
@@ -79,7 +79,7 @@ async fn export(venue: &Client) -> Result<Vec<(Transaction, Outcome)>, Failure> 
 /// Waits until the final entries hold the whole log, or else its headers, or until settlement stands still.
 fn await_ledger(ledger: &mut Remote, end: Seq, must_settle: bool) -> Result<(), keelhaul_audit::Error> {
     let (mut reached, mut moved_at) = (Seq(0), Instant::now());
-    while reached < end && moved_at.elapsed() < PATIENCE {
+    while reached < end && moved_at.elapsed() < RECOVERY_TIMEOUT {
         std::thread::sleep(POLL_PERIOD);
         let height = ledger.head()?.finalized.height;
         let mark = ledger.mark_at(height)?;

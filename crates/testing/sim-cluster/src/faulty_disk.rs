@@ -1,7 +1,8 @@
-//! A node's disk, with a fuse that blows in the middle of its work.
+//! A node's disk, which can be made to lose power between any two of its operations.
 //!
-//! A node's turn is one step of the simulation, so killing it could never fall between a write and its sync.
-//! A blown fuse fails every further change, which stops the node exactly there. What it sent before is sent.
+//! A node's turn is one step of the simulation, so killing the node could never fall between a write and its
+//! sync. Instead the disk fails every change after a chosen number of them, which stops the node exactly there.
+//! The messages that it had sent by then are still delivered.
 
 use std::{
     io,
@@ -14,14 +15,14 @@ use std::{
 use keelhaul_disk::{Disk, DiskImage, SimulatedDisk};
 
 #[derive(Clone)]
-pub(crate) struct Drive {
+pub(crate) struct FaultyDisk {
     pub disk: SimulatedDisk,
     /// The copy that the node may come back with.
     pub backup: DiskImage,
     changes_left: Arc<AtomicU64>,
 }
 
-impl Default for Drive {
+impl Default for FaultyDisk {
     fn default() -> Self {
         Self {
             disk: SimulatedDisk::new(),
@@ -31,20 +32,20 @@ impl Default for Drive {
     }
 }
 
-impl Drive {
+impl FaultyDisk {
     /// Lets so many more changes through.
-    pub fn set_fuse(&self, changes: u64) {
+    pub fn fail_after(&self, changes: u64) {
         self.changes_left.store(changes, Relaxed);
     }
 
     fn change(&mut self) -> io::Result<&mut SimulatedDisk> {
         let left = self.changes_left.load(Relaxed).checked_sub(1);
-        self.set_fuse(left.ok_or_else(|| io::Error::other("simulated loss of power"))?);
+        self.fail_after(left.ok_or_else(|| io::Error::other("simulated loss of power"))?);
         Ok(&mut self.disk)
     }
 }
 
-impl Disk for Drive {
+impl Disk for FaultyDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         self.disk.list()
     }

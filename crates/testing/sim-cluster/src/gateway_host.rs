@@ -6,28 +6,28 @@ use keelhaul_gateway::{Call, Gateway, Reply};
 use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, Topology, api::Failure};
 
 /// Pairs a reply with its call.
-pub(crate) type Ticket = u64;
+pub(crate) type CallId = u64;
 
 /// Between the clients and one life of a gateway.
 #[derive(Default)]
 pub(crate) struct Connection {
-    pub calls: Vec<(Ticket, Call)>,
-    pub replies: Vec<(Ticket, Result<Reply, Failure>)>,
+    pub calls: Vec<(CallId, Call)>,
+    pub replies: Vec<(CallId, Result<Reply, Failure>)>,
 }
 
-pub(crate) struct Door {
-    pub gateway: Gateway<Ticket>,
+pub(crate) struct GatewayHost {
+    pub gateway: Gateway<CallId>,
     pub connection: Rc<RefCell<Connection>>,
 }
 
-impl Node for Door {
+impl Node for GatewayHost {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         self.gateway.receive(from, message, io)
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let mut connection = self.connection.borrow_mut();
-        connection.calls.drain(..).for_each(|(ticket, call)| self.gateway.call(ticket, call, io));
+        connection.calls.drain(..).for_each(|(call_id, call)| self.gateway.call(call_id, call, io));
         let due = self.gateway.advance(io);
         connection.replies.extend(self.gateway.take_replies());
         due

@@ -11,28 +11,28 @@ use keelhaul_protocol::{
     ledger::{Height, LedgerMessage},
     log::{Command, LogIndex, LogMessage},
 };
-use keelhaul_sim_world::{Fate, World};
+use keelhaul_sim_world::{Delivery, World};
 
 #[derive(Default)]
-pub(crate) struct Wiretap {
+pub(crate) struct ForkDetector {
     entries: BTreeMap<LogIndex, (NodeId, Command)>,
     blocks: BTreeMap<LogIndex, (NodeId, Block)>,
     final_entries: BTreeMap<Height, (NodeId, Hash)>,
     pub violation: Option<Violation>,
 }
 
-impl Wiretap {
+impl ForkDetector {
     pub fn install(world: &mut World) -> Rc<RefCell<Self>> {
-        let wiretap = Rc::<RefCell<Self>>::default();
-        let listener = wiretap.clone();
+        let fork_detector = Rc::<RefCell<Self>>::default();
+        let listener = fork_detector.clone();
         world.set_filter(move |from, _, message| {
-            let mut wiretap = listener.borrow_mut();
-            if let Err(violation) = wiretap.hear(from, message) {
-                wiretap.violation.get_or_insert(violation);
+            let mut fork_detector = listener.borrow_mut();
+            if let Err(violation) = fork_detector.hear(from, message) {
+                fork_detector.violation.get_or_insert(violation);
             }
-            Fate::Pass
+            Delivery::Pass
         });
-        wiretap
+        fork_detector
     }
 
     fn hear(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {

@@ -11,7 +11,7 @@ use keelhaul_resolver::Reads;
 use keelhaul_workload::{Params, Workload, conflict};
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::Dice;
+use crate::SeededRng;
 
 /// The high-conflict traffic repeats after this many transactions.
 const CONFLICT_TRANSACTIONS: usize = 6_000;
@@ -21,7 +21,7 @@ const ACCOUNTS_FEW: u32 = 200;
 /// So many make a checkpoint of several pages.
 const ACCOUNTS_MANY: u32 = 40_000;
 
-pub(crate) struct Shape {
+pub(crate) struct Scenario {
     pub topology: Topology,
     pub gateway: keelhaul_gateway::Settings,
     pub sequencer: keelhaul_sequencer::Settings,
@@ -46,44 +46,44 @@ pub(crate) struct Traffic {
     pub accounts: Vec<AccountId>,
 }
 
-pub(crate) fn pick<T: Copy>(dice: &mut Dice, choices: &[T]) -> T {
-    *choices.choose(dice).expect("there is something to choose from")
+pub(crate) fn pick<T: Copy>(rng: &mut SeededRng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is something to choose from")
 }
 
-impl Shape {
-    pub fn draw(dice: &mut Dice) -> Self {
-        let has_floods = dice.random_ratio(1, 40);
+impl Scenario {
+    pub fn draw(rng: &mut SeededRng) -> Self {
+        let has_floods = rng.random_ratio(1, 40);
         let workloads = ["conflict", "conflict", "conflict", "conflict", "close", "storm", "chain"];
         Self {
-            topology: topology(dice),
+            topology: topology(rng),
             gateway: keelhaul_gateway::Settings {
-                backlog_budget_bytes: pick(dice, &[20 << 10, 1 << 30, 1 << 30]),
-                queue_delay_ms: pick(dice, &[10, 90]),
+                backlog_budget_bytes: pick(rng, &[20 << 10, 1 << 30, 1 << 30]),
+                queue_delay_ms: pick(rng, &[10, 90]),
                 ..Default::default()
             },
             sequencer: keelhaul_sequencer::Settings {
-                segment_bytes: pick(dice, &[2 << 10, 16 << 10, 4 << 20]),
-                recent_bytes_max: pick(dice, &[1 << 10, 64 << 10]),
-                uncommitted_bytes_max: pick(dice, &[2 << 10, 16 << 20, 16 << 20]),
+                segment_bytes: pick(rng, &[2 << 10, 16 << 10, 4 << 20]),
+                recent_bytes_max: pick(rng, &[1 << 10, 64 << 10]),
+                uncommitted_bytes_max: pick(rng, &[2 << 10, 16 << 20, 16 << 20]),
                 scrub_ms: 100,
                 ..Default::default()
             },
             resolver: keelhaul_resolver::Settings {
-                speculation_cost_min: pick(dice, &[0, 0, 0, 2_000]),
-                chunk_cost_min: pick(dice, &[1_000, 100_000, 10_000_000]),
-                shelf_bytes: pick(dice, &[0, 16 << 10, 32 << 20]),
-                reads: pick(dice, &[Reads::Adaptive, Reads::Enclosed, Reads::Fetched]),
+                speculation_cost_min: pick(rng, &[0, 0, 0, 2_000]),
+                chunk_cost_min: pick(rng, &[1_000, 100_000, 10_000_000]),
+                shelf_bytes: pick(rng, &[0, 16 << 10, 32 << 20]),
+                reads: pick(rng, &[Reads::Adaptive, Reads::Enclosed, Reads::Fetched]),
                 ..Default::default()
             },
-            archive: archive(dice),
+            archive: archive(rng),
             ledger: keelhaul_base_ledger::Settings {
-                rewrite_one_in: pick(dice, &[0, 6, 15]),
-                rewrite_seed: dice.random(),
+                rewrite_one_in: pick(rng, &[0, 6, 15]),
+                rewrite_seed: rng.random(),
             },
-            poster_segment_bytes: pick(dice, &[4 << 10, 16 << 10, 1 << 30]),
-            traffic: if has_floods { "plain" } else { pick(dice, &workloads) },
-            accounts: if dice.random_ratio(1, 30) { ACCOUNTS_MANY } else { ACCOUNTS_FEW },
-            request_gap: Duration::from_millis(pick(dice, &[5, 10, 10, 20, 100])),
+            poster_segment_bytes: pick(rng, &[4 << 10, 16 << 10, 1 << 30]),
+            traffic: if has_floods { "plain" } else { pick(rng, &workloads) },
+            accounts: if rng.random_ratio(1, 30) { ACCOUNTS_MANY } else { ACCOUNTS_FEW },
+            request_gap: Duration::from_millis(pick(rng, &[5, 10, 10, 20, 100])),
             has_floods,
         }
     }
@@ -111,32 +111,31 @@ impl Shape {
     }
 }
 
-fn topology(dice: &mut Dice) -> Topology {
-    let executors =
-        if dice.random_ratio(1, 40) { pick(dice, &[16, 64]) } else { dice.random_range(1..=6u16) };
-    let shards = (executors / dice.random_range(1..=3)).max(1);
-    let (gateways, sequencers) = (dice.random_range(2..=3), pick(dice, &[3, 5]));
+fn topology(rng: &mut SeededRng) -> Topology {
+    let executors = if rng.random_ratio(1, 40) { pick(rng, &[16, 64]) } else { rng.random_range(1..=6u16) };
+    let shards = (executors / rng.random_range(1..=3)).max(1);
+    let (gateways, sequencers) = (rng.random_range(2..=3), pick(rng, &[3, 5]));
     let counts = [gateways, sequencers, 2, executors, 3, 2, 3, 1];
     let nodes = Role::ALL.into_iter().zip(counts);
     Topology {
         nodes: nodes.flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index })).collect(),
         shards: 1 << shards.ilog2(),
-        slot: Duration::from_millis(pick(dice, &[300, 600, 1_200])),
+        slot: Duration::from_millis(pick(rng, &[300, 600, 1_200])),
     }
 }
 
-fn archive(dice: &mut Dice) -> keelhaul_archive::Settings {
+fn archive(rng: &mut SeededRng) -> keelhaul_archive::Settings {
     let keeping = keelhaul_archive::Settings {
-        checkpoint_grace_ms: pick(dice, &[100, 500]),
-        compaction_bytes: pick(dice, &[4 << 10, 512 << 20]),
+        checkpoint_grace_ms: pick(rng, &[100, 500]),
+        compaction_bytes: pick(rng, &[4 << 10, 512 << 20]),
         ..keelhaul_archive::Settings::small()
     };
     let pruning =
         keelhaul_archive::Settings { history_bytes: 0, history_ms: 0, history_batches: 0, ..keeping };
-    pick(dice, &[keeping, pruning])
+    pick(rng, &[keeping, pruning])
 }
 
-impl fmt::Display for Shape {
+impl fmt::Display for Scenario {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [gateways, sequencers, executors] =
             [Role::Gateway, Role::Sequencer, Role::Executor].map(|role| self.topology.of(role).count());

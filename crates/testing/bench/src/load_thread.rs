@@ -15,7 +15,7 @@ use keelhaul_client::{Client, Options, Stream};
 use keelhaul_workload::Lane;
 use tokio::sync::mpsc;
 
-use crate::{Record, Schedule, Trial, record::Receipt, report::PATIENCE};
+use crate::{Record, Schedule, Trial, record::Receipt, report::MISS_LATENCY};
 
 /// A lane that has fallen behind catches up in ticks of this many, which any request may hold.
 const TICK_TRANSACTIONS_MAX: usize = 8_000;
@@ -33,7 +33,7 @@ impl Log {
 }
 
 /// One broker, and its next request.
-struct Desk {
+struct BrokerSession {
     client: Client,
     stream: Stream,
     transactions: Packer<Transaction>,
@@ -41,13 +41,13 @@ struct Desk {
 }
 
 /// The places of a schedule that fall to one lane.
-struct Turns<'a> {
+struct DueTimes<'a> {
     schedule: &'a Schedule,
     place: u64,
     lanes: u32,
 }
 
-impl<'a> Turns<'a> {
+impl<'a> DueTimes<'a> {
     fn new(schedule: &'a Schedule, lane: Lane) -> Self {
         Self { schedule, place: lane.index.into(), lanes: lane.count }
     }
@@ -65,22 +65,30 @@ struct Sender<'a> {
     trial: &'a Trial<'a>,
     log: Arc<Log>,
     /// By broker. The venue submits for any that has no key.
-    desks: BTreeMap<u16, Desk>,
+    sessions: BTreeMap<u16, BrokerSession>,
     /// Every request holds a clone, so the channel closes once all are answered.
     awaited: mpsc::Sender<()>,
 }
 
 /// Offers one lane's share of the trial, and waits for every answer.
 pub(crate) async fn run(trial: &Trial<'_>, lane: Lane, log: Arc<Log>) -> anyhow::Result<()> {
-    let client =
-        Client::new(Options { patience: PATIENCE, linger: Duration::ZERO, ..Options::of(trial.manifest) })?;
-    let desk = |key: &str| {
+    let client = Client::new(Options {
+        patience: MISS_LATENCY,
+        linger: Duration::ZERO,
+        ..Options::of(trial.manifest)
+    })?;
+    let session = |key: &str| {
         let client = client.with_key(key);
-        Desk { stream: client.new_stream(), client, transactions: Packer::default(), due: Vec::new() }
+        BrokerSession {
+            stream: client.new_stream(),
+            client,
+            transactions: Packer::default(),
+            due: Vec::new(),
+        }
     };
-    let desks = trial.manifest.keys.iter().map(|(&broker, key)| (broker, desk(key))).collect();
+    let sessions = trial.manifest.keys.iter().map(|(&broker, key)| (broker, session(key))).collect();
     let (awaited, mut all_answered) = mpsc::channel(1);
-    let mut sender = Sender { trial, log, desks, awaited };
+    let mut sender = Sender { trial, log, sessions, awaited };
     sender.offer(lane).await;
     drop(sender.awaited);
     all_answered.recv().await;
@@ -91,7 +99,7 @@ impl Sender<'_> {
     async fn offer(&mut self, lane: Lane) {
         let Trial { source, schedule, traffic_seed, read_rate, .. } = self.trial;
         let read_schedule = Schedule { rates: vec![*read_rate; schedule.rates.len()], ..schedule.clone() };
-        let (mut writes, mut reads) = (Turns::new(schedule, lane), Turns::new(&read_schedule, lane));
+        let (mut writes, mut reads) = (DueTimes::new(schedule, lane), DueTimes::new(&read_schedule, lane));
         let mut traffic = source.lane(lane, *traffic_seed).peekable();
         let (mut tick, mut accounts) = (Duration::ZERO, vec![]);
         while traffic.peek().is_some() && writes.next_due().or(reads.next_due()).is_some() {
@@ -103,9 +111,9 @@ impl Sender<'_> {
                 if accounts.len() <= read_times.len() {
                     accounts.extend(transaction.movements().iter().flat_map(|each| each.accounts()).max());
                 }
-                let desk = self.desk(transaction.by);
-                desk.transactions.push(&transaction);
-                desk.due.push(due);
+                let session = self.session(transaction.by);
+                session.transactions.push(&transaction);
+                session.due.push(due);
             }
             self.submit(oldest);
             // Reads are of accounts that were just dealt in. One is kept for ticks that have no transaction.
@@ -129,18 +137,18 @@ impl Sender<'_> {
         }
     }
 
-    fn desk(&mut self, broker: BrokerId) -> &mut Desk {
-        let broker = if self.desks.contains_key(&broker.0) { broker } else { BrokerId::VENUE };
-        self.desks.get_mut(&broker.0).expect("the set-up needed the venue's key")
+    fn session(&mut self, broker: BrokerId) -> &mut BrokerSession {
+        let broker = if self.sessions.contains_key(&broker.0) { broker } else { BrokerId::VENUE };
+        self.sessions.get_mut(&broker.0).expect("the set-up needed the venue's key")
     }
 
     fn submit(&mut self, oldest_due: Option<Duration>) {
-        for desk in self.desks.values_mut().filter(|desk| !desk.due.is_empty()) {
-            let transactions = desk.transactions.take();
-            let due: Vec<_> = desk.due.drain(..).collect();
+        for session in self.sessions.values_mut().filter(|session| !session.due.is_empty()) {
+            let transactions = session.transactions.take();
+            let due: Vec<_> = session.due.drain(..).collect();
             let to_check = self.trial.keeps_receipts.then(|| transactions.clone());
             let (log, awaited) = (self.log.clone(), self.awaited.clone());
-            desk.stream.submit_then(transactions, move |answer| {
+            session.stream.submit_then(transactions, move |answer| {
                 let mut record = log.record();
                 record.answer(&due, log.start.elapsed(), answer.as_deref());
                 if let (Some(transactions), Ok(results)) = (to_check, answer) {
@@ -155,7 +163,7 @@ impl Sender<'_> {
     }
 
     fn read(&mut self, account: AccountId, due: Duration) {
-        let client = self.desk(self.trial.source.reader(account)).client.clone();
+        let client = self.session(self.trial.source.reader(account)).client.clone();
         let min_seq = (!self.trial.reads_latest).then(|| client.seen());
         let (log, awaited) = (self.log.clone(), self.awaited.clone());
         tokio::spawn(async move {

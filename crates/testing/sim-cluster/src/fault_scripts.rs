@@ -4,39 +4,39 @@ use std::time::Duration;
 
 use keelhaul_history_checker::FaultKind;
 use keelhaul_protocol::{NodeId, Role, ledger::Rewrite};
-use keelhaul_sim_world::Weather;
+use keelhaul_sim_world::NetworkConditions;
 use rand::{
     Rng,
     seq::{IndexedRandom, SliceRandom},
 };
 
 use crate::{
-    Dice,
+    SeededRng,
     cluster::Cluster,
-    nemesis::{Act, Condition, Deed, Suspects},
-    shape::pick,
+    nemesis::{Action, Condition, Phase, UntrustedDisks},
+    scenario::pick,
 };
 
 /// The roles with disks. Sequencers hold what cannot be replaced, so they are hit most.
 const DURABLE: [Role; 5] = [Role::Sequencer, Role::Sequencer, Role::Archive, Role::Archive, Role::Ledger];
 const REPLICATED: [Role; 4] = [Role::Sequencer, Role::Sequencer, Role::Sequencer, Role::Ledger];
 
-/// Whom a fault strikes, and its acts.
-type Script = (Vec<NodeId>, Vec<Act>);
+/// Whom a fault strikes, and its phases.
+type Script = (Vec<NodeId>, Vec<Phase>);
 
-pub(crate) struct Playwright<'a> {
-    pub dice: &'a mut Dice,
+pub(crate) struct ScriptBuilder<'a> {
+    pub rng: &'a mut SeededRng,
     pub cluster: &'a Cluster,
-    pub suspects: &'a Suspects,
+    pub untrusted_disks: &'a UntrustedDisks,
     /// The role that is struck more than its share, so that faults pile up on it.
     pub focus: Role,
-    /// How long the main act is.
-    pub lasts: Duration,
+    /// How long the main phase is.
+    pub duration: Duration,
 }
 
-impl Playwright<'_> {
+impl ScriptBuilder<'_> {
     /// `None` if the cluster or the fault model has no room for this fault now.
-    pub fn write(mut self, kind: FaultKind) -> Option<Script> {
+    pub fn build(mut self, kind: FaultKind) -> Option<Script> {
         let (node, durable) = (self.one_of(&Role::ALL), self.one_of(&DURABLE));
         let (executor, rest) = (self.one_of(&[Role::Executor]), self.all_but(&[node]));
         match kind {
@@ -47,8 +47,8 @@ impl Playwright<'_> {
             FaultKind::LostRole => self.kill(self.cluster.of(node.role)),
             FaultKind::Pause => self.hold(vec![node], vec![Condition::Paused(node)]),
             FaultKind::Slow => self.slow(node),
-            FaultKind::Isolate => self.hold(vec![node], sever(&[node], &rest)),
-            FaultKind::CutOneWay if self.dice.random() => self.hold(vec![node], cut(&[node], &rest)),
+            FaultKind::Isolate => self.hold(vec![node], cut_both_ways(&[node], &rest)),
+            FaultKind::CutOneWay if self.rng.random() => self.hold(vec![node], cut(&[node], &rest)),
             FaultKind::CutOneWay => self.hold(vec![node], cut(&rest, &[node])),
             FaultKind::Partition => self.partition(),
             FaultKind::RoughNetwork => self.rough_network(),
@@ -60,8 +60,8 @@ impl Playwright<'_> {
             FaultKind::FailedSync => self.failed_sync(durable),
             FaultKind::FullDisk => self.hold(vec![durable], vec![Condition::Full(durable)]),
             FaultKind::ClockJump => {
-                let by = Duration::from_millis(pick(self.dice, &[150, 2_000, 60_000, 86_400_000]));
-                self.do_once(node, vec![Deed::JumpClock(node, by)])
+                let by = Duration::from_millis(pick(self.rng, &[150, 2_000, 60_000, 86_400_000]));
+                self.do_once(node, vec![Action::JumpClock(node, by)])
             }
             FaultKind::Rewrite => self.rewrite(),
             FaultKind::RollingRestart => self.restart_in_turn(),
@@ -71,14 +71,14 @@ impl Playwright<'_> {
 
     /// Half the time it is the role's leader, if it has one.
     fn one_of(&mut self, roles: &[Role]) -> NodeId {
-        let is_focused = roles.contains(&self.focus) && self.dice.random_ratio(2, 3);
-        let nodes = self.cluster.of(if is_focused { self.focus } else { pick(self.dice, roles) });
+        let is_focused = roles.contains(&self.focus) && self.rng.random_ratio(2, 3);
+        let nodes = self.cluster.of(if is_focused { self.focus } else { pick(self.rng, roles) });
         let leader = nodes.iter().copied().find(|&id| self.cluster.report(id).leader);
-        leader.filter(|_| self.dice.random()).unwrap_or_else(|| pick(self.dice, &nodes))
+        leader.filter(|_| self.rng.random()).unwrap_or_else(|| pick(self.rng, &nodes))
     }
 
     fn leader(&mut self) -> Option<NodeId> {
-        self.cluster.of(pick(self.dice, &REPLICATED)).into_iter().find(|&id| self.cluster.report(id).leader)
+        self.cluster.of(pick(self.rng, &REPLICATED)).into_iter().find(|&id| self.cluster.report(id).leader)
     }
 
     fn all_but(&self, nodes: &[NodeId]) -> Vec<NodeId> {
@@ -87,21 +87,22 @@ impl Playwright<'_> {
 
     /// The executors that are given the same shard as this one.
     fn copies(&self, executor: NodeId) -> Vec<NodeId> {
-        let (mut executors, shards) = (self.cluster.of(Role::Executor), self.cluster.shape.topology.shards);
+        let (mut executors, shards) =
+            (self.cluster.of(Role::Executor), self.cluster.scenario.topology.shards);
         executors.retain(|other| other.index % shards == executor.index % shards);
         executors
     }
 
     fn milliseconds(&mut self, least: u64, most: u64) -> Duration {
-        Duration::from_millis(self.dice.random_range(least..=most))
+        Duration::from_millis(self.rng.random_range(least..=most))
     }
 
     fn hold(&self, nodes: Vec<NodeId>, conditions: Vec<Condition>) -> Option<Script> {
-        Some((nodes, vec![act(self.lasts, conditions, [])]))
+        Some((nodes, vec![phase(self.duration, conditions, [])]))
     }
 
-    fn do_once(&self, node: NodeId, deeds: Vec<Deed>) -> Option<Script> {
-        Some((vec![node], vec![act(self.lasts, [], deeds)]))
+    fn do_once(&self, node: NodeId, actions: Vec<Action>) -> Option<Script> {
+        Some((vec![node], vec![phase(self.duration, [], actions)]))
     }
 
     fn kill(&self, nodes: Vec<NodeId>) -> Option<Script> {
@@ -110,7 +111,7 @@ impl Playwright<'_> {
 
     fn kill_sequencers(&mut self, kind: FaultKind) -> Option<Script> {
         let mut sequencers = self.cluster.of(Role::Sequencer);
-        sequencers.shuffle(self.dice);
+        sequencers.shuffle(self.rng);
         sequencers.truncate(sequencers.len() / 2 + usize::from(kind == FaultKind::LostMajority));
         self.kill(sequencers)
     }
@@ -123,94 +124,104 @@ impl Playwright<'_> {
     /// Two sides, or else links that fail at random and in one direction each.
     fn partition(&mut self) -> Option<Script> {
         let nodes = self.cluster.nodes();
-        if self.dice.random() {
-            let links = cut(&nodes, &nodes).into_iter().filter(|_| self.dice.random_ratio(1, 5)).collect();
+        if self.rng.random() {
+            let links = cut(&nodes, &nodes).into_iter().filter(|_| self.rng.random_ratio(1, 5)).collect();
             return self.hold(Vec::new(), links);
         }
-        let (side, rest): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|_| self.dice.random_ratio(1, 3));
-        self.hold(side.clone(), sever(&side, &rest))
+        let (side, rest): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|_| self.rng.random_ratio(1, 3));
+        self.hold(side.clone(), cut_both_ways(&side, &rest))
     }
 
     fn rough_network(&mut self) -> Option<Script> {
-        let foul = Weather { jitter: self.milliseconds(0, 40), loss: 0.2, straggle: 0.1, ..Weather::ROUGH };
-        let weather = pick(self.dice, &[Weather::ROUGH, foul]);
-        self.hold(Vec::new(), vec![Condition::Weather(weather)])
+        let severe = NetworkConditions {
+            jitter: self.milliseconds(0, 40),
+            loss: 0.2,
+            straggle: 0.1,
+            ..NetworkConditions::LOSSY
+        };
+        let network = pick(self.rng, &[NetworkConditions::LOSSY, severe]);
+        self.hold(Vec::new(), vec![Condition::Network(network)])
     }
 
     fn forget(&mut self, node: NodeId, kind: FaultKind) -> Option<Script> {
-        self.suspects.has_room_for(node, self.cluster).then_some(())?;
+        self.untrusted_disks.has_room_for(node, self.cluster).then_some(())?;
         let (age, loss) = match kind {
-            FaultKind::OldDisk => (self.milliseconds(10, 3_000), Deed::Restore(node)),
-            _ => (Duration::ZERO, Deed::Wipe(node)),
+            FaultKind::OldDisk => (self.milliseconds(10, 3_000), Action::Restore(node)),
+            _ => (Duration::ZERO, Action::Wipe(node)),
         };
-        let acts = vec![act(age, [], [Deed::BackUp(node)]), act(self.lasts, [Condition::Down(node)], [loss])];
-        Some((vec![node], acts))
+        let phases = vec![
+            phase(age, [], [Action::BackUp(node)]),
+            phase(self.duration, [Condition::Down(node)], [loss]),
+        ];
+        Some((vec![node], phases))
     }
 
     /// A bare majority commits alone. Then one of it forgets, and is left with those that never knew.
     fn bare_majority(&mut self) -> Option<Script> {
         let leader = self.leader()?;
         let mut majority = self.cluster.of(leader.role);
-        majority.shuffle(self.dice);
+        majority.shuffle(self.rng);
         majority.sort_by_key(|&id| id != leader);
         let minority = majority.split_off(majority.len() / 2 + 1);
         let victim =
-            *majority.choose(self.dice).filter(|&&id| self.suspects.has_room_for(id, self.cluster))?;
+            *majority.choose(self.rng).filter(|&&id| self.untrusted_disks.has_room_for(id, self.cluster))?;
         let witnesses: Vec<_> = majority.iter().copied().filter(|&id| id != victim).collect();
-        let unheard = sever(&witnesses, &self.all_but(&witnesses));
-        let loss = pick(self.dice, &[Deed::Wipe(victim), Deed::Restore(victim)]);
-        let acts = vec![
-            act(self.milliseconds(50, 700), sever(&majority, &minority), [Deed::BackUp(victim)]),
-            act(self.milliseconds(1, 20), [&unheard[..], &[Condition::Down(victim)]].concat(), [loss]),
-            act(self.lasts.max(Duration::from_millis(600)), unheard, []),
+        let unheard = cut_both_ways(&witnesses, &self.all_but(&witnesses));
+        let loss = pick(self.rng, &[Action::Wipe(victim), Action::Restore(victim)]);
+        let phases = vec![
+            phase(self.milliseconds(50, 700), cut_both_ways(&majority, &minority), [Action::BackUp(victim)]),
+            phase(self.milliseconds(1, 20), [&unheard[..], &[Condition::Down(victim)]].concat(), [loss]),
+            phase(self.duration.max(Duration::from_millis(600)), unheard, []),
         ];
-        Some((majority, acts))
+        Some((majority, phases))
     }
 
     /// Each node stops within so many changes to its disk, and at the latest some milliseconds from now.
-    fn power_loss(&mut self, nodes: &[NodeId], changes_max: u64) -> Vec<Act> {
-        let fuses: Vec<_> =
-            nodes.iter().map(|&id| Deed::Fuse(id, self.dice.random_range(0..changes_max))).collect();
+    fn power_loss(&mut self, nodes: &[NodeId], changes_max: u64) -> Vec<Phase> {
+        let disk_failures: Vec<_> = nodes
+            .iter()
+            .map(|&id| Action::FailDiskAfter(id, self.rng.random_range(0..changes_max)))
+            .collect();
         let down = nodes.iter().copied().map(Condition::Down);
-        let dark = act(self.lasts, down, nodes.iter().copied().map(Deed::LosePower));
-        vec![act(self.milliseconds(5, 80), [], fuses), dark]
+        let powered_off = phase(self.duration, down, nodes.iter().copied().map(Action::LosePower));
+        vec![phase(self.milliseconds(5, 80), [], disk_failures), powered_off]
     }
 
     /// The leader's disk may die of it, so that only what its followers had synced is left.
     fn power_loss_everywhere(&mut self) -> Option<Script> {
-        let mut acts = self.power_loss(&self.cluster.nodes(), 4);
-        let leader = self.leader().filter(|&leader| self.suspects.has_room_for(leader, self.cluster));
-        let victim = leader.filter(|_| self.dice.random());
-        acts[0].deeds.extend(victim.map(|id| Deed::Fuse(id, u64::MAX)));
-        acts[1].deeds.extend(victim.map(Deed::Wipe));
-        Some((victim.into_iter().collect(), acts))
+        let mut phases = self.power_loss(&self.cluster.nodes(), 4);
+        let leader = self.leader().filter(|&leader| self.untrusted_disks.has_room_for(leader, self.cluster));
+        let victim = leader.filter(|_| self.rng.random());
+        phases[0].actions.extend(victim.map(|id| Action::FailDiskAfter(id, u64::MAX)));
+        phases[1].actions.extend(victim.map(Action::Wipe));
+        Some((victim.into_iter().collect(), phases))
     }
 
     /// The node may be restarted too, and so have to read what was damaged.
     fn flip_bits(&mut self, node: NodeId) -> Option<Script> {
-        self.suspects.has_room_for(node, self.cluster).then_some(())?;
-        let flips = vec![Deed::FlipBit(node); self.dice.random_range(1..=4)];
-        let down = self.dice.random::<bool>().then_some(Condition::Down(node));
-        Some((vec![node], vec![act(self.lasts, down, flips)]))
+        self.untrusted_disks.has_room_for(node, self.cluster).then_some(())?;
+        let flips = vec![Action::FlipBit(node); self.rng.random_range(1..=4)];
+        let down = self.rng.random::<bool>().then_some(Condition::Down(node));
+        Some((vec![node], vec![phase(self.duration, down, flips)]))
     }
 
     /// What a failed sync was to write may be gone afterwards.
     fn failed_sync(&mut self, node: NodeId) -> Option<Script> {
-        let reboot = act(self.milliseconds(1, 20), [Condition::Down(node)], [Deed::LosePower(node)]);
-        Some((vec![node], vec![act(self.lasts, [Condition::SyncFails(node)], []), reboot]))
+        let reboot = phase(self.milliseconds(1, 20), [Condition::Down(node)], [Action::LosePower(node)]);
+        Some((vec![node], vec![phase(self.duration, [Condition::SyncFails(node)], []), reboot]))
     }
 
     fn rewrite(&mut self) -> Option<Script> {
-        let rewrite = Rewrite { depth: self.dice.random_range(1..=2), replace: self.dice.random() };
+        let rewrite = Rewrite { depth: self.rng.random_range(1..=2), replace: self.rng.random() };
         let replica = self.one_of(&[Role::Ledger]);
-        self.do_once(replica, vec![Deed::Rewrite(replica, rewrite)])
+        self.do_once(replica, vec![Action::Rewrite(replica, rewrite)])
     }
 
     /// An operator in a hurry, who does not wait for one node to be ready before stopping the next.
     fn restart_in_turn(&self) -> Option<Script> {
         let nodes = self.cluster.nodes();
-        let pause = self.lasts / nodes.len() as u32;
-        let restart = |&id| [act(Duration::ZERO, [Condition::Down(id)], []), act(pause, [], [])];
+        let pause = self.duration / nodes.len() as u32;
+        let restart = |&id| [phase(Duration::ZERO, [Condition::Down(id)], []), phase(pause, [], [])];
         Some((Vec::new(), nodes.iter().flat_map(restart).collect()))
     }
 
@@ -218,25 +229,25 @@ impl Playwright<'_> {
         if kind == FaultKind::AddExecutor {
             let last = *self.cluster.of(Role::Executor).last()?;
             let executor = NodeId { index: last.index + 1, ..last };
-            return self.do_once(executor, vec![Deed::Join(executor)]);
+            return self.do_once(executor, vec![Action::Join(executor)]);
         }
         let executor = self.one_of(&[Role::Executor]);
-        self.do_once(executor, vec![Deed::Leave(executor)]).filter(|_| self.copies(executor).len() > 1)
+        self.do_once(executor, vec![Action::Leave(executor)]).filter(|_| self.copies(executor).len() > 1)
     }
 }
 
-fn act(
-    lasts: Duration,
+fn phase(
+    duration: Duration,
     conditions: impl IntoIterator<Item = Condition>,
-    deeds: impl IntoIterator<Item = Deed>,
-) -> Act {
-    Act { lasts, conditions: conditions.into_iter().collect(), deeds: deeds.into_iter().collect() }
+    actions: impl IntoIterator<Item = Action>,
+) -> Phase {
+    Phase { duration, conditions: conditions.into_iter().collect(), actions: actions.into_iter().collect() }
 }
 
 fn cut(from: &[NodeId], to: &[NodeId]) -> Vec<Condition> {
     from.iter().flat_map(|&from| to.iter().map(move |&to| Condition::Cut(from, to))).collect()
 }
 
-fn sever(side: &[NodeId], other: &[NodeId]) -> Vec<Condition> {
+fn cut_both_ways(side: &[NodeId], other: &[NodeId]) -> Vec<Condition> {
     [cut(side, other), cut(other, side)].concat()
 }
