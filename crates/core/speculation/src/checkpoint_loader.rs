@@ -8,10 +8,10 @@ use keelhaul_protocol::{
     log::LogIndex,
 };
 
-use crate::pace::Rotation;
+use crate::Rotation;
 
 /// Long enough for an archive that is serving every executor at once.
-const PAGE_PATIENCE: Duration = Duration::from_millis(500);
+const PAGE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Asks for the pages of one checkpoint in order, and moves to the next archive when one is silent.
 #[derive(Debug)]
@@ -35,7 +35,7 @@ impl CheckpointLoader {
     pub fn poll(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
         match self.asked {
-            Some(asked) if now < asked + PAGE_PATIENCE => return asked + PAGE_PATIENCE,
+            Some(asked) if now < asked + PAGE_TIMEOUT => return asked + PAGE_TIMEOUT,
             Some(_) => self.silences += 1,
             None => {}
         }
@@ -50,7 +50,7 @@ impl CheckpointLoader {
             ArchiveMessage::WantCheckpoint { shard: self.shard, index, page }.into(),
         );
         self.asked = Some(now);
-        now + PAGE_PATIENCE
+        now + PAGE_TIMEOUT
     }
 
     /// Whether to apply this page. Page 0 means that whatever was loaded so far must be dropped first.

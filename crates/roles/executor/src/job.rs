@@ -20,9 +20,9 @@ use keelhaul_speculation::AccessPatterns;
 /// A rule that follows one read to the next may miss every time. After this many it is left to the resolver.
 const PASSES_MAX: u8 = 4;
 /// A source is given a few round trips. Then the resolver, which holds everything, is asked as well.
-const FETCH_PATIENCE: Duration = Duration::from_millis(12);
+const FETCH_TIMEOUT: Duration = Duration::from_millis(12);
 /// By now the resolver has had the work done elsewhere.
-const JOB_LIFE: Duration = Duration::from_secs(5);
+const JOB_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What all of an executor's jobs share.
 pub(crate) struct JobContext {
@@ -78,8 +78,9 @@ impl Job {
             first: chunk.first,
             repair: chunk.repair,
             predictions: chunk.predictions.iter().collect(),
-            sources: chunk.sources,
-            expires: io.now() + JOB_LIFE,
+            // The resolver holds every shard, so it can stand in for them all.
+            sources: if chunk.sources.is_empty() { vec![resolver] } else { chunk.sources },
+            expires: io.now() + JOB_TIMEOUT,
             todo: Vec::new(),
             again: chunk.transactions.iter().collect(),
             passes: 0,
@@ -126,7 +127,7 @@ impl Job {
             io.send(source, SpeculationMessage::Fetch { id, before: self.first, keys: keys.clone() }.into());
             self.fetches.insert(id, keys);
         }
-        self.hedge_at = io.now() + FETCH_PATIENCE;
+        self.hedge_at = io.now() + FETCH_TIMEOUT;
     }
 
     pub fn on_fetched(&mut self, id: u64, cells: &Packed<Cell>) {
@@ -146,7 +147,7 @@ impl Job {
                 );
                 counts.fetches_hedged += 1;
             }
-            self.hedge_at = now + FETCH_PATIENCE * 8;
+            self.hedge_at = now + FETCH_TIMEOUT * 8;
         }
         if self.is_runnable() { now } else { self.hedge_at }
     }

@@ -1,12 +1,15 @@
 //! The executor: one core that speculates, serves its shard to the others, and hashes it at each seal.
 //!
-//! Each chunk becomes a `job`, which runs its rules on a `speculative_view` at the state. The shard is held as `versions`,
-//! which the `shard_follower` keeps current from an archive. The `root_publisher` hands out the shard's roots and proofs.
+//! Each chunk becomes a `job`, which runs its rules on a `speculative_view` of the state. The executor holds one
+//! `versioned_shard`, which the `shard_follower` keeps current from an archive. The `root_publisher` hands out the
+//! shard's roots and proofs.
 
 mod job;
 mod root_publisher;
 mod shard_follower;
 mod speculative_view;
+#[cfg(test)]
+mod tests;
 mod versioned_shard;
 
 use std::{collections::VecDeque, time::Duration};
@@ -15,6 +18,8 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Shard, Time, Topology,
     archive::ArchiveMessage,
     speculation::{ExecutorStatus, SpeculationMessage},
+    timing,
+    timing::Periodic,
 };
 use keelhaul_rules::Runner;
 
@@ -23,17 +28,18 @@ use self::{
     root_publisher::RootPublisher,
     shard_follower::ShardFollower,
 };
-use keelhaul_speculation::{AccessPatterns, Every, Rotation};
+use keelhaul_speculation::{AccessPatterns, Rotation};
 
 /// Other executors' reads wait this long at most, or for one rule.
 const SPECULATION_SLICE: Duration = Duration::from_millis(1);
 /// Accounts hashed in one turn: a fraction of the slice above, as nobody waits for a root.
 const HASHING_SLICE: usize = 100;
 /// Folding and hashing give way to chunks until they are this late. Then the two take turns.
-const UPKEEP_PATIENCE: Duration = Duration::from_millis(200);
+const UPKEEP_DELAY_MAX: Duration = Duration::from_millis(200);
+/// More than the resolvers give one executor at a time.
 const JOBS_MAX: usize = 8;
-const STANDING_PERIOD: Duration = Duration::from_millis(100);
-const HOMING_PERIOD: Duration = Duration::from_secs(20);
+/// How often an executor goes back to its preferred archive, so that the load stays spread over them.
+const REBALANCE_PERIOD: Duration = Duration::from_secs(20);
 
 /// The executor role.
 pub struct Executor {
@@ -42,8 +48,8 @@ pub struct Executor {
     root_publisher: RootPublisher,
     jobs: VecDeque<Job>,
     context: JobContext,
-    status: Every,
-    homing: Every,
+    status: Periodic,
+    rebalance: Periodic,
 }
 
 impl Executor {
@@ -64,8 +70,8 @@ impl Executor {
                 next_fetch: 0,
                 counts: Counts::default(),
             },
-            status: Every::new(STANDING_PERIOD),
-            homing: Every::new(HOMING_PERIOD),
+            status: Periodic::new(timing::EXECUTOR_HEARTBEAT_PERIOD),
+            rebalance: Periodic::new(REBALANCE_PERIOD),
         }
     }
 
@@ -75,8 +81,8 @@ impl Executor {
         self.root_publisher = RootPublisher::default();
     }
 
-    fn on_speculate(&mut self, from: NodeId, message: SpeculationMessage, io: &mut dyn Io) {
-        match (message, self.shard_follower.versions()) {
+    fn on_speculation(&mut self, from: NodeId, message: SpeculationMessage, io: &mut dyn Io) {
+        match (message, self.shard_follower.loaded()) {
             (SpeculationMessage::Chunk(chunk), Some(held)) => {
                 // After a pause, the oldest are those that the resolver has given up on.
                 if self.jobs.len() == JOBS_MAX {
@@ -122,7 +128,7 @@ impl Executor {
     fn speculate(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
         self.jobs.retain(|job| !job.is_expired(now));
-        let Some(held) = self.shard_follower.versions() else { return Time::MAX };
+        let Some(held) = self.shard_follower.loaded() else { return Time::MAX };
         let runnable = (0..self.jobs.len()).filter(|&place| self.jobs[place].is_runnable());
         // What the shard already reflects comes from a resolver that was away, and must not hold up the other.
         let urgency = |job: &Job| (job.first <= held.head().seq, job.first);
@@ -135,12 +141,12 @@ impl Executor {
         self.jobs.iter_mut().map(|job| job.hedge(&mut self.context.counts, io)).min().unwrap_or(Time::MAX)
     }
 
-    fn keep_shard(&mut self, io: &mut dyn Io) -> Time {
-        let Some(held) = self.shard_follower.versions_mut() else { return Time::MAX };
+    fn maintain_shard(&mut self, io: &mut dyn Io) -> Time {
+        let Some(held) = self.shard_follower.loaded_mut() else { return Time::MAX };
         self.root_publisher.prove(held, io);
         let mut roots = None;
-        let patience = if self.jobs.iter().any(Job::is_runnable) { UPKEEP_PATIENCE } else { Duration::ZERO };
-        if held.next_work().is_some_and(|due| due + patience <= io.now()) {
+        let delay = if self.jobs.iter().any(Job::is_runnable) { UPKEEP_DELAY_MAX } else { Duration::ZERO };
+        if held.next_work().is_some_and(|due| due + delay <= io.now()) {
             io.flush();
             roots = held.work(HASHING_SLICE);
             self.root_publisher.prove(held, io);
@@ -156,9 +162,14 @@ impl Executor {
 impl Node for Executor {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
-            Message::Speculation(message) => self.on_speculate(from, message, io),
+            Message::Speculation(message) => self.on_speculation(from, message, io),
             Message::Archive(message) => self.on_archive(from, message, io),
             _ => {}
+        }
+        // A job's view of the state is laid over one shard's catalog, and means nothing over another's. Every
+        // change of shard passes through a time in which none is loaded.
+        if self.shard_follower.loaded().is_none() {
+            self.jobs.clear();
         }
         Ok(())
     }
@@ -166,22 +177,22 @@ impl Node for Executor {
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = io.now();
         if self.status.due(now) {
-            let head = self.shard_follower.versions().map(|held| held.head().seq);
+            let head = self.shard_follower.loaded().map(|held| held.head().seq);
             let status = SpeculationMessage::ExecutorStatus(ExecutorStatus {
                 shard: self.shard_follower.shard(),
                 head,
             });
             self.resolvers.iter().for_each(|&resolver| io.send(resolver, status.clone().into()));
         }
-        if self.homing.due(now) {
-            self.shard_follower.go_home();
+        if self.rebalance.due(now) {
+            self.shard_follower.return_to_preferred();
         }
-        let wake = self.speculate(io).min(self.keep_shard(io));
+        let wake = self.speculate(io).min(self.maintain_shard(io));
         Ok(wake.min(self.shard_follower.poll(io)).min(self.status.next()))
     }
 
     fn report(&self) -> Report {
-        let (counts, held) = (&self.context.counts, self.shard_follower.versions());
+        let (counts, held) = (&self.context.counts, self.shard_follower.loaded());
         Report::healthy()
             .not_ready_if(held.is_none(), "it is loading its shard from an archive")
             .gauge("shard", "The shard of the state that it holds.", self.shard_follower.shard().index)
@@ -206,61 +217,5 @@ impl Node for Executor {
                 "Such requests also sent to a second node.",
                 counts.fetches_hedged,
             )
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use keelhaul_clearing::{Packed, Seq};
-    use keelhaul_protocol::{
-        archive::{CheckpointPage, Position},
-        speculation::Chunk,
-    };
-
-    use super::*;
-
-    /// Notes the roles that were sent traces or roots.
-    struct Audience(Time, Vec<Role>);
-
-    impl Io for Audience {
-        fn now(&self) -> Time {
-            self.0
-        }
-
-        fn send(&mut self, to: NodeId, message: Message) {
-            if let Message::Speculation(SpeculationMessage::Traces(_))
-            | Message::Archive(ArchiveMessage::Roots(_)) = message
-            {
-                self.1.push(to.role);
-            }
-        }
-
-        fn random(&mut self) -> u64 {
-            0
-        }
-    }
-
-    /// The order in which an executor serves two chunks and a batch that has waited so long to be hashed.
-    fn order_of_service(waited: Duration) -> Vec<Role> {
-        let nodes = [Role::Executor, Role::Archive, Role::Resolver].map(|role| NodeId { role, index: 0 });
-        let ([id, archive, resolver], io) = (nodes, &mut Audience(waited, Vec::new()));
-        let mut executor =
-            Executor::new(id, &Topology { nodes: nodes.into(), shards: 1, slot: Duration::from_secs(1) });
-        let (position, writes, registry) = (Position::default(), Packed::default(), Default::default());
-        let page = CheckpointPage { position, page: 0, last: true, writes, registry };
-        executor.on_archive(archive, ArchiveMessage::Checkpoint(Shard::WHOLE, page), io);
-        for first in [Seq(1), Seq(2)] {
-            let (transactions, predictions) = Default::default();
-            let chunk = Chunk { first, repair: 0, transactions, predictions, sources: vec![id] };
-            executor.on_speculate(resolver, SpeculationMessage::Chunk(chunk), io);
-        }
-        while executor.advance(io).unwrap() <= waited {}
-        std::mem::take(&mut io.1)
-    }
-
-    #[test]
-    fn chunks_go_ahead_of_hashing_until_it_is_late() {
-        assert_eq!(order_of_service(Duration::ZERO), [Role::Resolver, Role::Resolver, Role::Archive]);
-        assert_eq!(order_of_service(UPKEEP_PATIENCE), [Role::Resolver, Role::Archive, Role::Resolver]);
     }
 }

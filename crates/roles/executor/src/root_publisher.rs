@@ -18,7 +18,7 @@ const ROOTS_KEPT: usize = 512;
 const ROOTS_RESENT_MAX: usize = 32;
 const PROOFS_WAITING_MAX: usize = 1024;
 /// An archive that lags gets old headers from its peers. If most go on asking this long, nobody has them.
-const LACK_PATIENCE: Duration = Duration::from_secs(5);
+const MISSING_ROOTS_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct RootPublisher {
@@ -48,12 +48,12 @@ impl RootPublisher {
         }
         let now = io.now();
         self.lacking.retain(|&node, &mut (batch, since)| {
-            (node != archive || batch == from) && now < since + LACK_PATIENCE * 2
+            (node != archive || batch == from) && now < since + MISSING_ROOTS_TIMEOUT * 2
         });
         if self.roots.front().is_some_and(|oldest| from < oldest.batch) {
             self.lacking.entry(archive).or_insert((from, now));
         }
-        self.lacking.values().filter(|&&(_, since)| now > since + LACK_PATIENCE).count()
+        self.lacking.values().filter(|&&(_, since)| now > since + MISSING_ROOTS_TIMEOUT).count()
     }
 
     pub fn want_proof(&mut self, gateway: NodeId, id: u64, key: Key) {

@@ -16,14 +16,14 @@ const DELTA_PERIOD: Duration = Duration::from_millis(30);
 /// A reply this large suggests that more is waiting.
 const BEHIND_BYTES: usize = 128 << 10;
 /// An archive with nothing new is silent too, so moving on is routine.
-const DELTA_PATIENCE: Duration = Duration::from_millis(400);
+const DELTA_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(crate) struct ShardFollower {
     archives: Rotation,
     /// The archive that it returns to, so that the executors stay spread over them.
-    home: NodeId,
+    preferred: NodeId,
     loader: Option<CheckpointLoader>,
-    versions: VersionedShard,
+    shard: VersionedShard,
     ask_at: Time,
     asked: bool,
 }
@@ -32,9 +32,9 @@ impl ShardFollower {
     pub fn new(shard: Shard, archives: Rotation) -> Self {
         Self {
             loader: Some(CheckpointLoader::new(shard, archives.clone())),
-            home: archives.current(),
+            preferred: archives.current(),
             archives,
-            versions: VersionedShard::new(shard, Default::default()),
+            shard: VersionedShard::new(shard, Default::default()),
             ask_at: Time::ZERO,
             asked: false,
         }
@@ -42,11 +42,11 @@ impl ShardFollower {
 
     /// Drops the state, and loads `shard` afresh.
     pub fn reload(&mut self, shard: Shard) {
-        *self = Self { home: self.home, ..Self::new(shard, self.archives.clone()) };
+        *self = Self { preferred: self.preferred, ..Self::new(shard, self.archives.clone()) };
     }
 
     pub fn shard(&self) -> Shard {
-        self.versions.shard()
+        self.shard.shard()
     }
 
     pub fn archives(&self) -> &[NodeId] {
@@ -54,12 +54,12 @@ impl ShardFollower {
     }
 
     /// The shard, once it is loaded.
-    pub fn versions(&self) -> Option<&VersionedShard> {
-        self.loader.is_none().then_some(&self.versions)
+    pub fn loaded(&self) -> Option<&VersionedShard> {
+        self.loader.is_none().then_some(&self.shard)
     }
 
-    pub fn versions_mut(&mut self) -> Option<&mut VersionedShard> {
-        self.loader.is_none().then_some(&mut self.versions)
+    pub fn loaded_mut(&mut self) -> Option<&mut VersionedShard> {
+        self.loader.is_none().then_some(&mut self.shard)
     }
 
     pub fn on_page(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage) {
@@ -67,9 +67,9 @@ impl ShardFollower {
             return;
         }
         if page.page == 0 {
-            self.versions = VersionedShard::new(shard, page.position);
+            self.shard = VersionedShard::new(shard, page.position);
         }
-        page.writes.iter().for_each(|write| self.versions.load(&write));
+        page.writes.iter().for_each(|write| self.shard.load(&write));
         if page.last {
             tracing::info!(shard = shard.index, seq = page.position.seq.0, "loaded a checkpoint");
             self.loader = None;
@@ -78,22 +78,22 @@ impl ShardFollower {
     }
 
     pub fn on_deltas(&mut self, from: NodeId, shard: Shard, after: LogIndex, deltas: &[Delta], now: Time) {
-        if self.versions().is_none_or(|held| (held.shard(), held.head().index) != (shard, after)) {
+        if self.loaded().is_none_or(|held| (held.shard(), held.head().index) != (shard, after)) {
             return;
         }
         if deltas.is_empty() {
             self.archives.choose(from);
             return self.reload(shard);
         }
-        deltas.iter().for_each(|delta| self.versions.push(delta, now));
+        deltas.iter().for_each(|delta| self.shard.push(delta, now));
         let bytes: usize = deltas.iter().map(|delta| delta.writes.bytes().len()).sum();
         self.ask_at = if bytes > BEHIND_BYTES { now } else { now + DELTA_PERIOD };
         self.asked = false;
     }
 
     /// Goes back to the usual archive, which may have returned.
-    pub fn go_home(&mut self) {
-        self.archives.choose(self.home);
+    pub fn return_to_preferred(&mut self) {
+        self.archives.choose(self.preferred);
     }
 
     /// Asks for what comes next if that is due, and says when it will be due again.
@@ -102,13 +102,13 @@ impl ShardFollower {
             return loader.poll(io);
         }
         let now = io.now();
-        if now >= self.ask_at && !self.versions.is_full() {
+        if now >= self.ask_at && !self.shard.is_full() {
             if self.asked {
                 self.archives.turn();
             }
-            let want = ArchiveMessage::WantDeltas { shard: self.shard(), after: self.versions.head().index };
+            let want = ArchiveMessage::WantDeltas { shard: self.shard(), after: self.shard.head().index };
             io.send(self.archives.current(), want.into());
-            (self.asked, self.ask_at) = (true, now + DELTA_PATIENCE);
+            (self.asked, self.ask_at) = (true, now + DELTA_TIMEOUT);
         }
         self.ask_at
     }

@@ -152,7 +152,9 @@ impl<V: View> Host for RecordingHost<'_, V> {
 
 impl<V: View> Rules<V> for Tracer<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
-        let module = view.rule(rule).expect("an asset's rule is installed");
+        // The view is only a guess at the state, so it need not be consistent. Without a trace, the resolver
+        // runs the rule itself.
+        let Some(module) = view.rule(rule) else { return Verdict::Failed };
         let mut witness = RecordingHost { view, read_set: ReadSet::new() };
         let run = self.runner.run(rule.0, module, arguments, &mut witness);
         let (seq, read_set) = (self.seq, witness.read_set);

@@ -18,7 +18,7 @@ use keelhaul_state::{Catalog, Commitment, PartitionPath, State};
 use rustc_hash::FxBuildHasher;
 
 /// How long a version stays apart: longer than any chunk is in flight.
-const VERSION_LIFE: Duration = Duration::from_millis(150);
+const VERSION_RETENTION: Duration = Duration::from_millis(150);
 /// Past this many waiting writes, none waits for its age and no more are asked for.
 const QUEUE_MAX: usize = 200_000;
 /// Their heads stay in the cache, and even a full queue has only six versions in each.
@@ -39,7 +39,7 @@ struct Version {
 struct Mark {
     slot: Slot,
     position: Position,
-    ripe: Time,
+    fold_at: Time,
 }
 
 pub(crate) struct VersionedShard {
@@ -96,7 +96,7 @@ impl VersionedShard {
 
     /// Takes the next delta.
     pub fn push(&mut self, delta: &Delta, now: Time) {
-        let mut ripe = now + VERSION_LIFE;
+        let mut fold_at = now + VERSION_RETENTION;
         for write in delta.writes.iter() {
             let (slot, mut older) = (self.end(), 0);
             match write {
@@ -104,12 +104,12 @@ impl VersionedShard {
                     older = std::mem::replace(&mut self.newest[chain((account, asset))], slot);
                 }
                 // These have no versions, and show once they are in the base.
-                Write::Credit { .. } | Write::Accounts { .. } => ripe = now,
+                Write::Credit { .. } | Write::Accounts { .. } => fold_at = now,
                 _ => self.catalog.apply(&write),
             }
             self.queue.push_back(Version { write, seq: delta.end.seq, older });
         }
-        self.marks.push_back(Mark { slot: self.end(), position: delta.end, ripe });
+        self.marks.push_back(Mark { slot: self.end(), position: delta.end, fold_at });
         self.head = delta.end;
     }
 
@@ -159,7 +159,7 @@ impl VersionedShard {
         match self.phase {
             _ if self.is_full() => Some(Time::ZERO),
             Phase::Hashing { since } => Some(since),
-            _ => self.marks.front().map(|mark| mark.ripe),
+            _ => self.marks.front().map(|mark| mark.fold_at),
         }
     }
 
@@ -194,7 +194,7 @@ impl VersionedShard {
             return;
         }
         if mark.position.batch > self.batch {
-            (self.batch, self.phase) = (mark.position.batch, Phase::Hashing { since: mark.ripe });
+            (self.batch, self.phase) = (mark.position.batch, Phase::Hashing { since: mark.fold_at });
         }
         self.marks.pop_front();
     }

@@ -8,10 +8,11 @@ use keelhaul_protocol::{
     log::LogIndex,
     results::{Progress, ResultMessage},
     speculation::{Heartbeat, SpeculationMessage},
+    timing::Periodic,
 };
 
 use super::{Resolver, failover::LAG_MAX};
-use keelhaul_speculation::{CheckpointLoader, Every};
+use keelhaul_speculation::CheckpointLoader;
 
 /// Messages wait this long at most, or for one rule. Every turn costs a system call for each busy link.
 const WORK_SLICE: Duration = Duration::from_millis(2);
@@ -33,9 +34,9 @@ pub(crate) enum Readiness {
 }
 
 pub(crate) struct Rhythm {
-    beat: Every,
-    progress: Every,
-    offer: Every,
+    beat: Periodic,
+    progress: Periodic,
+    offer: Periodic,
     /// How far the archives had come when they were last seen to be able to go on.
     archives_moved: (LogIndex, Time),
 }
@@ -44,9 +45,9 @@ impl Rhythm {
     pub fn new() -> Self {
         let archives_moved = (LogIndex(0), Time::ZERO);
         Self {
-            beat: Every::new(BEAT_PERIOD),
-            progress: Every::new(PROGRESS_PERIOD),
-            offer: Every::new(OFFER_PERIOD),
+            beat: Periodic::new(BEAT_PERIOD),
+            progress: Periodic::new(PROGRESS_PERIOD),
+            offer: Periodic::new(OFFER_PERIOD),
             archives_moved,
         }
     }

@@ -6,9 +6,8 @@ use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
     speculation::{ExecutorStatus, SpeculationMessage},
+    timing::Periodic,
 };
-
-use keelhaul_speculation::Every;
 
 /// Three missed reports.
 const SILENCE_MAX: Duration = Duration::from_millis(350);
@@ -39,7 +38,7 @@ pub(crate) struct ExecutorPool {
     copies: Vec<Vec<NodeId>>,
     /// The best head at the last two samples, older first.
     best_heads: [Seq; 2],
-    sample: Every,
+    sample: Periodic,
     /// When each shard last had a live copy.
     held_at: Vec<Time>,
 }
@@ -51,7 +50,7 @@ impl ExecutorPool {
             members: BTreeMap::new(),
             copies: vec![Vec::new(); shards.into()],
             best_heads: [Seq(0); 2],
-            sample: Every::new(LAG_PERIOD),
+            sample: Periodic::new(LAG_PERIOD),
             held_at: vec![Time::ZERO; shards.into()],
         }
     }

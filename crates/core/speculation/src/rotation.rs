@@ -1,36 +1,6 @@
-//! Two things that every conversation needs: doing something regularly, and trying the next peer.
+//! Trying the next peer when one fails.
 
-use std::time::Duration;
-
-use keelhaul_protocol::{NodeId, Role, Time, Topology};
-
-/// Something to do at most once a period.
-#[derive(Debug)]
-pub struct Every {
-    period: Duration,
-    next: Time,
-}
-
-impl Every {
-    /// The first time is due at once.
-    pub const fn new(period: Duration) -> Self {
-        Self { period, next: Time::ZERO }
-    }
-
-    /// Whether it is time. If so, the next period begins.
-    pub fn due(&mut self, now: Time) -> bool {
-        let due = now >= self.next;
-        if due {
-            self.next = now + self.period;
-        }
-        due
-    }
-
-    /// When it is next due.
-    pub fn next(&self) -> Time {
-        self.next
-    }
-}
+use keelhaul_protocol::{NodeId, Role, Topology};
 
 /// The nodes of a role, any of which will do, with one of them chosen.
 #[derive(Clone, Debug)]

@@ -1,0 +1,147 @@
+//! One executor, driven by hand.
+
+use std::cell::Cell;
+
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, RuleId, Seq, Transaction, Write,
+};
+use keelhaul_protocol::{
+    archive::{CheckpointPage, Position},
+    speculation::Chunk,
+};
+use keelhaul_state::{Changes, Recording, State};
+use keelhaul_workload::{Params, Workload};
+
+use super::*;
+
+const EXECUTOR: NodeId = NodeId { role: Role::Executor, index: 0 };
+const ARCHIVE: NodeId = NodeId { role: Role::Archive, index: 0 };
+const RESOLVER: NodeId = NodeId { role: Role::Resolver, index: 0 };
+const BOND: AssetId = AssetId(2);
+
+/// Notes the roles that were sent traces or roots.
+#[derive(Default)]
+struct TestIo {
+    now: Cell<Time>,
+    /// How far the clock moves each time that it is read.
+    step: Duration,
+    served: Vec<Role>,
+}
+
+impl Io for TestIo {
+    fn now(&self) -> Time {
+        self.now.replace(self.now.get() + self.step)
+    }
+
+    fn send(&mut self, to: NodeId, message: Message) {
+        if let Message::Speculation(SpeculationMessage::Traces(_))
+        | Message::Archive(ArchiveMessage::Roots(_)) = message
+        {
+            self.served.push(to.role);
+        }
+    }
+
+    fn random(&mut self) -> u64 {
+        0
+    }
+}
+
+fn executor() -> Executor {
+    let nodes = vec![EXECUTOR, ARCHIVE, RESOLVER];
+    Executor::new(EXECUTOR, &Topology { nodes, shards: 1, slot: Duration::from_secs(1) })
+}
+
+fn load(executor: &mut Executor, shard: Shard, writes: Packed<Write>, io: &mut TestIo) {
+    let page = CheckpointPage {
+        position: Position::default(),
+        page: 0,
+        last: true,
+        writes,
+        registry: Default::default(),
+    };
+    executor.receive(ARCHIVE, ArchiveMessage::Checkpoint(shard, page).into(), io).unwrap();
+}
+
+fn chunk(first: u64, operations: &[Operation]) -> Chunk {
+    let by_venue = |operation: &Operation| Transaction { by: BrokerId::VENUE, operation: operation.clone() };
+    let transactions = (first..).map(Seq).zip(operations.iter().map(by_venue)).collect();
+    Chunk {
+        first: Seq(first),
+        repair: 0,
+        transactions,
+        predictions: Packed::default(),
+        sources: vec![EXECUTOR],
+    }
+}
+
+/// The writes that set up a small venue, which has rule 1 installed.
+fn venue() -> Packed<Write> {
+    let (mut state, mut changes) = (State::genesis(Shard::WHOLE), Changes::default());
+    let mut tracer =
+        speculative_view::Tracer { runner: &mut Runner::new(), seq: Seq(0), traces: &mut Vec::new() };
+    for transaction in Workload::new(Params::named("close", 100, 1)).setup() {
+        keelhaul_clearing::execute(&transaction, &mut Recording::new(&mut state, &mut changes), &mut tracer);
+    }
+    changes.take()
+}
+
+/// Puts rule 1 on a bond, and then moves that bond.
+fn calls_to_a_rule() -> [Operation; 2] {
+    let transfer =
+        Movement::Transfer { from: AccountId(1), to: AccountId(2), asset: BOND, amount: Amount(1) };
+    [Operation::SetRule { asset: BOND, rule: RuleId(1), param: Amount(1) }, Operation::Move(transfer)]
+}
+
+/// The order in which an executor serves two chunks and a batch that has waited so long to be hashed.
+fn order_of_service(waited: Duration) -> Vec<Role> {
+    let (mut executor, mut io) = (executor(), TestIo { now: waited.into(), ..TestIo::default() });
+    load(&mut executor, Shard::WHOLE, Packed::default(), &mut io);
+    for first in [1, 2] {
+        executor.receive(RESOLVER, SpeculationMessage::Chunk(chunk(first, &[])).into(), &mut io).unwrap();
+    }
+    while executor.advance(&mut io).unwrap() <= waited {}
+    io.served
+}
+
+#[test]
+fn chunks_go_ahead_of_hashing_until_it_is_late() {
+    assert_eq!(order_of_service(Duration::ZERO), [Role::Resolver, Role::Resolver, Role::Archive]);
+    assert_eq!(order_of_service(UPKEEP_DELAY_MAX), [Role::Resolver, Role::Archive, Role::Resolver]);
+}
+
+#[test]
+fn a_job_ends_with_the_shard_that_it_began_on() {
+    // With so slow a clock, each turn runs one transaction.
+    let (mut executor, mut io) = (executor(), TestIo { step: SPECULATION_SLICE, ..TestIo::default() });
+    load(&mut executor, Shard::WHOLE, venue(), &mut io);
+    executor
+        .receive(RESOLVER, SpeculationMessage::Chunk(chunk(1, &calls_to_a_rule())).into(), &mut io)
+        .unwrap();
+    executor.advance(&mut io).unwrap();
+
+    // The new shard's checkpoint is from before the rule was installed.
+    let shard = Shard { index: 0, count: 2 };
+    executor.receive(RESOLVER, SpeculationMessage::Adopt(shard).into(), &mut io).unwrap();
+    load(&mut executor, shard, Packed::default(), &mut io);
+    for _ in 0..5 {
+        executor.advance(&mut io).unwrap();
+    }
+    assert!(!io.served.contains(&Role::Resolver));
+}
+
+#[test]
+fn a_chunk_is_served_whatever_the_shard_lacks() {
+    let (mut executor, mut io) = (executor(), TestIo::default());
+    let shard = Shard { index: 1, count: 256 };
+    executor.receive(RESOLVER, SpeculationMessage::Adopt(shard).into(), &mut io).unwrap();
+    let assets_alone = venue().iter().filter(|write| matches!(write, Write::Asset { .. })).collect();
+    load(&mut executor, shard, assets_alone, &mut io);
+
+    // The asset's rule is not there, and the chunk names nobody to fetch balances from.
+    let chunk = Chunk { sources: Vec::new(), ..chunk(1, &calls_to_a_rule()[1..]) };
+    executor.receive(RESOLVER, SpeculationMessage::Chunk(chunk).into(), &mut io).unwrap();
+    let cells = [Some((Default::default(), Amount(1))); 2].iter().collect();
+    executor.receive(RESOLVER, SpeculationMessage::Fetched { id: 0, cells }.into(), &mut io).unwrap();
+    executor.advance(&mut io).unwrap();
+    assert!(io.served.contains(&Role::Resolver));
+}
