@@ -64,7 +64,7 @@ fn inline(in_flight: usize) -> io::Result<Duration> {
     let listeners = [TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?];
     let addresses = [listeners[0].local_addr()?.to_string(), listeners[1].local_addr()?.to_string()];
     let cluster_view = ClusterView {
-        topology: Topology { nodes: NODES.into(), shards: 1, slot: Duration::from_secs(1) },
+        topology: Topology { nodes: NODES.into(), shards: 1, slot: Duration::from_secs(1), ..Topology::default() },
         addresses: NODES.into_iter().zip(addresses).collect(),
         faults: Faults::default(),
     };

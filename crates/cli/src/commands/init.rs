@@ -15,7 +15,10 @@ Each line of the list is a host, or a range of hosts, and the roles that it runs
   exec[01-64]           executor
   10.0.0.[1-2]          gateway resolver poster
   10.0.1.[1-3]          archive ledger
-  10.0.2.1              referee executor*4")]
+  10.0.2.1              referee executor*4
+
+A line may also name its site, as in `site=east`. Then every machine must have one, and the
+list is refused if the loss of any one site would stop the venue.")]
 pub struct Args {
     /// The list of machines
     machines: PathBuf,

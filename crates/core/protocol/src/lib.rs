@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use keelhaul_timing::{self as timing, Time};
 pub use node::{Fatal, Io, Node};
 pub use report::{Histogram, Metric, Quantity, Report, Value};
-pub use topology::{NodeId, Role, Shard, Topology};
+pub use topology::{NodeId, Role, Shard, Site, Topology};
 
 /// A BLAKE3 digest.
 pub type Hash = [u8; 32];

@@ -1,6 +1,6 @@
-//! Who is in the cluster.
+//! Which nodes the cluster has, what each does, and where it runs.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{collections::BTreeMap, fmt, str::FromStr, time::Duration};
 
 pub use keelhaul_clearing::Shard;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
@@ -9,13 +9,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
-    /// Talks to brokers.
+    /// Serves the brokers' API, and proposes their transactions.
     Gateway,
-    /// Keeps the log.
+    /// Keeps a replica of the log, which fixes the order of transactions.
     Sequencer,
-    /// Settles transactions in sequence order.
+    /// Executes transactions in sequence order, and validates the executors' speculative runs.
     Resolver,
-    /// Holds a shard, speculates and hashes.
+    /// Runs rules speculatively, and holds and hashes one shard of the state.
     Executor,
     /// Keeps checkpoints, history and the backlog on disk.
     Archive,
@@ -106,8 +106,13 @@ impl<'de> Deserialize<'de> for NodeId {
     }
 }
 
+/// A group of machines that are close together and may fail together, such as a data centre. Sites are numbered
+/// from 0 in the operator's order of preference.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Site(pub u16);
+
 /// What every node knows about the cluster.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
     /// Every node, in order.
     pub nodes: Vec<NodeId>,
@@ -115,12 +120,31 @@ pub struct Topology {
     pub shards: u16,
     /// The base ledger's slot, which is also its latency.
     pub slot: Duration,
+    /// Where each node runs. It is empty if the whole cluster is in one site.
+    pub sites: BTreeMap<NodeId, Site>,
 }
 
 impl Topology {
     /// The nodes of one role.
     pub fn of(&self, role: Role) -> impl Iterator<Item = NodeId> + Clone + '_ {
         self.nodes.iter().copied().filter(move |node| node.role == role)
+    }
+
+    /// Where a node runs.
+    pub fn site_of(&self, node: NodeId) -> Site {
+        self.sites.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Whether two nodes share a site. In a cluster without sites, all do.
+    pub fn is_same_site(&self, one: NodeId, other: NodeId) -> bool {
+        self.site_of(one) == self.site_of(other)
+    }
+
+    /// The nodes of one role, with those that share `origin`'s site first.
+    pub fn nearest_first(&self, role: Role, origin: NodeId) -> Vec<NodeId> {
+        let mut nodes: Vec<NodeId> = self.of(role).collect();
+        nodes.sort_by_key(|&node| !self.is_same_site(node, origin));
+        nodes
     }
 
     /// How often a batch is sealed.

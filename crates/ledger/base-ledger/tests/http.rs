@@ -20,8 +20,11 @@ async fn start(slot: Duration) -> Vec<String> {
     let listeners: Vec<_> = nodes.iter().map(|&id| (id, TcpListener::bind("127.0.0.1:0").unwrap())).collect();
     let addresses =
         listeners.iter().map(|(id, listener)| (*id, listener.local_addr().unwrap().to_string())).collect();
-    let cluster_view =
-        ClusterView { topology: Topology { nodes, shards: 1, slot }, addresses, faults: Faults::default() };
+    let cluster_view = ClusterView {
+        topology: Topology { nodes, shards: 1, slot, ..Topology::default() },
+        addresses,
+        faults: Faults::default(),
+    };
     let mut urls = Vec::new();
     for (id, listener) in listeners {
         let topology = cluster_view.topology.clone();

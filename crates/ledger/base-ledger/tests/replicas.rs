@@ -37,7 +37,8 @@ impl Cluster {
     }
 
     fn start(&mut self, index: usize) {
-        let topology = Topology { nodes: (0..3).map(replica).collect(), shards: 1, slot: SLOT };
+        let topology =
+            Topology { nodes: (0..3).map(replica).collect(), shards: 1, slot: SLOT, ..Topology::default() };
         let disk = Box::new(self.disks[index].clone());
         self.world.start(
             replica(index),

@@ -54,7 +54,12 @@ fn node(index: u16) -> NodeId {
 }
 
 fn open(id: NodeId, plan: &Plan, disk_name: &str) -> Result<Replica, Fatal> {
-    let topology = Topology { nodes: (0..REPLICAS).map(node).collect(), shards: 1, slot: Duration::ZERO };
+    let topology = Topology {
+        nodes: (0..REPLICAS).map(node).collect(),
+        shards: 1,
+        slot: Duration::ZERO,
+        ..Topology::default()
+    };
     let disk = FileDisk::open(plan.folder.join(format!("{id}-{disk_name}")))?;
     Replica::open(id, &topology, Settings::default(), Box::new(disk))
 }

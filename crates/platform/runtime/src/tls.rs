@@ -35,7 +35,7 @@ impl Tls {
 
         #[expect(
             deprecated,
-            reason = "ring lacks transport-quantum key exchange, but builds with only a C compiler"
+            reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
         )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());

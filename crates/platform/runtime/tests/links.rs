@@ -131,7 +131,12 @@ impl Network {
     fn cluster_view(&self) -> ClusterView {
         let address = |listener: &TcpListener| format!("localhost:{}", listener.local_addr().unwrap().port());
         ClusterView {
-            topology: Topology { nodes: vec![ANN, BEN, CAT], shards: 1, slot: Duration::from_secs(1) },
+            topology: Topology {
+                nodes: vec![ANN, BEN, CAT],
+                shards: 1,
+                slot: Duration::from_secs(1),
+                ..Topology::default()
+            },
             addresses: self.listeners.iter().map(|(&id, listener)| (id, address(listener))).collect(),
             faults: self.faults.clone(),
         }

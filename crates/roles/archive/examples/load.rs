@@ -151,7 +151,12 @@ fn play_tick(tick: u32, rate: u32, log: &mut Log, archive: &mut Archive, outside
 fn main() -> std::io::Result<()> {
     let arguments: Vec<_> = std::env::args().collect();
     let [accounts, rate, seconds] = [2, 3, 4].map(|place| arguments[place].parse::<u32>().expect("a number"));
-    let topology = Topology { nodes: vec![ARCHIVE], shards: SHARDS, slot: Duration::from_secs(12) };
+    let topology = Topology {
+        nodes: vec![ARCHIVE],
+        shards: SHARDS,
+        slot: Duration::from_secs(12),
+        ..Topology::default()
+    };
     let open =
         || Archive::new(ARCHIVE, &topology, Settings::default(), Box::new(FileDisk::open(&arguments[1])?));
     let (mut archive, mut outside) = (open()?, Outside::default());

@@ -48,7 +48,10 @@ impl Io for TestIo {
 
 fn executor() -> Executor {
     let nodes = vec![EXECUTOR, ARCHIVE, RESOLVER];
-    Executor::new(EXECUTOR, &Topology { nodes, shards: 1, slot: Duration::from_secs(1) })
+    Executor::new(
+        EXECUTOR,
+        &Topology { nodes, shards: 1, slot: Duration::from_secs(1), ..Topology::default() },
+    )
 }
 
 fn load(executor: &mut Executor, shard: Shard, writes: Packed<Write>, io: &mut TestIo) {

@@ -26,8 +26,12 @@ impl Scene {
     fn new() -> Self {
         let three = |role| (0..3).map(move |index| NodeId { role, index });
         let nodes = [GATEWAY, RESOLVER].into_iter().chain(three(Role::Sequencer)).chain(three(Role::Archive));
-        let topology =
-            Topology { nodes: nodes.collect(), shards: 1, slot: Duration::from_millis(6 * BATCH_PERIOD_MS) };
+        let topology = Topology {
+            nodes: nodes.collect(),
+            shards: 1,
+            slot: Duration::from_millis(6 * BATCH_PERIOD_MS),
+            ..Topology::default()
+        };
         let (mut world, heard) = (World::new(0), Rc::<RefCell<Vec<_>>>::default());
         for id in three(Role::Sequencer) {
             let disk = Box::new(SimulatedDisk::new());

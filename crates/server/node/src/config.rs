@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_clearing::{BrokerId, PARTITIONS};
-use keelhaul_protocol::{Hash, NodeId, Role, Topology};
+use keelhaul_protocol::{Hash, NodeId, Role, Site, Topology};
 use keelhaul_runtime::{ClusterView, Faults, Identity, Tls};
 use keelhaul_store::{Location, SharedStore};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -46,6 +46,9 @@ pub struct Config {
     pub settings: toml::Table,
     /// Where every node listens for the others, as `host:port`. A running node follows changes.
     pub nodes: BTreeMap<NodeId, String>,
+    /// The nodes of each site, the preferred site first. It is empty if the cluster has no sites.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<SiteMembers>,
     /// What to do to outgoing messages, for tests. A running node follows changes.
     #[serde(default, skip_serializing_if = "Faults::is_empty")]
     pub faults: Faults,
@@ -55,6 +58,16 @@ pub struct Config {
     /// that of the venue's token.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub key_hashes: BTreeMap<String, BrokerId>,
+}
+
+/// One site, and the nodes that run there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteMembers {
+    /// The operator's name for the site.
+    pub name: String,
+    /// Its nodes.
+    pub nodes: Vec<NodeId>,
 }
 
 /// Three PEM texts.
@@ -132,7 +145,14 @@ impl Config {
 
     pub(crate) fn topology(&self) -> Topology {
         let nodes = self.nodes.keys().copied().collect();
-        Topology { nodes, shards: self.shards, slot: Duration::from_millis(self.slot_ms) }
+        let numbered = self.sites.iter().zip(0..);
+        let sites = numbered.flat_map(|(site, number)| site.nodes.iter().map(move |&id| (id, Site(number))));
+        Topology {
+            nodes,
+            shards: self.shards,
+            slot: Duration::from_millis(self.slot_ms),
+            sites: sites.collect(),
+        }
     }
 
     pub(crate) fn cluster_view(&self) -> ClusterView {

@@ -10,7 +10,7 @@ mod local;
 mod plan;
 mod process;
 
-pub use config::{Certificates, Config};
+pub use config::{Certificates, Config, SiteMembers};
 pub use keelhaul_runtime::{Cut, Faults};
 pub use local::{LocalCluster, Options, hold_lock, interrupt_flag, reap};
 pub use plan::{Plan, Tuning, init};

@@ -244,7 +244,8 @@ impl FaultSchedule {
 #[test]
 fn a_seed_deals_the_same_rounds_and_soon_every_kind_both_alone_and_in_company() {
     let nodes = Role::ALL.into_iter().flat_map(|role| (0..3).map(move |index| NodeId { role, index }));
-    let topology = Topology { nodes: nodes.collect(), shards: 1, slot: Duration::from_secs(1) };
+    let topology =
+        Topology { nodes: nodes.collect(), shards: 1, slot: Duration::from_secs(1), ..Topology::default() };
     let rounds = |seed| {
         let mut fault_schedule = FaultSchedule::new(seed, KINDS, topology.clone());
         let faces = |round: Vec<Fault>| round.into_iter().map(|fault| (fault.kind, fault.victims)).collect();

@@ -45,7 +45,7 @@ struct Script {
 impl Script {
     fn new(disk: SimulatedDisk) -> Self {
         let nodes: Vec<_> = (0..3).map(|index| NodeId { role: Role::Sequencer, index }).collect();
-        let topology = Topology { nodes, shards: 1, slot: Duration::ZERO };
+        let topology = Topology { nodes, shards: 1, slot: Duration::ZERO, ..Topology::default() };
         let replica =
             Replica::open(topology.nodes[0], &topology, Settings::default(), Box::new(disk)).unwrap();
         Self { replica, mailbox: Mailbox::default(), round: 0 }

@@ -50,7 +50,12 @@ impl Cluster {
             scrub_ms: 50,
             ..Settings::default()
         };
-        let topology = Topology { nodes: self.all().map(node).collect(), shards: 1, slot: Duration::ZERO };
+        let topology = Topology {
+            nodes: self.all().map(node).collect(),
+            shards: 1,
+            slot: Duration::ZERO,
+            ..Topology::default()
+        };
         let (id, disk) = (node(index), self.disks[index].clone());
         disk.fail_syncs(false);
         disk.set_full(false);

@@ -140,7 +140,12 @@ impl Rig {
             stage: Rc::default(),
             disks: ARCHIVES.map(|_| SimulatedDisk::new()),
             lookups: 0,
-            topology: Topology { nodes: nodes.collect(), shards: SHARDS, slot: Duration::from_secs(12) },
+            topology: Topology {
+                nodes: nodes.collect(),
+                shards: SHARDS,
+                slot: Duration::from_secs(12),
+                ..Topology::default()
+            },
             settings,
         };
         rig.topology.nodes.clone().into_iter().for_each(|id| rig.start(id));

@@ -48,7 +48,8 @@ impl Scene {
             [(Role::Gateway, GATEWAYS), (Role::Sequencer, 3), (Role::Resolver, 1), (Role::Archive, 3)];
         let nodes =
             counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }));
-        let topology = Topology { nodes: nodes.collect(), shards: 1, slot: ms(12_000) };
+        let topology =
+            Topology { nodes: nodes.collect(), shards: 1, slot: ms(12_000), ..Topology::default() };
         let (mut world, model) = (World::new(seed), Rc::new(RefCell::new(Model::new(rate))));
         for &id in topology.nodes.iter().filter(|id| id.role != Role::Gateway) {
             world.start(id, Part { id, topology: topology.clone(), model: model.clone(), speak_at: ms(0) });

@@ -109,8 +109,12 @@ impl Rig {
         let nodes =
             counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| node(role, index)));
         let nodes = std::iter::once(GATEWAY).chain(nodes).collect();
-        let topology =
-            Topology { nodes, shards: (executors / 2).clamp(1, 8), slot: Duration::from_millis(1200) };
+        let topology = Topology {
+            nodes,
+            shards: (executors / 2).clamp(1, 8),
+            slot: Duration::from_millis(1200),
+            ..Topology::default()
+        };
         let reads = [Reads::Enclosed, Reads::Fetched, Reads::Adaptive, Reads::Fetched][seed as usize % 4];
         let mut rig = Self {
             reads,

@@ -1,7 +1,7 @@
 //! From a list of machines to a plan.
 //!
 //! Each line of the list is a host and the roles that it runs. `exec[01-64]` stands for 64 hosts, and
-//! `executor*4` for four executors on each.
+//! `executor*4` for four executors on each. `site=east` says which site the hosts are in.
 
 use std::{collections::BTreeMap, fs, path::Path};
 
@@ -9,39 +9,58 @@ use anyhow::{Context, ensure};
 use keelhaul_protocol::{NodeId, Role};
 use rustls::pki_types::ServerName;
 
-use super::{Place, Plan, Tuning, free_name};
+use super::{
+    Place, Plan, Tuning, free_name,
+    sites::{self, Sites},
+};
 
 /// Far beyond any real cluster, so more is a slip of the finger.
 const NODES_MAX: usize = 1024;
+
+/// What a list of machines asks for.
+#[derive(Default)]
+struct MachineList {
+    /// Each node's host and role.
+    nodes: Vec<(String, Role)>,
+    sites: Sites,
+}
 
 /// Writes the files for a list of machines into `dir`. If a plan is there already, its secrets are kept, and
 /// so are the names and ports of the nodes that stay where they are.
 pub fn init(machines: &Path, dir: &Path, base_port: u16, tuning: &Tuning) -> anyhow::Result<Plan> {
     let text = fs::read_to_string(machines).with_context(|| format!("cannot read {}", machines.display()))?;
-    let wanted = parse(&text).with_context(|| format!("{} is wrong", machines.display()))?;
+    let list = parse(&text).with_context(|| format!("{} is wrong", machines.display()))?;
     let mut plan = Plan::open(&std::path::absolute(dir)?)?;
-    plan.place(assign(wanted, plan.places(), base_port)?)?;
+    let executors = list.nodes.iter().filter(|(_, role)| *role == Role::Executor).count();
+    let shards = tuning.shards.unwrap_or(plan.shards_for(executors as u16));
+    let places = assign(&list, plan.places(), base_port, shards.max(1))?;
+    plan.sites = list.sites.members(places.iter().map(|(&id, place)| (id, place.host.as_str())))?;
+    plan.place(places)?;
     plan.tune(tuning)?;
     plan.write()?;
     plan.write_manifest(&plan.manifest())?;
     Ok(plan)
 }
 
-fn parse(text: &str) -> anyhow::Result<Vec<(String, Role)>> {
-    let mut nodes = Vec::new();
+fn parse(text: &str) -> anyhow::Result<MachineList> {
+    let mut list = MachineList::default();
     for (number, line) in (1..).zip(text.lines()) {
         let line = line.split('#').next().unwrap_or_default();
-        parse_line(line, &mut nodes).with_context(|| format!("line {number}"))?;
+        parse_line(line, &mut list).with_context(|| format!("line {number}"))?;
     }
-    Ok(nodes)
+    Ok(list)
 }
 
-fn parse_line(line: &str, nodes: &mut Vec<(String, Role)>) -> anyhow::Result<()> {
+fn parse_line(line: &str, MachineList { nodes, sites }: &mut MachineList) -> anyhow::Result<()> {
     let mut words = line.split([' ', '\t', ',']).filter(|word| !word.is_empty()).peekable();
     let Some(pattern) = words.next() else { return Ok(()) };
     ensure!(words.peek().is_some(), "`{pattern}` needs at least one role after it");
     let hosts = expand(pattern)?;
     for word in words {
+        if let Some(site) = word.strip_prefix("site=") {
+            hosts.iter().try_for_each(|host| sites.add(host, site))?;
+            continue;
+        }
         let (role, copies) = word.split_once('*').unwrap_or((word, "1"));
         let role: Role = role.parse().map_err(anyhow::Error::msg)?;
         let copies: u16 = copies.parse().ok().with_context(|| format!("write `{word}` as in {role}*4"))?;
@@ -73,13 +92,15 @@ fn expand_range(pattern: &str) -> Option<Vec<String>> {
     (!numbers.is_empty()).then(|| numbers.map(|number| format!("{prefix}{number:0width$}{suffix}")).collect())
 }
 
-/// A newcomer takes the lowest free name, so it takes over from a node of its role that has left.
+/// Names the nodes and gives them ports. Those in `places` that are still listed keep theirs. A newcomer takes a
+/// free name, so it takes over from a node of its role that has left.
 fn assign(
-    wanted: Vec<(String, Role)>,
-    before: BTreeMap<NodeId, Place>,
+    list: &MachineList,
+    mut places: BTreeMap<NodeId, Place>,
     base_port: u16,
+    shards: u16,
 ) -> anyhow::Result<BTreeMap<NodeId, Place>> {
-    let (mut newcomers, mut places) = (wanted, before);
+    let mut newcomers = list.nodes.clone();
     places.retain(|id, place| {
         let line = newcomers.iter().position(|(host, role)| *host == place.host && *role == id.role);
         line.map(|line| newcomers.remove(line)).is_some()
@@ -92,7 +113,15 @@ fn assign(
             |port: u16, other: &Place| other.host == host && other.port.abs_diff(port) < Place::PORTS;
         let port = ports.find(|&port| !places.values().any(|other| clashes(port, other)));
         let port = port.with_context(|| format!("{host} has too few ports from {base_port} on"))?;
-        places.insert(free_name(&places, role)?, Place { host, port });
+        let id = if role == Role::Executor {
+            let executors = places.iter().filter(|(id, _)| id.role == role);
+            let named = executors.map(|(id, place)| (id.index, list.sites.of(&place.host))).collect();
+            sites::executor_name(&named, list.sites.of(&host), shards)
+                .context("there are too many executors")?
+        } else {
+            free_name(&places, role)?
+        };
+        places.insert(id, Place { host, port });
     }
     Ok(places)
 }

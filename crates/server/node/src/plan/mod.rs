@@ -5,6 +5,7 @@
 
 mod authority;
 mod machines;
+mod sites;
 #[cfg(test)]
 mod tests;
 mod tuning;
@@ -24,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Config,
-    config::{Certificates, is_loopback},
+    config::{Certificates, SiteMembers, is_loopback},
     files::write_private,
 };
 use authority::Credential;
@@ -33,8 +34,6 @@ pub use tuning::Tuning;
 
 /// The venue and this many brokers start with a key. More can be added while the cluster runs.
 const BROKERS_WITH_KEYS: u16 = 200;
-/// Roles that decide by majority. Another set of members would have other majorities, and could forget.
-const VOTING_ROLES: [Role; 3] = [Role::Sequencer, Role::Archive, Role::Ledger];
 
 /// Where a node runs. It serves HTTP on `port`, and other nodes on the port after.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +83,8 @@ pub struct Plan {
     secret: String,
     authority: Credential,
     members: BTreeMap<NodeId, Member>,
+    #[serde(default)]
+    sites: Vec<SiteMembers>,
     keys: BTreeMap<u16, String>,
     /// Not an API key, as those can be revoked and the base ledger would never hear of it.
     ledger_token: String,
@@ -115,6 +116,7 @@ impl Plan {
             secret: hex::encode(rand::random::<[u8; 32]>()),
             authority: Credential::authority()?,
             members: BTreeMap::new(),
+            sites: Vec::new(),
             keys: (0..=BROKERS_WITH_KEYS).map(key).collect(),
             ledger_token: hex::encode(rand::random::<[u8; 20]>()),
         })
@@ -127,7 +129,8 @@ impl Plan {
 
     /// Makes these the cluster's nodes. One that stays on its host keeps its certificate.
     pub(crate) fn place(&mut self, places: BTreeMap<NodeId, Place>) -> anyhow::Result<()> {
-        for role in VOTING_ROLES {
+        // Another set of members would have other majorities, which could forget what the old ones decided.
+        for role in sites::VOTING_ROLES {
             let (before, after) = (count(&self.members, role), count(&places, role));
             ensure!(
                 before == 0 || before == after,
@@ -152,6 +155,7 @@ impl Plan {
         ensure!(!self.members.is_empty(), "the cluster has no nodes");
         let configs: Vec<Config> = self.members.keys().map(|&id| self.config(id)).collect();
         configs.iter().try_for_each(Config::check)?;
+        sites::check_survives_any_loss(&configs[0].topology(), &self.sites)?;
         write_private(&self.dir.join("plan.json"), &serde_json::to_string_pretty(self)?)?;
         // The secrets cannot be made again, so their file's name must be durable too.
         fs::File::open(&self.dir)?.sync_all()?;
@@ -181,6 +185,7 @@ impl Plan {
             store: self.store(),
             settings: self.settings.get(&id.role).cloned().unwrap_or_default(),
             nodes: self.members.iter().map(|(&id, member)| (id, member.place.peer_address())).collect(),
+            sites: self.sites.clone(),
             faults: self.faults.clone(),
             tls: self.tls.then(|| Certificates {
                 authority: self.authority.certificate.clone(),

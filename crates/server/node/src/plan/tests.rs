@@ -131,3 +131,55 @@ fn a_wrong_configuration_is_explained_without_quoting_a_secret() {
         assert!(error.contains(explanation) && !error.contains(&plan.secret), "{error}");
     }
 }
+
+const THREE_SITES: &str = include_str!("../../../../../deploy/three-sites.txt");
+
+#[test]
+fn the_lists_that_come_with_keelhaul_are_accepted() {
+    let small = include_str!("../../../../../deploy/small.txt");
+    for list in [small, THREE_SITES, include_str!("../../../../../deploy/machines.txt")] {
+        try_init(&TempDir::new().unwrap(), list, &[]).unwrap();
+    }
+}
+
+#[test]
+fn each_site_with_enough_executors_gets_every_shard_however_they_are_listed() {
+    let alternating: String =
+        (0..8).map(|n| format!("exec{n} site={} executor\n", ["east", "west"][n % 2])).collect();
+    let others = THREE_SITES.lines().filter(|line| !line.contains("executor"));
+    let list = others.collect::<Vec<_>>().join("\n") + "\n" + &alternating;
+    let dir = TempDir::new().unwrap();
+    let config = read(&try_init(&dir, &list, &[]).unwrap(), "resolver-1");
+    let topology = config.topology();
+    assert_eq!(config.sites.iter().map(|site| &site.name).collect::<Vec<_>>(), ["east", "west", "north"]);
+    for resolver in topology.of(Role::Resolver) {
+        let near = topology.of(Role::Executor).filter(|&executor| topology.is_same_site(executor, resolver));
+        let mut shards: Vec<u16> = near.map(|executor| executor.index % topology.shards).collect();
+        shards.sort_unstable();
+        assert_eq!(shards, [0, 1, 2, 3]);
+    }
+}
+
+#[test]
+fn a_plan_that_would_stop_with_one_site_is_refused() {
+    for (right, wrong, explanation) in [
+        ("site=north", "site=west", "losing site west would stop the venue: it has 3 of the 5 sequencers"),
+        (
+            "site=west  resolver",
+            "site=east resolver",
+            "losing site east would stop the venue: it has every resolver",
+        ),
+        (
+            "[01-32].west",
+            "[01-08].west",
+            "losing site east would stop the venue: it has every copy of shard 8",
+        ),
+        ("site=west  gateway", "gateway", "front1.west.example.com has no site"),
+        ("site=west  gateway", "site=west site=east gateway", "is in site west already"),
+    ] {
+        let dir = TempDir::new().unwrap();
+        let error = try_init(&dir, &THREE_SITES.replace(right, wrong), &[]).err().unwrap();
+        assert!(error.contains(explanation), "{error}");
+        assert!(!dir.path().join("plan.json").exists());
+    }
+}

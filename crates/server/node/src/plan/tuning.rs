@@ -62,8 +62,12 @@ impl Plan {
     }
 
     pub(super) fn shards(&self) -> u16 {
-        self.shards
-            .unwrap_or((count(&self.members, Role::Executor) / USUAL_COPIES_MIN).clamp(1, USUAL_SHARDS_MAX))
+        self.shards_for(count(&self.members, Role::Executor))
+    }
+
+    /// The number of shards if it is settled, or else the default for so many executors.
+    pub(super) fn shards_for(&self, executors: u16) -> u16 {
+        self.shards.unwrap_or((executors / USUAL_COPIES_MIN).clamp(1, USUAL_SHARDS_MAX))
     }
 
     pub(super) fn slot_ms(&self) -> u64 {

@@ -109,10 +109,14 @@ impl Process<'_> {
         let written = Config::read(self.config_path)?;
         let address = |config: &Config| config.nodes.get(&applied.name).cloned();
         anyhow::ensure!(address(&written) == address(applied), "this node's own address has changed");
-        let merged =
-            Config { nodes: written.nodes.clone(), faults: written.faults.clone(), ..applied.clone() };
+        let merged = Config {
+            nodes: written.nodes.clone(),
+            sites: written.sites.clone(),
+            faults: written.faults.clone(),
+            ..applied.clone()
+        };
         if merged != written {
-            tracing::warn!("changes outside [nodes] and [faults] take effect at the next start");
+            tracing::warn!("changes outside [nodes], [[sites]] and [faults] take effect at the next start");
         }
         merged.check().map(|()| merged)
     }

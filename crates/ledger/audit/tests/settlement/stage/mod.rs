@@ -41,7 +41,7 @@ impl Stage {
     pub fn new(seed: u64, history: Rc<History>) -> Self {
         let roles = [Role::Sequencer, Role::Archive, Role::Ledger];
         let nodes = roles.into_iter().flat_map(|role| (0..3).map(move |index| node(role, index))).collect();
-        let topology = Topology { nodes, shards: 1, slot: SLOT };
+        let topology = Topology { nodes, shards: 1, slot: SLOT, ..Topology::default() };
         let shared = Rc::new(RefCell::new(Shared { slot_left: SLOT, ..Shared::default() }));
         let mut world = World::new(seed);
         for id in topology.of(Role::Archive).chain(topology.of(Role::Ledger)) {
