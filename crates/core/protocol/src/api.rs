@@ -1,4 +1,4 @@
-//! What gateways and clients agree on, whatever carries their words: the limits and the errors.
+//! What gateways and clients agree on, over HTTP and gRPC alike: the limits and the errors.
 
 use std::fmt;
 
@@ -65,7 +65,7 @@ impl Code {
     }
 
     /// Whether the same request may succeed later.
-    pub fn is_passing(self) -> bool {
+    pub fn is_retryable(self) -> bool {
         matches!(self, Self::Overloaded | Self::SettlementBacklog | Self::Unavailable | Self::OutcomeUnknown)
     }
 

@@ -12,8 +12,8 @@ use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{Report, Time, log::StreamId};
 
 use crate::{
-    Submission,
-    meter::{Meter, WINDOW},
+    call::Submission,
+    rate_meter::{RateMeter, WINDOW},
 };
 
 /// Delay must rise by `STRAIN_RISE` in this time, as it does when a fifth more is offered than is served.
@@ -46,8 +46,8 @@ pub(crate) struct Admission {
     in_flight_bytes: u64,
     /// What is answered here, and in the whole cluster. Without the second, a flood at another gateway would
     /// look like a slow cluster, and this gateway's brokers like its cause.
-    own: Meter,
-    whole: Meter,
+    own: RateMeter,
+    whole: RateMeter,
     gateways: u64,
     /// The last sequence number that `whole` has counted.
     reached: Option<Seq>,
@@ -193,6 +193,9 @@ impl Admission {
     }
 
     pub fn start_shedding(&mut self, now: Time) {
+        if now >= self.shed_until {
+            tracing::warn!(in_flight = self.in_flight, "overloaded: refusing new transactions");
+        }
         self.shed_until = now + CALM_PERIOD;
     }
 

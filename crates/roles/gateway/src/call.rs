@@ -1,20 +1,30 @@
 //! What can be asked of a gateway, and what it answers.
 
 use bytes::Bytes;
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, Transaction, Write};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Hash,
     archive::{Looked, Lookup},
-    log::{LogIndex, StreamId},
+    log::StreamId,
     results::{Read, ReadResult},
     settle::BatchNumber,
 };
-use serde::{Deserialize, Serialize};
 
-use crate::Overview;
+use crate::{
+    cluster_view::Overview,
+    state_export::{StateCursor, StatePage},
+};
 
 /// Each transaction's sequence number and result.
 pub type Results = Vec<(Seq, Outcome)>;
+
+/// Pairs outcomes with the sequence numbers from `first` on.
+pub(crate) fn numbered(
+    first: Seq,
+    outcomes: impl Iterator<Item = Outcome>,
+) -> impl Iterator<Item = (Seq, Outcome)> {
+    (first.0..).map(Seq).zip(outcomes)
+}
 
 /// A broker's transactions, to be sequenced all or none.
 #[derive(Clone, Debug)]
@@ -70,27 +80,4 @@ pub enum Reply {
     Overview(Box<Overview>),
     /// Whether a submission would go out now, and not reach the log much later than from another gateway.
     Connected(bool),
-}
-
-/// A place in the reading of the whole state: an archive's checkpoint, and then the changes since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "the variants' comments cover the fields")]
-pub enum StateCursor {
-    /// A page of the checkpoint that was taken at `index`.
-    Checkpoint { index: LogIndex, page: u32 },
-    /// The changes after this entry.
-    Deltas(LogIndex),
-}
-
-/// A piece of the state.
-#[derive(Clone, Debug, Default)]
-pub struct StatePage {
-    /// Whether all earlier pages are void.
-    pub restart: bool,
-    /// To be applied after those of the earlier pages.
-    pub writes: Packed<Write>,
-    /// If given, the pages so far make the state after exactly this many transactions.
-    pub seq: Option<Seq>,
-    /// Where to go on.
-    pub next: Option<StateCursor>,
 }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::Hash;
+use tracing::info;
 
 /// Each key in force, by its hash.
 pub type Keyring = BTreeMap<Hash, BrokerId>;
@@ -11,6 +12,11 @@ pub type Keyring = BTreeMap<Hash, BrokerId>;
 /// What is stored of a key. Keys are long and random, so a fast hash is enough.
 pub fn key_hash(key: &str) -> Hash {
     blake3::hash(key.as_bytes()).into()
+}
+
+/// The start of a key's id, as `keelhaul keys` lists it.
+fn short_id(key: &Hash) -> String {
+    blake3::Hash::from_bytes(*key).to_hex()[..12].to_owned()
 }
 
 pub(crate) struct Keys {
@@ -29,7 +35,7 @@ impl Keys {
         self.first.iter().filter(|(_, broker)| **broker == BrokerId::VENUE).map(|(&key, _)| key).collect()
     }
 
-    pub fn ring(&self) -> Option<&Arc<Keyring>> {
+    pub fn keyring(&self) -> Option<&Arc<Keyring>> {
         self.current.as_ref().map(|(_, ring)| ring)
     }
 
@@ -51,6 +57,13 @@ impl Keys {
                 Some(broker) => ring.insert(hash, broker),
                 None => ring.remove(&hash),
             };
+        }
+        let before = self.keyring().map_or(&self.first, |keyring| keyring);
+        for (key, broker) in ring.iter().filter(|(key, _)| !before.contains_key(*key)) {
+            info!(key = %short_id(key), broker = broker.0, version, "an API key was added");
+        }
+        for (key, broker) in before.iter().filter(|(key, _)| !ring.contains_key(*key)) {
+            info!(key = %short_id(key), broker = broker.0, version, "an API key was revoked");
         }
         self.current = Some((version, Arc::new(ring)));
     }

@@ -100,7 +100,8 @@ pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Send
                     tell(Event::Closed).await;
                 }
                 Err(status) => {
-                    if let Some(failure) = failure_of(&status).filter(|failure| !failure.code.is_passing()) {
+                    if let Some(failure) = failure_of(&status).filter(|failure| !failure.code.is_retryable())
+                    {
                         tell(Event::Refused(failure)).await;
                     }
                 }

@@ -140,7 +140,8 @@ impl Pipeline {
             }
         }
         // What is left must be applied before the stream can go on.
-        let is_hopeless = |failure: &Failure| !failure.code.is_passing() && failure.code != Code::OutOfOrder;
+        let is_hopeless =
+            |failure: &Failure| !failure.code.is_retryable() && failure.code != Code::OutOfOrder;
         let hopeless = self.numbered.iter().find_map(|entry| match &entry.state {
             State::Rejected(failure) if is_hopeless(failure) => Some(failure.clone()),
             _ => None,
@@ -180,7 +181,7 @@ impl Pipeline {
             Code::StreamConflict => return self.fail_all(&failure),
             Code::OutOfOrder if leads => return self.fail_all(&failure),
             Code::OutOfOrder => Duration::ZERO,
-            code if retries && !code.is_passing() => return self.fail_all(&failure),
+            code if retries && !code.is_retryable() => return self.fail_all(&failure),
             Code::SettlementBacklog if retries => BACKLOG_PAUSE,
             _ if retries || self.numbered.iter().any(|entry| entry.in_doubt) => RETRY_PAUSE,
             _ => Duration::ZERO,

@@ -185,7 +185,7 @@ impl Client {
         loop {
             match self.ask_each(hedge, ask).await {
                 Err(failure)
-                    if failure.code.is_passing()
+                    if failure.code.is_retryable()
                         && options.on_refusal == OnRefusal::Retry
                         && Instant::now() < deadline => {}
                 result => return result.map(Response::into_inner),
@@ -211,7 +211,7 @@ impl Client {
                     self.shared.preferred.store(gateway, Ordering::Relaxed);
                     return Ok(reply);
                 }
-                Ok(Some((_, Err(Some(failure))))) if !failure.code.is_passing() => return Err(failure),
+                Ok(Some((_, Err(Some(failure))))) if !failure.code.is_retryable() => return Err(failure),
                 Ok(Some((_, Err(failure)))) => refusal = failure.or(refusal),
                 Ok(None) => break,
                 Err(_) => {}

@@ -7,11 +7,9 @@ use keelhaul_api_types::{
     keelhaul_server::{Keelhaul, KeelhaulServer},
     status_of,
 };
-use keelhaul_clearing::BrokerId;
-use keelhaul_protocol::api::Failure;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 
-use crate::{door::Caller, service::Service, session};
+use crate::{caller::Caller, handlers, service::Service, session};
 
 /// The largest packed request, and room for others beside it.
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
@@ -37,23 +35,12 @@ fn path_of<Server: NamedService>(_: &Server) -> String {
 struct Grpc(Service);
 
 fn caller<Message>(request: &Request<Message>) -> &Caller {
-    request.extensions().get().expect("every call has passed the door")
+    request.extensions().get().expect("every call has been authenticated")
 }
 
-impl Service {
-    async fn submit_message(
-        &self,
-        broker: BrokerId,
-        request: rpc::SubmitRequest,
-    ) -> Result<rpc::SubmitReply, Failure> {
-        let packed = !request.packed.is_empty();
-        self.submit(self.check_message(broker, request).await?, packed).await
-    }
-}
-
-/// Writes each call with one answer as a call of the service's method.
+/// Writes each call with one answer as a call of its handler.
 macro_rules! serve {
-    ($($name:ident: $method:ident($request:ident) -> $reply:ident;)*) => {
+    ($($name:ident: $module:ident::$handler:ident($request:ident) -> $reply:ident;)*) => {
         #[tonic::async_trait]
         impl Keelhaul for Grpc {
             type SessionStream = BoxStream<'static, Result<rpc::Answers, Status>>;
@@ -66,33 +53,26 @@ macro_rules! serve {
                 Ok(Response::new(session::open(self.0.clone(), caller, request.into_inner()).boxed()))
             }
 
-            async fn add_key(&self, request: Request<rpc::AddKeyRequest>) -> Result<Response<rpc::Key>, Status> {
-                let caller = caller(&request).clone();
-                self.0.add_key(&caller, request.into_inner()).await.map(Response::new).map_err(status_of)
-            }
-
-            async fn revoke_key(&self, request: Request<rpc::RevokeKeyRequest>) -> Result<Response<rpc::Key>, Status> {
-                let caller = caller(&request).clone();
-                self.0.revoke_key(&caller, request.into_inner()).await.map(Response::new).map_err(status_of)
-            }
-
             $(async fn $name(&self, request: Request<rpc::$request>) -> Result<Response<rpc::$reply>, Status> {
-                let broker = caller(&request).broker;
-                self.0.$method(broker, request.into_inner()).await.map(Response::new).map_err(status_of)
+                let caller = caller(&request).clone();
+                let reply = handlers::$module::$handler(&self.0, &caller, request.into_inner()).await;
+                reply.map(Response::new).map_err(status_of)
             })*
         }
     };
 }
 
 serve! {
-    submit: submit_message(SubmitRequest) -> SubmitReply;
-    query: query(QueryRequest) -> QueryReply;
-    get_stream: stream(StreamRequest) -> StreamReply;
-    get_log: log(LogRequest) -> LogReply;
-    get_status: status(StatusRequest) -> StatusReply;
-    get_transaction: transaction(TransactionRequest) -> TransactionReply;
-    get_batch: batch(BatchRequest) -> Batch;
-    get_proof: proof(ProofRequest) -> ProofReply;
-    get_state: state(StateRequest) -> StateReply;
-    list_keys: list_keys(ListKeysRequest) -> ListKeysReply;
+    submit: submit::submit_message(SubmitRequest) -> SubmitReply;
+    query: reads::query(QueryRequest) -> QueryReply;
+    get_stream: reads::stream(StreamRequest) -> StreamReply;
+    get_log: log::log(LogRequest) -> LogReply;
+    get_status: status::status(StatusRequest) -> StatusReply;
+    get_transaction: log::transaction(TransactionRequest) -> TransactionReply;
+    get_batch: status::batch(BatchRequest) -> Batch;
+    get_proof: reads::proof(ProofRequest) -> ProofReply;
+    get_state: reads::state(StateRequest) -> StateReply;
+    add_key: keys::add_key(AddKeyRequest) -> Key;
+    revoke_key: keys::revoke_key(RevokeKeyRequest) -> Key;
+    list_keys: keys::list_keys(ListKeysRequest) -> ListKeysReply;
 }

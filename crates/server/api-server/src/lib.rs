@@ -1,33 +1,36 @@
 //! A gateway's API: HTTP and gRPC on one port.
 //!
-//! A request passes the `door`, which knows whose it is; a transport (`http` or `grpc`), which only
-//! translates; and the `service`, which decides what that broker may do. All this runs on tokio's threads.
-//! Only a checked, packed call crosses to the gateway's own thread, in [`Host`]. What is costly waits its turn
-//! in the broker's `room` first.
+//! A request passes `auth`, which finds its `caller`; a transport (`http` or `grpc`), which only translates; and one
+//! of the `handlers`, which decides what that broker may do. All this runs on tokio's threads. Only a checked and
+//! packed call crosses to the gateway's own thread, in [`GatewayNode`]. Costly work first waits for a permit from the
+//! `broker_quota`.
 
+mod auth;
+mod broker_quota;
+mod caller;
 mod console;
-mod door;
+mod error_response;
+mod gateway_node;
 mod grpc;
-mod host;
+mod handlers;
 mod http;
+mod metered_body;
 mod metrics;
-mod room;
 mod service;
 mod session;
-mod tally;
 
 use axum::{Router, middleware};
-pub use host::{Host, KeyWatch};
+pub use gateway_node::{GatewayNode, KeyWatch};
 use keelhaul_runtime::Handle;
 pub use metrics::prometheus_page;
 
 use crate::service::Service;
 
 /// Every route of a gateway.
-pub fn router(host: Handle<Host>, keys: KeyWatch) -> Router {
-    let service = Service::new(host, keys);
-    let door = middleware::from_fn_with_state(service.clone(), door::admit);
+pub fn router(gateway: Handle<GatewayNode>, keys: KeyWatch) -> Router {
+    let service = Service::new(gateway, keys);
+    let auth = middleware::from_fn_with_state(service.clone(), auth::authenticate);
     let guarded = http::routes().with_state(service.clone()).merge(grpc::routes(service.clone()));
     let open = http::open_routes().with_state(service).merge(grpc::reflection()).merge(console::routes());
-    guarded.layer(door).merge(open)
+    guarded.layer(auth).merge(open)
 }

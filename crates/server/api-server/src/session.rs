@@ -8,14 +8,14 @@ use std::sync::Arc;
 use futures_util::{Stream, stream};
 use keelhaul_api_types::{Answer, Answers, Submission, Submissions, answer};
 use keelhaul_gateway::{Call, Reply, key_hash};
-use keelhaul_protocol::api::Failure;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 use tonic::{Status, Streaming};
 
 use crate::{
-    door::Caller,
-    host::Ticket,
-    service::{Service, submit},
+    caller::Caller,
+    gateway_node::{Replies, SessionSender, SessionTicket, Ticket},
+    handlers::submit,
+    service::Service,
 };
 
 /// In transactions: a second's worth at a gateway's highest rate, and some.
@@ -25,22 +25,10 @@ const ENVELOPE_CREDIT: usize = 4;
 /// The most bursts of replies that go in one message.
 const BURSTS_MAX: usize = 16;
 
-type Replies = Vec<(Slip, Result<Reply, Failure>)>;
-
-/// Where a session's replies go. Credit bounds it.
-pub type Outlet = Arc<mpsc::UnboundedSender<Replies>>;
-
-/// What must be remembered of a submission to answer it.
-pub struct Slip {
-    id: u64,
-    packed: bool,
-    _credit: Option<OwnedSemaphorePermit>,
-}
-
 struct Session {
     service: Service,
     caller: Caller,
-    outlet: Outlet,
+    sender: SessionSender,
     credit: Arc<Semaphore>,
 }
 
@@ -50,9 +38,9 @@ pub fn open(
     caller: Caller,
     mut messages: Streaming<Submissions>,
 ) -> impl Stream<Item = Result<Answers, Status>> {
-    let (outlet, replies) = mpsc::unbounded_channel();
+    let (sender, replies) = mpsc::unbounded_channel();
     let session =
-        Session { service, caller, outlet: Arc::new(outlet), credit: Arc::new(Semaphore::new(CREDIT)) };
+        Session { service, caller, sender: Arc::new(sender), credit: Arc::new(Semaphore::new(CREDIT)) };
     tokio::spawn(async move {
         while let Ok(Some(message)) = messages.message().await {
             session.take(message).await;
@@ -69,67 +57,80 @@ impl Session {
     async fn take(&self, message: Submissions) {
         let mut calls = Vec::with_capacity(message.submissions.len() + 1);
         if message.ping {
-            let slip = self.slip(message.ping_id, false, 0, &mut calls).await;
-            calls.push((Ticket::Session(self.outlet.clone(), slip), Call::Ping));
+            let ticket = self.ticket(message.ping_id, false, 0, &mut calls).await;
+            calls.push((Ticket::Session(self.sender.clone(), ticket), Call::Ping));
         }
         for Submission { id, key, request } in message.submissions {
             let request = request.unwrap_or_default();
             let packed = !request.packed.is_empty();
             // The key is checked every time, as it may be revoked while the session lasts.
             let key = if key.is_empty() { self.caller.key } else { key_hash(&key) };
-            let checked =
-                async { self.service.check_message(self.service.authenticate(&key)?, request).await };
+            let checked = async {
+                submit::check_message(&self.service, self.service.authenticate(&key)?, request).await
+            };
             let checked = checked.await;
             let count = checked.as_ref().map_or(0, |submission| submission.transactions.len());
-            let slip = self.slip(id, packed, count, &mut calls).await;
+            let ticket = self.ticket(id, packed, count, &mut calls).await;
             match checked {
                 Ok(submission) => {
-                    calls.push((Ticket::Session(self.outlet.clone(), slip), Call::Submit(submission)))
+                    calls.push((Ticket::Session(self.sender.clone(), ticket), Call::Submit(submission)))
                 }
-                Err(failure) => drop(self.outlet.send(vec![(slip, Err(failure))])),
+                Err(failure) => drop(self.sender.send(vec![(ticket, Err(failure))])),
             }
         }
         self.hand_over(calls);
     }
 
     /// Takes credit. Before waiting for it, hands over the calls that hold some.
-    async fn slip(&self, id: u64, packed: bool, count: usize, calls: &mut Vec<(Ticket, Call)>) -> Slip {
+    async fn ticket(
+        &self,
+        id: u64,
+        packed: bool,
+        count: usize,
+        calls: &mut Vec<(Ticket, Call)>,
+    ) -> SessionTicket {
         let needed = count + ENVELOPE_CREDIT;
         if self.credit.available_permits() < needed {
             self.hand_over(std::mem::take(calls));
         }
-        Slip { id, packed, _credit: self.credit.clone().acquire_many_owned(needed as u32).await.ok() }
+        SessionTicket {
+            id,
+            packed,
+            _credit: self.credit.clone().acquire_many_owned(needed as u32).await.ok(),
+        }
     }
 
     fn hand_over(&self, calls: Vec<(Ticket, Call)>) {
         let ids = calls.iter().filter_map(|call| match call {
-            (Ticket::Session(_, slip), Call::Submit(_)) => Some(slip.id),
+            (Ticket::Session(_, ticket), Call::Submit(_)) => Some(ticket.id),
             _ => None,
         });
         let ids: Vec<_> = ids.collect();
-        if let Err(failure) = self.service.cast(calls) {
+        if let Err(failure) = self.service.send_calls(calls) {
             let refuse = |id| {
                 let credit = self.credit.clone().try_acquire_many_owned(ENVELOPE_CREDIT as u32).ok();
-                (Slip { id, packed: false, _credit: credit }, Err(failure.clone()))
+                (SessionTicket { id, packed: false, _credit: credit }, Err(failure.clone()))
             };
-            drop(self.outlet.send(ids.into_iter().map(refuse).collect()));
+            drop(self.sender.send(ids.into_iter().map(refuse).collect()));
         }
     }
 }
 
 fn gather(bursts: Vec<Replies>) -> Answers {
     let mut message = Answers::default();
-    for (slip, reply) in bursts.into_iter().flatten() {
+    for (ticket, reply) in bursts.into_iter().flatten() {
         let result = match reply {
-            Ok(Reply::Results(results)) => answer::Result::Reply(submit::acknowledge(&results, slip.packed)),
+            Ok(Reply::Results(results)) => {
+                answer::Result::Reply(submit::acknowledge(&results, ticket.packed))
+            }
             Ok(pong) => {
                 message.connected = Some(matches!(pong, Reply::Connected(true)));
-                message.ping_id = slip.id;
+                message.ping_id = ticket.id;
                 continue;
             }
             Err(failure) => answer::Result::Error(failure.into()),
         };
-        message.answers.push(Answer { id: slip.id, result: Some(result) });
+        message.answers.push(Answer { id: ticket.id, result: Some(result) });
     }
     message
 }

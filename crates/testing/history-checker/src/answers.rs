@@ -28,7 +28,7 @@ pub(crate) fn check(record: &Record, log: &Log, seen: &Frontier, streams: &Strea
             (Code::AlreadyApplied, Some((stream, first)), _) => {
                 *first <= streams.of(stream).len() as u64 && is_old(record, attempt, stream, *first)
             }
-            _ => code.is_passing(),
+            _ => code.is_retryable(),
         };
         let (stream, at) = (&attempt.request.stream, attempt.returned);
         require!(is_true, Refusal, "{code:?} with next {next:?} was untrue of {stream:?} at {at:?}");

@@ -34,7 +34,7 @@ use crate::{
 /// The metrics that show whether a run reached the code that it is meant to test.
 const COVERAGE_METRICS: [(Role, &str, &str); 16] = [
     (Role::Gateway, "bundles_resent_total", "bundles resent"),
-    (Role::Gateway, "recalls_total", "results recalled"),
+    (Role::Gateway, "duplicate_lookups_total", "results recalled"),
     (Role::Sequencer, "log_repairs_total", "log entries repaired"),
     (Role::Sequencer, "log_pruned_index", "log entries pruned"),
     (Role::Resolver, "takeovers_total", "resolver takeovers"),

@@ -15,8 +15,11 @@ use serde::{
     de::{self, DeserializeOwned, IgnoredAny, SeqAccess, Visitor},
 };
 
-use super::Refusal;
-use crate::door::{Caller, body_too_large, discard};
+use crate::{
+    caller::Caller,
+    error_response::ErrorResponse,
+    metered_body::{body_too_large, discard},
+};
 
 /// A body up to this size is parsed in about a millisecond, and so on the spot.
 const QUICK_BYTES_MAX: usize = 256 << 10;
@@ -28,28 +31,29 @@ pub struct Parameters<T>(pub T);
 /// The last part of the path.
 pub struct Name<T>(pub T);
 
-fn malformed(problem: impl fmt::Display) -> Refusal {
-    Refusal(Code::Malformed.because(problem))
+fn malformed(problem: impl fmt::Display) -> ErrorResponse {
+    ErrorResponse(Code::Malformed.because(problem))
 }
 
 impl<T: DeserializeOwned + Send + 'static, State: Send + Sync> FromRequest<State> for Body<T> {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request(request: Request, _: &State) -> Result<Self, Refusal> {
-        let caller: &Caller = request.extensions().get().expect("every call with a body has passed the door");
-        let room = caller.hold.room.clone();
+    async fn from_request(request: Request, _: &State) -> Result<Self, ErrorResponse> {
+        let caller: &Caller =
+            request.extensions().get().expect("every call with a body has been authenticated");
+        let quota = caller.reservation.quota.clone();
         let (mut chunks, mut bytes) = (request.into_body().into_data_stream(), Vec::new());
         while let Some(chunk) = chunks.next().await {
             bytes.extend_from_slice(&chunk.map_err(malformed)?);
             if bytes.len() > MESSAGE_BYTES_MAX {
                 drop(bytes);
                 discard(chunks).await;
-                return Err(Refusal(body_too_large()));
+                return Err(ErrorResponse(body_too_large()));
             }
         }
         let is_quick = bytes.len() <= QUICK_BYTES_MAX;
-        let body = if is_quick { parse(&bytes) } else { room.compute(move || parse(&bytes)).await };
-        body.map(Self).map_err(Refusal)
+        let body = if is_quick { parse(&bytes) } else { quota.compute(move || parse(&bytes)).await };
+        body.map(Self).map_err(ErrorResponse)
     }
 }
 
@@ -64,9 +68,9 @@ fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
 }
 
 impl<T: DeserializeOwned, State: Send + Sync> FromRequestParts<State> for Parameters<T> {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, _: &State) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, _: &State) -> Result<Self, ErrorResponse> {
         Query::try_from_uri(&parts.uri)
             .map(|query| Self(query.0))
             .map_err(|fault| malformed(fault.body_text()))
@@ -74,9 +78,9 @@ impl<T: DeserializeOwned, State: Send + Sync> FromRequestParts<State> for Parame
 }
 
 impl<T: DeserializeOwned + Send, State: Send + Sync> FromRequestParts<State> for Name<T> {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, state: &State) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, state: &State) -> Result<Self, ErrorResponse> {
         let path = Path::from_request_parts(parts, state).await;
         path.map(|path| Self(path.0)).map_err(|fault| malformed(fault.body_text()))
     }

@@ -5,15 +5,15 @@ mod input;
 use axum::{
     Extension, Json, Router,
     extract::State,
-    http::{HeaderValue, StatusCode, header},
-    response::{IntoResponse, Response},
+    http::StatusCode,
+    response::IntoResponse,
     routing::{delete, get, post},
 };
 use keelhaul_api_types as rpc;
 use keelhaul_protocol::api::{Code, Failure};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use utoipa::{
-    IntoParams, OpenApi, ToSchema,
+    IntoParams, OpenApi,
     openapi::{
         self, ContentBuilder, Ref, ResponseBuilder,
         security::{Http, HttpAuthScheme, SecurityScheme},
@@ -21,9 +21,11 @@ use utoipa::{
 };
 
 use crate::{
-    door::Caller,
-    prometheus_page,
-    service::{Service, submit},
+    caller::Caller,
+    error_response::{ErrorBody, ErrorResponse},
+    handlers::{self, submit},
+    metrics::prometheus_page,
+    service::Service,
 };
 use input::{Body, Drafts, Name, Parameters, Whole};
 
@@ -42,7 +44,7 @@ pub fn routes() -> Router<Service> {
         .route("/v1/keys/{id}", delete(revoke_key))
         .method_not_allowed_fallback(async || {
             let failure = Code::NotFound.because("this path takes another method; /openapi.json says which");
-            (StatusCode::METHOD_NOT_ALLOWED, Refusal(failure))
+            (StatusCode::METHOD_NOT_ALLOWED, ErrorResponse(failure))
         })
 }
 
@@ -51,39 +53,15 @@ pub fn open_routes() -> Router<Service> {
     Router::new()
         .route("/openapi.json", get(async || Json(Description::openapi())))
         .route("/metrics", get(metrics))
-        .fallback(async || Refusal(Code::NotFound.because("no such path; /openapi.json lists them")))
+        .fallback(async || ErrorResponse(Code::NotFound.because("no such path; /openapi.json lists them")))
 }
 
-/// A failure on its way out.
-pub struct Refusal(pub Failure);
-
-#[derive(Serialize, ToSchema)]
-struct ErrorBody {
-    error: rpc::Error,
-}
-
-impl IntoResponse for Refusal {
-    fn into_response(self) -> Response {
-        let code = self.0.code;
-        let status = StatusCode::from_u16(code.http_status()).expect("every code has a valid status");
-        let mut response = (status, Json(ErrorBody { error: self.0.into() })).into_response();
-        let advice = match code {
-            Code::Overloaded | Code::Unavailable => Some((header::RETRY_AFTER, "1")),
-            Code::SettlementBacklog => Some((header::RETRY_AFTER, "5")),
-            Code::Unauthenticated => Some((header::WWW_AUTHENTICATE, "Bearer")),
-            _ => None,
-        };
-        response.headers_mut().extend(advice.map(|(name, value)| (name, HeaderValue::from_static(value))));
-        response
-    }
-}
-
-type Answer<T> = Result<Json<T>, Refusal>;
-type Called = State<Service>;
-type By = Extension<Caller>;
+type Answer<T> = Result<Json<T>, ErrorResponse>;
+type ServiceState = State<Service>;
+type Authenticated = Extension<Caller>;
 
 fn answer<T>(result: Result<T, Failure>) -> Answer<T> {
-    result.map(Json).map_err(Refusal)
+    result.map(Json).map_err(ErrorResponse)
 }
 
 #[derive(Deserialize)]
@@ -97,19 +75,27 @@ struct SubmitBody {
 /// Sequences up to 8,000 transactions, all or none. The answer is durable, and final.
 #[utoipa::path(post, path = "/v1/transactions", request_body = rpc::SubmitRequest,
     responses((status = OK, body = rpc::SubmitReply)))]
-async fn submit(service: Called, caller: By, Body(body): Body<SubmitBody>) -> Answer<rpc::SubmitReply> {
+async fn submit(
+    service: ServiceState,
+    caller: Authenticated,
+    Body(body): Body<SubmitBody>,
+) -> Answer<rpc::SubmitReply> {
     let place = (body.stream, body.first.map(|first| first.0));
     let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
-    let packet = submit::pack(caller.broker, place, transactions).map_err(Refusal)?;
-    let submission = service.check(packet).await.map_err(Refusal)?;
-    answer(service.submit(submission, false).await)
+    let checked = submit::pack(caller.broker, place, transactions).map_err(ErrorResponse)?;
+    let submission = submit::check(&service, checked).await.map_err(ErrorResponse)?;
+    answer(submit::submit(&service, submission, false).await)
 }
 
 /// One transaction, with its stage and batch.
 #[utoipa::path(get, path = "/v1/transactions/{seq}", params(("seq" = u64, Path)),
     responses((status = OK, body = rpc::TransactionReply)))]
-async fn transaction(service: Called, caller: By, Name(seq): Name<u64>) -> Answer<rpc::TransactionReply> {
-    answer(service.transaction(caller.broker, rpc::TransactionRequest { seq }).await)
+async fn transaction(
+    service: ServiceState,
+    caller: Authenticated,
+    Name(seq): Name<u64>,
+) -> Answer<rpc::TransactionReply> {
+    answer(handlers::log::transaction(&service, &caller, rpc::TransactionRequest { seq }).await)
 }
 
 #[derive(Deserialize)]
@@ -122,17 +108,25 @@ struct QueryBody {
 /// The balances of some accounts, all at one point of the sequence.
 #[utoipa::path(post, path = "/v1/query", request_body = rpc::QueryRequest,
     responses((status = OK, body = rpc::QueryReply)))]
-async fn query(service: Called, caller: By, Body(body): Body<QueryBody>) -> Answer<rpc::QueryReply> {
+async fn query(
+    service: ServiceState,
+    caller: Authenticated,
+    Body(body): Body<QueryBody>,
+) -> Answer<rpc::QueryReply> {
     let accounts = body.accounts.into_iter().map(|account| account.0).collect();
     let request = rpc::QueryRequest { accounts, min_seq: body.min_seq.map(|seq| seq.0) };
-    answer(service.query(caller.broker, request).await)
+    answer(handlers::reads::query(&service, &caller, request).await)
 }
 
 /// The number that one of the caller's streams expects next.
 #[utoipa::path(get, path = "/v1/streams/{name}", params(("name" = String, Path)),
     responses((status = OK, body = rpc::StreamReply)))]
-async fn stream(service: Called, caller: By, Name(name): Name<String>) -> Answer<rpc::StreamReply> {
-    answer(service.stream(caller.broker, rpc::StreamRequest { name }).await)
+async fn stream(
+    service: ServiceState,
+    caller: Authenticated,
+    Name(name): Name<String>,
+) -> Answer<rpc::StreamReply> {
+    answer(handlers::reads::stream(&service, &caller, rpc::StreamRequest { name }).await)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -147,25 +141,25 @@ struct LogParameters {
 /// What the caller submitted, and what names its accounts.
 #[utoipa::path(get, path = "/v1/log", params(LogParameters), responses((status = OK, body = rpc::LogReply)))]
 async fn log(
-    service: Called,
-    caller: By,
+    service: ServiceState,
+    caller: Authenticated,
     Parameters(page): Parameters<LogParameters>,
 ) -> Answer<rpc::LogReply> {
     let request = rpc::LogRequest { from: page.from.unwrap_or(1), limit: page.limit, packed: false };
-    answer(service.log(caller.broker, request).await)
+    answer(handlers::log::log(&service, &caller, request).await)
 }
 
 /// The nodes, and the last sequence number at each stage.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = rpc::StatusReply)))]
-async fn status(service: Called, caller: By) -> Answer<rpc::StatusReply> {
-    answer(service.status(caller.broker, rpc::StatusRequest {}).await)
+async fn status(service: ServiceState, caller: Authenticated) -> Answer<rpc::StatusReply> {
+    answer(handlers::status::status(&service, &caller, rpc::StatusRequest {}).await)
 }
 
 /// A batch's header and stage.
 #[utoipa::path(get, path = "/v1/batches/{number}", params(("number" = u64, Path)),
     responses((status = OK, body = rpc::Batch)))]
-async fn batch(service: Called, caller: By, Name(number): Name<u64>) -> Answer<rpc::Batch> {
-    answer(service.batch(caller.broker, rpc::BatchRequest { number }).await)
+async fn batch(service: ServiceState, caller: Authenticated, Name(number): Name<u64>) -> Answer<rpc::Batch> {
+    answer(handlers::status::batch(&service, &caller, rpc::BatchRequest { number }).await)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -178,18 +172,18 @@ struct ProofParameters {
 /// A proof of one balance against the latest batch's state root.
 #[utoipa::path(get, path = "/v1/proof", params(ProofParameters), responses((status = OK, body = rpc::ProofReply)))]
 async fn proof(
-    service: Called,
-    caller: By,
+    service: ServiceState,
+    caller: Authenticated,
     Parameters(balance): Parameters<ProofParameters>,
 ) -> Answer<rpc::ProofReply> {
     let request = rpc::ProofRequest { account: balance.account, asset: balance.asset };
-    answer(service.proof(caller.broker, request).await)
+    answer(handlers::reads::proof(&service, &caller, request).await)
 }
 
 /// For the venue: every key in force, without its secret.
 #[utoipa::path(get, path = "/v1/keys", responses((status = OK, body = rpc::ListKeysReply)))]
-async fn list_keys(service: Called, caller: By) -> Answer<rpc::ListKeysReply> {
-    answer(service.list_keys(caller.broker, rpc::ListKeysRequest {}).await)
+async fn list_keys(service: ServiceState, caller: Authenticated) -> Answer<rpc::ListKeysReply> {
+    answer(handlers::keys::list_keys(&service, &caller, rpc::ListKeysRequest {}).await)
 }
 
 #[derive(Deserialize)]
@@ -200,19 +194,27 @@ struct KeyBody {
 
 /// For the venue: makes a key for a broker.
 #[utoipa::path(post, path = "/v1/keys", request_body = rpc::AddKeyRequest, responses((status = OK, body = rpc::Key)))]
-async fn add_key(service: Called, caller: By, Body(body): Body<KeyBody>) -> Answer<rpc::Key> {
-    answer(service.add_key(&caller, rpc::AddKeyRequest { broker: body.broker.0 }).await)
+async fn add_key(
+    service: ServiceState,
+    caller: Authenticated,
+    Body(body): Body<KeyBody>,
+) -> Answer<rpc::Key> {
+    answer(handlers::keys::add_key(&service, &caller, rpc::AddKeyRequest { broker: body.broker.0 }).await)
 }
 
 /// For the venue: revokes a key.
 #[utoipa::path(delete, path = "/v1/keys/{id}", params(("id" = String, Path)), responses((status = OK, body = rpc::Key)))]
-async fn revoke_key(service: Called, caller: By, Name(id): Name<String>) -> Answer<rpc::Key> {
-    answer(service.revoke_key(&caller, rpc::RevokeKeyRequest { id }).await)
+async fn revoke_key(
+    service: ServiceState,
+    caller: Authenticated,
+    Name(id): Name<String>,
+) -> Answer<rpc::Key> {
+    answer(handlers::keys::revoke_key(&service, &caller, rpc::RevokeKeyRequest { id }).await)
 }
 
-async fn metrics(service: Called) -> Result<impl IntoResponse, Refusal> {
-    let service = service.in_public_turn().await.map_err(Refusal)?;
-    let nodes = service.overview().await.map_err(Refusal)?.nodes;
+async fn metrics(service: ServiceState) -> Result<impl IntoResponse, ErrorResponse> {
+    let service = service.with_anonymous_permit().await.map_err(ErrorResponse)?;
+    let nodes = service.overview().await.map_err(ErrorResponse)?.nodes;
     Ok(prometheus_page(nodes.into_iter().map(|node| {
         (node.id, node.report.gauge("up", "Whether the gateway hears from the node.", node.is_up))
     })))

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use axum::Router;
-use keelhaul_api_server::Host;
+use keelhaul_api_server::GatewayNode;
 use keelhaul_archive::Archive;
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
@@ -39,7 +39,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let (id, topology) = (config.name, config.topology());
     match id.role {
         Role::Gateway => {
-            let (host, keys) = Host::new(Gateway::new(id, &topology, config.settings()?, config.keys()?));
+            let (host, keys) =
+                GatewayNode::new(Gateway::new(id, &topology, config.settings()?, config.keys()?));
             process.host(move || Ok(host), |handle| keelhaul_api_server::router(handle, keys))
         }
         Role::Sequencer => {

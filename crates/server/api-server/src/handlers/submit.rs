@@ -7,7 +7,10 @@ use keelhaul_clearing::{BrokerId, Malformed, Operation, Packer, Transaction, jso
 use keelhaul_gateway::{Call, Reply, Results, Submission};
 use keelhaul_protocol::api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
 
-use super::{Service, mismatch, stream_id};
+use crate::{
+    caller::Caller,
+    service::{Service, stream_id, wrong_reply_kind},
+};
 
 /// A gRPC request up to these sizes is checked in about a millisecond, and so on the spot.
 const QUICK_TYPED_MAX: usize = 64;
@@ -16,7 +19,7 @@ const QUICK_PACKED_BYTES_MAX: usize = 256 << 10;
 const VALIDATION_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// A request that is checked, but for the transactions that install rules, each with its place.
-pub struct Packet {
+pub struct CheckedRequest {
     submission: Submission,
     installations: Vec<(usize, Transaction)>,
 }
@@ -30,7 +33,7 @@ pub fn pack(
     broker: BrokerId,
     (stream, first): (Option<String>, Option<u64>),
     transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
-) -> Result<Packet, Failure> {
+) -> Result<CheckedRequest, Failure> {
     let stream = match (stream, first) {
         (None, None) => None,
         (Some(name), Some(first @ 1..)) => Some((stream_id(broker, name)?, first)),
@@ -61,10 +64,10 @@ pub fn pack(
     if transactions.bytes().len() > REQUEST_BYTES_MAX {
         return Err(too_large());
     }
-    Ok(Packet { submission: Submission { broker, stream, transactions }, installations })
+    Ok(CheckedRequest { submission: Submission { broker, stream, transactions }, installations })
 }
 
-fn pack_message(broker: BrokerId, request: SubmitRequest) -> Result<Packet, Failure> {
+fn pack_message(broker: BrokerId, request: SubmitRequest) -> Result<CheckedRequest, Failure> {
     let place = (request.stream, request.first);
     match (request.txs.is_empty(), request.packed.is_empty()) {
         (true, _) => pack(broker, place, unpack(&request.packed)),
@@ -126,32 +129,42 @@ pub fn acknowledge(results: &Results, packed: bool) -> SubmitReply {
     SubmitReply { results: results.collect(), ..SubmitReply::default() }
 }
 
-impl Service {
-    /// Checks what [`pack`] left over.
-    pub async fn check(&self, Packet { submission, installations }: Packet) -> Result<Submission, Failure> {
-        if !installations.is_empty() {
-            self.room(submission.broker).compute(move || validate(&installations)).await?;
-        }
-        Ok(submission)
+/// Checks what [`pack`] left over.
+pub async fn check(
+    service: &Service,
+    CheckedRequest { submission, installations }: CheckedRequest,
+) -> Result<Submission, Failure> {
+    if !installations.is_empty() {
+        service.quota(submission.broker).compute(move || validate(&installations)).await?;
     }
+    Ok(submission)
+}
 
-    /// Checks a request that came by gRPC.
-    pub async fn check_message(
-        &self,
-        broker: BrokerId,
-        request: SubmitRequest,
-    ) -> Result<Submission, Failure> {
-        let packet = if request.txs.len() <= QUICK_TYPED_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX
-        {
-            pack_message(broker, request)
-        } else {
-            self.room(broker).compute(move || pack_message(broker, request)).await
-        };
-        self.check(packet?).await
-    }
+/// Checks a request that came by gRPC.
+pub async fn check_message(
+    service: &Service,
+    broker: BrokerId,
+    request: SubmitRequest,
+) -> Result<Submission, Failure> {
+    let checked = if request.txs.len() <= QUICK_TYPED_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX {
+        pack_message(broker, request)
+    } else {
+        service.quota(broker).compute(move || pack_message(broker, request)).await
+    };
+    check(service, checked?).await
+}
 
-    pub async fn submit(&self, submission: Submission, packed: bool) -> Result<SubmitReply, Failure> {
-        let Reply::Results(results) = self.call(Call::Submit(submission)).await? else { mismatch() };
-        Ok(acknowledge(&results, packed))
-    }
+pub async fn submit(service: &Service, submission: Submission, packed: bool) -> Result<SubmitReply, Failure> {
+    let Reply::Results(results) = service.call(Call::Submit(submission)).await? else { wrong_reply_kind() };
+    Ok(acknowledge(&results, packed))
+}
+
+/// A submission that came as one gRPC call.
+pub async fn submit_message(
+    service: &Service,
+    caller: &Caller,
+    request: SubmitRequest,
+) -> Result<SubmitReply, Failure> {
+    let packed = !request.packed.is_empty();
+    submit(service, check_message(service, caller.broker, request).await?, packed).await
 }

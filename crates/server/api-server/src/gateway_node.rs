@@ -5,30 +5,40 @@ use std::sync::Arc;
 use keelhaul_gateway::{Call, Gateway, Keyring, Reply};
 use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, Topology, api::Failure};
 use rustc_hash::FxHashMap;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
-use crate::{
-    room::Turn,
-    session::{Outlet, Slip},
-};
+use crate::broker_quota::Permit;
 
 /// The keys in force, for other threads. There are none until the gateway has learnt of revocations.
 pub type KeyWatch = watch::Receiver<Option<Arc<Keyring>>>;
 
+/// The replies for one session that became ready together.
+pub type Replies = Vec<(SessionTicket, Result<Reply, Failure>)>;
+
+/// Where a session's replies go. Credit bounds it.
+pub type SessionSender = Arc<mpsc::UnboundedSender<Replies>>;
+
+/// What must be remembered of a submission to answer it.
+pub struct SessionTicket {
+    pub id: u64,
+    pub packed: bool,
+    pub _credit: Option<OwnedSemaphorePermit>,
+}
+
 /// Where a reply goes.
 pub enum Ticket {
-    /// The turn lasts as long as the work does, even if the caller hangs up.
-    Call(oneshot::Sender<Result<Reply, Failure>>, Option<Turn>),
-    Session(Outlet, Slip),
+    /// The permit lasts as long as the work does, even if the caller hangs up.
+    Call(oneshot::Sender<Result<Reply, Failure>>, Option<Permit>),
+    Session(SessionSender, SessionTicket),
 }
 
 /// A [`Gateway`] whose callers are tokio tasks.
-pub struct Host {
+pub struct GatewayNode {
     gateway: Gateway<Ticket>,
     keys: watch::Sender<Option<Arc<Keyring>>>,
 }
 
-impl Host {
+impl GatewayNode {
     /// Wraps a gateway. [`crate::router`] needs the watch.
     pub fn new(gateway: Gateway<Ticket>) -> (Self, KeyWatch) {
         let (keys, watch) = watch::channel(None);
@@ -44,21 +54,21 @@ impl Host {
         let mut sessions = FxHashMap::default();
         for (ticket, reply) in self.gateway.take_replies() {
             match ticket {
-                Ticket::Call(sender, _turn) => drop(sender.send(reply)),
-                Ticket::Session(outlet, slip) => {
+                Ticket::Call(sender, _permit) => drop(sender.send(reply)),
+                Ticket::Session(sender, ticket) => {
                     sessions
-                        .entry(Arc::as_ptr(&outlet))
-                        .or_insert((outlet, Vec::new()))
+                        .entry(Arc::as_ptr(&sender))
+                        .or_insert((sender, Vec::new()))
                         .1
-                        .push((slip, reply));
+                        .push((ticket, reply));
                 }
             }
         }
-        sessions.into_values().for_each(|(outlet, replies)| drop(outlet.send(replies)));
+        sessions.into_values().for_each(|(sender, replies)| drop(sender.send(replies)));
     }
 }
 
-impl Node for Host {
+impl Node for GatewayNode {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         self.gateway.receive(from, message, io)
     }

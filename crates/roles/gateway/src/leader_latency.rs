@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_protocol::{Io, NodeId, Role, Time, log::LogMessage};
 
-use crate::cluster::Cluster;
+use crate::cluster_view::ClusterView;
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// This gateway's quickest of so many round trips is held against another's slowest, so hiccups move nobody.
@@ -16,30 +16,29 @@ const SAMPLES: usize = 4;
 /// It is remote if it takes twice as long, and this much more.
 const MARGIN: Duration = Duration::from_millis(20);
 /// Another that has not spoken for this long is no place to send clients to.
-const NEWS_LIFE: Duration = Duration::from_millis(350);
+const PEER_TIMEOUT: Duration = Duration::from_millis(350);
 
-pub(crate) struct Distance {
+pub(crate) struct LeaderLatency {
     id: NodeId,
-    sound_at: Time,
+    echo_at: Time,
     /// Newest first.
     round_trips: Option<[Duration; SAMPLES]>,
     /// The other gateways' round trips, and when they were told.
     others: BTreeMap<NodeId, (Duration, Time)>,
 }
 
-impl Distance {
+impl LeaderLatency {
     pub fn new(id: NodeId) -> Self {
-        Self { id, sound_at: Time::ZERO, round_trips: None, others: BTreeMap::new() }
+        Self { id, echo_at: Time::ZERO, round_trips: None, others: BTreeMap::new() }
     }
 
-    /// Sounds the leader and tells the others, if it is time.
-    pub fn poll(&mut self, cluster: &Cluster, io: &mut dyn Io) {
+    /// Sends the leader an echo and tells the others, if it is time.
+    pub fn poll(&mut self, cluster: &ClusterView, io: &mut dyn Io) {
         let now = io.now();
-        let Some(leader) = cluster.leader.filter(|_| now >= self.sound_at && cluster.is_connected(now))
-        else {
+        let Some(leader) = cluster.leader.filter(|_| now >= self.echo_at && cluster.is_connected(now)) else {
             return;
         };
-        self.sound_at = now + PERIOD;
+        self.echo_at = now + PERIOD;
         io.send(leader.id, LogMessage::Echo(now).into());
         if let Some(slowest) = self.round_trips.into_iter().flatten().max() {
             let others = cluster.topology.of(Role::Gateway).filter(|&other| other != self.id);
@@ -47,20 +46,20 @@ impl Distance {
         }
     }
 
-    pub fn hear_echo(&mut self, sent: Time, now: Time) {
+    pub fn on_echo(&mut self, sent: Time, now: Time) {
         let round_trips = self.round_trips.get_or_insert_default();
         round_trips.rotate_right(1);
         round_trips[0] = now.saturating_sub(sent);
     }
 
-    pub fn hear_other(&mut self, other: NodeId, round_trip: Duration, now: Time) {
+    pub fn on_other(&mut self, other: NodeId, round_trip: Duration, now: Time) {
         self.others.insert(other, (round_trip, now));
     }
 
     pub fn is_remote(&self, now: Time) -> bool {
         let quickest = self.round_trips.into_iter().flatten().min().unwrap_or_default();
         let is_nearer = |&(theirs, told): &(Duration, Time)| {
-            now < told + NEWS_LIFE && theirs < quickest.saturating_sub(MARGIN) / 2
+            now < told + PEER_TIMEOUT && theirs < quickest.saturating_sub(MARGIN) / 2
         };
         self.others.values().any(is_nearer)
     }

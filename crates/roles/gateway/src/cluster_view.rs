@@ -9,16 +9,10 @@ use keelhaul_protocol::{
     log::LogIndex,
     results::Progress,
     settle::{BatchNumber, Settled},
+    timing::{FAILOVER_MAX, LEADER_TIMEOUT, REPORT_TIMEOUT, RESOLVER_TIMEOUT},
 };
+use tracing::{info, warn};
 
-/// Almost three of the leader's heartbeats.
-const LEADER_SILENCE_MAX: Duration = Duration::from_millis(70);
-/// Almost three of a resolver's.
-const RESOLVER_SILENCE_MAX: Duration = Duration::from_millis(140);
-/// Three reports.
-const NODE_SILENCE_MAX: Duration = Duration::from_millis(1_500);
-/// An ordinary failover is over well within this time. Anything longer is an outage.
-const FAILOVER_MAX: Duration = Duration::from_millis(1_200);
 /// The brake releases when the backlog is down to this share of its budget, so that it does not flutter.
 const RELEASE_PERCENT: u64 = 90;
 
@@ -60,7 +54,7 @@ pub(crate) struct Leader {
     heard_at: Time,
 }
 
-pub(crate) struct Cluster {
+pub(crate) struct ClusterView {
     pub topology: Topology,
     pub leader: Option<Leader>,
     pub progress: Progress,
@@ -68,15 +62,16 @@ pub(crate) struct Cluster {
     /// Nothing is sent until a resolver has finished this entry.
     catch_up_to: Option<LogIndex>,
     connected_at: Time,
+    logged_outage: Option<&'static str>,
     settled: Settled,
     holdings: BTreeMap<NodeId, (Holding, Time)>,
     reports: BTreeMap<NodeId, (Report, Time)>,
     backlog_bytes: u64,
     backlog_budget_bytes: u64,
-    pub is_braked: bool,
+    pub is_backlog_full: bool,
 }
 
-impl Cluster {
+impl ClusterView {
     pub fn new(topology: &Topology, backlog_budget_bytes: u64) -> Self {
         Self {
             topology: topology.clone(),
@@ -85,17 +80,18 @@ impl Cluster {
             resolver_heard_at: None,
             catch_up_to: None,
             connected_at: Time::ZERO,
+            logged_outage: None,
             settled: Settled::default(),
             holdings: BTreeMap::new(),
             reports: BTreeMap::new(),
             backlog_bytes: 0,
             backlog_budget_bytes,
-            is_braked: false,
+            is_backlog_full: false,
         }
     }
 
     /// True if this leader is a new one.
-    pub fn hear_leader(&mut self, id: NodeId, term: u64, committed: LogIndex, now: Time) -> bool {
+    pub fn on_leader(&mut self, id: NodeId, term: u64, committed: LogIndex, now: Time) -> bool {
         let known = self.leader;
         if known.is_some_and(|known| term < known.term && now < known.heard_at + FAILOVER_MAX) {
             return false;
@@ -106,20 +102,27 @@ impl Cluster {
         if self.is_connected(now) {
             self.connected_at = now;
         }
-        known.is_none_or(|known| known.term != term)
+        let is_new = known.is_none_or(|known| known.term != term);
+        if is_new {
+            info!(leader = %id, term, "following a new leader");
+        }
+        is_new
     }
 
-    pub fn hear_resolver(&mut self, now: Time) {
+    pub fn on_resolver(&mut self, now: Time) {
         self.resolver_heard_at = Some(now);
     }
 
-    pub fn hear_progress(&mut self, progress: Progress, now: Time) {
-        self.hear_resolver(now);
+    pub fn on_progress(&mut self, progress: Progress, now: Time) {
+        self.on_resolver(now);
         let sequenced = progress.sequenced.max(self.progress.sequenced);
         let executed = progress.executed.max(self.progress.executed);
         // Only the resolver on duty knows the hottest accounts, and it need not be the last one heard.
         let hottest = if progress.hottest.is_empty() { &self.progress } else { &progress }.hottest.clone();
         if progress.index >= self.progress.index {
+            if let (None, Some(batch)) = (self.progress.halted, progress.halted) {
+                warn!(batch = batch.0, "a challenge was upheld: refusing new transactions for good");
+            }
             self.progress = progress;
         }
         self.progress.hottest = hottest;
@@ -131,23 +134,33 @@ impl Cluster {
         self.progress.executed = self.progress.executed.max(seq);
     }
 
-    pub fn hear_settled(&mut self, settled: Settled) {
+    pub fn on_settled(&mut self, settled: Settled) {
         if settled.revision >= self.settled.revision {
             self.settled = settled;
         }
     }
 
     /// The backlog is what the archive that has come furthest says it is.
-    pub fn hear_holding(&mut self, from: NodeId, holding: Holding, now: Time) {
+    pub fn on_holding(&mut self, from: NodeId, holding: Holding, now: Time) {
         self.holdings.insert(from, (holding, now));
-        let fresh = self.holdings.values().filter(|(_, heard_at)| now < *heard_at + NODE_SILENCE_MAX);
+        let fresh = self.holdings.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
         let furthest = fresh.max_by_key(|(holding, heard_at)| (holding.stored.seq, *heard_at));
         self.backlog_bytes = furthest.map_or(0, |(holding, _)| holding.backlog_bytes);
-        let percent = if self.is_braked { RELEASE_PERCENT } else { 100 };
-        self.is_braked = self.backlog_bytes > self.backlog_budget_bytes.saturating_mul(percent) / 100;
+        let percent = if self.is_backlog_full { RELEASE_PERCENT } else { 100 };
+        let (backlog_bytes, budget_bytes) = (self.backlog_bytes, self.backlog_budget_bytes);
+        let is_full = backlog_bytes > budget_bytes.saturating_mul(percent) / 100;
+        match (std::mem::replace(&mut self.is_backlog_full, is_full), is_full) {
+            (false, true) => {
+                warn!(backlog_bytes, budget_bytes, "the backlog is full: refusing new transactions")
+            }
+            (true, false) => {
+                info!(backlog_bytes, budget_bytes, "the backlog has drained: taking transactions again")
+            }
+            _ => {}
+        }
     }
 
-    pub fn hear_report(&mut self, from: NodeId, report: Report, now: Time) {
+    pub fn on_report(&mut self, from: NodeId, report: Report, now: Time) {
         self.reports.insert(from, (report, now));
     }
 
@@ -160,14 +173,14 @@ impl Cluster {
         self.catch_up_to = Some(self.committed());
     }
 
-    fn live_leader(&self, now: Time, silence_max: Duration) -> Option<NodeId> {
-        self.leader.filter(|leader| now <= leader.heard_at + silence_max).map(|leader| leader.id)
+    fn live_leader(&self, now: Time, timeout: Duration) -> Option<NodeId> {
+        self.leader.filter(|leader| now <= leader.heard_at + timeout).map(|leader| leader.id)
     }
 
     /// Whether a bundle proposed now can be expected to get its answer.
     pub fn is_connected(&self, now: Time) -> bool {
-        self.live_leader(now, LEADER_SILENCE_MAX).is_some()
-            && self.resolver_heard_at.is_some_and(|heard_at| now <= heard_at + RESOLVER_SILENCE_MAX)
+        self.live_leader(now, LEADER_TIMEOUT).is_some()
+            && self.resolver_heard_at.is_some_and(|heard_at| now <= heard_at + RESOLVER_TIMEOUT)
             && self.catch_up_to.is_some_and(|index| self.progress.index >= index)
     }
 
@@ -180,6 +193,17 @@ impl Cluster {
         } else {
             Some("this gateway reaches no resolver that has caught up")
         }
+    }
+
+    /// Logs the beginning and the end of an outage.
+    pub fn log_outage(&mut self, now: Time) {
+        let outage = self.outage(now);
+        match outage {
+            _ if outage == self.logged_outage => {}
+            Some(cause) => warn!(cause, "unavailable: refusing new transactions"),
+            None => info!("available again"),
+        }
+        self.logged_outage = outage;
     }
 
     /// Whether a resolver may yet answer a read.
@@ -196,7 +220,7 @@ impl Cluster {
         let leader = self.live_leader(now, FAILOVER_MAX / 2);
         let view = |&id: &NodeId| {
             let (mut report, heard_at) = self.reports.get(&id).cloned().unwrap_or_default();
-            let has_reported = self.reports.contains_key(&id) && now < heard_at + NODE_SILENCE_MAX;
+            let has_reported = self.reports.contains_key(&id) && now < heard_at + REPORT_TIMEOUT;
             let is_up = has_reported || leader == Some(id);
             report = report.not_ready_if(!is_up, "it has stopped reporting");
             report.leader =

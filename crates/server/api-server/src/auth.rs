@@ -1,53 +1,39 @@
-//! What every call passes before its body is read: whose it is, whether that broker has too many open, and
-//! the clock that ends it within 5 s.
+//! What every call passes before its body is read: whose key it shows, whether that broker has too many calls open,
+//! and the timeout that ends it within 5 s.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
 };
 
 use axum::{
-    body::{BodyDataStream, HttpBody},
+    body::HttpBody,
     extract::{Request, State},
     http::{Method, header::AUTHORIZATION},
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use futures_util::StreamExt;
 use keelhaul_api_types::{MESSAGE_BYTES_MAX, status_of};
-use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::key_hash;
 use keelhaul_protocol::{
     Hash,
     api::{Code, Failure},
+    timing::API_RESPONSE_TIMEOUT,
 };
 use tokio::time::timeout;
 
 use crate::{
-    http::Refusal,
-    room::{Hold, no_space},
+    broker_quota::quota_exceeded,
+    caller::Caller,
+    error_response::ErrorResponse,
+    metered_body::{self, body_too_large, discard},
     service::Service,
-    tally,
 };
 
-const ANSWER_TIME_MAX: Duration = Duration::from_millis(4_800);
 /// A call counts as its body and this much more, so a broker can have 4,096 open,
 const CALL_BYTES: usize = 64 << 10;
 /// or nearly 128 sessions, which count as this much in place of a body.
 const SESSION_BYTES: usize = 2 << 20;
-/// A client that is still sending would miss an early answer, so its body is read away for this long.
-const DISCARD_TIME_MAX: Duration = Duration::from_secs(2);
-
-/// Who is calling. While a copy of this lives, the call counts against that broker.
-#[derive(Clone)]
-pub struct Caller {
-    pub broker: BrokerId,
-    pub key: Hash,
-    pub hold: Arc<Hold>,
-}
 
 async fn identify(service: &Service, key: Option<Hash>, body_bytes: usize) -> Result<Caller, Failure> {
     let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
@@ -56,8 +42,8 @@ async fn identify(service: &Service, key: Option<Hash>, body_bytes: usize) -> Re
     if body_bytes > MESSAGE_BYTES_MAX {
         return Err(body_too_large());
     }
-    let hold = Arc::new(service.room(broker).hold(CALL_BYTES + body_bytes));
-    hold.room.ensure_space().map(|()| Caller { broker, key, hold })
+    let reservation = Arc::new(service.quota(broker).reserve(CALL_BYTES + body_bytes));
+    reservation.quota.ensure_space().map(|()| Caller { broker, key, reservation })
 }
 
 /// Runs a call, and counts both its bodies against the caller. A session bounds its own.
@@ -72,15 +58,16 @@ async fn serve(
         return Ok(next.run(request).await);
     }
     let was_cut = Arc::new(AtomicBool::new(false));
-    let response =
-        next.run(request.map(|body| tally::request(body, caller.hold.clone(), was_cut.clone()))).await;
+    let response = next
+        .run(request.map(|body| metered_body::request(body, caller.reservation.clone(), was_cut.clone())))
+        .await;
     if was_cut.load(Ordering::Relaxed) {
-        return Err(no_space());
+        return Err(quota_exceeded());
     }
-    Ok(response.map(|body| tally::answer(body, caller.hold.room.clone())))
+    Ok(response.map(|body| metered_body::answer(body, caller.reservation.quota.clone())))
 }
 
-pub async fn admit(State(service): State<Service>, request: Request, next: Next) -> Response {
+pub async fn authenticate(State(service): State<Service>, request: Request, next: Next) -> Response {
     let path = request.uri().path();
     let is_grpc = !path.starts_with("/v1/");
     let writes = if is_grpc {
@@ -102,22 +89,17 @@ pub async fn admit(State(service): State<Service>, request: Request, next: Next)
         }
     };
     let late = if writes { Code::OutcomeUnknown } else { Code::Unavailable };
-    match timeout(ANSWER_TIME_MAX, answer).await.unwrap_or_else(|_| Err(late.because("no answer in time"))) {
+    match timeout(API_RESPONSE_TIMEOUT, answer)
+        .await
+        .unwrap_or_else(|_| Err(late.because("no answer in time")))
+    {
         Ok(response) => response,
         Err(failure) if is_grpc => status_of(failure).into_http(),
-        Err(failure) => Refusal(failure).into_response(),
+        Err(failure) => ErrorResponse(failure).into_response(),
     }
 }
 
 fn bearer(request: &Request) -> Option<&str> {
     let (scheme, key) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(key.trim())
-}
-
-pub fn body_too_large() -> Failure {
-    Code::TooLarge.because("a body holds at most 32 MiB")
-}
-
-pub async fn discard(mut chunks: BodyDataStream) {
-    _ = timeout(DISCARD_TIME_MAX, async { while let Some(Ok(_)) = chunks.next().await {} }).await;
 }

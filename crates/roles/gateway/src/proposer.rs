@@ -1,19 +1,18 @@
-//! The gateway's line into the log: numbered bundles, sent again until they are answered.
+//! Packs jobs into numbered bundles, and proposes each to the log until it is answered.
 //!
 //! The log counts a channel's bundles once each and in order, so sending one again is always harmless, and
 //! a change of leader costs only time. `Committed` is a hint that saves resending; only an answer is proof.
 
 use std::{collections::VecDeque, time::Duration};
 
-use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Io, NodeId, Report, Role, Time,
     api::REQUEST_TRANSACTIONS_MAX,
-    log::{Bundle, Channel, Command, KeyChange, LogIndex, LogMessage, Request},
-    results::{Read, ResultMessage},
+    log::{Bundle, Channel, Command, LogIndex, LogMessage},
+    results::ResultMessage,
 };
 
-use crate::{Results, Submission, cluster::Cluster};
+use crate::{cluster_view::ClusterView, job::Job};
 
 /// A bundle is closed at this size, so that no entry holds up the log for long.
 const BUNDLE_BYTES: usize = 512 << 10;
@@ -27,50 +26,6 @@ const RESEND_BYTES: usize = 2 << 20;
 /// Jobs that were held through a failover go out this much of their arrivals at a time. Else one gateway's
 /// youngest would stand in the log before another's oldest.
 const CATCH_UP_STEP: Duration = Duration::from_millis(16);
-
-/// A call that must pass through the log.
-pub(crate) struct Job<Ticket> {
-    pub ticket: Ticket,
-    pub task: Task,
-    pub arrived_at: Time,
-    /// It was in a bundle that was given up, and so may itself be what used its numbers.
-    pub is_in_doubt: bool,
-    /// What was known to be executed when it arrived. Whatever it adds comes after.
-    pub arrived_after: Seq,
-}
-
-pub(crate) enum Task {
-    /// `recalled` holds the results of the request's first transactions, if those were applied before.
-    Submit {
-        submission: Submission,
-        recalled: Results,
-    },
-    SetKey(KeyChange),
-    /// It adds no request to its bundle. The read, if any, follows the bundle's answer.
-    Barrier(Option<Read>),
-}
-
-impl Task {
-    /// How many transactions it has, and their size.
-    fn size(&self) -> (usize, usize) {
-        match self {
-            Self::Submit { submission, .. } => {
-                (submission.transactions.len(), submission.transactions.bytes().len())
-            }
-            _ => (0, 0),
-        }
-    }
-
-    fn request(&self) -> Option<Request> {
-        match self {
-            Self::Submit { submission: Submission { stream, transactions, .. }, .. } => {
-                Some(Request::Submit { stream: stream.clone(), transactions: transactions.clone() })
-            }
-            Self::SetKey(change) => Some(Request::SetKey(change.clone())),
-            Self::Barrier(_) => None,
-        }
-    }
-}
 
 struct Sent<Ticket> {
     number: u64,
@@ -110,7 +65,7 @@ impl Timer {
     }
 }
 
-pub(crate) struct Line<Ticket> {
+pub(crate) struct Proposer<Ticket> {
     gateway: NodeId,
     period: Duration,
     channel: Option<Channel>,
@@ -128,7 +83,7 @@ pub(crate) struct Line<Ticket> {
     resends: u64,
 }
 
-impl<Ticket> Line<Ticket> {
+impl<Ticket> Proposer<Ticket> {
     pub fn new(gateway: NodeId, period: Duration) -> Self {
         Self {
             gateway,
@@ -250,7 +205,7 @@ impl<Ticket> Line<Ticket> {
     }
 
     /// Repeats whatever is overdue, and says when to look again.
-    pub fn retry(&mut self, cluster: &Cluster, io: &mut dyn Io) -> Option<Time> {
+    pub fn retry(&mut self, cluster: &ClusterView, io: &mut dyn Io) -> Option<Time> {
         let (channel, leader, from) = (self.channel?, cluster.leader?, self.sent.front()?.number);
         let now = io.now();
         if self.answer_timer.fires(now) && from < self.first_uncommitted {

@@ -1,6 +1,6 @@
-//! Questions to resolvers, archives and executors, hedged.
+//! Queries to resolvers, archives and executors, hedged.
 //!
-//! A question goes to the node of its role that answered last, and soon after to the next, without waiting
+//! A query goes to the node of its role that answered last, and soon after to the next, without waiting
 //! to learn whether the first is dead. The first answer counts.
 
 use std::{
@@ -16,24 +16,24 @@ use keelhaul_protocol::{
     results::{Read, ResultMessage},
 };
 
-use crate::StateCursor;
+use crate::state_export::StateCursor;
 
 /// Several times what a small answer takes.
 const HEDGE: Duration = Duration::from_millis(20);
 /// A page comes from a disk, and is dear to send twice.
 const HEDGE_PAGE: Duration = Duration::from_millis(150);
 /// The timers are looked through no more often than this.
-const GRAIN: Duration = Duration::from_millis(4);
-const ASKS_MAX: usize = 65_536;
+const TIMER_RESOLUTION: Duration = Duration::from_millis(4);
+const PENDING_MAX: usize = 65_536;
 
-pub(crate) enum Question {
+pub(crate) enum Query {
     Read { read: Read, min_seq: Seq, min_index: LogIndex },
     Lookup(Lookup),
     Proof(AccountId, AssetId),
     State(Option<StateCursor>),
 }
 
-impl Question {
+impl Query {
     fn role(&self) -> Role {
         match self {
             Self::Read { .. } => Role::Resolver,
@@ -68,9 +68,9 @@ impl Question {
     }
 }
 
-struct Ask<Purpose> {
-    question: Question,
-    purpose: Purpose,
+struct Pending<Continuation> {
+    query: Query,
+    continuation: Continuation,
     deadline: Time,
     again_at: Time,
     /// The index of the node that was asked first.
@@ -80,101 +80,105 @@ struct Ask<Purpose> {
     lacking: BTreeSet<NodeId>,
 }
 
-pub(crate) struct Asks<Purpose> {
-    open: BTreeMap<u64, Ask<Purpose>>,
+pub(crate) struct HedgedRequests<Continuation> {
+    open: BTreeMap<u64, Pending<Continuation>>,
     /// Random at first, so that an answer to an earlier life of this gateway matches nothing.
     last_id: Option<u64>,
     answered_last: BTreeMap<Role, u16>,
     due: Time,
 }
 
-impl<Purpose> Default for Asks<Purpose> {
+impl<Continuation> Default for HedgedRequests<Continuation> {
     fn default() -> Self {
         Self { open: BTreeMap::new(), last_id: None, answered_last: BTreeMap::new(), due: Time::MAX }
     }
 }
 
-impl<Purpose> Ask<Purpose> {
+impl<Continuation> Pending<Continuation> {
     fn send(&mut self, id: u64, topology: &Topology, io: &mut dyn Io) {
-        let nodes = topology.of(self.question.role());
+        let nodes = topology.of(self.query.role());
         let count = nodes.clone().count().max(1);
         // Which executors hold an account is their own affair, so all are asked.
-        let at_once = if self.question.role() == Role::Executor { count } else { 1 };
+        let at_once = if self.query.role() == Role::Executor { count } else { 1 };
         for node in nodes.cycle().skip((usize::from(self.start) + self.tries) % count).take(at_once) {
-            io.send(node, self.question.message(id));
+            io.send(node, self.query.message(id));
         }
         self.tries += at_once;
-        self.again_at = io.now() + self.question.hedge() * (1 << (self.tries / count).min(4));
+        self.again_at = io.now() + self.query.hedge() * (1 << (self.tries / count).min(4));
     }
 }
 
-impl<Purpose> Asks<Purpose> {
+impl<Continuation> HedgedRequests<Continuation> {
     pub fn is_full(&self) -> bool {
-        self.open.len() >= ASKS_MAX
+        self.open.len() >= PENDING_MAX
     }
 
-    pub fn ask(
+    pub fn request(
         &mut self,
-        question: Question,
-        purpose: Purpose,
+        query: Query,
+        continuation: Continuation,
         deadline: Time,
         topology: &Topology,
         io: &mut dyn Io,
     ) {
         let id = self.last_id.unwrap_or_else(|| io.random()).wrapping_add(1);
         self.last_id = Some(id);
-        let start = *self.answered_last.entry(question.role()).or_insert(id as u16);
+        let start = *self.answered_last.entry(query.role()).or_insert(id as u16);
         let lacking = BTreeSet::new();
-        let mut ask = Ask { question, purpose, deadline, again_at: Time::ZERO, start, tries: 0, lacking };
-        ask.send(id, topology, io);
-        self.due = self.due.min(ask.again_at).min(deadline);
-        self.open.insert(id, ask);
+        let mut pending =
+            Pending { query, continuation, deadline, again_at: Time::ZERO, start, tries: 0, lacking };
+        pending.send(id, topology, io);
+        self.due = self.due.min(pending.again_at).min(deadline);
+        self.open.insert(id, pending);
     }
 
-    /// Closes a question that `from` has answered.
-    pub fn close(&mut self, id: u64, from: NodeId) -> Option<Purpose> {
-        let ask = self.open.remove(&id)?;
+    /// Closes a query that `from` has answered.
+    pub fn close(&mut self, id: u64, from: NodeId) -> Option<Continuation> {
+        let pending = self.open.remove(&id)?;
         self.answered_last.insert(from.role, from.index);
-        Some(ask.purpose)
+        Some(pending.continuation)
     }
 
     /// Notes that an archive lacks the answer, and says whether to believe that all do. One that was rebuilt
     /// lacks what the others still have, so it takes a majority, after the rest have had their chance.
     pub fn is_lacking(&mut self, id: u64, from: NodeId, topology: &Topology, io: &mut dyn Io) -> bool {
-        let Some(ask) = self.open.get_mut(&id) else { return false };
+        let Some(pending) = self.open.get_mut(&id) else { return false };
         let archives = topology.of(Role::Archive).count();
-        let is_news = ask.lacking.insert(from);
-        let is_believed =
-            ask.lacking.len() == archives || (ask.lacking.len() > archives / 2 && ask.tries > 2 * archives);
+        let is_news = pending.lacking.insert(from);
+        let is_believed = pending.lacking.len() == archives
+            || (pending.lacking.len() > archives / 2 && pending.tries > 2 * archives);
         if is_news && !is_believed {
-            ask.send(id, topology, io);
+            pending.send(id, topology, io);
         }
         is_believed
     }
 
-    /// The open questions about the state, whose answers carry no id.
+    /// The open queries about the state, whose answers carry no id.
     pub fn state_cursors(&self) -> Vec<(u64, Option<StateCursor>)> {
-        let cursor = |(&id, ask): (&u64, &Ask<Purpose>)| match ask.question {
-            Question::State(cursor) => Some((id, cursor)),
+        let cursor = |(&id, pending): (&u64, &Pending<Continuation>)| match pending.query {
+            Query::State(cursor) => Some((id, cursor)),
             _ => None,
         };
         self.open.iter().filter_map(cursor).collect()
     }
 
-    /// Asks again where that is due. Gives back what has run out of time, and says when to be called next.
-    pub fn advance(&mut self, topology: &Topology, io: &mut dyn Io) -> (Vec<Purpose>, Time) {
+    /// HedgedRequests again where that is due. Gives back what has run out of time, and says when to be called next.
+    pub fn advance(&mut self, topology: &Topology, io: &mut dyn Io) -> (Vec<Continuation>, Time) {
         let now = io.now();
         if now < self.due {
             return (Vec::new(), self.due);
         }
-        let expired =
-            self.open.extract_if(.., |_, ask| ask.deadline <= now).map(|(_, ask)| ask.purpose).collect();
+        let expired = self
+            .open
+            .extract_if(.., |_, pending| pending.deadline <= now)
+            .map(|(_, pending)| pending.continuation)
+            .collect();
         self.due = Time::MAX;
-        for (&id, ask) in &mut self.open {
-            if ask.again_at <= now {
-                ask.send(id, topology, io);
+        for (&id, pending) in &mut self.open {
+            if pending.again_at <= now {
+                pending.send(id, topology, io);
             }
-            self.due = self.due.min(ask.again_at.min(ask.deadline).max(now + GRAIN));
+            self.due = self.due.min(pending.again_at.min(pending.deadline).max(now + TIMER_RESOLUTION));
         }
         (expired, self.due)
     }

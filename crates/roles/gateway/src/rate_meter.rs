@@ -8,7 +8,7 @@ use keelhaul_protocol::Time;
 pub(crate) const WINDOW: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(crate) struct Meter {
+pub(crate) struct RateMeter {
     /// Over the last few windows.
     average: u64,
     /// The best average of the last few seconds.
@@ -20,7 +20,7 @@ pub(crate) struct Meter {
     since: Time,
 }
 
-impl Meter {
+impl RateMeter {
     pub fn count(&mut self, count: u64, now: Time) {
         (self.counted, self.counted_at) = (self.counted + count, now);
         if now >= self.since + WINDOW {

@@ -1,0 +1,90 @@
+//! Requests whose stream numbers were used before.
+//!
+//! The log says only that the numbers are taken. An archive knows for what, and if it was for the same transactions,
+//! their original results are the answer. A duplicate costs the log almost nothing, so admission lets many through.
+//! But each has an archive read its disk, and all brokers share the archives, so each broker's lookups are bounded.
+
+use std::collections::BTreeMap;
+
+use keelhaul_clearing::{BrokerId, Packed};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    archive::{Looked, Run},
+};
+
+use crate::{
+    call::{Submission, numbered},
+    job::{Job, Task},
+};
+
+/// Several times what a client has in doubt when its gateway dies.
+const WEIGHT_MAX: usize = 1_024;
+/// A request weighs 1, and 1 more for each so many bytes: what an archive reads at a time.
+const WEIGHT_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+pub(crate) struct DuplicateLookups {
+    weights: BTreeMap<BrokerId, usize>,
+    pub begun: u64,
+}
+
+impl DuplicateLookups {
+    /// Whether a lookup may begin. If so, it must be ended later. The venue may speak for all brokers at once.
+    pub fn begin(&mut self, submission: &Submission) -> bool {
+        let held = self.weights.entry(submission.broker).or_default();
+        let has_room = *held < WEIGHT_MAX || submission.broker == BrokerId::VENUE;
+        if has_room {
+            *held += weight(submission);
+            self.begun += 1;
+        }
+        has_room
+    }
+
+    pub fn end(&mut self, submission: &Submission) {
+        *self.weights.get_mut(&submission.broker).expect("the lookup was begun") -= weight(submission);
+    }
+}
+
+fn weight(submission: &Submission) -> usize {
+    1 + submission.transactions.bytes().len() / WEIGHT_BYTES
+}
+
+/// Compares a job with what an archive says that its numbers were used for. If they agree, the transactions that
+/// were applied before leave the job, and their results are kept in it. Any that remain are new.
+pub(crate) fn match_original<Ticket>(
+    job: &mut Job<Ticket>,
+    next: u64,
+    looked: Looked,
+) -> Result<(), Failure> {
+    let Task::Submit { submission, original_results } = &mut job.task else {
+        panic!("only a submission can be a duplicate")
+    };
+    // If all that is pruned was there before this attempt, then this attempt did not use the numbers.
+    job.is_in_doubt &= !matches!(looked, Looked::Pruned(kept) if kept.0 <= job.arrived_after.0 + 1);
+    let Looked::Recall(runs) = looked else {
+        let message = "these numbers were used so long ago that it cannot be told for what: if these \
+                       transactions are new, they were not applied, so send them again from `next`";
+        return Err(job.unless_in_doubt(Code::AlreadyApplied.because(message).with_next(next)));
+    };
+    if !runs.iter().all(|run| strip(submission, run)) {
+        let message = "these numbers were used for other transactions";
+        return Err(Code::StreamConflict.because(message).with_next(next));
+    }
+    original_results.extend(runs.iter().flat_map(|run| numbered(run.first, run.outcomes.iter())));
+    Ok(())
+}
+
+/// Takes a run's transactions off the front of a submission, if that is what it begins with. Encodings are
+/// canonical and delimit themselves, so equal bytes are equal transactions.
+fn strip(submission: &mut Submission, run: &Run) -> bool {
+    let (offered, used) = (&submission.transactions, &run.transactions);
+    let is_prefix = offered.bytes().starts_with(used.bytes());
+    if is_prefix {
+        let rest = offered.bytes().slice(used.bytes().len()..);
+        submission.transactions = Packed::from_parts((offered.len() - used.len()) as u32, rest);
+        if let Some((_, first)) = &mut submission.stream {
+            *first += used.len() as u64;
+        }
+    }
+    is_prefix
+}

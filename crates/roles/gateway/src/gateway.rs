@@ -1,0 +1,541 @@
+//! The gateway's state machine, which routes each call and each message to the part that deals with it.
+//!
+//! A job is refused, or waits unsent, or is in a bundle. The log may then say that its numbers were used before, in
+//! which case an archive is asked for the original results. A read is a hedged request to a resolver or an archive,
+//! which follows an empty bundle through the log if it must cover everything acknowledged so far.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use keelhaul_clearing::{BrokerId, Outcome, Seq};
+use keelhaul_protocol::{
+    Fatal, Hash, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    api::{Code, Failure},
+    archive::{ArchiveMessage, Looked, Lookup},
+    log::{KeyChange, LogIndex, LogMessage},
+    results::{BundleResult, Disposition, Read, ReadResult, ResultMessage},
+    timing::GATEWAY_CALL_TIMEOUT,
+};
+
+use crate::{
+    admission::Admission,
+    call::{Call, Reply, Results, Submission, numbered},
+    cluster_view::ClusterView,
+    duplicates::{self, DuplicateLookups},
+    hedged_requests::{HedgedRequests, Query},
+    job::{Job, Task, outcome_unknown},
+    keys::{Keyring, Keys},
+    leader_latency::LeaderLatency,
+    proposer::Proposer,
+    settings::Settings,
+    state_export::{StateCursor, StatePage, checkpoint_page, delta_page},
+};
+
+/// A connected gateway whose oldest request has waited this long is overloaded, whatever else it has seen.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+/// In an outage the channel is given up this much sooner, so that duplicates in it can still get their results.
+const DUPLICATE_LOOKUP_TIME: Duration = Duration::from_millis(600);
+/// How often the clock is looked at while jobs wait.
+const TICK: Duration = Duration::from_millis(50);
+/// Admission bounds the submissions. This bounds the reads that wait for a barrier.
+const UNSENT_JOBS_MAX: usize = 131_072;
+
+/// What to do with the answer to a hedged request.
+enum Continuation<Ticket> {
+    /// The answer is a caller's reply.
+    Reply(Ticket),
+    /// The job repeats numbers of a stream that expects this one.
+    Duplicate(Job<Ticket>, u64),
+    /// The job fails so, unless it turns out to be a repeat.
+    Refusal(Job<Ticket>, Failure),
+    /// The keys have changed.
+    Keys,
+}
+
+/// A gateway whose callers mark their calls with a `Ticket`.
+pub struct Gateway<Ticket = u64> {
+    cluster: ClusterView,
+    leader_latency: LeaderLatency,
+    admission: Admission,
+    proposer: Proposer<Ticket>,
+    requests: HedgedRequests<Continuation<Ticket>>,
+    keys: Keys,
+    replies: Vec<(Ticket, Result<Reply, Failure>)>,
+    failures: BTreeMap<Code, u64>,
+    confirmed: u64,
+    /// From a transaction's arrival to its result.
+    waits: Histogram,
+    /// The log's part of that: from a bundle's proposal to its commit.
+    commits: Histogram,
+    duplicate_lookups: DuplicateLookups,
+    is_ready: bool,
+}
+
+impl<Ticket> Gateway<Ticket> {
+    /// A gateway that knows the cluster's first keys by their [`key_hash`].
+    pub fn new(
+        id: NodeId,
+        topology: &Topology,
+        settings: Settings,
+        keys: impl IntoIterator<Item = (Hash, BrokerId)>,
+    ) -> Self {
+        Self {
+            cluster: ClusterView::new(topology, settings.backlog_budget_bytes),
+            leader_latency: LeaderLatency::new(id),
+            admission: Admission::new(
+                Duration::from_millis(settings.queue_delay_ms),
+                topology.of(Role::Gateway).count(),
+            ),
+            proposer: Proposer::new(id, Duration::from_micros(settings.bundle_period_us)),
+            requests: HedgedRequests::default(),
+            keys: Keys::new(keys),
+            replies: Vec::new(),
+            failures: BTreeMap::new(),
+            confirmed: 0,
+            waits: Histogram::default(),
+            commits: Histogram::default(),
+            duplicate_lookups: DuplicateLookups::default(),
+            is_ready: false,
+        }
+    }
+
+    /// Takes in a call. [`Node::advance`] must follow.
+    pub fn call(&mut self, ticket: Ticket, call: Call, io: &mut dyn Io) {
+        let now = io.now();
+        let task = match call {
+            Call::Submit(submission) if submission.transactions.is_empty() => {
+                return self.reply(ticket, Reply::Results(Results::new()));
+            }
+            Call::Submit(submission) => Task::Submit { submission, original_results: Results::new() },
+            Call::SetKey { key, broker, author } => {
+                let initial_venue_keys = self.keys.initial_venue_keys();
+                Task::SetKey(KeyChange { key, broker, author, initial_venue_keys })
+            }
+            Call::Barrier => Task::Barrier(None),
+            Call::Read { read, min_seq: None } => Task::Barrier(Some(read)),
+            Call::Read { read, min_seq: Some(min_seq) } => return self.read(ticket, read, min_seq, io),
+            Call::Lookup(lookup) => return self.request_for(ticket, Query::Lookup(lookup), io),
+            Call::Prove(account, asset) => return self.request_for(ticket, Query::Proof(account, asset), io),
+            Call::State(cursor) => return self.request_for(ticket, Query::State(cursor), io),
+            Call::Overview => {
+                return self.reply(ticket, Reply::Overview(Box::new(self.cluster.overview(now))));
+            }
+            Call::Ping => {
+                let is_in_touch = self.is_connected(now) && !self.leader_latency.is_remote(now);
+                return self.reply(ticket, Reply::Connected(is_in_touch));
+            }
+        };
+        let arrived_after = self.cluster.progress.executed;
+        self.admit(Job { ticket, task, arrived_at: now, is_in_doubt: false, arrived_after }, io);
+    }
+
+    /// The calls that have ended since this was last asked.
+    pub fn take_replies(&mut self) -> Vec<(Ticket, Result<Reply, Failure>)> {
+        std::mem::take(&mut self.replies)
+    }
+
+    /// The keys in force, once this gateway has learnt which of the first ones were revoked.
+    pub fn keyring(&self) -> Option<&Arc<Keyring>> {
+        self.keys.keyring()
+    }
+
+    fn is_connected(&self, now: Time) -> bool {
+        self.cluster.is_connected(now) && self.keys.keyring().is_some()
+    }
+
+    fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        self.replies.push((ticket, Ok(reply)));
+    }
+
+    fn fail(&mut self, ticket: Ticket, failure: Failure) {
+        *self.failures.entry(failure.code).or_default() += 1;
+        self.replies.push((ticket, Err(failure)));
+    }
+
+    fn admit(&mut self, job: Job<Ticket>, io: &mut dyn Io) {
+        let now = io.now();
+        let is_submission = matches!(job.task, Task::Submit { .. });
+        let refusal = match (self.cluster.progress.halted, self.cluster.outage(now)) {
+            (Some(_), _) if is_submission => Some(halted()),
+            (_, Some(outage)) => Some(Code::Unavailable.because(outage)),
+            _ if is_submission && self.cluster.is_backlog_full => Some(
+                Code::SettlementBacklog.because("too much waits for the base ledger; it drains by itself"),
+            ),
+            _ => None,
+        };
+        if let Some(failure) = refusal {
+            return self.refuse_unless_duplicate(job, failure, io);
+        }
+        let has_room = self.proposer.unsent.len() < UNSENT_JOBS_MAX
+            && match &job.task {
+                Task::Submit { submission, .. } => self.admission.admit(submission, now),
+                _ => true,
+            };
+        if has_room {
+            // A job that comes back from a lookup is older than the others, and so is its deadline.
+            let place = self.proposer.unsent.iter().rposition(|other| other.arrived_at <= job.arrived_at);
+            self.proposer.unsent.insert(place.map_or(0, |before| before + 1), job);
+        } else {
+            self.fail(job.ticket, Code::Overloaded.because("more is offered than the cluster can take"));
+        }
+    }
+
+    /// A refusal that may last must not keep a broker from learning what became of an earlier attempt.
+    fn refuse_unless_duplicate(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
+        match &job.task {
+            Task::Submit { submission: Submission { stream: Some((stream, _)), .. }, .. }
+                if self.cluster.has_resolver(io.now()) =>
+            {
+                let read = Read::Stream(stream.clone());
+                let query =
+                    Query::Read { read, min_seq: self.cluster.progress.executed, min_index: LogIndex(0) };
+                let deadline = (job.arrived_at + GATEWAY_CALL_TIMEOUT).min(io.now() + WAIT_MAX);
+                self.request(query, Continuation::Refusal(job, failure), deadline, io);
+            }
+            _ => self.fail(job.ticket, failure),
+        }
+    }
+
+    /// Sends, repeats and gives up what is due, and says when more will be.
+    fn advance_proposer(&mut self, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        let is_connected = self.cluster.is_connected(now);
+        if !is_connected {
+            self.admission.note_failover(now);
+        }
+        let can_only_look_up = self.cluster.outage(now).is_some() && self.cluster.has_resolver(now);
+        let timeout = if can_only_look_up {
+            GATEWAY_CALL_TIMEOUT - DUPLICATE_LOOKUP_TIME
+        } else {
+            GATEWAY_CALL_TIMEOUT
+        };
+        match self.proposer.oldest_arrival().map(|arrived_at| now - arrived_at) {
+            Some(wait) if wait >= timeout => self.abandon_channel(io),
+            Some(wait) if wait >= WAIT_MAX && is_connected => self.admission.start_shedding(now),
+            _ => {}
+        }
+        let outage = self.cluster.outage(now);
+        let is_lost = |job: &mut Job<Ticket>| {
+            outage.is_some() || now >= job.arrived_at + GATEWAY_CALL_TIMEOUT - WAIT_MAX
+        };
+        while let Some(job) = self.proposer.unsent.pop_front_if(is_lost) {
+            self.release(&job);
+            let failure = Code::Unavailable.because(outage.unwrap_or("the cluster is not answering"));
+            self.refuse_unless_duplicate(job, failure, io);
+        }
+        let leader = self.cluster.leader.filter(|_| self.cluster.is_connected(now));
+        let bundle_at = leader.and_then(|leader| self.proposer.propose(leader.id, leader.committed, io));
+        let retry_at = self.proposer.retry(&self.cluster, io);
+        bundle_at.into_iter().chain(retry_at).fold(now + TICK, Time::min)
+    }
+
+    fn abandon_channel(&mut self, io: &mut dyn Io) {
+        self.cluster.await_resolvers();
+        for job in self.proposer.abandon() {
+            self.release(&job);
+            let failure = match job.task {
+                Task::Barrier(_) => Code::Unavailable.because("the cluster did not answer in time"),
+                _ => outcome_unknown(),
+            };
+            self.refuse_unless_duplicate(job, failure, io);
+        }
+    }
+
+    fn release(&mut self, job: &Job<Ticket>) {
+        if let Task::Submit { submission, .. } = &job.task {
+            self.admission.release(submission);
+        }
+    }
+
+    fn on_bundle_result(&mut self, answer: &BundleResult, io: &mut dyn Io) {
+        let now = io.now();
+        let jobs = self.proposer.take_answered(answer.channel, answer.number, now);
+        let Some(arrived_at) = jobs.first().map(|job| job.arrived_at) else { return };
+        self.cluster.note_executed(answer.seq);
+        let (mut dispositions, mut outcomes) = (answer.dispositions.iter(), answer.outcomes.iter());
+        for job in jobs {
+            self.release(&job);
+            match job.task {
+                Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq)),
+                Task::Barrier(Some(read)) => {
+                    let query = Query::Read { read, min_seq: answer.seq, min_index: answer.index };
+                    self.request(
+                        query,
+                        Continuation::Reply(job.ticket),
+                        job.arrived_at + GATEWAY_CALL_TIMEOUT,
+                        io,
+                    );
+                }
+                Task::Submit { .. } | Task::SetKey(..) => {
+                    let disposition = *dispositions.next().expect("every request has a disposition");
+                    self.finish_job(job, disposition, answer.seq, &mut outcomes, io);
+                }
+            }
+        }
+        if !answer.outcomes.is_empty() {
+            self.confirmed += answer.outcomes.len() as u64;
+            self.admission.note_answer(answer.outcomes.len() as u64, answer.seq, now - arrived_at, now);
+        }
+    }
+
+    fn finish_job(
+        &mut self,
+        job: Job<Ticket>,
+        disposition: Disposition,
+        reached: Seq,
+        outcomes: &mut impl Iterator<Item = Outcome>,
+        io: &mut dyn Io,
+    ) {
+        let failure = match disposition {
+            Disposition::Sequenced { first, count } => {
+                let Task::Submit { mut original_results, .. } = job.task else {
+                    panic!("only submissions are sequenced")
+                };
+                self.waits.observe(count.into(), io.now() - job.arrived_at);
+                original_results.extend(numbered(first, outcomes.take(count as usize)));
+                return self.reply(job.ticket, Reply::Results(original_results));
+            }
+            Disposition::KeySet => return self.reply(job.ticket, Reply::Reached(reached)),
+            Disposition::AuthorRevoked => Code::Unauthenticated.because("this key has just been revoked"),
+            Disposition::LastVenueKey => {
+                Code::Forbidden.because("this is the venue's last key: add another first")
+            }
+            Disposition::Repeat { next } => return self.look_up_original(job, next, io),
+            Disposition::OutOfOrder { next } => {
+                Code::OutOfOrder.because(format_args!("the stream expects number {next}")).with_next(next)
+            }
+            Disposition::TooManyStreams => Code::Forbidden.because("this broker may open no more streams"),
+            Disposition::Halted => halted(),
+        };
+        self.fail(job.ticket, failure);
+    }
+
+    /// Goes on with a refusal, now that the stream is known to expect `next`.
+    fn resume_refusal(&mut self, job: Job<Ticket>, failure: Failure, next: u64, io: &mut dyn Io) {
+        match &job.task {
+            Task::Submit { submission: Submission { stream: Some((_, first)), .. }, .. } if *first < next => {
+                self.look_up_original(job, next, io);
+            }
+            _ => self.fail(job.ticket, failure),
+        }
+    }
+
+    fn look_up_original(&mut self, job: Job<Ticket>, next: u64, io: &mut dyn Io) {
+        let submission @ Submission { stream: Some((stream, first)), transactions, .. } = duplicate(&job)
+        else {
+            panic!("only a submission on a stream can be a repeat");
+        };
+        if !self.duplicate_lookups.begin(submission) {
+            let failure =
+                job.unless_in_doubt(Code::Overloaded.because("this broker repeats too much at once"));
+            return self.fail(job.ticket, failure);
+        }
+        let count = (next - first).min(transactions.len() as u64) as u32;
+        let query = Query::Lookup(Lookup::Recall { stream: stream.clone(), first: *first, count });
+        let deadline = job.arrived_at + GATEWAY_CALL_TIMEOUT;
+        self.request(query, Continuation::Duplicate(job, next), deadline, io);
+    }
+
+    /// Ends a repeat that no archive has spoken of in time.
+    fn give_up_duplicate(&mut self, job: Job<Ticket>) {
+        self.duplicate_lookups.end(duplicate(&job));
+        self.fail(job.ticket, outcome_unknown());
+    }
+
+    /// Goes on with a repeat, now that an archive has said what its numbers were used for.
+    fn on_original(&mut self, mut job: Job<Ticket>, next: u64, looked: Looked, io: &mut dyn Io) {
+        self.duplicate_lookups.end(duplicate(&job));
+        if let Err(failure) = duplicates::match_original(&mut job, next, looked) {
+            return self.fail(job.ticket, failure);
+        }
+        match job.task {
+            Task::Submit { submission, original_results } if submission.transactions.is_empty() => {
+                self.reply(job.ticket, Reply::Results(original_results));
+            }
+            // The rest of the request is new.
+            _ => self.admit(job, io),
+        }
+    }
+
+    fn read(&mut self, ticket: Ticket, read: Read, min_seq: Seq, io: &mut dyn Io) {
+        if self.cluster.has_resolver(io.now()) {
+            self.request_for(ticket, Query::Read { read, min_seq, min_index: LogIndex(0) }, io);
+        } else {
+            self.fail(ticket, Code::Unavailable.because("this gateway reaches no resolver"));
+        }
+    }
+
+    fn request_for(&mut self, ticket: Ticket, query: Query, io: &mut dyn Io) {
+        self.request(query, Continuation::Reply(ticket), io.now() + GATEWAY_CALL_TIMEOUT, io);
+    }
+
+    fn request(&mut self, query: Query, continuation: Continuation<Ticket>, deadline: Time, io: &mut dyn Io) {
+        if self.requests.is_full() {
+            self.give_up(continuation);
+        } else {
+            self.requests.request(query, continuation, deadline, &self.cluster.topology, io);
+        }
+    }
+
+    /// A gateway that has just started asks for the keys as of the log's end, if a leader tells it of that.
+    fn refresh_keys(&mut self, io: &mut dyn Io) {
+        let progress = &self.cluster.progress;
+        let is_due = self.keys.is_older_than(progress.keys_version) && self.cluster.has_listened(io.now());
+        if is_due && !self.keys.is_asking {
+            self.keys.is_asking = true;
+            let committed =
+                if self.keys.keyring().is_none() { self.cluster.committed() } else { LogIndex(0) };
+            let query =
+                Query::Read { read: Read::Keys, min_seq: Seq(0), min_index: committed.max(progress.index) };
+            self.request(query, Continuation::Keys, io.now() + GATEWAY_CALL_TIMEOUT / 8, io);
+        }
+    }
+
+    fn advance_requests(&mut self, io: &mut dyn Io) -> Time {
+        let (expired, due) = self.requests.advance(&self.cluster.topology, io);
+        expired.into_iter().for_each(|continuation| self.give_up(continuation));
+        due
+    }
+
+    fn give_up(&mut self, continuation: Continuation<Ticket>) {
+        match continuation {
+            Continuation::Reply(ticket) => {
+                self.fail(ticket, Code::Unavailable.because("no node could serve this read in time"))
+            }
+            Continuation::Duplicate(job, _) => self.give_up_duplicate(job),
+            Continuation::Refusal(job, failure) => self.fail(job.ticket, failure),
+            Continuation::Keys => self.keys.is_asking = false,
+        }
+    }
+
+    fn on_read_result(&mut self, from: NodeId, id: u64, seq: Seq, found: ReadResult, io: &mut dyn Io) {
+        let Some(continuation) = self.requests.close(id, from) else { return };
+        if let ReadResult::Keys(version, changes) = &found {
+            self.keys.learn(*version, changes);
+        }
+        match (continuation, found) {
+            (Continuation::Reply(ticket), found) => self.reply(ticket, Reply::Found(seq, found)),
+            (Continuation::Refusal(job, failure), ReadResult::Stream(next)) => {
+                self.resume_refusal(job, failure, next, io)
+            }
+            (continuation, _) => self.give_up(continuation),
+        }
+    }
+
+    fn on_archive_message(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) {
+        match message {
+            ArchiveMessage::Looked { id, looked } => {
+                if matches!(looked, Looked::Pruned(_))
+                    && !self.requests.is_lacking(id, from, &self.cluster.topology, io)
+                {
+                    return;
+                }
+                match self.requests.close(id, from) {
+                    Some(Continuation::Duplicate(job, next)) => self.on_original(job, next, looked, io),
+                    Some(Continuation::Reply(ticket)) => self.reply(ticket, Reply::Looked(looked)),
+                    other => other.into_iter().for_each(|continuation| self.give_up(continuation)),
+                }
+            }
+            ArchiveMessage::Proof { id, batch, path } => self.pass_on(id, from, Reply::Path(batch, path)),
+            ArchiveMessage::Checkpoint(_, page) => {
+                self.pass_on_state(from, |cursor| checkpoint_page(cursor, &page));
+            }
+            ArchiveMessage::Deltas { after, deltas, .. } => {
+                self.pass_on_state(from, |cursor| {
+                    (cursor == Some(StateCursor::Deltas(after))).then(|| delta_page(&deltas))
+                });
+            }
+            _ => {}
+        }
+    }
+
+    fn pass_on(&mut self, id: u64, from: NodeId, reply: Reply) {
+        if let Some(Continuation::Reply(ticket)) = self.requests.close(id, from) {
+            self.reply(ticket, reply);
+        }
+    }
+
+    fn pass_on_state(&mut self, from: NodeId, page_for: impl Fn(Option<StateCursor>) -> Option<StatePage>) {
+        for (id, cursor) in self.requests.state_cursors() {
+            if let Some(page) = page_for(cursor) {
+                self.pass_on(id, from, Reply::State(page));
+            }
+        }
+    }
+}
+
+impl<Ticket> Node for Gateway<Ticket> {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        let now = io.now();
+        match message {
+            Message::Log(LogMessage::Leading { term, committed }) => {
+                let is_new = self.cluster.on_leader(from, term, committed, now);
+                if is_new {
+                    self.proposer.follow(from, io);
+                }
+            }
+            Message::Log(LogMessage::Committed { channel, number }) => {
+                if let Some(delay) = self.proposer.commit(channel, number, now) {
+                    self.admission.note_commit(delay);
+                    self.commits.observe(1, delay);
+                }
+            }
+            Message::Log(LogMessage::Echo(sent)) => self.leader_latency.on_echo(sent, now),
+            Message::Log(LogMessage::RoundTrip(theirs)) => self.leader_latency.on_other(from, theirs, now),
+            Message::Results(ResultMessage::Results(answers)) => {
+                self.cluster.on_resolver(now);
+                answers.iter().for_each(|answer| self.on_bundle_result(answer, io));
+            }
+            Message::Results(ResultMessage::Progress(progress)) => self.cluster.on_progress(progress, now),
+            Message::Results(ResultMessage::ReadResult { id, seq, found }) => {
+                self.on_read_result(from, id, seq, found, io)
+            }
+            Message::Archive(ArchiveMessage::Holding(holding)) => self.cluster.on_holding(from, holding, now),
+            Message::Archive(message) => self.on_archive_message(from, message, io),
+            Message::Settled(settled) => self.cluster.on_settled(settled),
+            Message::Report(report) => self.cluster.on_report(from, report, now),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        self.is_ready = self.is_connected(io.now());
+        self.cluster.log_outage(io.now());
+        self.refresh_keys(io);
+        self.leader_latency.poll(&self.cluster, io);
+        let proposer_due = self.advance_proposer(io);
+        Ok(proposer_due.min(self.advance_requests(io)))
+    }
+
+    fn reconfigure(&mut self, topology: &Topology) {
+        self.cluster.topology = topology.clone();
+    }
+
+    fn report(&self) -> Report {
+        let mut report = Report::healthy()
+            .not_ready_if(!self.is_ready, "it cannot reach a leader and a resolver")
+            .counter("transactions_confirmed_total", "Transactions answered with a result.", self.confirmed)
+            .counter(
+                "duplicate_lookups_total",
+                "Lookups of the results of a repeated request.",
+                self.duplicate_lookups.begun,
+            )
+            .gauge("keys_version", "The number of key changes that this gateway knows.", self.keys.version())
+            .histogram("wait_seconds", "Time from a transaction's arrival to its result.", &self.waits)
+            .histogram("commit_seconds", "Time from proposing a bundle to its commit.", &self.commits);
+        for (code, &count) in &self.failures {
+            report = report
+                .counter("errors_total", "Transactions answered with an error.", count)
+                .label("code", code.name());
+        }
+        self.admission.report(self.proposer.report(report))
+    }
+}
+
+fn duplicate<Ticket>(job: &Job<Ticket>) -> &Submission {
+    job.submission().expect("only a submission can be a duplicate")
+}
+
+fn halted() -> Failure {
+    Code::Halted.because("a challenge was upheld, and the venue takes no more transactions")
+}

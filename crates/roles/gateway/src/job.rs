@@ -1,0 +1,75 @@
+//! A call that must pass through the log, from its arrival to its answer.
+
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{
+    Time,
+    api::{Code, Failure},
+    log::{KeyChange, Request},
+    results::Read,
+};
+
+use crate::call::{Results, Submission};
+
+/// A call that must pass through the log.
+pub(crate) struct Job<Ticket> {
+    pub ticket: Ticket,
+    pub task: Task,
+    pub arrived_at: Time,
+    /// It was in a bundle that was given up, and so may itself be what used its numbers.
+    pub is_in_doubt: bool,
+    /// What was known to be executed when it arrived. Whatever it adds comes after.
+    pub arrived_after: Seq,
+}
+
+impl<Ticket> Job<Ticket> {
+    /// Its submission, if it is one.
+    pub fn submission(&self) -> Option<&Submission> {
+        match &self.task {
+            Task::Submit { submission, .. } => Some(submission),
+            _ => None,
+        }
+    }
+
+    /// A refusal promises that the job added nothing to the sequence, which cannot be said of one in doubt.
+    pub fn unless_in_doubt(&self, refusal: Failure) -> Failure {
+        if self.is_in_doubt { outcome_unknown() } else { refusal }
+    }
+}
+
+pub(crate) fn outcome_unknown() -> Failure {
+    Code::OutcomeUnknown.because("it may have been sequenced: send it again to find out")
+}
+
+pub(crate) enum Task {
+    /// `original_results` holds the results of the request's first transactions, if those were applied before.
+    Submit {
+        submission: Submission,
+        original_results: Results,
+    },
+    SetKey(KeyChange),
+    /// It adds no request to its bundle. The read, if any, follows the bundle's answer.
+    Barrier(Option<Read>),
+}
+
+impl Task {
+    /// How many transactions it has, and their size.
+    pub fn size(&self) -> (usize, usize) {
+        match self {
+            Self::Submit { submission, .. } => {
+                (submission.transactions.len(), submission.transactions.bytes().len())
+            }
+            _ => (0, 0),
+        }
+    }
+
+    /// What it adds to a bundle.
+    pub fn request(&self) -> Option<Request> {
+        match self {
+            Self::Submit { submission: Submission { stream, transactions, .. }, .. } => {
+                Some(Request::Submit { stream: stream.clone(), transactions: transactions.clone() })
+            }
+            Self::SetKey(change) => Some(Request::SetKey(change.clone())),
+            Self::Barrier(_) => None,
+        }
+    }
+}

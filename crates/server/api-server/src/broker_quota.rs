@@ -1,0 +1,167 @@
+//! Each broker's quota at a gateway: what it may hold of the memory, and have under way of costly work.
+//!
+//! The queues of tokio, of a resolver and of an archive are first come, first served, so a flood in any of
+//! them would make everybody wait. A broker's costly work therefore queues here, behind only its own, and
+//! goes on a little at a time. The venue is trusted with more.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use keelhaul_clearing::BrokerId;
+use keelhaul_protocol::api::{Code, Failure};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    task::spawn_blocking,
+    time::timeout,
+};
+
+/// What one broker's calls, and the answers that it has not read yet, may hold of this gateway's memory.
+const RESERVED_BYTES_MAX: usize = 256 << 20;
+/// Accounts that one broker may be reading at once. A larger query goes alone.
+const ACCOUNTS_MAX: u32 = 1_024;
+/// Two, so that one long search of the log does not shut out the same broker's other lookups.
+const LOOKUPS_MAX: u32 = 2;
+const VENUE_FACTOR: u32 = 8;
+/// Leaves most of the promised 5 s for the work itself.
+const WAIT_MAX: Duration = Duration::from_millis(1_500);
+
+/// What a broker needs a permit for.
+#[derive(Clone, Copy)]
+pub enum Work {
+    /// About as much as a resolver's reading of this many accounts.
+    Reading(usize),
+    /// Questions to the archives, one after another.
+    Lookup,
+    /// Keeping a thread busy.
+    Computing,
+}
+
+/// The permission to do some work. It ends with its last copy.
+pub type Permit = Arc<OwnedSemaphorePermit>;
+
+#[derive(Clone, Default)]
+pub struct BrokerQuotas(Arc<Mutex<BTreeMap<BrokerId, Arc<BrokerQuota>>>>);
+
+impl BrokerQuotas {
+    pub fn of(&self, broker: BrokerId) -> Arc<BrokerQuota> {
+        let factor = if broker == BrokerId::VENUE { VENUE_FACTOR } else { 1 };
+        let mut quotas = self.0.lock().expect("nothing panics under this lock");
+        quotas.entry(broker).or_insert_with(|| BrokerQuota::new(factor)).clone()
+    }
+}
+
+pub struct BrokerQuota {
+    reserved_bytes: AtomicUsize,
+    reading: Arc<Semaphore>,
+    lookups: Arc<Semaphore>,
+    threads: Arc<Semaphore>,
+}
+
+impl BrokerQuota {
+    pub fn new(factor: u32) -> Arc<Self> {
+        let permits = |count: u32| Arc::new(Semaphore::new((count * factor) as usize));
+        Arc::new(Self {
+            reserved_bytes: AtomicUsize::new(0),
+            reading: permits(ACCOUNTS_MAX),
+            lookups: permits(LOOKUPS_MAX),
+            threads: permits(1),
+        })
+    }
+
+    /// Counts memory that is in use, whether or not there is space for it.
+    pub fn reserve(self: &Arc<Self>, bytes: usize) -> Reservation {
+        let reservation = Reservation { quota: self.clone(), bytes: AtomicUsize::new(0) };
+        reservation.grow_to(bytes);
+        reservation
+    }
+
+    pub fn ensure_space(&self) -> Result<(), Failure> {
+        let has_space = self.reserved_bytes.load(Relaxed) <= RESERVED_BYTES_MAX;
+        has_space.then_some(()).ok_or_else(quota_exceeded)
+    }
+
+    /// Waits behind this broker's other work of the kind. Large answers need a permit, so a broker that
+    /// leaves too many unread gets none.
+    pub async fn permit(&self, work: Work) -> Result<Permit, Failure> {
+        let (permits, count) = match work {
+            Work::Reading(accounts) => (&self.reading, accounts.clamp(1, ACCOUNTS_MAX as usize) as u32),
+            Work::Lookup => (&self.lookups, 1),
+            Work::Computing => (&self.threads, 1),
+        };
+        let permit =
+            timeout(WAIT_MAX, permits.clone().acquire_many_owned(count)).await.ok().and_then(Result::ok);
+        let permit = permit.ok_or_else(|| Code::Overloaded.because("too many costly calls are under way"))?;
+        self.ensure_space().map(|()| Arc::new(permit))
+    }
+
+    /// Does long work under a permit, away from the threads that serve everybody.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let permit = self.permit(Work::Computing).await?;
+        let (result, _permit) = spawn_blocking(|| (work(), permit)).await.expect("bad input never panics");
+        result
+    }
+}
+
+pub fn quota_exceeded() -> Failure {
+    Code::Overloaded.because("this broker has too many calls open, or answers unread")
+}
+
+/// Memory that counts against a broker until this is dropped.
+pub struct Reservation {
+    pub quota: Arc<BrokerQuota>,
+    bytes: AtomicUsize,
+}
+
+impl Reservation {
+    pub fn grow_to(&self, bytes: usize) {
+        self.quota
+            .reserved_bytes
+            .fetch_add(bytes.saturating_sub(self.bytes.fetch_max(bytes, Relaxed)), Relaxed);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.quota.reserved_bytes.fetch_sub(*self.bytes.get_mut(), Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_broker_waits_behind_its_own_work_only() {
+        let quotas = BrokerQuotas::default();
+        let (flooder, other) = (quotas.of(BrokerId(1)), quotas.of(BrokerId(2)));
+        for work in [Work::Reading(usize::MAX), Work::Lookup, Work::Computing] {
+            let permits: Vec<_> = (0..3).map_while(|_| flooder.permit(work).now_or_never()).collect();
+            assert!((1..3).contains(&permits.len()));
+            assert!(matches!(other.permit(work).now_or_never(), Some(Ok(_))));
+            drop(permits);
+            assert!(matches!(flooder.permit(work).now_or_never(), Some(Ok(_))));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_full_quota_gives_no_permit_until_its_memory_is_let_go() {
+        let quota = BrokerQuota::new(1);
+        let reservation = quota.reserve(1);
+        reservation.grow_to(RESERVED_BYTES_MAX + 1);
+        assert_eq!(quota.permit(Work::Lookup).await.unwrap_err().code, Code::Overloaded);
+        drop(reservation);
+        assert_eq!(quota.reserved_bytes.load(Relaxed), 0);
+        quota.permit(Work::Lookup).await.unwrap();
+    }
+}

@@ -1,0 +1,96 @@
+//! Making, revoking and listing API keys. Only a key's hash ever leaves this module for the cluster.
+
+use std::{sync::Arc, time::Duration};
+
+use hex::FromHex;
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::BrokerId;
+use keelhaul_gateway::{Call, Keyring, NodeView, key_hash};
+use keelhaul_protocol::{
+    Hash, Role,
+    api::{Code, Failure},
+    results::{Read, ReadResult},
+};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    caller::Caller,
+    service::{Service, wrong_reply_kind},
+};
+
+/// Gateways report twice a second.
+const SPREAD_WAIT_MAX: Duration = Duration::from_millis(1_200);
+const SPREAD_POLL: Duration = Duration::from_millis(20);
+
+pub async fn add_key(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::AddKeyRequest,
+) -> Result<rpc::Key, Failure> {
+    caller.require_venue()?;
+    let broker = u16::try_from(request.broker)
+        .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
+    let key = hex::encode(rand::random::<[u8; 24]>());
+    let hash = key_hash(&key);
+    set_key(service, caller, hash, Some(BrokerId(broker))).await?;
+    Ok(rpc::Key { key: Some(key), ..describe(&hash, BrokerId(broker)) })
+}
+
+pub async fn revoke_key(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::RevokeKeyRequest,
+) -> Result<rpc::Key, Failure> {
+    caller.require_venue()?;
+    let keyring = keyring(service).await?;
+    let found = Hash::from_hex(&request.id).ok().and_then(|hash| keyring.get_key_value(&hash));
+    let (&hash, &broker) = found.ok_or_else(|| Code::NotFound.because("no key in force has this id"))?;
+    set_key(service, caller, hash, None).await?;
+    Ok(describe(&hash, broker))
+}
+
+pub async fn list_keys(
+    service: &Service,
+    caller: &Caller,
+    _: rpc::ListKeysRequest,
+) -> Result<rpc::ListKeysReply, Failure> {
+    caller.require_venue()?;
+    let mut keys: Vec<_> =
+        keyring(service).await?.iter().map(|(hash, &broker)| describe(hash, broker)).collect();
+    keys.sort_by_key(|key| key.broker);
+    Ok(rpc::ListKeysReply { keys })
+}
+
+/// The keys as of now. Reading them brings this gateway's own up to date.
+async fn keyring(service: &Service) -> Result<Arc<Keyring>, Failure> {
+    service.read(Read::Keys, None).await?;
+    Ok(service.keyring())
+}
+
+/// Changes a key, and waits a little until every gateway that is up says that it knows.
+async fn set_key(
+    service: &Service,
+    caller: &Caller,
+    key: Hash,
+    broker: Option<BrokerId>,
+) -> Result<(), Failure> {
+    service.call(Call::SetKey { key, broker, author: caller.key }).await?;
+    let spread = async {
+        let (_, ReadResult::Keys(version, _)) = service.read(Read::Keys, None).await? else {
+            wrong_reply_kind()
+        };
+        let lags = |node: &NodeView| {
+            node.id.role == Role::Gateway && node.is_up && node.report.metric("keys_version") < version
+        };
+        while service.overview().await?.nodes.iter().any(lags) {
+            sleep(SPREAD_POLL).await;
+        }
+        Ok::<_, Failure>(())
+    };
+    _ = timeout(SPREAD_WAIT_MAX, spread).await;
+    Ok(())
+}
+
+fn describe(hash: &Hash, broker: BrokerId) -> rpc::Key {
+    rpc::Key { id: hex::encode(hash), broker: broker.0.into(), key: None }
+}

@@ -1,0 +1,7 @@
+//! What each call means, and what a broker may see, whichever transport carried it.
+
+pub mod keys;
+pub mod log;
+pub mod reads;
+pub mod status;
+pub mod submit;

@@ -1,0 +1,135 @@
+//! Reads of the state: balances, streams, proofs, and for the venue all of it.
+
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
+use keelhaul_gateway::{Call, Reply};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    archive::{Looked, Lookup},
+    results::{Read, ReadResult},
+};
+use keelhaul_state::BalanceProof;
+use rustc_hash::FxHashMap;
+
+use super::status::header;
+use crate::{
+    broker_quota::Work,
+    caller::Caller,
+    service::{Service, stream_id, wrong_reply_kind},
+};
+
+/// A resolver reads between two transactions, so a query must not keep it long.
+const QUERY_ACCOUNTS_MAX: usize = 10_000;
+/// The venue may keep it for tens of milliseconds.
+const VENUE_QUERY_ACCOUNTS_MAX: usize = 200_000;
+/// An account with every asset, named over and over, would make a huge answer of a small request.
+const QUERY_BALANCES_MAX: usize = 1_000_000;
+/// A proof is asked of every executor.
+const PROOF_WORK: Work = Work::Reading(128);
+
+/// The same words for another's account as for none, so that a broker cannot learn which exist.
+fn not_carried(account: u32) -> Failure {
+    Code::Forbidden.because(format_args!("this broker does not carry account {account}"))
+}
+
+pub async fn query(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::QueryRequest,
+) -> Result<rpc::QueryReply, Failure> {
+    let broker = caller.broker;
+    let most = if broker == BrokerId::VENUE { VENUE_QUERY_ACCOUNTS_MAX } else { QUERY_ACCOUNTS_MAX };
+    if request.accounts.len() > most {
+        return Err(Code::TooLarge.because(format_args!("field `accounts` holds at most {most}")));
+    }
+    let mut distinct: Vec<_> = request.accounts.iter().copied().map(AccountId).collect();
+    distinct.sort_unstable();
+    distinct.dedup();
+    let service = &service.with_permit(broker, Work::Reading(request.accounts.len())).await?;
+    let read = service.read(Read::Accounts(distinct.clone()), request.min_seq.map(Seq));
+    let (seq, ReadResult::Accounts(found)) = read.await? else { wrong_reply_kind() };
+    let found: FxHashMap<_, _> = distinct.into_iter().zip(found).collect();
+    let mut balances_shown = 0;
+    let show = |account| {
+        let holdings = found[&AccountId(account)].as_ref();
+        if broker != BrokerId::VENUE && holdings.is_none_or(|held| held.record.broker != broker) {
+            return Err(not_carried(account));
+        }
+        let balances = holdings.map_or(&[][..], |held| &held.balances);
+        balances_shown += balances.len();
+        if balances_shown > QUERY_BALANCES_MAX {
+            return Err(Code::TooLarge.because("field `accounts` asks for over 1,000,000 balances"));
+        }
+        let balances = balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect();
+        Ok(rpc::AccountBalances { account, balances })
+    };
+    let accounts = request.accounts.into_iter().map(show).collect::<Result<_, _>>()?;
+    Ok(rpc::QueryReply { seq: seq.0, accounts })
+}
+
+pub async fn stream(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::StreamRequest,
+) -> Result<rpc::StreamReply, Failure> {
+    let broker = caller.broker;
+    let read = Read::Stream(stream_id(broker, request.name)?);
+    let (_, ReadResult::Stream(next)) = service.read(read, None).await? else { wrong_reply_kind() };
+    Ok(rpc::StreamReply { next })
+}
+
+pub async fn proof(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::ProofRequest,
+) -> Result<rpc::ProofReply, Failure> {
+    let broker = caller.broker;
+    let rpc::ProofRequest { account, asset } = request;
+    let executed = service.overview().await?.progress.executed;
+    query(service, caller, rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0) }).await?;
+    let service = &service.with_permit(broker, PROOF_WORK).await?;
+    let Reply::Path(batch, path) = service.call(Call::Prove(AccountId(account), AssetId(asset))).await?
+    else {
+        wrong_reply_kind()
+    };
+    if batch.0 == 0 {
+        return Err(Code::Unavailable.because("no batch has been sealed yet"));
+    }
+    let Looked::Roots(roots) = service.look_up(Lookup::Roots(batch)).await? else { wrong_reply_kind() };
+    let header = header(service, batch).await?;
+    let path = postcard::from_bytes(&path).expect("executors encode whole paths");
+    let proof = BalanceProof::new(path, &roots.partitions, roots.catalog);
+    let header = header.ok_or_else(|| Code::Unavailable.because("the batch has no header yet"))?;
+    let amount = proof
+        .verify(&header.root)
+        .ok_or_else(|| Code::Unavailable.because("an executor gave a false proof"))?;
+    Ok(rpc::ProofReply {
+        account,
+        asset,
+        amount: amount.0,
+        batch: batch.0,
+        proof: hex::encode(postcard::to_stdvec(&proof).expect("encoding into memory cannot fail")),
+        header: Some(super::status::describe(&header, &service.overview().await?.settled)),
+    })
+}
+
+pub async fn state(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::StateRequest,
+) -> Result<rpc::StateReply, Failure> {
+    caller.require_venue()?;
+    // A gateway that is cut off from the resolvers may not know that this key is revoked.
+    service.read(Read::Accounts(Vec::new()), Some(Seq(0))).await?;
+    let cursor = (!request.cursor.is_empty()).then(|| postcard::from_bytes(&request.cursor)).transpose();
+    let cursor = cursor.map_err(|_| Code::Malformed.because("field `cursor` is not from a reply"))?;
+    let Reply::State(page) = service.call(Call::State(cursor)).await? else { wrong_reply_kind() };
+    let encode = |next| postcard::to_stdvec(&next).expect("encoding into memory cannot fail").into();
+    Ok(rpc::StateReply {
+        restart: page.restart,
+        writes: page.writes.bytes().clone(),
+        count: page.writes.len() as u32,
+        seq: page.seq.map(|seq| seq.0),
+        cursor: page.next.map(encode).unwrap_or_default(),
+    })
+}

@@ -1,0 +1,141 @@
+//! How far everything has come: the stages, the nodes and the batches.
+
+use std::time::Duration;
+
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_gateway::{Call, NodeView, Reply};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    archive::{Looked, Lookup},
+    results::Read,
+    settle::{BatchNumber, Header, Settled},
+    timing::READ_BARRIER_TIMEOUT,
+};
+use tokio::time::timeout;
+
+use crate::{
+    broker_quota::Work,
+    caller::Caller,
+    service::{Service, wrong_reply_kind},
+};
+
+/// The status is most wanted when nodes are down, so it does not wait long for an archive.
+const HEADER_WAIT_MAX: Duration = Duration::from_millis(300);
+/// A copy of every node's report costs about as much as reading 64 accounts.
+const STATUS_WORK: Work = Work::Reading(64);
+
+/// The last executed transaction, which covers all that were acknowledged before this call. Out of reach
+/// of a majority, a resolver's word has to do, but only if it goes as far as `wanted`: the resolver may be
+/// cut off too, and cannot vouch that nothing comes later.
+pub async fn executed(service: &Service, wanted: Seq) -> Result<Seq, Failure> {
+    if let Ok(Ok(Reply::Reached(seq))) = timeout(READ_BARRIER_TIMEOUT, service.call(Call::Barrier)).await {
+        return Ok(seq);
+    }
+    let heard = service.overview().await?.progress.executed;
+    let (reached, _) = service.read(Read::Accounts(Vec::new()), Some(heard)).await?;
+    if reached < wanted {
+        return Err(Code::Unavailable.because("only a majority can say where the log ends"));
+    }
+    Ok(reached)
+}
+
+pub async fn status(
+    service: &Service,
+    caller: &Caller,
+    _: rpc::StatusRequest,
+) -> Result<rpc::StatusReply, Failure> {
+    let broker = caller.broker;
+    let reached = timeout(READ_BARRIER_TIMEOUT, executed(service, Seq(0))).await.ok().and_then(Result::ok);
+    let service = &service.with_permit(broker, STATUS_WORK).await?;
+    let overview = service.overview().await?;
+    let (progress, settled) = (&overview.progress, &overview.settled);
+    let header = timeout(HEADER_WAIT_MAX, header(service, overview.rooted)).await.ok().and_then(Result::ok);
+    // The stages are heard of from different nodes. A later one proves all that come before it.
+    let published = settled.published.max(settled.finalized);
+    let anchored = settled.anchored.max(published);
+    let executed = progress.executed.max(anchored).max(reached.unwrap_or_default());
+    let hottest = progress.hottest.iter().filter(|_| broker == BrokerId::VENUE);
+    Ok(rpc::StatusReply {
+        nodes: overview.nodes.into_iter().map(describe_node).collect(),
+        sequenced: progress.sequenced.max(executed).0,
+        executed: executed.0,
+        anchored: anchored.0,
+        published: published.0,
+        r#final: settled.finalized.0,
+        backlog_bytes: overview.backlog_bytes,
+        backlog_budget_bytes: overview.backlog_budget_bytes,
+        backlog_seconds: (executed.0 - published.0).checked_div(settled.drain_rate),
+        broker: broker.0.into(),
+        rewrites: settled.rewrites,
+        halted: progress.halted.map(|batch| batch.0),
+        batch: header.flatten().map(|header| describe(&header, settled)),
+        hottest: hottest
+            .map(|&(account, share)| rpc::HotAccount { account: account.0, share_bps: share.into() })
+            .collect(),
+    })
+}
+
+pub async fn batch(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::BatchRequest,
+) -> Result<rpc::Batch, Failure> {
+    let broker = caller.broker;
+    let number = BatchNumber(request.number);
+    let rooted = service.overview().await?.rooted;
+    let header = header(&service.with_permit(broker, Work::Lookup).await?, number).await?;
+    if let Some(header) = header {
+        return Ok(describe(&header, &service.overview().await?.settled));
+    }
+    // That one archive lacks it proves nothing, if that archive is behind or this side is cut off.
+    if (1..=rooted.0).contains(&number.0) {
+        return Err(Code::Unavailable.because("the archive that was asked is behind"));
+    }
+    executed(service, Seq(u64::MAX)).await?;
+    Err(Code::NotFound.because(format_args!("batch {} has no header yet", number.0)))
+}
+
+pub async fn header(service: &Service, number: BatchNumber) -> Result<Option<Header>, Failure> {
+    if number.0 == 0 {
+        return Ok(None);
+    }
+    let Looked::Headers(headers) = service.look_up(Lookup::Headers { from: number, limit: 1 }).await? else {
+        wrong_reply_kind()
+    };
+    Ok(headers.into_iter().find(|header| header.number == number))
+}
+
+/// The stage of a transaction that is executed.
+pub fn stage(seq: Seq, settled: &Settled) -> &'static str {
+    let stages =
+        [(settled.finalized, "final"), (settled.published, "published"), (settled.anchored, "anchored")];
+    stages.into_iter().find(|&(last, _)| seq <= last).map_or("executed", |(_, name)| name)
+}
+
+pub fn describe(header: &Header, settled: &Settled) -> rpc::Batch {
+    rpc::Batch {
+        number: header.number.0,
+        first: header.first.0,
+        last: header.last.0,
+        hash: hex::encode(header.hash()),
+        parent: hex::encode(header.parent),
+        previous_root: hex::encode(header.previous_root),
+        root: hex::encode(header.root),
+        transactions_hash: hex::encode(header.transactions_hash),
+        results_hash: hex::encode(header.results_hash),
+        stage: stage(header.last, settled).to_owned(),
+    }
+}
+
+fn describe_node(NodeView { id, is_up, report }: NodeView) -> rpc::NodeStatus {
+    rpc::NodeStatus {
+        name: id.to_string(),
+        role: id.role.to_string(),
+        up: is_up,
+        leader: report.leader,
+        ready: report.is_ready(),
+        metrics: crate::metrics::by_series_name(&report).into_iter().collect(),
+        not_ready: report.not_ready,
+    }
+}

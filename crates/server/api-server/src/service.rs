@@ -1,0 +1,142 @@
+//! What every handler works with: the way to the gateway's thread, the keys, and the brokers' quotas.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_gateway::{Call, Keyring, Overview, Reply};
+use keelhaul_protocol::{
+    Hash,
+    api::{Code, Failure},
+    archive::{Looked, Lookup},
+    log::StreamId,
+    results::{Read, ReadResult},
+    timing::LogLimiter,
+};
+use keelhaul_runtime::Handle;
+use tokio::{sync::oneshot, time::timeout};
+use tracing::warn;
+
+use crate::{
+    broker_quota::{BrokerQuota, BrokerQuotas, Permit, Work},
+    gateway_node::{GatewayNode, KeyWatch, Ticket},
+};
+
+/// A gateway that has just started learns the keys within this time, if it can reach a resolver.
+const KEYS_WAIT_MAX: Duration = Duration::from_millis(1_500);
+const STREAM_NAME_BYTES_MAX: usize = 128;
+
+#[derive(Clone)]
+pub struct Service {
+    gateway: Handle<GatewayNode>,
+    keys: KeyWatch,
+    quotas: BrokerQuotas,
+    /// The quota of all who show no key.
+    anonymous: Arc<BrokerQuota>,
+    permit: Option<Permit>,
+    bad_keys: Arc<Mutex<LogLimiter>>,
+    started: Instant,
+}
+
+impl Service {
+    pub fn new(gateway: Handle<GatewayNode>, keys: KeyWatch) -> Self {
+        Self {
+            gateway,
+            keys,
+            quotas: BrokerQuotas::default(),
+            anonymous: BrokerQuota::new(1),
+            permit: None,
+            bad_keys: Arc::default(),
+            started: Instant::now(),
+        }
+    }
+
+    pub fn quota(&self, broker: BrokerId) -> Arc<BrokerQuota> {
+        self.quotas.of(broker)
+    }
+
+    /// This service, once the broker has a permit for some work. The permit covers all calls made through it.
+    pub async fn with_permit(&self, broker: BrokerId, work: Work) -> Result<Self, Failure> {
+        Ok(Self { permit: Some(self.quota(broker).permit(work).await?), ..self.clone() })
+    }
+
+    /// As [`Self::with_permit`], for strangers, who all share one permit.
+    pub async fn with_anonymous_permit(&self) -> Result<Self, Failure> {
+        Ok(Self { permit: Some(self.anonymous.permit(Work::Computing).await?), ..self.clone() })
+    }
+
+    pub async fn await_keys(&self) {
+        if self.keys.borrow().is_none() {
+            _ = timeout(KEYS_WAIT_MAX, self.keys.clone().wait_for(Option::is_some)).await;
+        }
+    }
+
+    pub fn authenticate(&self, key: &Hash) -> Result<BrokerId, Failure> {
+        let keys = self.keys.borrow();
+        let keys =
+            keys.as_ref().ok_or_else(|| Code::Unavailable.because("this gateway reaches no resolver"))?;
+        keys.get(key).copied().ok_or_else(|| {
+            let mut bad_keys = self.bad_keys.lock().expect("nothing panics under this lock");
+            if let Some(suppressed) = bad_keys.admit(self.started.elapsed()) {
+                warn!(suppressed, "refused a request whose API key is unknown or revoked");
+            }
+            Code::Unauthenticated.because("this key is unknown or revoked")
+        })
+    }
+
+    /// The keys in force, as far as this gateway knows.
+    pub fn keyring(&self) -> Arc<Keyring> {
+        self.keys.borrow().clone().unwrap_or_default()
+    }
+
+    /// Hands calls to the gateway, in order: all of them, or none.
+    pub fn send_calls(&self, calls: Vec<(Ticket, Call)>) -> Result<(), Failure> {
+        self.gateway
+            .cast(|gateway, io| calls.into_iter().for_each(|(ticket, call)| gateway.call(ticket, call, io)))
+            .map_err(|_| Code::Overloaded.because("this gateway is too far behind"))
+    }
+
+    pub async fn call(&self, call: Call) -> Result<Reply, Failure> {
+        let (sender, reply) = oneshot::channel();
+        self.send_calls(vec![(Ticket::Call(sender, self.permit.clone()), call)])?;
+        reply.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because("the gateway has stopped")))
+    }
+
+    pub async fn read(&self, read: Read, min_seq: Option<Seq>) -> Result<(Seq, ReadResult), Failure> {
+        let Reply::Found(seq, found) = self.call(Call::Read { read, min_seq }).await? else {
+            wrong_reply_kind()
+        };
+        Ok((seq, found))
+    }
+
+    pub async fn look_up(&self, lookup: Lookup) -> Result<Looked, Failure> {
+        match self.call(Call::Lookup(lookup)).await? {
+            Reply::Looked(Looked::Pruned(kept)) => {
+                let message = format!("history is kept from {kept} on; the base ledger has what came before");
+                Err(Code::Pruned.because(message).with_next(kept.0))
+            }
+            Reply::Looked(looked) => Ok(looked),
+            _ => wrong_reply_kind(),
+        }
+    }
+
+    pub async fn overview(&self) -> Result<Overview, Failure> {
+        let Reply::Overview(overview) = self.call(Call::Overview).await? else { wrong_reply_kind() };
+        Ok(*overview)
+    }
+}
+
+#[track_caller]
+pub fn wrong_reply_kind() -> ! {
+    panic!("a call was answered with another's kind of reply")
+}
+
+/// A stream's name means nothing outside its broker, so nobody can name another's.
+pub fn stream_id(broker: BrokerId, name: String) -> Result<StreamId, Failure> {
+    if name.is_empty() || name.len() > STREAM_NAME_BYTES_MAX || name.contains(char::is_control) {
+        return Err(Code::Malformed.because("field `stream` must be 1 to 128 bytes of printable text"));
+    }
+    Ok(StreamId { broker, name })
+}
