@@ -20,6 +20,7 @@ from struct import pack
 from blake3 import blake3
 
 ZEROS = bytes(32)
+NO_RULE = {"rule": 0, "param": 0, "cost_max": 10_000_000, "charge_max": 2**63 - 1}
 
 
 def digest(data):
@@ -46,21 +47,32 @@ def encode_asset(asset, supply):
         return pack(form, *(int(asset[name]) for name in names))
 
     symbol = asset["symbol"].encode()
-    data = pack("<Q", supply) + fields("<IQ", "rule", "param") + bytes([len(symbol)]) + symbol
+    data = pack("<Q", supply) + fields("<IQIQ", "rule", "param", "cost_max", "charge_max")
+    data += bytes([len(symbol)]) + symbol
     if asset["kind"] != "cash":
         data += fields("<IIQHH", "cash", "issuer", "price", "band_bps", "fee_bps")
     if asset["kind"] == "bond":
         data += fields("<HB", "coupon_bps", "frequency") + pack("<I", days(asset["maturity"]))
+        data += pack("<??", asset.get("end_of_month", False), asset.get("day_count") == "30_360")
+        if "dated" in asset:
+            data += pack("<I", days(asset["dated"]))
+    return data
+
+
+def encode_authority(broker, terms):
+    data = pack("<HH?", broker, int(terms.get("band_bps", 10_000)), "limit" in terms)
+    if "limit" in terms:
+        data += pack("<QIQ", int(terms["limit"]), terms["used_on"], terms["used"])
     return data
 
 
 class State:
     def __init__(self):
-        self.date, self.assets, self.rules = 0, {}, {}
-        self.accounts, self.frozen, self.authorities = {0: (0, 0)}, {}, defaultdict(set)
+        self.date, self.date_limit, self.assets, self.rules = 0, 0, {}, {}
+        self.accounts, self.frozen, self.authorities = {0: (0, 0)}, {}, defaultdict(dict)
         self.balances, self.supply = defaultdict(dict), Counter()
 
-    def take_effect(self, tx):
+    def take_effect(self, tx, amount):
         def number(name, default=None):
             return int(tx.get(name, default))
 
@@ -72,20 +84,45 @@ class State:
                 self.frozen[number("account")] = tx["frozen"]
             case "set_authority":
                 brokers = self.authorities[number("account")]
-                (brokers.add if tx["allowed"] else brokers.discard)(number("broker"))
+                brokers.pop(number("broker"), None)
+                if tx["allowed"]:
+                    brokers[number("broker")] = tx | {"used_on": 0, "used": 0}
+            case "trade":
+                self.use_authorities(number("by"), tx, amount)
+            case "atomic":
+                for member in tx["txs"]:
+                    if member["op"] == "trade":
+                        self.use_authorities(number("by"), member, self.due(member))
             case "list_asset":
-                self.assets[number("asset")] = {"band_bps": 10_000, "fee_bps": 0, "rule": 0, "param": 0} | tx
+                self.assets[number("asset")] = {"band_bps": 10_000, "fee_bps": 0} | NO_RULE | tx
             case "set_price":
                 self.assets[number("asset")]["price"] = number("price")
             case "set_rule":
-                self.assets[number("asset")] |= {"rule": number("rule"), "param": number("param", 0)}
+                self.assets[number("asset")] |= {name: number(name, default) for name, default in NO_RULE.items()}
             case "install_rule":
                 self.rules[number("rule")] = digest(base64.b64decode(tx["wasm"]))
             case "set_date":
                 self.date = days(tx["date"])
+            case "set_date_limit":
+                self.date_limit = number("days")
+
+    def due(self, trade):
+        """What a member of a group paid, which the results do not say. Accrued interest is left unknown."""
+        value = int(trade["quantity"]) * int(trade["price"]) // 1_000_000
+        asset = self.assets[int(trade["asset"])]
+        return None if int(asset.get("coupon_bps", 0)) else value
+
+    def use_authorities(self, by, trade, due):
+        for account in (int(trade["buyer"]), int(trade["seller"])):
+            terms = self.authorities[account].get(by, {})
+            if "limit" in terms and by not in (0, self.accounts[account][0]):
+                if due is None:
+                    sys.exit("a group's trade in a bond used a limit, and this script computes no accrued interest")
+                terms["used"] = due + (terms["used"] if terms["used_on"] == self.date else 0)
+                terms["used_on"] = self.date
 
     def leaf(self, account):
-        brokers = b"".join(pack("<H", broker) for broker in sorted(self.authorities[account]))
+        brokers = b"".join(encode_authority(*entry) for entry in sorted(self.authorities[account].items()))
         record = pack("<HB?", *self.accounts[account], self.frozen.get(account, False))
         return digest(record + (b"\1" + digest(brokers) if brokers else b"\0") + encode_list(self.balances[account]))
 
@@ -95,7 +132,8 @@ class State:
             parents = {place // 4 for place in level}
             level = {n: digest(b"".join(level.get(4 * n + child, ZEROS) for child in range(4))) for n in parents}
         assets = {id: digest(encode_asset(asset, self.supply[id])) for id, asset in self.assets.items()}
-        catalog = digest(pack("<I", self.date) + digest(encode_list(assets)) + digest(encode_list(self.rules)))
+        dates = pack("<IH", self.date, self.date_limit)
+        catalog = digest(dates + digest(encode_list(assets)) + digest(encode_list(self.rules)))
         return digest(level[0] + catalog)
 
 
@@ -103,7 +141,7 @@ def main(stem):
     state = State()
     for line, result in zip(open(f"{stem}.jsonl"), open(f"{stem}.results"), strict=True):
         if result.split()[1] == "ok":
-            state.take_effect(json.loads(line))
+            state.take_effect(json.loads(line), int(result.split()[2]))
     for line in open(f"{stem}.balances"):
         account, asset, amount = map(int, line.split())
         state.balances[account][asset] = pack("<Q", amount)

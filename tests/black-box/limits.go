@@ -110,9 +110,9 @@ func (r *run) strictPacking() {
 func modulesOfSize(size int) (txs []tx) {
 	const overhead, usual = 6, 40000
 	for ; size > 60000; size -= usual {
-		txs = append(txs, installation(1, padded(usual-overhead)))
+		txs = append(txs, installation(1, plainOfSize(usual-overhead)))
 	}
-	return append(txs, installation(1, padded(size-overhead)))
+	return append(txs, installation(1, plainOfSize(size-overhead)))
 }
 
 var bothSides = []string{"ok", "too_large"}

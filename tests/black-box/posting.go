@@ -79,7 +79,7 @@ func (s *scanner) boundary() boundary { return boundary{s.number(), s.number()} 
 func (s *scanner) cursor() cursor { return cursor{s.number(), s.number()} }
 
 func parsePosting(payload []byte) (p posting, err error) {
-	rest, ours := bytes.CutPrefix(payload, []byte("KEEL\x01"))
+	rest, ours := bytes.CutPrefix(payload, []byte("KEEL\x02"))
 	s := scanner{rest, !ours}
 	if s.number() == 1 {
 		h := header{s.number(), s.number(), s.number(), s.hash(), s.hash(), s.hash(), s.hash(), s.hash()}

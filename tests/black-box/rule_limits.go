@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-const limitsFund, costMax = 900, 10_000_000
+const limitsFund, costMax, pageCost = 900, 10_000_000, 16_384
 
 func edited(edit func(*module)) module {
 	m := plain()
@@ -22,10 +22,15 @@ func furnished(check string) module {
 	return edited(func(m *module) { m.furnish(); m.check = check })
 }
 
+// The size of every costly module, and what its call pays before the first instruction: for that size, a page, a
+// table of 100 and the parameters of `check`.
+const costlyBytes = 50_000
+const costlyStart = costlyBytes + pageCost + 4*100 + 7
+
 // costly is for a check that lies on the limit of cost, so that nothing may be added to it.
 func costly(check string) module {
 	m := furnished(check)
-	m.dear = true
+	m.dear, m.size = true, costlyBytes
 	return m
 }
 
@@ -43,11 +48,11 @@ func ruledTransfers(count int) []tx {
 	return slices.Repeat([]tx{{Op: "transfer", From: marketMaker, To: issuer, Asset: limitsFund, Amount: 1}}, count)
 }
 
-// expectRule tries a module as it is, and with a type for which docs/writing-rules.md says that it is interpreted.
+// expectRule tries a module as it is, and with so many types that docs/writing-rules.md says that it is interpreted.
 func (r *run) expectRule(claim, what string, m module, status string) {
 	r.expectStatus(claim, what, m.encode(), status)
 	r.expectTraces(what, m, status)
-	m.moreTypes = append(m.moreTypes, signature(1001, 0))
+	m.moreTypes = append(m.moreTypes, slices.Repeat([]string{signature(16, 16)}, 600)...)
 	r.expectStatus(claim, what+", interpreted,", m.encode(), status)
 	r.expectTraces(what+", interpreted,", m, status)
 }
@@ -78,22 +83,23 @@ func operands(count int) string {
 
 func (r *run) moduleLimits() {
 	const claim = "a module is a valid rule up to each limit, and not beyond"
-	r.expectStatus(claim, "64 KiB", padded(65536), "ok")
-	r.expectStatus(claim, "a byte more", padded(65537), "malformed")
+	r.expectStatus(claim, "64 KiB", plainOfSize(65536), "ok")
+	r.expectStatus(claim, "a byte more", plainOfSize(65537), "malformed")
 	limit := func(what string, limit int, edit func(m *module, n int)) {
 		r.expectLimit(claim, what, limit, "malformed", func(n int) module { return edited(func(m *module) { edit(m, n) }) })
 	}
 	limit("locals", 1024, func(m *module, n int) { m.checkLocals = locals(n-7, long) })
 	limit("locals of a function that is never called", 1024, func(m *module, n int) { m.helperLocals = locals(n-1, long) })
-	limit("parameters", 1024, func(m *module, n int) {
+	limit("parameters", 16, func(m *module, n int) {
 		m.helperType, m.check = signature(n, 1), strings.Repeat(i64(0), n)+callHelper
 	})
-	limit("results", 1024, func(m *module, n int) {
+	limit("results", 16, func(m *module, n int) {
 		m.helperType, m.helper, m.check = signature(1, n), strings.Repeat(i64(0), n), i64(0)+callHelper+strings.Repeat(drop, n-1)
 	})
-	limit("a block's results", 1024, func(m *module, n int) {
+	limit("a block's results", 16, func(m *module, n int) {
 		m.moreTypes, m.check = []string{signature(0, n)}, "\x02\x03"+strings.Repeat(i64(0), n)+end+strings.Repeat(drop, n-1)
 	})
+	limit("parameters of a type that is not used", 16, func(m *module, n int) { m.moreTypes = []string{signature(n, 0)} })
 	limit("operands", 1024, func(m *module, n int) { m.check = operands(n) })
 	limit("operands across a block", 1024, func(m *module, n int) { m.check = i64(0) + block + operands(n-1) + drop + end })
 	limit("pages", 16, func(m *module, n int) { m.memories = []string{memory(n)} })
@@ -108,13 +114,12 @@ func (r *run) moduleFeatures() {
 		"two results": func(m *module) {
 			m.helperType, m.helper, m.check = signature(1, 2), i64(0)+i64(-1), i64(0)+callHelper+drop
 		},
-		"a huge type that is not used": func(m *module) { m.moreTypes = []string{signature(20000, 20000)} },
 		"elements as expressions": func(m *module) {
 			m.tables, m.check = []string{table(2)}, i64(0)+i32(1)+callIndirect
 			m.elements = []string{"\x04" + i32(0) + end + "\x02" + "\xd0\x70" + end + "\xd2\x02" + end}
 		},
-		"exports of two million values": func(m *module) {
-			m.helperType = signature(1000, 1)
+		"thousands of exports": func(m *module) {
+			m.helperType = signature(16, 1)
 			for i := range 2000 {
 				m.moreExports = append(m.moreExports, sized(fmt.Sprint(i))+"\x00\x02")
 			}
@@ -157,11 +162,11 @@ func (r *run) callCosts() {
 		"a br_if taken":         {block + i32(1) + branchIf + i64(0) + drop + end, 2},
 		"br_table":              {block + i32(5) + branchTable + end, 2},
 		"select":                {thrice(0) + choose + drop, 5},
-		"call":                  {i64(0) + callHelper + drop, 4},
-		"call_indirect":         {i64(0) + i32(0) + callIndirect + drop, 5},
+		"call":                  {i64(0) + callHelper + drop, 5},
+		"call_indirect":         {i64(0) + i32(0) + callIndirect + drop, 6},
 		"an import":             {callDate + drop, 2},
-		"memory.grow":           {i32(3) + memoryGrow + drop, 3},
-		"a refused memory.grow": {i32(16) + memoryGrow + drop, 3},
+		"memory.grow":           {i32(3) + memoryGrow + drop, 3 + 3*pageCost},
+		"a refused memory.grow": {i32(16) + memoryGrow + drop, 3 + 16*pageCost},
 		"memory.fill":           {thrice(65536) + memoryFill, 4 + 65536},
 		"memory.copy":           {thrice(1000) + memoryCopy, 4 + 1000},
 		"memory.init":           {thrice(8) + memoryInit + dataDrop, 5 + 8},
@@ -170,9 +175,9 @@ func (r *run) callCosts() {
 		"an empty fill":         {thrice(0) + memoryFill, 4},
 		"store and load":        {i32(0) + i32(0) + loadByte + storeByte, 4},
 	} {
-		r.expectLimit("a call may cost exactly 10,000,000", what, costMax, "rule_failed", func(n int) module { return costly(piece.code + spend(n-piece.cost)) })
+		r.expectLimit("a call may cost exactly 10,000,000", what, costMax, "rule_failed", func(n int) module { return costly(piece.code + spend(n-costlyStart-piece.cost)) })
 	}
-	r.expectLimit("a call may cost exactly 10,000,000", "return", costMax, "rule_failed", func(n int) module { return costly(spend(n-1) + leave + i64(0)) })
+	r.expectLimit("a call may cost exactly 10,000,000", "return", costMax, "rule_failed", func(n int) module { return costly(spend(n-costlyStart-1) + leave + i64(0)) })
 }
 
 func (r *run) callLimits() {

@@ -56,7 +56,7 @@ func readFile(path string) string {
 
 func (r *run) vectors() {
 	results, balances := filepath.Join(*folder, "results"), filepath.Join(*folder, "balances")
-	for _, name := range []string{"basic", "limits", "stress-charge", "extremes"} {
+	for _, name := range []string{"basic", "limits", "stress-charge", "terms", "extremes"} {
 		_, root, _ := strings.Cut(readFile("../../docs/state-root.md"), name+".jsonl` | `")
 		name = "../vectors/" + name
 		r.command("`replay` gives the vectors' roots", 0, root[:64], "replay", name+".jsonl", "--results", results, "--balances", balances)

@@ -45,6 +45,7 @@ func holdingsOf(broker uint32) [4]uint32 {
 func (w World) setUp() []tx {
 	txs := []tx{
 		{Op: "set_date", Date: firstDay},
+		{Op: "set_date_limit", Days: 30},
 		{Op: "open_accounts", First: marketMaker, Count: 2, Broker: 1, Class: 2},
 		{Op: "list_asset", Asset: cash, Symbol: "USD", Kind: "cash"},
 		{Op: "issue", Asset: cash, First: marketMaker, Count: 2, Amount: 1e14},
@@ -55,7 +56,7 @@ func (w World) setUp() []tx {
 		txs = append(txs, listing(id), tx{Op: "issue", Asset: id, First: marketMaker, Count: 2, Amount: 1e14}, ruleFor(id, 0))
 	}
 	for broker := uint32(1); broker <= brokers; broker++ {
-		txs = append(txs, tx{Op: "set_authority", Account: marketMaker, Broker: broker, Allowed: true})
+		txs = append(txs, tx{Op: "set_authority", Account: marketMaker, Broker: broker, Allowed: true, BandBps: 10000})
 		for first := w.hotAccount(broker); first < w.hotAccount(broker+1); first += 500 {
 			txs = append(txs, tx{Op: "open_accounts", First: first, Count: 500, Broker: broker, Class: [...]uint32{0, 1, 0, 3, 0, 0, 0, 0, 0, 0, 255}[broker%11]},
 				tx{Op: "issue", Asset: cash, First: first, Count: 500, Amount: 3e6})
@@ -72,9 +73,13 @@ func listing(id uint32) tx {
 	if id < firstFund {
 		t.Kind, t.CouponBps, t.Frequency = "bond", 100+id*13, [...]uint32{2, 1, 2, 4}[id%4]
 		t.Maturity = model.Day(2030+int(id%9), time.Month(id%12+1), 0)
+		t.EndOfMonth, t.DayCount = id%3 == 0, [...]string{"act_act", "30_360"}[id%2]
+		if id%5 == 0 {
+			t.Dated = model.Given(firstDay + int64(id%4) - 1)
+		}
 	}
 	if id == maturesSoon {
-		t.Maturity, t.Frequency = firstDay+12, 12
+		t.Maturity, t.Frequency, t.EndOfMonth = firstDay+12, 12, false
 	}
 	return t
 }
@@ -90,6 +95,13 @@ func ruleFor(asset uint32, variant uint64) tx {
 		t.Rule, t.Param = churnRule, churnRounds+2*variant
 	case asset == firstFund+1:
 		t.Rule, t.Param = churnRule, 2*variant // cheap enough to be run in place
+	}
+	// An issuer declares somewhat more than the dearest call. Two declare too little, of cost or of charge.
+	t.CostMax = model.Given[uint64](400_000)
+	if variant == 1 && asset == firstBond+11 {
+		t.CostMax = model.Given[uint64](100)
+	} else if variant == 1 && asset == firstBond+12 {
+		t.ChargeMax = model.Given[uint64](20)
 	}
 	return t
 }
@@ -149,7 +161,11 @@ func (d dealer) dealing(broker uint32) tx {
 		}
 		return group
 	case draw < 5:
-		return tx{Op: "set_authority", Account: d.hotAccount(broker), Broker: d.broker(), Allowed: d.IntN(2) == 0}
+		t := tx{Op: "set_authority", Account: d.hotAccount(broker), Broker: d.broker(), Allowed: d.IntN(2) == 0, BandBps: 10000}
+		if t.Broker%2 == 0 {
+			t.BandBps, t.Limit = 100, model.Given(uint64(t.Broker)*10000)
+		}
+		return t
 	}
 	return d.movement(broker)
 }
@@ -193,6 +209,8 @@ func (d dealer) administration(chunk int) tx {
 		return tx{Op: "set_price", Asset: asset, Price: 990000 + 1000*d.Uint64N(21)}
 	case draw < 55:
 		return tx{Op: "set_frozen", Account: d.hotAccount(d.broker()), Frozen: d.IntN(12) == 0}
+	case draw < 56:
+		return tx{Op: "set_date", Date: firstDay + 3650} // a mistyped year
 	case draw < 60:
 		return tx{Op: "set_date", Date: firstDay + int64(chunk/3000) - d.Int64N(2)}
 	case draw < 68:
@@ -208,5 +226,5 @@ func (d dealer) administration(chunk int) tx {
 	case draw < 97:
 		return tx{Op: "install_rule", Rule: 3 + d.Uint32N(40), Wasm: model.Churn}
 	}
-	return tx{Op: "set_rule", Asset: firstBond + 21, Rule: 3 + d.Uint32N(40), Param: churnRounds}
+	return tx{Op: "set_rule", Asset: firstBond + 21, Rule: 3 + d.Uint32N(40), Param: churnRounds, CostMax: model.Given[uint64](400_000)}
 }

@@ -62,6 +62,7 @@ type module struct {
 	tables, memories                       []string
 	elements, data, moreTypes, moreExports []string
 	dear                                   bool // a call costs enough to be sent to an executor
+	size                                   int  // if not 0, a custom section pads it to this size
 }
 
 const callDate, callHelper = "\x10\x00", "\x10\x02"
@@ -79,18 +80,19 @@ func (m *module) furnish() {
 }
 
 func (m module) encode() string {
-	return "\x00asm\x01\x00\x00\x00" + section(1, append([]string{signature(7, 1), m.helperType, signature(0, 1)}, m.moreTypes...)...) +
+	text := "\x00asm\x01\x00\x00\x00" + section(1, append([]string{signature(7, 1), m.helperType, signature(0, 1)}, m.moreTypes...)...) +
 		section(2, m.imported) + section(3, "\x00", "\x01") +
 		section(4, m.tables...) + section(5, m.memories...) + section(6, long+"\x01"+i64(0)+end) + section(7, append(m.moreExports, m.exported)...) + m.start +
 		section(9, m.elements...) + "\x0c" + sized(unsigned(len(m.data))) +
 		section(10, sized(m.checkLocals+m.check+end), sized(m.helperLocals+m.helper+end)) + section(11, m.data...)
+	if m.size == 0 {
+		return text
+	}
+	// The padding must be over 16 KiB, so that its length takes three bytes.
+	return text + "\x00" + sized(string(make([]byte, m.size-len(text)-4)))
 }
 
-// padded is a plain rule of exactly that size, which must be over 16 KiB.
-func padded(size int) string {
-	text := plain().encode() + "\x00"
-	return text + sized(string(make([]byte, size-len(text)-3)))
-}
+func plainOfSize(size int) string { return edited(func(m *module) { m.size = size }).encode() }
 
 // spend costs exactly that much, and leaves 0.
 func spend(cost int) string {

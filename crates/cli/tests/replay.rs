@@ -18,7 +18,7 @@ fn replay(vector: &str, into: &Path) -> Output {
 fn it_writes_results_and_balances_and_prints_the_root() {
     let directory = tempfile::tempdir().unwrap();
     let root = String::from_utf8(replay("basic", directory.path()).stdout).unwrap();
-    assert_eq!(root, "44756590c3e3c5ae230024594df38af16ebcd46cf8fb82acc119617c3f293919\n");
+    assert_eq!(root, "bbcddd9266526d69c4b1e181e86197b5bc969199612c1e68ebfda9c4af16896c\n");
     for kind in ["results", "balances"] {
         let expected = read_to_string(format!("{VECTORS}/basic.{kind}")).unwrap();
         assert_eq!(read_to_string(directory.path().join(kind)).unwrap(), expected);

@@ -15,7 +15,9 @@ const BINARY: &str = "SubmitRequest.packed SubmitReply.packed LogEntry.packed";
 /// Left out when absent, as a transaction may not hold a null.
 const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Issue.count SetRule.param
     ListAsset.cash ListAsset.issuer ListAsset.price ListAsset.band_bps ListAsset.fee_bps ListAsset.coupon_bps
-    ListAsset.frequency ListAsset.maturity Error.next Key.key NodeStatus.not_ready";
+    ListAsset.frequency ListAsset.maturity ListAsset.end_of_month ListAsset.dated ListAsset.day_count
+    SetRule.cost_max SetRule.charge_max SetAuthority.band_bps SetAuthority.limit
+    Error.next Key.key NodeStatus.not_ready";
 
 const FIELDS: [(&str, &str); 6] = [
     (DECIMALS, r#"#[serde(serialize_with = "crate::json::decimal")] #[schema(value_type = String)]"#),

@@ -11,9 +11,10 @@ import (
 var (
 	movements  = []string{"transfer", "sweep", "trade", "subscribe", "redeem"}
 	operations = []string{"", "atomic", "set_authority", "open_accounts", "list_asset", "issue", "retire",
-		"set_price", "set_date", "set_frozen", "install_rule", "set_rule"}
+		"set_price", "set_date", "set_frozen", "install_rule", "set_rule", "set_date_limit"}
 	statuses = []string{"ok", "not_permitted", "already_exists", "unknown_asset", "unknown_account", "unknown_rule", "wrong_kind", "overflow",
-		"insufficient_funds", "date_in_past", "frozen", "matured", "off_market", "too_small", "rule_denied", "rule_failed"}
+		"insufficient_funds", "date_in_past", "frozen", "matured", "off_market", "too_small", "rule_denied", "rule_failed",
+		"date_too_far", "over_limit"}
 )
 
 func numbers[T uint32 | uint64 | int64 | int](out []byte, values ...T) []byte {
@@ -21,6 +22,13 @@ func numbers[T uint32 | uint64 | int64 | int](out []byte, values ...T) []byte {
 		out = binary.AppendUvarint(out, uint64(value))
 	}
 	return out
+}
+
+func optional[T uint64 | int64](out []byte, value *T) []byte {
+	if value == nil {
+		return append(out, 0)
+	}
+	return numbers(append(out, 1), *value)
 }
 
 func flag(set bool) byte {
@@ -54,7 +62,7 @@ func (t *Tx) AppendCanonical(out []byte) []byte {
 		}
 		return out
 	case "set_authority":
-		return append(numbers(out, t.Account, t.Broker), flag(t.Allowed))
+		return optional(numbers(append(numbers(out, t.Account, t.Broker), flag(t.Allowed)), t.BandBps), t.Limit)
 	case "open_accounts":
 		return append(numbers(out, t.First, t.Count, t.Broker), byte(t.Class))
 	case "list_asset":
@@ -73,7 +81,9 @@ func (t *Tx) AppendCanonical(out []byte) []byte {
 		module, _ := base64.StdEncoding.DecodeString(t.Wasm)
 		return append(numbers(out, t.Rule, uint32(len(module))), module...)
 	case "set_rule":
-		return numbers(numbers(out, t.Asset, t.Rule), t.Param)
+		return numbers(numbers(out, t.Asset, t.Rule), t.Param, t.costMax(), t.chargeMax())
+	case "set_date_limit":
+		return numbers(out, t.Days)
 	}
 	return t.appendMovement(out)
 }
@@ -86,7 +96,8 @@ func (t *Tx) appendKind(out []byte) []byte {
 	if t.Kind == "fund" {
 		return append(out, 0)
 	}
-	return numbers(append(numbers(out, 1, t.CouponBps), byte(t.Frequency)), t.Maturity)
+	out = numbers(append(numbers(out, 1, t.CouponBps), byte(t.Frequency)), t.Maturity)
+	return append(optional(append(out, flag(t.EndOfMonth)), t.Dated), flag(t.DayCount == thirty360))
 }
 
 func (t *Tx) appendMovement(out []byte) []byte {

@@ -1,8 +1,8 @@
 package model
 
 import (
+	"iter"
 	"math/bits"
-	"slices"
 	"time"
 )
 
@@ -27,13 +27,13 @@ func (s *State) move(t *Tx, by uint32) (string, uint64) {
 	if status := s.admit(t, a, by); status != "ok" {
 		return status, 0
 	}
-	p, status := s.plan(t, a)
+	p, status := s.plan(t, a, by)
 	if status != "ok" || p.legs == nil {
 		return status, 0
 	}
 	if a.Rule != 0 {
 		charge, trapped := s.runRule(a, &p)
-		if trapped {
+		if trapped || charge > 0 && uint64(charge) > a.chargeMax() {
 			return "rule_failed", 0
 		} else if charge < 0 {
 			return "rule_denied", 0
@@ -51,7 +51,30 @@ func (s *State) move(t *Tx, by uint32) (string, uint64) {
 		s.setBalance(l.to, l.asset, has+l.amount)
 		s.undo = append(s.undo, oldBalance{l.from, l.asset, had}, oldBalance{l.to, l.asset, has})
 	}
+	for id, relied := range s.reliedOn(t, by) {
+		if relied.limit != nil {
+			s.touch(id)
+			s.undoUses = append(s.undoUses, oldAuthority{relied, *relied})
+			relied.usedOn, relied.used = s.date, relied.usedAt(s.date)+p.amount
+		}
+	}
 	return "ok", p.amount
+}
+
+// reliedOn gives the authorities that a permitted movement relies on, each with its account.
+func (s *State) reliedOn(t *Tx, by uint32) iter.Seq2[uint32, *authority] {
+	return func(yield func(uint32, *authority) bool) {
+		if t.Op != "trade" || by == 0 {
+			return
+		}
+		for _, id := range [...]uint32{t.Buyer, t.Seller} {
+			if a := s.accounts[id]; a.broker != by {
+				if i, _ := a.findAuthority(by); !yield(id, &a.authorities[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // admit is steps 1 to 4.
@@ -67,7 +90,10 @@ func (s *State) admit(t *Tx, a *asset, by uint32) string {
 		first, second, kindFits = t.Account, t.Account, a.Kind == "fund"
 	}
 	one, other := s.accounts[first], s.accounts[second]
-	mayTrade := func(a *account) bool { return a.broker == by || slices.Contains(a.authorities, by) }
+	mayTrade := func(a *account) bool {
+		_, authorised := a.findAuthority(by)
+		return a.broker == by || authorised
+	}
 	switch {
 	case !kindFits:
 		return "wrong_kind"
@@ -92,10 +118,10 @@ func sized(amount uint64) string {
 }
 
 // plan is step 5.
-func (s *State) plan(t *Tx, a *asset) (plan, string) {
+func (s *State) plan(t *Tx, a *asset, by uint32) (plan, string) {
 	switch t.Op {
 	case "trade":
-		return s.planTrade(t, a)
+		return s.planTrade(t, a, by)
 	case "subscribe":
 		moved := leg{a.Issuer, t.Account, t.Asset, mulDiv(t.CashAmount, million, a.Price)}
 		paid := leg{t.Account, a.Issuer, a.Cash, t.CashAmount}
@@ -116,33 +142,69 @@ func (s *State) plan(t *Tx, a *asset) (plan, string) {
 	return plan{1, a.Price, moved.amount, t.From, moved, []leg{moved}}, "ok"
 }
 
-func (s *State) planTrade(t *Tx, a *asset) (plan, string) {
+func (s *State) planTrade(t *Tx, a *asset, by uint32) (plan, string) {
 	var accrued uint64
 	if a.Kind == "bond" {
 		if s.date >= a.Maturity {
 			return plan{}, "matured"
 		}
-		left := s.couponsLeft(a)
-		previous, next := a.couponDate(left), a.couponDate(left-1)
-		accrued = mulDiv(t.Quantity, uint64(a.CouponBps)*uint64(s.date-previous), basisPoints*uint64(a.Frequency)*uint64(next-previous))
+		accrued = s.accrued(a, t.Quantity)
 	}
 	gapHigh, gapLow := bits.Mul64(max(t.Price, a.Price)-min(t.Price, a.Price), basisPoints)
-	bandHigh, bandLow := bits.Mul64(a.Price, uint64(a.BandBps))
+	band := a.BandBps
+	for _, relied := range s.reliedOn(t, by) {
+		band = min(band, relied.bandBps)
+	}
+	bandHigh, bandLow := bits.Mul64(a.Price, uint64(band))
 	if gapHigh > bandHigh || gapHigh == bandHigh && gapLow > bandLow {
 		return plan{}, "off_market"
 	}
 	value := mulDiv(t.Quantity, t.Price, million)
 	if value > maxAmount || value+accrued > maxAmount {
 		return plan{}, "overflow"
+	} else if value == 0 {
+		return plan{}, "too_small"
+	}
+	for _, relied := range s.reliedOn(t, by) {
+		if relied.limit != nil && relied.usedAt(s.date)+value+accrued > *relied.limit {
+			return plan{}, "over_limit"
+		}
 	}
 	moved := leg{t.Seller, t.Buyer, t.Asset, t.Quantity}
 	due := leg{t.Buyer, t.Seller, a.Cash, value + accrued}
 	fee := leg{t.Seller, 0, a.Cash, mulDiv(value, uint64(a.FeeBps), basisPoints)}
-	return plan{2, t.Price, due.amount, t.Seller, moved, []leg{moved, due, fee}}, sized(value)
+	return plan{2, t.Price, due.amount, t.Seller, moved, []leg{moved, due, fee}}, "ok"
+}
+
+func (s *State) accrued(a *asset, quantity uint64) uint64 {
+	left := s.couponsLeft(a)
+	previous, next := a.couponDate(left), a.couponDate(left-1)
+	start := previous
+	if a.Dated != nil {
+		start = max(start, *a.Dated)
+	}
+	if s.date < start {
+		return 0
+	} else if a.DayCount == thirty360 {
+		return mulDiv(quantity, uint64(a.CouponBps)*days360(start, s.date), basisPoints*360)
+	}
+	return mulDiv(quantity, uint64(a.CouponBps)*uint64(s.date-start), basisPoints*uint64(a.Frequency)*uint64(next-previous))
+}
+
+func days360(from, to int64) uint64 {
+	y1, m1, d1 := calendar(from).Date()
+	y2, m2, d2 := calendar(to).Date()
+	if d1 = min(d1, 30); d1 == 30 {
+		d2 = min(d2, 30)
+	}
+	return uint64(360*(y2-y1) + 30*int(m2-m1) + d2 - d1)
 }
 
 func (a *asset) couponDate(k int) int64 {
 	year, month, day := calendar(a.Maturity).Date()
+	if a.EndOfMonth {
+		day = 31
+	}
 	month -= time.Month(k * 12 / int(a.Frequency))
 	return min(Day(year, month, day), Day(year, month+1, 0))
 }

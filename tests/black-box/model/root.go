@@ -47,8 +47,11 @@ func (a *account) leaf() Hash {
 	}
 	if len(a.authorities) > 0 {
 		var brokers []byte
-		for _, broker := range a.authorities {
-			brokers = little.AppendUint16(brokers, uint16(broker))
+		for _, each := range a.authorities {
+			brokers = little.AppendUint16(little.AppendUint16(brokers, uint16(each.broker)), uint16(each.bandBps))
+			if brokers = append(brokers, flag(each.limit != nil)); each.limit != nil {
+				brokers = little.AppendUint64(little.AppendUint32(little.AppendUint64(brokers, *each.limit), uint32(each.usedOn)), each.used)
+			}
 		}
 		out[4] = 1
 		out = appendHash(out, brokers)
@@ -93,6 +96,7 @@ func (s *State) accountsTop() Hash {
 func (s *State) appendAsset(out []byte, id uint32) []byte {
 	a := s.assets[id]
 	b := little.AppendUint64(little.AppendUint32(little.AppendUint64(nil, a.supply), a.Rule), a.Param)
+	b = little.AppendUint64(little.AppendUint32(b, uint32(a.costMax())), a.chargeMax())
 	b = append(append(b, byte(len(a.Symbol))), a.Symbol...)
 	if a.Kind != "cash" {
 		b = little.AppendUint64(little.AppendUint32(little.AppendUint32(b, a.Cash), a.Issuer), a.Price)
@@ -100,6 +104,9 @@ func (s *State) appendAsset(out []byte, id uint32) []byte {
 	}
 	if a.Kind == "bond" {
 		b = little.AppendUint32(append(little.AppendUint16(b, uint16(a.CouponBps)), byte(a.Frequency)), uint32(a.Maturity))
+		if b = append(b, flag(a.EndOfMonth), flag(a.DayCount == thirty360)); a.Dated != nil {
+			b = little.AppendUint32(b, uint32(*a.Dated))
+		}
 	}
 	return appendHash(out, b)
 }
@@ -111,7 +118,7 @@ func (s *State) appendRule(out []byte, id uint32) []byte {
 
 // Root is the state root.
 func (s *State) Root() Hash {
-	catalog := little.AppendUint32(nil, uint32(s.date))
+	catalog := little.AppendUint16(little.AppendUint32(nil, uint32(s.date)), uint16(s.dateLimit))
 	catalog = appendHash(catalog, appendList(nil, slices.Sorted(maps.Keys(s.assets)), s.appendAsset))
 	catalog = appendHash(catalog, appendList(nil, slices.Sorted(maps.Keys(s.rules)), s.appendRule))
 	top := s.accountsTop()

@@ -13,6 +13,10 @@ var (
 const multiplier, increment = 6364136223846793005, 1442695040888963407
 
 func (s *State) runRule(a *asset, p *plan) (result int64, trapped bool) {
+	// The model counts no instructions. Its traffic gives a rule either ample room, or too little for its own bytes.
+	if a.costMax() < uint64(len(s.rules[a.Rule])/2) {
+		return 0, true
+	}
 	switch s.rules[a.Rule] {
 	case Churn:
 		return s.churn(a, p)

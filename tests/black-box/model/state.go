@@ -19,11 +19,35 @@ type Holding struct {
 type account struct {
 	broker, class uint32
 	frozen, dirty bool
-	authorities   []uint32  // sorted
-	holdings      []Holding // sorted by asset
+	authorities   []authority // sorted by broker
+	holdings      []Holding   // sorted by asset
 }
 
-// An asset is its listing, in which Price, Rule and Param are kept current.
+// An authority's used is that of the date usedOn, as docs/state-root.md has it.
+type authority struct {
+	broker, bandBps uint32
+	limit           *uint64
+	usedOn          int64
+	used            uint64
+}
+
+func (a *account) findAuthority(broker uint32) (int, bool) {
+	return slices.BinarySearchFunc(a.authorities, broker, func(each authority, broker uint32) int { return int(each.broker) - int(broker) })
+}
+
+func (a *authority) usedAt(date int64) uint64 {
+	if a.usedOn != date {
+		return 0
+	}
+	return a.used
+}
+
+type oldAuthority struct {
+	place *authority
+	was   authority
+}
+
+// An asset is its listing, in which Price and the fields of set_rule are kept current.
 type asset struct {
 	Tx
 	supply uint64
@@ -36,14 +60,16 @@ type oldBalance struct {
 
 // State executes transactions one at a time.
 type State struct {
-	date     int64
-	accounts map[uint32]*account
-	assets   map[uint32]*asset
-	rules    map[uint32]string // the module, in base64
-	undo     []oldBalance
-	dirty    []uint32
-	tree     [levels + 1]map[uint32]Hash
-	losses   map[lossKey]uint64
+	date      int64
+	dateLimit uint32
+	accounts  map[uint32]*account
+	assets    map[uint32]*asset
+	rules     map[uint32]string // the module, in base64
+	undo      []oldBalance
+	undoUses  []oldAuthority
+	dirty     []uint32
+	tree      [levels + 1]map[uint32]Hash
+	losses    map[lossKey]uint64
 }
 
 // Genesis is the state before any transaction.
@@ -122,7 +148,7 @@ func mulDiv(a, b, c uint64) uint64 {
 
 // Apply executes one well-formed transaction, and gives its result.
 func (s *State) Apply(t *Tx) (status string, amount uint64) {
-	s.undo = s.undo[:0]
+	s.undo, s.undoUses = s.undo[:0], s.undoUses[:0]
 	switch t.Op {
 	case "transfer", "sweep", "trade", "subscribe", "redeem":
 		status, amount = s.move(t, t.By)
@@ -142,6 +168,9 @@ func (s *State) Apply(t *Tx) (status string, amount uint64) {
 	for _, old := range slices.Backward(s.undo) {
 		s.setBalance(old.account, old.asset, old.amount)
 	}
+	for _, old := range slices.Backward(s.undoUses) {
+		*old.place = old.was
+	}
 	return status, 0
 }
 
@@ -153,10 +182,12 @@ func (s *State) setAuthority(t *Tx) string {
 	if t.By != 0 && t.By != a.broker {
 		return "not_permitted"
 	}
-	if i, found := slices.BinarySearch(a.authorities, t.Broker); t.Allowed && !found {
-		a.authorities = slices.Insert(a.authorities, i, t.Broker)
-	} else if !t.Allowed && found {
+	i, found := a.findAuthority(t.Broker)
+	if found {
 		a.authorities = slices.Delete(a.authorities, i, i+1)
+	}
+	if t.Allowed {
+		a.authorities = slices.Insert(a.authorities, i, authority{broker: t.Broker, bandBps: t.BandBps, limit: t.Limit})
 	}
 	return "ok"
 }
@@ -188,8 +219,12 @@ func (s *State) administer(t *Tx) string {
 	case "set_date":
 		if t.Date < s.date {
 			return "date_in_past"
+		} else if s.dateLimit > 0 && t.Date-s.date > int64(s.dateLimit) {
+			return "date_too_far"
 		}
 		s.date = t.Date
+	case "set_date_limit":
+		s.dateLimit = t.Days
 	case "set_frozen":
 		if s.accounts[t.Account] == nil {
 			return "unknown_account"
@@ -253,7 +288,7 @@ func (s *State) changeAsset(t *Tx) string {
 	case t.Rule != 0 && s.rules[t.Rule] == "":
 		return "unknown_rule"
 	default:
-		a.Rule, a.Param = t.Rule, t.Param
+		a.Rule, a.Param, a.CostMax, a.ChargeMax = t.Rule, t.Param, t.CostMax, t.ChargeMax
 	}
 	return "ok"
 }

@@ -2,6 +2,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -15,11 +16,24 @@ type Tx struct {
 	Amount, Keep, Quantity, CashAmount, Units, Price uint64
 	Param                                            uint64
 	Date, Maturity                                   int64 // days since 1970-01-01
-	Frozen, Allowed                                  bool
+	Days                                             uint32
+	CostMax, ChargeMax, Limit                        *uint64 // nil if left out
+	Dated                                            *int64  // nil if left out
+	DayCount                                         string  // empty if left out
+	Frozen, Allowed, EndOfMonth                      bool
 	Txs                                              []Tx
 }
 
 const secondsPerDay = 86400
+
+const thirty360 = "30_360"
+
+// Given makes the value of a field that may be left out.
+func Given[T any](value T) *T { return &value }
+
+func (t *Tx) costMax() uint64 { return *cmp.Or(t.CostMax, Given[uint64](10_000_000)) }
+
+func (t *Tx) chargeMax() uint64 { return *cmp.Or(t.ChargeMax, Given[uint64](maxAmount)) }
 
 // Day is the number of a calendar date. Months out of range carry into the year.
 func Day(year int, month time.Month, day int) int64 {
@@ -63,6 +77,10 @@ func (t *Tx) AppendJSON(out []byte, withBy bool) []byte {
 		}
 		if t.Kind == "bond" {
 			put(`,"coupon_bps":%d,"frequency":%d,"maturity":%q`, t.CouponBps, t.Frequency, dateText(t.Maturity))
+			put(`,"end_of_month":%t,"day_count":%q`, t.EndOfMonth, cmp.Or(t.DayCount, "act_act"))
+			if t.Dated != nil {
+				put(`,"dated":%q`, dateText(*t.Dated))
+			}
 		}
 	case "issue":
 		put(`"asset":%d,"first":%d,"count":%d,"amount":%d`, t.Asset, t.First, t.Count, t.Amount)
@@ -75,11 +93,16 @@ func (t *Tx) AppendJSON(out []byte, withBy bool) []byte {
 	case "set_frozen":
 		put(`"account":%d,"frozen":%t`, t.Account, t.Frozen)
 	case "set_authority":
-		put(`"account":%d,"broker":%d,"allowed":%t`, t.Account, t.Broker, t.Allowed)
+		put(`"account":%d,"broker":%d,"allowed":%t,"band_bps":%d`, t.Account, t.Broker, t.Allowed, t.BandBps)
+		if t.Limit != nil {
+			put(`,"limit":%d`, *t.Limit)
+		}
+	case "set_date_limit":
+		put(`"days":%d`, t.Days)
 	case "install_rule":
 		put(`"rule":%d,"wasm":%q`, t.Rule, t.Wasm)
 	case "set_rule":
-		put(`"asset":%d,"rule":%d,"param":%d`, t.Asset, t.Rule, t.Param)
+		put(`"asset":%d,"rule":%d,"param":%d,"cost_max":%d,"charge_max":"%d"`, t.Asset, t.Rule, t.Param, t.costMax(), t.chargeMax())
 	}
 	return append(out, '}')
 }

@@ -17,6 +17,10 @@ func parse(fields map[string]any) Tx {
 		field := reflect.ValueOf(&t).Elem().FieldByNameFunc(func(own string) bool {
 			return strings.EqualFold(own, strings.ReplaceAll(name, "_", ""))
 		})
+		if field.Kind() == reflect.Pointer {
+			field.Set(reflect.New(field.Type().Elem()))
+			field = field.Elem()
+		}
 		switch field.Kind() {
 		case reflect.String, reflect.Bool:
 			field.Set(reflect.ValueOf(value))

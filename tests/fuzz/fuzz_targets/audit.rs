@@ -32,7 +32,7 @@ fn wrapped(block: &[u8]) -> Vec<u8> {
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let payload = match bytes {
         [0..128, block @ ..] => wrapped(block),
-        [_, rest @ ..] => [b"KEEL\x01", rest].concat(),
+        [_, rest @ ..] => [b"KEEL\x02", rest].concat(),
         [] => Vec::new(),
     };
     let mut chain = Chain::default();

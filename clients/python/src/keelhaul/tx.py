@@ -38,9 +38,15 @@ def redeem(account: int, *, asset: int, units: int) -> Transaction:
     return {"op": "redeem", "account": account, "asset": asset, "units": units}
 
 
-def set_authority(account: int, *, broker: int, allowed: bool) -> Transaction:
-    """Lets another broker trade for an account, or takes that back."""
-    return {"op": "set_authority", "account": account, "broker": broker, "allowed": allowed}
+def set_authority(
+    account: int, *, broker: int, allowed: bool, band_bps: int = 10_000, limit: int | None = None
+) -> Transaction:
+    """Lets another broker trade for an account, or takes that back.
+
+    Its trades must lie within `band_bps` of the mark, and may move at most `limit` of cash on one business date.
+    """
+    tx = {"op": "set_authority", "account": account, "broker": broker, "allowed": allowed, "band_bps": band_bps}
+    return tx if limit is None else tx | {"limit": limit}
 
 
 def atomic(*txs: Transaction) -> Transaction:

@@ -52,6 +52,9 @@ struct Call {
     /// The asset's param
     #[arg(long, default_value_t = 0)]
     param: i64,
+    /// The asset's cost_max
+    #[arg(long, default_value_t = COST_MAX, value_parser = clap::value_parser!(u32).range(1..=i64::from(COST_MAX)))]
+    cost_max: u32,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -84,7 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn call(wasm: &[u8], args: &Args) -> anyhow::Result<()> {
-    let Call { op, from, to, asset, quantity, price, param } = args.call;
+    let Call { op, from, to, asset, quantity, price, param, cost_max } = args.call;
     let (op, from, to, asset) = (op as i64, from.into(), to.into(), asset.into());
     let venue = args.state.as_deref().map(replay).transpose()?.unwrap_or_default();
     let mut host = |question: Question| {
@@ -95,14 +98,14 @@ fn call(wasm: &[u8], args: &Args) -> anyhow::Result<()> {
     };
 
     say!("check({op}, {from}, {to}, {asset}, {quantity}, {price}, {param})");
-    let arguments = Arguments { op, from, to, asset, quantity, price, param };
+    let arguments = Arguments { op, from, to, asset, quantity, price, param, cost_max };
     let Returned { result, cost } = keelhaul_rules::explain(wasm, &arguments, &mut host)?
         .map_err(|failure| anyhow!("rule_failed: {failure}"))?;
     match result {
         ..0 => say!("rule_denied: it returned {result}"),
         0.. => say!("ok: the charge is {result}"),
     }
-    say!("cost {cost} of {COST_MAX}");
+    say!("cost {cost} of {cost_max}");
     Ok(())
 }
 

@@ -5,12 +5,14 @@
 
 use std::{fmt, ops::Range, str::FromStr};
 
-use crate::{Coupon, Date};
+use crate::{Coupon, Date, DayCount};
 
 /// Days from 1 March of year 0 to 1970-01-01.
 const EPOCH_DAYS: u32 = 719_468;
 /// The calendar repeats itself every 400 years.
 const CYCLE_DAYS: u32 = 146_097;
+/// The offset of the 31st from the first of its month.
+const LAST_OFFSET: u32 = 30;
 
 /// Months since March of year 0.
 #[derive(Clone, Copy)]
@@ -45,6 +47,12 @@ impl Month {
 impl Date {
     /// 2199-12-31.
     pub const MAX: Self = Self(84_005);
+
+    /// Whether it is the last day of its month.
+    pub fn is_end_of_month(self) -> bool {
+        let (_, tomorrows_offset) = Month::of(self.0.saturating_add(EPOCH_DAYS + 1));
+        tomorrows_offset == 0
+    }
 
     /// That day, if it exists and lies from 1970 to 2199.
     fn from_calendar(year: u32, month: u32, day: u32) -> Option<Self> {
@@ -82,43 +90,76 @@ impl FromStr for Date {
     }
 }
 
-/// Where a date lies in a bond's coupon schedule.
+/// The coupon period that a date lies in. Its days are counted from 1 March of year 0, as it may begin before 1970.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Accrual {
-    /// Since the last coupon date.
-    pub elapsed_days: u32,
-    /// From that date to the next.
-    pub period_days: u32,
+struct Period {
+    previous: u32,
+    next: u32,
     /// How many coupon dates are still to come.
-    pub coupons_left: u32,
+    coupons_left: u32,
+}
+
+/// The part of a year for which interest has accrued.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct YearFraction {
+    pub days: u32,
+    pub days_a_year: u32,
 }
 
 impl Coupon {
-    /// Where `date` lies, or `None` once the bond has matured.
-    pub(crate) fn accrual(self, date: Date) -> Option<Accrual> {
+    /// How many coupon dates lie after `date`.
+    pub fn coupons_left(&self, date: Date) -> u32 {
+        self.period(date).map_or(0, |period| period.coupons_left)
+    }
+
+    /// For how long interest has accrued on `date`, or `None` once the bond has matured.
+    pub(crate) fn accrual(&self, date: Date) -> Option<YearFraction> {
+        let Period { previous, next, .. } = self.period(date)?;
+        let today = date.0 + EPOCH_DAYS;
+        // Before its dated date a bond accrues nothing, which is the same as starting today.
+        let start = self.dated.map_or(previous, |dated| previous.max(dated.0 + EPOCH_DAYS)).min(today);
+        Some(match self.day_count {
+            DayCount::ActAct => YearFraction {
+                days: today - start,
+                days_a_year: u32::from(self.frequency) * (next - previous),
+            },
+            DayCount::Thirty360 => YearFraction { days: days_360(start, today), days_a_year: 360 },
+        })
+    }
+
+    fn period(&self, date: Date) -> Option<Period> {
         if date >= self.maturity {
             return None;
         }
         let today = date.0 + EPOCH_DAYS;
-        let (last_month, offset) = Month::of(self.maturity.0 + EPOCH_DAYS);
+        let (last_month, maturity_offset) = Month::of(self.maturity.0 + EPOCH_DAYS);
+        let offset = if self.end_of_month { LAST_OFFSET } else { maturity_offset };
         let step_months = 12 / u32::from(self.frequency);
         let coupon_date = |k: u32| Month(last_month.0 - k * step_months).day_or_last(offset);
 
         // The earliest coupon in this month or later is either the next one, or has just been paid.
         let k = (last_month.0 - Month::of(today).0.0) / step_months;
         let nearest = coupon_date(k);
-        let (previous, next, coupons_left) = if nearest > today {
-            (coupon_date(k + 1), nearest, k + 1)
+        Some(if nearest > today {
+            Period { previous: coupon_date(k + 1), next: nearest, coupons_left: k + 1 }
         } else {
-            (nearest, coupon_date(k - 1), k)
-        };
-        Some(Accrual { elapsed_days: today - previous, period_days: next - previous, coupons_left })
+            Period { previous: nearest, next: coupon_date(k - 1), coupons_left: k }
+        })
     }
+}
+
+/// The days from `start` to `end`, which is not earlier, on the 30/360 bond basis.
+fn days_360(start: u32, end: u32) -> u32 {
+    const THIRTIETH: u32 = LAST_OFFSET - 1;
+    let ((start_month, start_offset), (end_month, end_offset)) = (Month::of(start), Month::of(end));
+    let start_offset = start_offset.min(THIRTIETH);
+    let end_offset = if start_offset == THIRTIETH { end_offset.min(THIRTIETH) } else { end_offset };
+    30 * (end_month.0 - start_month.0) + end_offset - start_offset
 }
 
 #[cfg(test)]
 mod tests {
-    use chrono::{Days, Months, NaiveDate};
+    use chrono::{Datelike, Days, Months, NaiveDate};
     use proptest::prelude::*;
 
     use super::*;
@@ -152,19 +193,35 @@ mod tests {
             maturity in prop_oneof![1..800u32, 1..=Date::MAX.0].prop_map(Date),
             days_to_run in prop_oneof![1..400u32, 1..20_000u32],
             frequency in prop::sample::select(vec![1u8, 2, 4, 12]),
+            end_of_month: bool,
+            dated_days_before in prop::option::of(1..800u32),
         ) {
+            let month_end = |day: NaiveDate| day.with_day(1).unwrap() + Months::new(1) - Days::new(1);
+            let end_of_month = end_of_month && civil(maturity) == month_end(civil(maturity));
             let date = Date(maturity.0.saturating_sub(days_to_run));
-            let coupon_date = |k: u32| civil(maturity) - Months::new(k * 12 / u32::from(frequency));
-            let coupons_left = (0..).find(|&k| coupon_date(k) <= civil(date)).unwrap();
-            let since_previous = |day: NaiveDate| (day - coupon_date(coupons_left)).num_days() as u32;
-            let expected = Accrual {
-                elapsed_days: since_previous(civil(date)),
-                period_days: since_previous(coupon_date(coupons_left - 1)),
-                coupons_left,
+            let dated = dated_days_before.map(|days| Date(maturity.0.saturating_sub(days)));
+            let coupon_date = |k: u32| {
+                let day = civil(maturity) - Months::new(k * 12 / u32::from(frequency));
+                if end_of_month { month_end(day) } else { day }
             };
-            let coupon = Coupon { rate_bps: 0, frequency, maturity };
-            prop_assert_eq!(coupon.accrual(date), Some(expected));
+            let today = civil(date);
+            let coupons_left = (0..).find(|&k| coupon_date(k) <= today).unwrap();
+            let (previous, next) = (coupon_date(coupons_left), coupon_date(coupons_left - 1));
+            let start = dated.map_or(previous, |dated| previous.max(civil(dated)));
+
+            let coupon = Coupon { end_of_month, dated, ..Coupon::new(0, frequency, maturity) };
+            let days = (today - start).num_days().max(0) as u32;
+            let days_a_year = (next - previous).num_days() as u32 * u32::from(frequency);
+            prop_assert_eq!(coupon.accrual(date), Some(YearFraction { days, days_a_year }));
+            prop_assert_eq!(coupon.coupons_left(date), coupons_left);
             prop_assert_eq!(coupon.accrual(maturity), None);
+
+            let d1 = if start.day() == 31 { 30 } else { start.day() };
+            let d2 = if today.day() == 31 && d1 == 30 { 30 } else { today.day() };
+            let ordinal = |day: NaiveDate, d: u32| 360 * day.year() as u32 + 30 * day.month() + d;
+            let days = if today < start { 0 } else { ordinal(today, d2) - ordinal(start, d1) };
+            let coupon = Coupon { day_count: DayCount::Thirty360, ..coupon };
+            prop_assert_eq!(coupon.accrual(date), Some(YearFraction { days, days_a_year: 360 }));
         }
     }
 }

@@ -4,6 +4,8 @@
 
 use std::fmt::Display;
 
+use keelhaul_rules::limits::COST_MAX;
+
 use crate::{
     AccountId, Amount, Date, Listing, Movement, Operation, RuleId, Security, Transaction,
     calendar::DATE_FORM, units::WHOLE_BPS,
@@ -46,7 +48,11 @@ impl Transaction {
         match &self.operation {
             Operation::Move(movement) => check_movement(movement),
             Operation::Atomic(movements) => check_group(movements),
-            Operation::SetAuthority { .. } | Operation::SetFrozen { .. } => Ok(()),
+            Operation::SetAuthority { band_bps, limit, .. } => {
+                rate("band_bps", *band_bps)?;
+                between("limit", limit.unwrap_or_default().0, 0, Amount::MAX.0)
+            }
+            Operation::SetFrozen { .. } | Operation::SetDateLimit { .. } => Ok(()),
             Operation::OpenAccounts { first, count, .. } => check_range(*first, *count),
             Operation::ListAsset { listing, .. } => check_listing(listing),
             Operation::Issue { first, count, amount, .. } => {
@@ -61,7 +67,11 @@ impl Transaction {
                 keelhaul_rules::validate(&module.0)
                     .map_err(|error| Malformed::new("wasm", format_args!("must be a valid rule: {error}")))
             }
-            Operation::SetRule { param, .. } => between("param", param.0, 0, Amount::MAX.0),
+            Operation::SetRule { param, cost_max, charge_max, .. } => {
+                between("param", param.0, 0, Amount::MAX.0)?;
+                between("cost_max", (*cost_max).into(), 1, COST_MAX.into())?;
+                between("charge_max", charge_max.0, 0, Amount::MAX.0)
+            }
         }
     }
 }
@@ -103,7 +113,6 @@ fn check_listing(Listing { symbol, security }: &Listing) -> Checked {
     require(printable && fits, "symbol", "must be 1 to 32 printable ASCII characters")?;
 
     let Some(Security { price, band_bps, fee_bps, coupon, .. }) = *security else { return Ok(()) };
-    let rate = |field, bps: u16| between(field, bps.into(), 0, WHOLE_BPS.into());
     positive("price", price.0)?;
     rate("band_bps", band_bps)?;
     rate("fee_bps", fee_bps)?;
@@ -111,7 +120,14 @@ fn check_listing(Listing { symbol, security }: &Listing) -> Checked {
     let Some(coupon) = coupon else { return Ok(()) };
     rate("coupon_bps", coupon.rate_bps)?;
     require(matches!(coupon.frequency, 1 | 2 | 4 | 12), "frequency", "must be 1, 2, 4 or 12")?;
-    require(coupon.maturity <= Date::MAX, "maturity", DATE_FORM)
+    require(coupon.maturity <= Date::MAX, "maturity", DATE_FORM)?;
+    let fits_month_end = !coupon.end_of_month || coupon.maturity.is_end_of_month();
+    require(fits_month_end, "end_of_month", "needs a maturity on the last day of its month")?;
+    require(coupon.dated.is_none_or(|dated| dated < coupon.maturity), "dated", "must be before the maturity")
+}
+
+fn rate(field: &str, bps: u16) -> Checked {
+    between(field, bps.into(), 0, WHOLE_BPS.into())
 }
 
 fn positive(field: &str, value: u64) -> Checked {

@@ -1,9 +1,9 @@
 //! What the state holds, and the writes that change it.
 
-use keelhaul_rules::Module;
+use keelhaul_rules::{Module, limits::COST_MAX};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, AssetId, BrokerId, Date, Price, RuleId, Symbol};
+use crate::{AccountId, Amount, AssetId, BrokerId, Date, Price, RuleId, Symbol, WHOLE_BPS};
 
 /// An account, without its balances.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,73 @@ pub struct Coupon {
     pub frequency: u8,
     /// The date of the last one.
     pub maturity: Date,
+    /// Whether every coupon falls on the last day of its month.
+    pub end_of_month: bool,
+    /// The date from which interest first runs, if the first coupon period is a short one.
+    pub dated: Option<Date>,
+    /// How the days of accrued interest are counted.
+    pub day_count: DayCount,
+}
+
+impl Coupon {
+    /// A coupon whose optional terms all have their defaults.
+    pub fn new(rate_bps: u16, frequency: u8, maturity: Date) -> Self {
+        Self { rate_bps, frequency, maturity, end_of_month: false, dated: None, day_count: DayCount::ActAct }
+    }
+}
+
+/// A day-count convention.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DayCount {
+    /// ACT/ACT (ICMA): actual days, over the actual days of the coupon period.
+    ActAct,
+    /// 30/360 (bond basis): every month has 30 days, and the year 360.
+    Thirty360,
+}
+
+impl DayCount {
+    /// Its name in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::ActAct => "act_act",
+            Self::Thirty360 => "30_360",
+        }
+    }
+
+    /// The convention of that name.
+    pub fn from_name(name: &str) -> Option<Self> {
+        [Self::ActAct, Self::Thirty360].into_iter().find(|convention| convention.name() == name)
+    }
+}
+
+/// The terms on which a broker may trade for an account that it does not carry.
+///
+/// What has been used of the limit starts again from 0 on each business date. The record notes the date on which
+/// it was last used, so that `set_date` need not visit millions of authorities to reset them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authority {
+    /// How far from the mark a trade may be.
+    pub band_bps: u16,
+    /// The most cash that may change hands on one business date.
+    pub limit: Option<Amount>,
+    /// The last business date on which a trade counted against the limit, and the total of that date.
+    pub last_used: (Date, Amount),
+}
+
+impl Authority {
+    /// One that puts no bound on trades.
+    pub const UNLIMITED: Self = Self::new(WHOLE_BPS, None);
+
+    /// One that has not been used.
+    pub const fn new(band_bps: u16, limit: Option<Amount>) -> Self {
+        Self { band_bps, limit, last_used: (Date(0), Amount(0)) }
+    }
+
+    /// How much of the limit is used, when the business date is `date`.
+    pub fn used(&self, date: Date) -> Amount {
+        let (used_on, used) = self.last_used;
+        if used_on == date { used } else { Amount(0) }
+    }
 }
 
 /// A listed asset.
@@ -64,6 +131,24 @@ pub struct Asset {
     pub rule: RuleId,
     /// The rule's last argument.
     pub param: Amount,
+    /// The most that one call to the rule may cost.
+    pub cost_max: u32,
+    /// The most that one call to the rule may charge.
+    pub charge_max: Amount,
+}
+
+impl Asset {
+    /// A newly listed asset, with no supply and no rule.
+    pub fn new(listing: Listing) -> Self {
+        Self {
+            listing,
+            supply: Amount(0),
+            rule: RuleId::NONE,
+            param: Amount(0),
+            cost_max: COST_MAX,
+            charge_max: Amount::MAX,
+        }
+    }
 }
 
 /// One change to the state. Applied once each and in order, writes rebuild the state without executing.
@@ -76,12 +161,14 @@ pub enum Write {
     Credit { first: AccountId, count: u32, asset: AssetId, amount: Amount },
     /// Opens the accounts in a range, or replaces their records and keeps their balances.
     Accounts { first: AccountId, count: u32, record: Account },
-    /// Gives or takes back an authority.
-    Authority { account: AccountId, broker: BrokerId, allowed: bool },
+    /// Gives or replaces an authority, or with no record takes it back.
+    Authority { account: AccountId, broker: BrokerId, record: Option<Box<Authority>> },
     /// Lists an asset or replaces its record.
     Asset { asset: AssetId, record: Box<Asset> },
     /// Stores a rule.
     Rule { rule: RuleId, module: Box<Module> },
     /// Sets the business date.
     Date(Date),
+    /// Sets how many days one `set_date` may move the date by, or 0 for any number.
+    DateLimit(u16),
 }

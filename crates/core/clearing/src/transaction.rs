@@ -5,10 +5,10 @@
 
 #![expect(missing_docs, reason = "docs/transactions.md defines every operation, field and status")]
 
-use keelhaul_rules::Module;
+use keelhaul_rules::{Module, limits::COST_MAX};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, AssetId, BrokerId, Date, Listing, Price, RuleId};
+use crate::{AccountId, Amount, AssetId, BrokerId, Date, Listing, Price, RuleId, WHOLE_BPS};
 
 /// An operation and the broker that submitted it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub struct Transaction {
 pub enum Operation {
     Move(Movement),
     Atomic(Vec<Movement>),
-    SetAuthority { account: AccountId, broker: BrokerId, allowed: bool },
+    SetAuthority { account: AccountId, broker: BrokerId, allowed: bool, band_bps: u16, limit: Option<Amount> },
     OpenAccounts { first: AccountId, count: u32, broker: BrokerId, class: u8 },
     ListAsset { asset: AssetId, listing: Box<Listing> },
     Issue { asset: AssetId, first: AccountId, count: u32, amount: Amount },
@@ -31,7 +31,8 @@ pub enum Operation {
     SetDate { date: Date },
     SetFrozen { account: AccountId, frozen: bool },
     InstallRule { rule: RuleId, module: Box<Module> },
-    SetRule { asset: AssetId, rule: RuleId, param: Amount },
+    SetRule { asset: AssetId, rule: RuleId, param: Amount, cost_max: u32, charge_max: Amount },
+    SetDateLimit { days: u16 },
 }
 
 /// The five operations that move assets.
@@ -70,11 +71,13 @@ pub enum Status {
     TooSmall,
     RuleDenied,
     RuleFailed,
+    DateTooFar,
+    OverLimit,
 }
 
 impl Status {
     /// Every status, in the order of their encodings.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 18] = [
         Self::Ok,
         Self::NotPermitted,
         Self::AlreadyExists,
@@ -91,6 +94,8 @@ impl Status {
         Self::TooSmall,
         Self::RuleDenied,
         Self::RuleFailed,
+        Self::DateTooFar,
+        Self::OverLimit,
     ];
 
     /// Its name in results.
@@ -112,6 +117,8 @@ impl Status {
             Self::TooSmall => "too_small",
             Self::RuleDenied => "rule_denied",
             Self::RuleFailed => "rule_failed",
+            Self::DateTooFar => "date_too_far",
+            Self::OverLimit => "over_limit",
         }
     }
 
@@ -129,6 +136,18 @@ impl Transaction {
             Operation::Atomic(movements) => movements,
             _ => &[],
         }
+    }
+}
+
+impl Operation {
+    /// A `set_authority` with no band and no limit of its own.
+    pub fn set_authority(account: AccountId, broker: BrokerId, allowed: bool) -> Self {
+        Self::SetAuthority { account, broker, allowed, band_bps: WHOLE_BPS, limit: None }
+    }
+
+    /// A `set_rule` that leaves `cost_max` and `charge_max` at their defaults, which are the highest allowed.
+    pub fn set_rule(asset: AssetId, rule: RuleId, param: Amount) -> Self {
+        Self::SetRule { asset, rule, param, cost_max: COST_MAX, charge_max: Amount::MAX }
     }
 }
 

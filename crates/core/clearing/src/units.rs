@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The basis points in a whole.
-pub(crate) const WHOLE_BPS: u16 = 10_000;
+pub const WHOLE_BPS: u16 = 10_000;
 
 macro_rules! unit {
     ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(

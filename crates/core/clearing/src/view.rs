@@ -6,7 +6,7 @@
 
 use keelhaul_rules::{Arguments, Module, Verdict};
 
-use crate::{Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, RuleId, Write};
+use crate::{Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, RuleId, Write};
 
 /// A movement of one asset between two accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,14 +33,16 @@ impl Leg {
 pub trait View {
     /// The business date.
     fn date(&self) -> Date;
+    /// How many days one `set_date` may move the date by, or 0 for any number.
+    fn date_limit(&self) -> u16;
     /// An asset's record, if it is listed.
     fn asset(&self, asset: AssetId) -> Option<&Asset>;
     /// A rule's module, if it is installed.
     fn rule(&self, rule: RuleId) -> Option<&Module>;
     /// An account's record, if it is open.
     fn account(&self, account: AccountId) -> Option<Account>;
-    /// Whether `broker` was given authority to trade for `account`.
-    fn has_authority(&self, account: AccountId, broker: BrokerId) -> bool;
+    /// The authority that `broker` was given to trade for `account`, if any.
+    fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority>;
     /// An exact read.
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount;
     /// A predicate.
@@ -51,7 +53,7 @@ pub trait View {
     fn try_leg(&mut self, leg: Leg) -> bool;
     /// Takes back the latest leg that has not been taken back yet.
     fn undo_leg(&mut self, leg: Leg);
-    /// Makes a change that is not a leg. It is never taken back.
+    /// Makes a change that is not a leg. Only another write can take it back.
     fn write(&mut self, write: Write);
 }
 

@@ -4,6 +4,7 @@ use keelhaul_clearing::{Amount, BrokerId, Malformed, Movement, Transaction, file
 use proptest::{prelude::*, sample::Index};
 
 const BASIC: &str = include_str!("../../../../tests/vectors/basic.jsonl");
+const TERMS: &str = include_str!("../../../../tests/vectors/terms.jsonl");
 const EXTREMES: &str = include_str!("../../../../tests/vectors/extremes.jsonl");
 const MALFORMED: &str = include_str!("../../../../tests/vectors/malformed.jsonl");
 
@@ -35,14 +36,18 @@ fn assert_survives_writing(transaction: &Transaction) {
 #[test]
 fn every_malformed_vector_is_refused_for_its_own_fault() {
     let expected = "- - op memo seller by param asset amount amount keep units account by allowed cash_amount \
-                    seller count count date maturity frequency symbol fee_bps txs txs[1].op wasm wasm wasm wasm wasm wasm";
+                    seller count count date maturity frequency symbol fee_bps txs txs[1].op wasm wasm wasm wasm wasm wasm \
+                    cost_max band_bps days end_of_month dated day_count wasm";
     let expected: Vec<_> = expected.split(' ').collect();
     assert_eq!(MALFORMED.lines().map(blamed).collect::<Vec<_>>(), expected);
 }
 
 #[test]
 fn what_is_written_is_read_back_the_same() {
-    BASIC.lines().chain(EXTREMES.lines()).for_each(|line| assert_survives_writing(&parse(line).unwrap()));
+    [BASIC, TERMS, EXTREMES]
+        .into_iter()
+        .flat_map(str::lines)
+        .for_each(|line| assert_survives_writing(&parse(line).unwrap()));
 }
 
 #[test]

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// The first byte of every block. It changes whenever the model does.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 /// The most transactions in one block.
 pub const BLOCK_TRANSACTIONS_MAX: usize = 65_536;
 

@@ -1,8 +1,8 @@
 //! Whatever goes in comes out, and garbage does no harm.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Coupon, Date, Listing, Movement, Operation, Price, RuleId,
-    Security, Symbol, Transaction,
+    AccountId, Amount, AssetId, BrokerId, Coupon, Date, DayCount, Listing, Movement, Operation, Price,
+    RuleId, Security, Symbol, Transaction,
 };
 use keelhaul_codec::{BLOCK_TRANSACTIONS_MAX, Corrupt, Decoder, Encoder, VERSION};
 use keelhaul_rules::Module;
@@ -31,11 +31,16 @@ fn movement() -> impl Strategy<Value = Movement> {
 }
 
 fn listing() -> impl Strategy<Value = Listing> {
-    let coupon = any::<(u16, u8, u32)>().prop_map(|(rate_bps, frequency, days)| Coupon {
-        rate_bps,
-        frequency,
-        maturity: Date(days),
-    });
+    let coupon = any::<(u16, u8, u32, bool, Option<u32>, bool)>().prop_map(
+        |(rate_bps, frequency, days, end_of_month, dated, is_actual)| Coupon {
+            rate_bps,
+            frequency,
+            maturity: Date(days),
+            end_of_month,
+            dated: dated.map(Date),
+            day_count: if is_actual { DayCount::ActAct } else { DayCount::Thirty360 },
+        },
+    );
     let security = (any::<(u32, u32, u16, u16)>(), number(), option::of(coupon)).prop_map(
         |((cash, issuer, band_bps, fee_bps), price, coupon)| Security {
             cash: AssetId(cash),
@@ -51,12 +56,18 @@ fn listing() -> impl Strategy<Value = Listing> {
 }
 
 fn other_operation() -> impl Strategy<Value = Operation> {
-    let parts = (0..10, prop::array::uniform4(number()), listing(), vec(any::<u8>(), 0..300));
+    let parts = (0..11, prop::array::uniform4(number()), listing(), vec(any::<u8>(), 0..300));
     parts.prop_map(|(which, [account, id, count, amount], listing, wasm)| {
         let (account, asset, rule) = (AccountId(account as u32), AssetId(id as u32), RuleId(count as u32));
         let (broker, count, flag) = (BrokerId(id as u16), count as u32, amount % 2 == 0);
         match which {
-            0 => Operation::SetAuthority { account, broker, allowed: flag },
+            0 => Operation::SetAuthority {
+                account,
+                broker,
+                allowed: flag,
+                band_bps: count as u16,
+                limit: (id % 2 == 0).then_some(Amount(amount)),
+            },
             1 => Operation::OpenAccounts { first: account, count, broker, class: amount as u8 },
             2 => Operation::ListAsset { asset, listing: Box::new(listing) },
             3 => Operation::Issue { asset, first: account, count, amount: Amount(amount) },
@@ -65,7 +76,14 @@ fn other_operation() -> impl Strategy<Value = Operation> {
             6 => Operation::SetDate { date: Date(count) },
             7 => Operation::SetFrozen { account, frozen: flag },
             8 => Operation::InstallRule { rule, module: Box::new(Module(wasm.into())) },
-            _ => Operation::SetRule { asset, rule, param: Amount(amount) },
+            9 => Operation::SetDateLimit { days: count as u16 },
+            _ => Operation::SetRule {
+                asset,
+                rule,
+                param: Amount(amount),
+                cost_max: count,
+                charge_max: Amount(id),
+            },
         }
     })
 }

@@ -52,5 +52,5 @@ fn ids_that_overflow_the_tables_still_come_back() {
 fn this_version_makes_these_bytes_on_every_machine() {
     let vector = files::read_transactions(&include_bytes!("../../../../tests/vectors/basic.jsonl")[..]);
     let bytes = round_trip(vector.map(Result::unwrap).chain(scattered(2_000).take(20_000)));
-    assert_eq!((VERSION, &blake3::hash(&bytes).to_hex()[..16]), (1, "031391cd58236ccb"));
+    assert_eq!((VERSION, &blake3::hash(&bytes).to_hex()[..16]), (2, "d4e1997ba19e1a8e"));
 }

@@ -5,13 +5,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{COST_MAX, FRAMES_MAX, QUESTIONS_MAX};
+use crate::limits::{FRAMES_MAX, QUESTIONS_MAX};
 
 /// A rule's WebAssembly, exactly as its issuer wrote it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Module(pub Bytes);
 
-/// What `check` is called with.
+/// What `check` is called with, and how much the call may cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Arguments {
     /// 1 for a transfer or sweep, 2 for a trade, 3 for a subscription, 4 for a redemption.
@@ -28,6 +28,8 @@ pub struct Arguments {
     pub price: i64,
     /// The asset's `param`.
     pub param: i64,
+    /// The asset's `cost_max`. The rule cannot see it, but the verdict depends on it.
+    pub cost_max: u32,
 }
 
 impl Arguments {
@@ -78,14 +80,28 @@ pub enum Verdict {
 pub struct Run {
     /// How the call ended.
     pub verdict: Verdict,
-    /// The exact cost of a call that returned. A failed call counts as [`COST_MAX`] and an abandoned one
+    /// The exact cost of a call that returned. A failed call counts as its `cost_max` and an abandoned one
     /// as 0, so that the figure never depends on how the rule was run.
     pub cost: u64,
 }
 
 impl Run {
-    pub(crate) const FAILED: Self = Self { verdict: Verdict::Failed, cost: COST_MAX };
     pub(crate) const ABANDONED: Self = Self { verdict: Verdict::Failed, cost: 0 };
+
+    pub(crate) fn failed(arguments: &Arguments) -> Self {
+        Self { verdict: Verdict::Failed, cost: arguments.cost_max.into() }
+    }
+
+    /// What the ending of a call with these arguments comes to.
+    pub fn of(ending: Result<Returned, Failure>, arguments: &Arguments) -> Self {
+        match ending {
+            Ok(Returned { result, cost }) => {
+                Self { verdict: u64::try_from(result).map_or(Verdict::Denied, Verdict::Charge), cost }
+            }
+            Err(Failure::Abandoned) => Self::ABANDONED,
+            Err(_) => Self::failed(arguments),
+        }
+    }
 }
 
 /// A call that ran to its end within the limits.
@@ -101,7 +117,7 @@ pub struct Returned {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum Failure {
-    #[error("it cost more than {COST_MAX}")]
+    #[error("it cost more than its `cost_max`")]
     Cost,
     #[error("it had more than {FRAMES_MAX} functions on the stack")]
     Frames,
@@ -111,16 +127,4 @@ pub enum Failure {
     Trap(&'static str),
     #[error("a question of its went unanswered")]
     Abandoned,
-}
-
-impl From<Result<Returned, Failure>> for Run {
-    fn from(ending: Result<Returned, Failure>) -> Self {
-        match ending {
-            Ok(Returned { result, cost }) => {
-                Self { verdict: u64::try_from(result).map_or(Verdict::Denied, Verdict::Charge), cost }
-            }
-            Err(Failure::Abandoned) => Self::ABANDONED,
-            Err(_) => Self::FAILED,
-        }
-    }
 }

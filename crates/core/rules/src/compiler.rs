@@ -66,7 +66,7 @@ pub(crate) fn weight(program: &Program) -> u64 {
     const JUNCTION_WEIGHT: usize = 10;
 
     let signature = |ty: &wasmparser::FuncType| ITEM_WEIGHT + 4 * (ty.params().len() + ty.results().len());
-    let types = program.types.iter().map(wasmparser::SubType::unwrap_func);
+    let types = program.types.iter();
     let functions = (0..program.function_types.len()).map(|function| program.signature(function as u32));
     let signatures: usize = types.chain(functions).map(signature).sum();
     let segments = ITEM_WEIGHT * (program.data.len() + program.elements.len());

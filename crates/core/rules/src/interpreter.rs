@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use crate::{
     Arguments, Failure, Host, Returned,
-    limits::{COST_MAX, FRAMES_MAX, QUESTIONS_MAX},
+    limits::{FRAMES_MAX, PAGE_COST, QUESTIONS_MAX},
     lower::{Body, Branch, Bulk, Step},
     program::{PAGE_BYTES, Program, Segment},
 };
@@ -29,6 +29,7 @@ struct Machine<'a> {
     memory: Space<'a, u8>,
     table: Space<'a, Option<u32>>,
     cost: u64,
+    cost_max: u64,
     questions: usize,
 }
 
@@ -37,6 +38,11 @@ pub(crate) fn call(
     arguments: &Arguments,
     host: &mut dyn Host,
 ) -> Result<Returned, Failure> {
+    // The start is paid for first, so that a call which cannot afford its memory does not make us build it.
+    let (cost, cost_max) = (program.start_cost(), arguments.cost_max.into());
+    if cost > cost_max {
+        return Err(Failure::Cost);
+    }
     let mut machine = Machine {
         program,
         host,
@@ -45,7 +51,8 @@ pub(crate) fn call(
         globals: program.globals.iter().map(|&(_, value)| value).collect(),
         memory: Space::new(program.memory_bytes(), &program.data)?,
         table: Space::new(program.table_elements, &program.elements)?,
-        cost: 0,
+        cost,
+        cost_max,
         questions: 0,
     };
     machine.enter(program.check)?;
@@ -142,7 +149,9 @@ impl<'a> Machine<'a> {
             }
             Step::MemorySize => self.stack.push(pages),
             Step::MemoryGrow => {
-                let wanted = pages + self.pop();
+                let asked = self.pop();
+                self.charge(asked * PAGE_COST)?;
+                let wanted = pages + asked;
                 let allowed = self.program.memory.is_some_and(|memory| wanted <= memory.max);
                 if allowed {
                     self.memory.cells.resize(wanted as usize * PAGE_BYTES, 0);
@@ -177,6 +186,7 @@ impl<'a> Machine<'a> {
             return Err(Failure::Frames);
         }
         let body = &self.program.bodies[own];
+        self.charge(body.locals as u64)?;
         let base = self.stack.len() - body.parameters;
         self.stack.resize(base + body.locals, 0);
         self.frames.push(Frame { body, next_step: 0, base });
@@ -210,7 +220,7 @@ impl<'a> Machine<'a> {
 
     fn charge(&mut self, cost: u64) -> Result<(), Failure> {
         self.cost += cost;
-        if self.cost > COST_MAX { Err(Failure::Cost) } else { Ok(()) }
+        if self.cost > self.cost_max { Err(Failure::Cost) } else { Ok(()) }
     }
 
     fn take(&mut self, branch: Branch, frame: &mut Frame<'_>) {

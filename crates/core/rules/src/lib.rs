@@ -21,7 +21,6 @@ mod native;
 mod numeric;
 mod program;
 mod runner;
-mod signatures;
 
 pub use call::{Arguments, Failure, Host, Module, Question, Returned, Run, Verdict};
 pub use imports::import_names;

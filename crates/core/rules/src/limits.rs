@@ -14,5 +14,12 @@ pub const MEMORY_PAGES_MAX: u64 = 16;
 pub const QUESTIONS_MAX: usize = 256;
 /// The module's functions on the stack at once.
 pub const FRAMES_MAX: usize = 64;
-/// The cost of one call.
-pub const COST_MAX: u64 = 10_000_000;
+/// A function type's parameters, and also its results.
+pub const TYPE_VALUES_MAX: usize = 16;
+/// The highest `cost_max` that an asset may set for one call.
+pub const COST_MAX: u32 = 10_000_000;
+
+/// What a call pays for each page of memory that it starts with, or that it asks `memory.grow` for.
+pub const PAGE_COST: u64 = 16_384;
+/// What a call pays for each element that its table starts with.
+pub const TABLE_ELEMENT_COST: u64 = 4;

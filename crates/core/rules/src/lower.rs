@@ -3,13 +3,12 @@
 //! The free instructions leave no step behind, but for two jumps. Every other instruction is one step,
 //! so the list is never longer than the code.
 
-use wasmparser::{BlockType, FrameKind, FuncValidator, FunctionBody, Operator};
+use wasmparser::{BlockType, FrameKind, FuncValidator, FunctionBody, Operator, ValidatorResources};
 
 use crate::{
     limits::{LOCALS_MAX, OPERANDS_MAX},
     numeric,
     program::{InvalidRule, Program},
-    signatures::Resources,
 };
 
 /// A jump that keeps the top `carried` operands, and leaves `height` others beneath them.
@@ -105,14 +104,14 @@ struct Open {
 
 struct Lowering<'a> {
     program: &'a Program,
-    validator: FuncValidator<Resources<'a>>,
+    validator: FuncValidator<ValidatorResources>,
     open: Vec<Open>,
     body: Body,
 }
 
 pub(crate) fn body(
     program: &Program,
-    mut validator: FuncValidator<Resources<'_>>,
+    mut validator: FuncValidator<ValidatorResources>,
     code: &FunctionBody<'_>,
 ) -> Result<Body, InvalidRule> {
     let function = validator.index();

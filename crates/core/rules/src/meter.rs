@@ -11,18 +11,17 @@
 
 use wasm_encoder::{
     BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection, GlobalSection,
-    GlobalType, InstructionSink, MemorySection, MemoryType, RawSection, ValType,
+    GlobalType, InstructionSink, MemorySection, MemoryType, RawSection, TypeSection, ValType,
 };
 use wasmparser::{FunctionBody, Operator, Parser, Payload};
 
 use crate::{
-    limits::{COST_MAX, FRAMES_MAX},
+    limits::{FRAMES_MAX, PAGE_COST},
     lower::{Body, Step},
-    program::{ENTRY, Program},
+    program::{ARGUMENTS, ENTRY, Program},
 };
 
-/// The names under which the rewritten module exports what it spent and its memory.
-pub(crate) const SPENT: &str = "spent";
+/// The name under which the rewritten module exports its memory.
 pub(crate) const MEMORY: &str = "memory";
 
 /// The metered form of `wasm`, which `program` was parsed from.
@@ -39,6 +38,7 @@ pub(crate) fn rewrite(wasm: &[u8], program: &Program) -> wasmparser::Result<Vec<
                     module.section(code.function(&entry(program)));
                 }
             }
+            Payload::TypeSection(_) => drop(module.section(&types(program))),
             Payload::FunctionSection(_) => drop(module.section(&functions(program))),
             // Every rule has exports, and the two sections that may be missing come just before them.
             Payload::ExportSection(_) => {
@@ -59,8 +59,27 @@ pub(crate) fn rewrite(wasm: &[u8], program: &Program) -> wasmparser::Result<Vec<
 }
 
 fn looks_at_fuel(body: &Body) -> bool {
-    let looks = |step: &Step| matches!(step, Step::Call(_) | Step::CallIndirect { .. } | Step::Bulk(_));
+    let looks = |step: &Step| {
+        matches!(step, Step::Call(_) | Step::CallIndirect { .. } | Step::Bulk(_) | Step::MemoryGrow)
+    };
     body.loop_depth_max > 0 || body.steps.iter().any(looks)
+}
+
+/// The module's types, and then that of the new entry: the arguments and the fuel in, the result and what was spent out.
+fn types(program: &Program) -> TypeSection {
+    let mut section = TypeSection::new();
+    for ty in &program.types {
+        section.ty().function(ty.params().iter().map(value_type), ty.results().iter().map(value_type));
+    }
+    section.ty().function([ValType::I64; ARGUMENTS as usize + 1], [ValType::I64; 2]);
+    section
+}
+
+fn value_type(ty: &wasmparser::ValType) -> ValType {
+    match ty {
+        wasmparser::ValType::I32 => ValType::I32,
+        _ => ValType::I64,
+    }
 }
 
 /// The module's functions, and then the new entry.
@@ -69,7 +88,7 @@ fn functions(program: &Program) -> FunctionSection {
     for &ty in &program.function_types[program.imports.len()..] {
         section.function(ty);
     }
-    section.function(program.function_types[program.check as usize]);
+    section.function(program.types.len() as u32);
     section
 }
 
@@ -101,7 +120,6 @@ fn globals(program: &Program) -> GlobalSection {
 fn exports(program: &Program) -> ExportSection {
     let mut section = ExportSection::new();
     section.export(ENTRY, ExportKind::Func, program.function_types.len() as u32);
-    section.export(SPENT, ExportKind::Global, program.globals.len() as u32);
     if program.memory.is_some() {
         section.export(MEMORY, ExportKind::Memory, 0);
     }
@@ -119,12 +137,12 @@ fn entry(program: &Program) -> Function {
         };
     }
     let meter = Meter::new(program, 0);
-    code.i64_const(COST_MAX as i64).global_set(meter.fuel_global);
+    code.local_get(ARGUMENTS).global_set(meter.fuel_global);
     code.i32_const(FRAMES_MAX as i32).global_set(meter.frames_global);
-    for argument in 0..program.signature(program.check).params().len() {
-        code.local_get(argument as u32);
+    for argument in 0..ARGUMENTS {
+        code.local_get(argument);
     }
-    code.call(program.check).end();
+    code.call(program.check).global_get(meter.spent_global).end();
     function
 }
 
@@ -163,7 +181,8 @@ impl Meter {
             depth: 0,
             done: Vec::new(),
             stretch: Vec::new(),
-            stretch_cost: 0,
+            // Entering a function costs 1 for each local, which its first stretch pays.
+            stretch_cost: locals.into(),
             stretch_tops_a_loop: false,
         }
     }
@@ -189,10 +208,7 @@ impl Meter {
             self.after(&operator);
         }
 
-        let own = body.get_locals_reader()?.into_iter().flatten().map(|(count, ty)| match ty {
-            wasmparser::ValType::I32 => (count, ValType::I32),
-            _ => (count, ValType::I64),
-        });
+        let own = body.get_locals_reader()?.into_iter().flatten().map(|(count, ty)| (count, value_type(&ty)));
         let mut function =
             Function::new(own.chain([(2, ValType::I64), (2, ValType::I32)]).collect::<Vec<_>>());
         function.raw(self.done);
@@ -219,9 +235,11 @@ impl Meter {
             | MemoryCopy { .. }
             | MemoryInit { .. }
             | TableCopy { .. }
-            | TableInit { .. } => {
+            | TableInit { .. }
+            | MemoryGrow { .. } => {
+                let unit_cost = if matches!(operator, MemoryGrow { .. }) { PAGE_COST as i64 } else { 1 };
                 code.local_tee(self.length_local).local_get(self.fuel_local).local_get(self.length_local);
-                code.i64_extend_i32_u().i64_sub().local_set(self.fuel_local);
+                code.i64_extend_i32_u().i64_const(unit_cost).i64_mul().i64_sub().local_set(self.fuel_local);
                 trap_if_spent(&mut code, self.fuel_local);
             }
             _ if may_return => {

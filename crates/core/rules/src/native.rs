@@ -8,14 +8,14 @@
 use std::sync::LazyLock;
 
 use wasmtime::{
-    Caller, Config, Engine, Global, InstancePre, Linker, Memory, Store, StoreLimits, StoreLimitsBuilder,
-    Trap, TypedFunc,
+    Caller, Config, Engine, InstancePre, Linker, Memory, Store, StoreLimits, StoreLimitsBuilder, Trap,
+    TypedFunc,
 };
 
 use crate::{
     Arguments, Host, Returned, Run,
     imports::{self, IMPORTS, Import},
-    limits::{COST_MAX, MEMORY_PAGES_MAX, QUESTIONS_MAX},
+    limits::{MEMORY_PAGES_MAX, QUESTIONS_MAX},
     lower::{Bulk, Step},
     meter,
     program::{ENTRY, PAGE_BYTES, Program},
@@ -118,16 +118,16 @@ impl Changes {
 pub(crate) struct Native {
     code: Code,
     changes: Changes,
+    start_cost: u64,
     /// In its initial state, if there is one.
     instance: Option<Box<Instance>>,
 }
 
-type Check = TypedFunc<(i64, i64, i64, i64, i64, i64, i64), i64>;
+type Check = TypedFunc<(i64, i64, i64, i64, i64, i64, i64, i64), (i64, i64)>;
 
 struct Instance {
     store: Store<Asked>,
     check: Check,
-    spent: Global,
     /// A memory that can change, and its initial contents.
     memory: Option<(Memory, Vec<u8>)>,
 }
@@ -136,15 +136,23 @@ impl Native {
     pub fn new(code: Code, program: &Program) -> Self {
         let steps = program.bodies.iter().flat_map(|body| &body.steps);
         let changes = steps.map(|step| Changes::of(step, program.memory_bytes())).max();
-        Self { code, changes: changes.unwrap_or(Changes::Nothing), instance: None }
+        Self {
+            code,
+            changes: changes.unwrap_or(Changes::Nothing),
+            start_cost: program.start_cost(),
+            instance: None,
+        }
     }
 
     pub fn call(&mut self, arguments: &Arguments, host: &mut dyn Host) -> Result<Run, Unfinished> {
+        if self.start_cost > arguments.cost_max.into() {
+            return Ok(Run::failed(arguments));
+        }
         stacker::maybe_grow(STACK_BYTES, 2 * STACK_BYTES, || {
             let instance = self.instance.take().map_or_else(|| Instance::new(&self.code, self.changes), Ok);
             // The interpreter can tell a segment that does not fit from a machine short of memory.
             let mut instance = instance.or(Err(Unfinished { answers: Vec::new() }))?;
-            let run = instance.call(arguments, host);
+            let run = instance.call(arguments, self.start_cost, host);
             if self.changes < Changes::TooMuch && instance.restore() {
                 self.instance = Some(instance);
             }
@@ -161,26 +169,35 @@ impl Instance {
         store.limiter(|asked| &mut asked.limits);
         let instance = code.0.instantiate(&mut store)?;
         let check = instance.get_typed_func(&mut store, ENTRY)?;
-        let spent = instance.get_global(&mut store, meter::SPENT).expect("a metered module exports it");
         let memory = instance.get_memory(&mut store, meter::MEMORY).filter(|_| changes == Changes::Memory);
         let memory = memory.map(|memory| (memory, memory.data(&store).to_vec()));
-        Ok(Box::new(Self { store, check, spent, memory }))
+        Ok(Box::new(Self { store, check, memory }))
     }
 
-    fn call(&mut self, arguments: &Arguments, host: &mut dyn Host) -> Result<Run, Unfinished> {
+    fn call(
+        &mut self,
+        arguments: &Arguments,
+        start_cost: u64,
+        host: &mut dyn Host,
+    ) -> Result<Run, Unfinished> {
         self.store.data_mut().answers.clear();
         self.store.data_mut().abandoned = false;
-        match HOST.set(host, || self.check.call(&mut self.store, arguments.in_order().into())) {
-            Ok(result) => {
-                let cost = self.spent.get(&mut self.store).unwrap_i64().cast_unsigned();
-                Ok(if cost > COST_MAX { Run::FAILED } else { Ok(Returned { result, cost }).into() })
+        let Arguments { op, from, to, asset, quantity, price, param, cost_max } = *arguments;
+        let fuel = i64::from(cost_max) - start_cost.cast_signed();
+        match HOST.set(host, || {
+            self.check.call(&mut self.store, (op, from, to, asset, quantity, price, param, fuel))
+        }) {
+            // The fuel is not looked at on the way out, so a call can return after it has run out.
+            Ok((_, spent)) if spent > fuel => Ok(Run::failed(arguments)),
+            Ok((result, spent)) => {
+                Ok(Run::of(Ok(Returned { result, cost: start_cost + spent.cast_unsigned() }), arguments))
             }
             Err(_) if self.store.data().abandoned => Ok(Run::ABANDONED),
             Err(error) => match error.downcast_ref::<Trap>() {
                 None | Some(Trap::StackOverflow) => {
                     Err(Unfinished { answers: self.store.data().answers.clone() })
                 }
-                Some(_) => Ok(Run::FAILED),
+                Some(_) => Ok(Run::failed(arguments)),
             },
         }
     }

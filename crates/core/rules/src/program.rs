@@ -6,16 +6,18 @@
 use std::collections::HashMap;
 
 use wasmparser::{
-    BinaryReader, ConstExpr, Data, DataKind, Element, ElementItems, ElementKind, ExternalKind,
-    FuncToValidate, FuncType, FunctionBody, Global, Operator, Parser, Payload, SubType, TypeRef,
-    TypeSectionReader, ValType, ValidPayload, Validator, ValidatorResources, WasmFeatures,
+    ConstExpr, Data, DataKind, Element, ElementItems, ElementKind, ExternalKind, FuncToValidate, FuncType,
+    FunctionBody, Global, Operator, Parser, Payload, TypeRef, TypeSectionReader, ValType, ValidPayload,
+    Validator, ValidatorResources, WasmFeatures,
 };
 
 use crate::{
     imports::{self, IMPORTS, Import},
-    limits::{LOCALS_MAX, MEMORY_PAGES_MAX, MODULE_BYTES_MAX, OPERANDS_MAX, TABLE_ELEMENTS_MAX},
+    limits::{
+        LOCALS_MAX, MEMORY_PAGES_MAX, MODULE_BYTES_MAX, OPERANDS_MAX, PAGE_COST, TABLE_ELEMENT_COST,
+        TABLE_ELEMENTS_MAX, TYPE_VALUES_MAX,
+    },
     lower::{self, Body},
-    signatures::{self, Resources},
 };
 
 /// WebAssembly 1.0 without floating point, and with three extensions.
@@ -31,6 +33,8 @@ const SECTION_FEATURES: WasmFeatures =
 
 pub(crate) const PAGE_BYTES: usize = 65_536;
 pub(crate) const ENTRY: &str = "check";
+/// How many arguments the entry takes.
+pub(crate) const ARGUMENTS: u32 = 7;
 
 /// Why a module is not a rule.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +46,8 @@ pub enum InvalidRule {
     Wasm(String),
     #[error("type {0} is not that of a function on i32 and i64")]
     Type(u32),
+    #[error("type {0} has more than {TYPE_VALUES_MAX} parameters or more than {TYPE_VALUES_MAX} results")]
+    WideType(u32),
     #[error("function {function} uses {instruction}, and a rule may not use floating point")]
     Instruction { function: u32, instruction: String },
     #[error("the module has a start function, and a rule may not")]
@@ -87,7 +93,8 @@ pub(crate) struct Pages {
 /// A valid rule. An i32 is kept in a `u64`, with its upper half 0.
 #[derive(Default)]
 pub(crate) struct Program {
-    pub types: Vec<SubType>,
+    module_bytes: usize,
+    pub types: Vec<FuncType>,
     /// For each type, the first that equals it.
     pub canonical_types: Vec<u32>,
     /// The type of each function. Imports come first, and then `bodies`.
@@ -107,17 +114,14 @@ impl Program {
         if wasm.len() > MODULE_BYTES_MAX {
             return Err(InvalidRule::TooLarge(wasm.len()));
         }
-        let mut program = Self::default();
+        let mut program = Self { module_bytes: wasm.len(), ..Self::default() };
         let mut check = None;
         let mut validator = Validator::new_with_features(SECTION_FEATURES);
         let mut parser = Parser::new(0);
         parser.set_features(FEATURES);
         for payload in parser.parse_all(wasm) {
             let payload = payload?;
-            if let Payload::TypeSection(section) = payload {
-                let range = section.range();
-                program.add_types(BinaryReader::new(&wasm[range.clone()], range.start), &mut validator)?;
-            } else if let ValidPayload::Func(function, code) = validator.payload(&payload)? {
+            if let ValidPayload::Func(function, code) = validator.payload(&payload)? {
                 program.add_body(function, &code)?;
             } else if let Payload::ExportSection(exports) = payload {
                 let mut exports = exports.into_iter().flatten();
@@ -127,7 +131,7 @@ impl Program {
             }
         }
         program.check = check.ok_or(InvalidRule::Check)?.index;
-        if !takes_and_returns_i64(program.signature(program.check), 7) {
+        if !takes_and_returns_i64(program.signature(program.check), ARGUMENTS as usize) {
             return Err(InvalidRule::Check);
         }
         Ok(program)
@@ -138,20 +142,38 @@ impl Program {
     }
 
     pub fn type_at(&self, index: u32) -> &FuncType {
-        self.types[index as usize].unwrap_func()
+        &self.types[index as usize]
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.memory.map_or(0, |pages| pages.initial as usize * PAGE_BYTES)
     }
 
-    fn add_types(&mut self, section: BinaryReader<'_>, validator: &mut Validator) -> Result<(), InvalidRule> {
-        self.types = signatures::read(section)?;
+    /// What every call pays before its first instruction.
+    pub fn start_cost(&self) -> u64 {
+        let pages = self.memory.map_or(0, |pages| pages.initial);
+        self.module_bytes as u64 + PAGE_COST * pages + TABLE_ELEMENT_COST * self.table_elements as u64
+    }
+
+    fn add_types(&mut self, section: TypeSectionReader<'_>) -> Result<(), InvalidRule> {
         let mut first = HashMap::new();
-        let numbered = self.types.iter().zip(0..);
-        self.canonical_types = numbered.map(|(ty, index)| *first.entry(ty).or_insert(index)).collect();
-        let blank = signatures::blank(self.types.len());
-        Ok(validator.type_section(&TypeSectionReader::new(BinaryReader::new(&blank, 0))?)?)
+        for (ty, index) in section.into_iter_err_on_gc_types().zip(0..) {
+            let ty = ty?;
+            if !ty
+                .params()
+                .iter()
+                .chain(ty.results())
+                .all(|value| matches!(value, ValType::I32 | ValType::I64))
+            {
+                return Err(InvalidRule::Type(index));
+            }
+            if ty.params().len().max(ty.results().len()) > TYPE_VALUES_MAX {
+                return Err(InvalidRule::WideType(index));
+            }
+            self.canonical_types.push(*first.entry(ty.clone()).or_insert(index));
+            self.types.push(ty);
+        }
+        Ok(())
     }
 
     fn add_body(
@@ -159,7 +181,6 @@ impl Program {
         FuncToValidate { resources, index, ty, .. }: FuncToValidate<ValidatorResources>,
         code: &FunctionBody<'_>,
     ) -> Result<(), InvalidRule> {
-        let resources = Resources { types: &self.types, rest: resources };
         let function = FuncToValidate { resources, index, ty, features: FEATURES };
         let body = lower::body(self, function.into_validator(Default::default()), code)?;
         self.bodies.push(body);
@@ -169,6 +190,7 @@ impl Program {
     /// Takes in a section that `wasmparser` has already validated.
     fn add_section(&mut self, payload: Payload<'_>) -> Result<(), InvalidRule> {
         match payload {
+            Payload::TypeSection(types) => self.add_types(types)?,
             Payload::ImportSection(imports) => {
                 imports.into_imports().try_for_each(|import| self.add_import(import?))?;
             }

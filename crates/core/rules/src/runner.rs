@@ -18,8 +18,6 @@ const CACHE_BYTES_MAX: usize = 64 << 20;
 /// A rule is compiled once it has been interpreted for this much cost for each unit of its weight. By then it
 /// has taken about as long as compiling will, so rules that are seldom called cannot keep the compiler busy.
 const COST_PER_WEIGHT: u64 = 500;
-/// What setting up an interpreted call counts for.
-const SET_UP_COST: u64 = 100;
 
 /// Runs rules. Every call starts from the module's initial state.
 #[derive(Default)]
@@ -113,15 +111,15 @@ impl Rule {
 
     fn run(&mut self, module: &Module, arguments: &Arguments, host: &mut dyn Host) -> Run {
         let Tier::Native(native) = &mut self.tier else {
-            let run = Run::from(interpreter::call(&self.program, arguments, host));
-            self.promote(module, run.cost + SET_UP_COST + self.program.memory_bytes() as u64 / 100);
+            let run = Run::of(interpreter::call(&self.program, arguments, host), arguments);
+            self.promote(module, run.cost);
             return run;
         };
         native.call(arguments, host).unwrap_or_else(|Unfinished { answers }| {
             // The rule will ask the same again, and the host must hear each question only once.
             let mut answers = answers.into_iter();
             let mut replay = |question| answers.next().or_else(|| host.answer(question));
-            interpreter::call(&self.program, arguments, &mut replay).into()
+            Run::of(interpreter::call(&self.program, arguments, &mut replay), arguments)
         })
     }
 

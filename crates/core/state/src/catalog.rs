@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Catalog {
     date: Date,
+    date_limit: u16,
     /// Only the venue chooses these keys, so an unkeyed hash cannot be flooded.
     assets: FxHashMap<AssetId, Asset>,
     rules: BTreeMap<RuleId, Module>,
@@ -20,6 +21,11 @@ impl Catalog {
     #[inline]
     pub fn date(&self) -> Date {
         self.date
+    }
+
+    /// How many days one `set_date` may move the date by, or 0 for any number.
+    pub fn date_limit(&self) -> u16 {
+        self.date_limit
     }
 
     /// An asset's record, if it is listed.
@@ -49,6 +55,7 @@ impl Catalog {
     pub fn apply(&mut self, write: &Write) {
         match write {
             Write::Date(date) => self.date = *date,
+            Write::DateLimit(days) => self.date_limit = *days,
             Write::Asset { asset, record } => drop(self.assets.insert(*asset, Asset::clone(record))),
             Write::Rule { rule, module } => drop(self.rules.insert(*rule, Module::clone(module))),
             Write::Balance { .. }

@@ -1,7 +1,7 @@
 //! Executing on a state while noting what changes.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, RuleId, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, RuleId, View, Write,
 };
 use keelhaul_rules::Module;
 
@@ -38,6 +38,10 @@ impl<S: Sink> View for Recording<'_, S> {
         self.state.asset(asset)
     }
 
+    fn date_limit(&self) -> u16 {
+        self.state.date_limit()
+    }
+
     fn rule(&self, rule: RuleId) -> Option<&Module> {
         self.state.rule(rule)
     }
@@ -46,8 +50,8 @@ impl<S: Sink> View for Recording<'_, S> {
         self.state.account(account)
     }
 
-    fn has_authority(&self, account: AccountId, broker: BrokerId) -> bool {
-        self.state.has_authority(account, broker)
+    fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
+        self.state.authority(account, broker)
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, PARTITIONS, RuleId, Shard, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, PARTITIONS, RuleId, Shard,
+    View, Write,
 };
 use keelhaul_rules::Module;
 
@@ -16,7 +17,7 @@ pub struct State {
     catalog: Catalog,
     pub(crate) accounts: Accounts,
     /// Each list is sorted, and none is empty.
-    authorities: BTreeMap<AccountId, Vec<BrokerId>>,
+    authorities: BTreeMap<AccountId, Vec<(BrokerId, Authority)>>,
 }
 
 impl State {
@@ -57,8 +58,8 @@ impl State {
             Write::Accounts { first, count, record } => {
                 own(first, count).for_each(|account| self.accounts.allocate(account).record = Some(record));
             }
-            Write::Authority { account, broker, allowed } if shard.contains(account) => {
-                self.set_authority(account, broker, allowed);
+            Write::Authority { account, broker, ref record } if shard.contains(account) => {
+                self.set_authority(account, broker, record.as_deref().copied());
             }
             _ => self.catalog.apply(write),
         }
@@ -86,8 +87,8 @@ impl State {
         Some((slot.record?, listed_balances(slot)))
     }
 
-    /// The brokers that were given an account's authority, in order.
-    pub fn authorities(&self, account: AccountId) -> &[BrokerId] {
+    /// The brokers that were given an account's authority, in order, each with its terms.
+    pub fn authorities(&self, account: AccountId) -> &[(BrokerId, Authority)] {
         self.authorities.get(&account).map_or(&[], Vec::as_slice)
     }
 
@@ -106,7 +107,10 @@ impl State {
             .catalog
             .assets()
             .map(|(asset, record)| Write::Asset { asset, record: Box::new(record.clone()) });
-        [Write::Date(self.catalog.date())].into_iter().chain(rules).chain(assets)
+        [Write::Date(self.catalog.date()), Write::DateLimit(self.catalog.date_limit())]
+            .into_iter()
+            .chain(rules)
+            .chain(assets)
     }
 
     /// Writes that rebuild a partition's accounts from `first` on. Each account's writes begin with its record.
@@ -114,8 +118,11 @@ impl State {
         self.accounts.open(partition..partition + 1, first).flat_map(|(account, slot)| {
             let record = slot.record.map(|record| Write::Accounts { first: account, count: 1, record });
             let brokers = if slot.delegates { self.authorities(account) } else { &[] };
-            let authorities =
-                brokers.iter().map(move |&broker| Write::Authority { account, broker, allowed: true });
+            let authorities = brokers.iter().map(move |&(broker, record)| Write::Authority {
+                account,
+                broker,
+                record: Some(Box::new(record)),
+            });
             let balances = listed_balances(slot).into_iter();
             let balances = balances.map(move |(asset, amount)| Write::Balance { account, asset, amount });
             record.into_iter().chain(authorities).chain(balances)
@@ -155,12 +162,13 @@ impl State {
             .expect("only open accounts change")
     }
 
-    fn set_authority(&mut self, account: AccountId, broker: BrokerId, allowed: bool) {
+    fn set_authority(&mut self, account: AccountId, broker: BrokerId, record: Option<Authority>) {
         let mut brokers = self.authorities.remove(&account).unwrap_or_default();
-        match (brokers.binary_search(&broker), allowed) {
-            (Err(place), true) => brokers.insert(place, broker),
-            (Ok(place), false) => drop(brokers.remove(place)),
-            _ => {}
+        match (brokers.binary_search_by_key(&broker, |&(broker, _)| broker), record) {
+            (Err(place), Some(record)) => brokers.insert(place, (broker, record)),
+            (Ok(place), Some(record)) => brokers[place].1 = record,
+            (Ok(place), None) => drop(brokers.remove(place)),
+            (Err(_), None) => {}
         }
         self.opened(account).delegates = !brokers.is_empty();
         if !brokers.is_empty() {
@@ -186,6 +194,10 @@ impl View for State {
         self.catalog.asset(asset)
     }
 
+    fn date_limit(&self) -> u16 {
+        self.catalog.date_limit()
+    }
+
     fn rule(&self, rule: RuleId) -> Option<&Module> {
         self.catalog.rule(rule)
     }
@@ -195,8 +207,10 @@ impl View for State {
         self.slot(account)?.record
     }
 
-    fn has_authority(&self, account: AccountId, broker: BrokerId) -> bool {
-        self.authorities(account).binary_search(&broker).is_ok()
+    fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
+        let authorities = self.authorities(account);
+        let place = authorities.binary_search_by_key(&broker, |&(broker, _)| broker).ok()?;
+        Some(authorities[place].1)
     }
 
     #[inline]

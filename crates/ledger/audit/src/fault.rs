@@ -55,4 +55,10 @@ pub enum Flaw {
     Results,
     #[error("re-execution gives another state root")]
     Root,
+    #[error(
+        "the venue's entry at height {} is of format version {}, which this release does not read; a chain is \
+         never converted, so audit it with the release that made it",
+        .0.0, .1
+    )]
+    OtherVersion(Height, u8),
 }

@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     ledger::{self, Author, Link},
     settle::{BatchNumber, Header},
 };
-use keelhaul_settlement::{Boundary, Cursor, Entry, Frame, Mark, Segment};
+use keelhaul_settlement::{Boundary, Cursor, Entry, Frame, Mark, Segment, Unreadable};
 use serde::{Deserialize, Serialize};
 
 use crate::{Fault, Flaw};
@@ -125,8 +125,12 @@ impl Reader {
             return;
         }
         place.bytes += entry.payload.len() as u64;
-        let Ok(Entry { headers, mark, body }) = Entry::decode(&entry.payload) else {
-            return place.blame_open_batch(Flaw::UnreadableEntry(entry.height));
+        let Entry { headers, mark, body } = match Entry::decode(&entry.payload) {
+            Ok(decoded) => decoded,
+            Err(Unreadable::Version(version)) => {
+                return place.blame_open_batch(Flaw::OtherVersion(entry.height, version));
+            }
+            Err(Unreadable::Foreign) => return place.blame_open_batch(Flaw::UnreadableEntry(entry.height)),
         };
         if place.fault.is_none()
             && let Err(flaw) = headers.into_iter().try_for_each(|header| place.anchor(header))

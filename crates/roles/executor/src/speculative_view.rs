@@ -7,7 +7,8 @@
 use std::cell::RefCell;
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, RuleId, Rules, Seq, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, RuleId, Rules, Seq, View,
+    Write,
 };
 use keelhaul_protocol::speculation::{Cell, Key, ReadSet, Trace};
 use keelhaul_rules::{Arguments, Host, Module, Question, Runner, Verdict};
@@ -87,6 +88,10 @@ impl View for SpeculativeView<'_> {
         self.known.assets.get(&asset).or_else(|| self.catalog.asset(asset))
     }
 
+    fn date_limit(&self) -> u16 {
+        self.catalog.date_limit()
+    }
+
     fn rule(&self, rule: RuleId) -> Option<&Module> {
         self.catalog.rule(rule)
     }
@@ -98,8 +103,8 @@ impl View for SpeculativeView<'_> {
         })
     }
 
-    fn has_authority(&self, _: AccountId, _: BrokerId) -> bool {
-        true
+    fn authority(&self, _: AccountId, _: BrokerId) -> Option<Authority> {
+        Some(Authority::UNLIMITED)
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {

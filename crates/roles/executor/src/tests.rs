@@ -92,7 +92,7 @@ fn venue() -> Packed<Write> {
 fn calls_to_a_rule() -> [Operation; 2] {
     let transfer =
         Movement::Transfer { from: AccountId(1), to: AccountId(2), asset: BOND, amount: Amount(1) };
-    [Operation::SetRule { asset: BOND, rule: RuleId(1), param: Amount(1) }, Operation::Move(transfer)]
+    [Operation::set_rule(BOND, RuleId(1), Amount(1)), Operation::Move(transfer)]
 }
 
 /// The order in which an executor serves two chunks and a batch that has waited so long to be hashed.

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
 use serde::{Deserialize, Serialize};
 
 /// How every entry begins. The last byte is the version of the format.
-const MAGIC: &[u8] = b"KEEL\x01";
+const MAGIC: &[u8] = b"KEEL\x02";
 
 /// The end of a batch. The default is the start of the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,8 +93,14 @@ pub struct Entry {
 
 /// The payload is not an entry of this format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("it is not a Keelhaul entry of version 1")]
-pub struct Unreadable;
+pub enum Unreadable {
+    /// Its transactions were executed under other rules, so re-executing them here would give other roots.
+    #[error("it is a Keelhaul entry of version {0}")]
+    Version(u8),
+    /// It is damaged, or somebody else's.
+    #[error("it is not a Keelhaul entry")]
+    Foreign,
+}
 
 /// A header without the fields that the one before it implies.
 #[derive(Serialize, Deserialize)]
@@ -146,13 +152,17 @@ impl Entry {
 
     /// Reads a payload, whatever it holds.
     pub fn decode(payload: &Bytes) -> Result<Self, Unreadable> {
-        let rest = payload.strip_prefix(MAGIC).ok_or(Unreadable)?;
-        let ((written, mark), body) = postcard::take_from_bytes::<Front>(rest).map_err(|_| Unreadable)?;
+        let rest = payload.strip_prefix(MAGIC).ok_or(match payload[..] {
+            [b'K', b'E', b'E', b'L', version, ..] => Unreadable::Version(version),
+            _ => Unreadable::Foreign,
+        })?;
+        let ((written, mark), body) =
+            postcard::take_from_bytes::<Front>(rest).map_err(|_| Unreadable::Foreign)?;
         let mut headers = Vec::new();
         if let Some((mut header, successors)) = written {
             headers.push(header);
             for successor in successors {
-                header = successor.header(&header).ok_or(Unreadable)?;
+                header = successor.header(&header).ok_or(Unreadable::Foreign)?;
                 headers.push(header);
             }
         }

@@ -29,11 +29,11 @@ impl<'a> Frame<'a> {
         let (prefix, rest) = match postcard::take_from_bytes::<u32>(stream) {
             Ok(taken) => taken,
             Err(postcard::Error::DeserializeUnexpectedEnd) => return Ok(None),
-            Err(_) => return Err(Unreadable),
+            Err(_) => return Err(Unreadable::Foreign),
         };
         let length = (prefix >> 1) as usize;
         if length > BLOCK_BYTES_MAX {
-            return Err(Unreadable);
+            return Err(Unreadable::Foreign);
         }
         let size = stream.len() - rest.len() + length;
         Ok(rest.get(..length).map(|block| (Self { opens_segment: prefix & 1 == 1, block }, size)))

@@ -5,9 +5,10 @@
 //! check can read keeps changing. The rules read exact balances of accounts that the transaction does not name.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Coupon, Date, Movement, Operation, Price, RuleId, Security,
-    Transaction,
+    AccountId, Amount, AssetId, BrokerId, Coupon, Date, DayCount, Movement, Operation, Price, RuleId,
+    Security, Transaction, WHOLE_BPS,
 };
+use keelhaul_rules::limits::COST_MAX;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -45,7 +46,11 @@ pub fn accounts() -> impl Iterator<Item = AccountId> {
 
 /// `count` transactions for an empty venue. About the first 200 set it up.
 pub fn random(seed: u64, count: usize) -> Vec<Transaction> {
-    let mut generator = Generator { random: ChaCha8Rng::seed_from_u64(seed), today: TODAY };
+    let mut generator = Generator {
+        random: ChaCha8Rng::seed_from_u64(seed),
+        terms: ChaCha8Rng::seed_from_u64(!seed),
+        today: TODAY,
+    };
     let setup = generator.setup().into_iter().map(by_venue);
     setup.chain(std::iter::repeat_with(|| generator.transaction())).take(count).collect()
 }
@@ -69,6 +74,8 @@ fn install(rule: u32) -> Operation {
 
 struct Generator {
     random: ChaCha8Rng,
+    /// Draws the optional terms of operations, apart from the operations themselves.
+    terms: ChaCha8Rng,
     today: Date,
 }
 
@@ -83,14 +90,10 @@ impl Generator {
             let amount = |account| if account == MARKET_MAKER { AMOUNT_MAX / 2 } else { 5 * AMOUNT_MAX };
             operations.extend(accounts.iter().map(|&account| issue(asset, account, 1, amount(account))));
             if asset != CASH {
-                operations.push(Operation::SetRule {
-                    asset,
-                    rule: RuleId((asset.0 - 1) % 4),
-                    param: Amount(3),
-                });
+                operations.push(Operation::set_rule(asset, RuleId((asset.0 - 1) % 4), Amount(3)));
             }
         }
-        let authority = |broker| Operation::SetAuthority { account: MARKET_MAKER, broker, allowed: true };
+        let authority = |broker| Operation::set_authority(MARKET_MAKER, broker, true);
         operations.extend((1..=BROKERS).map(BrokerId).map(authority));
         operations
     }
@@ -99,11 +102,20 @@ impl Generator {
         // One bond in three matures while the traffic runs.
         let days = if self.random.random_ratio(1, 3) { 1..100 } else { 3000..6000 };
         let maturity = Date(self.today.0 + self.random.random_range(days));
-        let coupon = asset.0.is_multiple_of(2).then_some(Coupon { rate_bps: 800, frequency: 12, maturity });
+        let coupon = asset.0.is_multiple_of(2).then(|| self.coupon(maturity));
         let issuer = [ISSUER, ISSUER, MARKET_MAKER, account(3)][self.random.random_range(0..4)];
         let security =
             Security { cash: CASH, issuer, price: Price(PAR), band_bps: 500, fee_bps: 100, coupon };
         list(asset, (asset != CASH).then_some(security))
+    }
+
+    fn coupon(&mut self, maturity: Date) -> Coupon {
+        Coupon {
+            end_of_month: maturity.is_end_of_month(),
+            dated: self.terms.random_ratio(1, 2).then(|| Date(self.today.0 + 2).min(Date(maturity.0 - 1))),
+            day_count: if self.terms.random() { DayCount::ActAct } else { DayCount::Thirty360 },
+            ..Coupon::new(800, 12, maturity)
+        }
     }
 
     fn transaction(&mut self) -> Transaction {
@@ -121,7 +133,10 @@ impl Generator {
             86..88 => {
                 let (account, broker, allowed) =
                     (self.account(), self.broker(), self.random.random_ratio(3, 4));
-                (carrier(account), Operation::SetAuthority { account, broker, allowed })
+                let band_bps = [WHOLE_BPS, WHOLE_BPS, 300][self.terms.random_range(0..3)];
+                let limit =
+                    self.terms.random_ratio(1, 2).then(|| Amount(self.terms.random_range(0..4 * AMOUNT_MAX)));
+                (carrier(account), Operation::SetAuthority { account, broker, allowed, band_bps, limit })
             }
             _ => (BrokerId::VENUE, self.venue_operation()),
         };
@@ -163,13 +178,20 @@ impl Generator {
             14..22 => Operation::SetFrozen { account, frozen: self.random.random_ratio(1, 12) },
             22..28 => {
                 let (rule, param) = (self.random.random_range(0..=rules), self.random.random_range(0..8));
-                Operation::SetRule { asset, rule: RuleId(rule), param: Amount(param) }
+                // The low caps lie among the costs and charges of these rules, so that they decide some verdicts.
+                let cost_max = [COST_MAX, COST_MAX, 1_000, 20_000][self.terms.random_range(0..4)];
+                let charge_max = if self.terms.random_ratio(1, 4) { Amount(3) } else { Amount::MAX };
+                Operation::SetRule { asset, rule: RuleId(rule), param: Amount(param), cost_max, charge_max }
             }
             28..36 => {
                 let amount = if self.random.random_ratio(1, 20) { Amount::MAX.0 } else { AMOUNT_MAX };
                 issue(asset, account, self.random.random_range(1..=8) / 8 + 1, amount)
             }
             36..42 => Operation::Retire { asset, account, amount: self.amount() },
+            42 if self.terms.random_ratio(1, 4) => {
+                Operation::SetDateLimit { days: self.terms.random_range(0..3) }
+            }
+            42 if self.terms.random_ratio(1, 8) => Operation::SetDate { date: Date(self.today.0 + 3) },
             42..44 => {
                 // The pace falls off, so that even a long run stays within the calendar.
                 let advances = self.random.random_ratio(100, 100 + (self.today.0 - TODAY.0));

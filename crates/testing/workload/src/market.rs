@@ -50,13 +50,9 @@ impl Market {
     fn security(&self, index: u32, random: &mut impl Rng) -> Security {
         let params = &self.params;
         let days = |years: u32| years * 1461 / 4;
-        let coupon = Coupon {
-            rate_bps: random.random_range(params.coupon_bps[0]..=params.coupon_bps[1]),
-            frequency: params.frequency,
-            maturity: Date(
-                TODAY.0 + random.random_range(days(params.term_years[0])..=days(params.term_years[1])),
-            ),
-        };
+        let rate_bps = random.random_range(params.coupon_bps[0]..=params.coupon_bps[1]);
+        let days_to_run = random.random_range(days(params.term_years[0])..=days(params.term_years[1]));
+        let coupon = Coupon::new(rate_bps, params.frequency, Date(TODAY.0 + days_to_run));
         // In `flat` each security has an issuer of its own, from among the least active clients.
         let own_issuer = self.client_of_rank(self.clients.count - 1 - index % self.clients.count);
         Security {

@@ -1,7 +1,7 @@
 //! The rules that workloads install, assembled from the sources in rules/.
 
 use keelhaul_clearing::RuleId;
-use keelhaul_rules::Module;
+use keelhaul_rules::{Module, limits::COST_MAX};
 
 use crate::{
     Name,
@@ -22,6 +22,22 @@ pub(crate) fn of(name: Name) -> Option<(RuleId, Box<Module>)> {
         Name::Storm => (RuleId(2), assemble(&storm(&format!("(i64.const {CASH})")))),
         Name::StormGroups => (RuleId(3), assemble(&storm("(local.get $asset)"))),
     })
+}
+
+/// The `cost_max` that an issuer would declare for the stress charge: a quarter more than its dearest call, which
+/// is a trade. The figures are counted from the rule's source, and a test holds them to the engine's.
+pub(crate) fn cost_max(module: &Module, periods: u32, scenarios: u64) -> u32 {
+    const FIXED_COST: u64 = 120;
+    /// Finding the implied yield takes this many valuations, and each scenario one more.
+    const BISECTIONS: u64 = 24;
+    const VALUATION_COST: u64 = 42;
+    const PERIOD_COST: u64 = 22;
+
+    let valuations =
+        if scenarios == 0 || periods == 0 { 0 } else { BISECTIONS + scenarios.min(COST_MAX.into()) };
+    let valuation_cost = VALUATION_COST + PERIOD_COST * u64::from(periods);
+    let dearest = module.0.len() as u64 + FIXED_COST + valuations * valuation_cost;
+    (dearest + dearest / 4).min(COST_MAX.into()) as u32
 }
 
 /// The stress charge, with its scenarios drawn from the market maker's balance in an asset as well as from

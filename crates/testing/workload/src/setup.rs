@@ -18,7 +18,7 @@ pub(crate) fn funding(market: &Market) -> Vec<Transaction> {
     let mut transactions: Vec<_> = operations.into_iter().flatten().map(by_venue).collect();
     transactions.extend((1..=market.params.brokers()).map(|broker| Transaction {
         by: market.carrier(MARKET_MAKER),
-        operation: Operation::SetAuthority { account: MARKET_MAKER, broker: BrokerId(broker), allowed: true },
+        operation: Operation::set_authority(MARKET_MAKER, BrokerId(broker), true),
     }));
     transactions.extend(clients_holdings(market).map(by_venue));
     transactions
@@ -26,11 +26,18 @@ pub(crate) fn funding(market: &Market) -> Vec<Transaction> {
 
 /// Installs the workload's rule and puts it on every bond. With no rule, it takes off whatever is there.
 pub(crate) fn rule(market: &Market) -> Vec<Transaction> {
-    let (rule, module) = rules::of(market.params.name).unzip();
-    let install = rule.zip(module).map(|(rule, module)| Operation::InstallRule { rule, module });
-    let (rule, param) = rule.map_or((RuleId(0), Amount(0)), |rule| (rule, Amount(market.params.param())));
-    let set = market.bonds().map(|(asset, _)| Operation::SetRule { asset, rule, param });
-    install.into_iter().chain(set).map(by_venue).collect()
+    let Some((rule, module)) = rules::of(market.params.name) else {
+        let take_off = |(asset, _)| by_venue(Operation::set_rule(asset, RuleId::NONE, Amount(0)));
+        return market.bonds().map(take_off).collect();
+    };
+    let param = Amount(market.params.param());
+    let set = market.bonds().map(|(asset, bond)| {
+        let periods = bond.coupon.map_or(0, |coupon| coupon.coupons_left(TODAY));
+        let cost_max = rules::cost_max(&module, periods, param.0);
+        Operation::SetRule { asset, rule, param, cost_max, charge_max: Amount::MAX }
+    });
+    let install = Operation::InstallRule { rule, module: module.clone() };
+    std::iter::once(install).chain(set).map(by_venue).collect()
 }
 
 pub(crate) fn first_marks(market: &Market) -> Vec<Transaction> {

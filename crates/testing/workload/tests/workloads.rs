@@ -3,8 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Movement, Operation, Outcome, Status, Transaction, View,
+    AccountId, Amount, AssetId, BrokerId, Movement, Operation, Outcome, Status, Transaction, View, answer,
 };
+use keelhaul_rules::{Arguments, explain};
 use keelhaul_state::Serial;
 use keelhaul_workload::{Lane, Params, Workload, conflict};
 
@@ -162,4 +163,22 @@ fn conflicting_traffic_reaches_every_status_and_goes_on_succeeding() {
         seen.extend(statuses);
     }
     assert_eq!(seen, Status::ALL.into_iter().collect());
+}
+
+#[test]
+fn each_cost_max_covers_the_dearest_call_and_is_at_most_twice_it() {
+    for (name, param) in [("close", 0), ("close", 5), ("close", 250), ("heavy", 2500), ("storm", 2500)] {
+        let workload = Workload::new(Params { param: Some(param), ..Params::named(name, 200, 5) });
+        let mut venue = Serial::new();
+        venue.execute_all(&workload.setup().collect::<Vec<_>>());
+        let state = venue.state();
+        for (asset, record) in state.catalog().assets().filter(|(_, record)| record.rule.0 > 0).take(20) {
+            let price = record.listing.security.unwrap().price.0 as i64;
+            let (asset, param, cost_max) = (asset.0.into(), param as i64, record.cost_max);
+            let trade = Arguments { op: 2, from: 1, to: 2, asset, quantity: 1, price, param, cost_max };
+            let mut host = |question| Some(answer(state, question));
+            let cost = explain(&state.rule(record.rule).unwrap().0, &trade, &mut host).unwrap().unwrap().cost;
+            assert!((cost * 11 / 10..=cost * 2).contains(&cost_max.into()), "{name}: {cost} of {cost_max}");
+        }
+    }
 }

@@ -2,7 +2,8 @@
 
 use super::ensure;
 use crate::{
-    Account, AccountId, Amount, Asset, AssetId, BrokerId, Listing, Operation, RuleId, Status, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Listing, Operation, RuleId, Status,
+    View, Write,
 };
 
 pub(super) fn administer(operation: &Operation, by: BrokerId, view: &mut impl View) -> Result<(), Status> {
@@ -10,10 +11,11 @@ pub(super) fn administer(operation: &Operation, by: BrokerId, view: &mut impl Vi
     ensure(by == BrokerId::VENUE || open_to_brokers, Status::NotPermitted)?;
 
     let write = match *operation {
-        Operation::SetAuthority { account, broker, allowed } => {
+        Operation::SetAuthority { account, broker, allowed, band_bps, limit } => {
             let carrier = opened(view, account)?.broker;
             ensure(by == carrier || by == BrokerId::VENUE, Status::NotPermitted)?;
-            Write::Authority { account, broker, allowed }
+            let record = allowed.then(|| Box::new(Authority::new(band_bps, limit)));
+            Write::Authority { account, broker, record }
         }
         Operation::OpenAccounts { first, count, broker, class } => {
             ensure(first.range(count).all(|account| view.account(account).is_none()), Status::AlreadyExists)?;
@@ -29,8 +31,11 @@ pub(super) fn administer(operation: &Operation, by: BrokerId, view: &mut impl Vi
         }
         Operation::SetDate { date } => {
             ensure(date >= view.date(), Status::DateInPast)?;
+            let limit = u32::from(view.date_limit());
+            ensure(limit == 0 || date.0 - view.date().0 <= limit, Status::DateTooFar)?;
             Write::Date(date)
         }
+        Operation::SetDateLimit { days } => Write::DateLimit(days),
         Operation::SetFrozen { account, frozen } => {
             Write::Accounts { first: account, count: 1, record: Account { frozen, ..opened(view, account)? } }
         }
@@ -38,11 +43,11 @@ pub(super) fn administer(operation: &Operation, by: BrokerId, view: &mut impl Vi
             ensure(view.rule(rule).is_none(), Status::AlreadyExists)?;
             Write::Rule { rule, module: module.clone() }
         }
-        Operation::SetRule { asset, rule, param } => {
+        Operation::SetRule { asset, rule, param, cost_max, charge_max } => {
             let record = listed(view, asset)?;
             ensure(record.listing.security.is_some(), Status::WrongKind)?;
             ensure(rule == RuleId::NONE || view.rule(rule).is_some(), Status::UnknownRule)?;
-            Write::Asset { asset, record: Box::new(Asset { rule, param, ..*record }) }
+            Write::Asset { asset, record: Box::new(Asset { rule, param, cost_max, charge_max, ..*record }) }
         }
         Operation::Move(_) | Operation::Atomic(_) => unreachable!("movements are settled, not administered"),
     };
@@ -56,8 +61,7 @@ fn list_asset(view: &impl View, asset: AssetId, listing: &Listing) -> Result<Wri
         ensure(listed(view, security.cash)?.listing.security.is_none(), Status::WrongKind)?;
         opened(view, security.issuer)?;
     }
-    let record = Asset { listing: listing.clone(), supply: Amount(0), rule: RuleId::NONE, param: Amount(0) };
-    Ok(Write::Asset { asset, record: Box::new(record) })
+    Ok(Write::Asset { asset, record: Box::new(Asset::new(listing.clone())) })
 }
 
 fn issue(

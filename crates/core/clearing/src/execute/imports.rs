@@ -29,7 +29,7 @@ fn known_answer(view: &impl View, question: Question) -> Option<i64> {
         Question::Price { asset } => security(asset)?.price.0.cast_signed(),
         Question::CouponBps { asset } => security(asset)?.coupon?.rate_bps.into(),
         Question::Frequency { asset } => security(asset)?.coupon?.frequency.into(),
-        Question::CouponsLeft { asset } => security(asset)?.coupon?.accrual(view.date())?.coupons_left.into(),
+        Question::CouponsLeft { asset } => security(asset)?.coupon?.coupons_left(view.date()).into(),
         Question::Date => view.date().0.into(),
     })
 }

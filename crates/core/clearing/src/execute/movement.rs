@@ -2,7 +2,7 @@
 
 use keelhaul_rules::{Arguments, Verdict};
 
-use super::{ensure, pricing};
+use super::{authorities::Bounds, ensure, pricing};
 use crate::{
     AccountId, Amount, Asset, AssetId, BrokerId, Leg, Movement, Price, RuleId, Rules, Security, Status, View,
 };
@@ -10,6 +10,8 @@ use crate::{
 /// The legs that a movement will try, and its `amount` if they all go through.
 pub(super) struct Plan {
     pub amount: Amount,
+    /// Whether it is a trade that counts against the limit of an authority.
+    pub is_limited: bool,
     legs: [Leg; Self::LEGS_MAX],
     leg_count: usize,
 }
@@ -21,7 +23,7 @@ impl Plan {
     #[inline]
     fn new(amount: Amount) -> Self {
         let unused = Leg { from: AccountId(0), to: AccountId(0), asset: AssetId(0), amount: Amount(0) };
-        Self { amount, legs: [unused; Self::LEGS_MAX], leg_count: 0 }
+        Self { amount, is_limited: false, legs: [unused; Self::LEGS_MAX], leg_count: 0 }
     }
 
     /// Adds a leg. One of nothing can neither fail nor change anything, and is left out.
@@ -55,18 +57,18 @@ pub(super) fn plan<V: View>(
         }
     };
     ensure(right_kind, Status::WrongKind)?;
-    check_accounts(movement, by, view)?;
+    let bounds = check_accounts(movement, by, view)?;
 
-    let plan = own_legs(movement, security, view)?;
+    let plan = own_legs(movement, security, bounds, view)?;
     match security {
         Some(security) if record.rule != RuleId::NONE && !plan.legs().is_empty() => {
             let (arguments, payer) = rule_call(movement, &plan, record, security.price);
             match rules.verdict(record.rule, &arguments, view) {
-                Verdict::Charge(charge) => {
+                Verdict::Charge(charge) if charge <= record.charge_max.0 => {
                     Ok(plan.leg(payer, security.issuer, security.cash, Amount(charge)))
                 }
                 Verdict::Denied => Err(Status::RuleDenied),
-                Verdict::Failed => Err(Status::RuleFailed),
+                Verdict::Charge(_) | Verdict::Failed => Err(Status::RuleFailed),
             }
         }
         _ => Ok(plan),
@@ -75,34 +77,39 @@ pub(super) fn plan<V: View>(
 
 /// Steps 2 to 4: the named accounts exist, the submitter may use them, and none is frozen.
 #[inline]
-fn check_accounts(movement: &Movement, by: BrokerId, view: &impl View) -> Result<(), Status> {
+fn check_accounts(movement: &Movement, by: BrokerId, view: &impl View) -> Result<Bounds, Status> {
     let opened = |account| view.account(account).ok_or(Status::UnknownAccount);
-    let (permitted, frozen) = match *movement {
+    let carries = |carrier| (by == carrier || by == BrokerId::VENUE).then_some(Bounds::NONE);
+    let (bounds, frozen) = match *movement {
         Movement::Transfer { from, to, .. } | Movement::Sweep { from, to, .. } => {
             let (giver, receiver) = (opened(from)?, opened(to)?);
-            (giver.broker == by, giver.frozen || receiver.frozen)
+            (carries(giver.broker), giver.frozen || receiver.frozen)
         }
         Movement::Trade { buyer, seller, .. } => {
             let (buying, selling) = (opened(buyer)?, opened(seller)?);
-            let acts_for =
-                |account, carrier| by == BrokerId::VENUE || by == carrier || view.has_authority(account, by);
-            (
-                acts_for(buyer, buying.broker) && acts_for(seller, selling.broker),
-                buying.frozen || selling.frozen,
-            )
+            let bounds = Bounds::NONE
+                .within(buyer, buying.broker, by, view)
+                .and_then(|bounds| bounds.within(seller, selling.broker, by, view));
+            (bounds, buying.frozen || selling.frozen)
         }
         Movement::Subscribe { account, .. } | Movement::Redeem { account, .. } => {
             let holder = opened(account)?;
-            (holder.broker == by, holder.frozen)
+            (carries(holder.broker), holder.frozen)
         }
     };
-    ensure(permitted || by == BrokerId::VENUE, Status::NotPermitted)?;
-    ensure(!frozen, Status::Frozen)
+    let bounds = bounds.ok_or(Status::NotPermitted)?;
+    ensure(!frozen, Status::Frozen)?;
+    Ok(bounds)
 }
 
 /// Step 5, and every leg but the charge. A sweep that finds nothing has none.
 #[inline]
-fn own_legs(movement: &Movement, security: Option<&Security>, view: &impl View) -> Result<Plan, Status> {
+fn own_legs(
+    movement: &Movement,
+    security: Option<&Security>,
+    bounds: Bounds,
+    view: &impl View,
+) -> Result<Plan, Status> {
     let terms = || security.expect("step 1 checked the asset's kind");
     Ok(match *movement {
         Movement::Transfer { from, to, asset, amount } => Plan::new(amount).leg(from, to, asset, amount),
@@ -111,8 +118,9 @@ fn own_legs(movement: &Movement, security: Option<&Security>, view: &impl View) 
             Plan::new(excess).leg(from, to, asset, excess)
         }
         Movement::Trade { buyer, seller, asset, quantity, price } => {
-            let payment = pricing::trade(terms(), quantity, price, view.date())?;
-            Plan::new(payment.due)
+            let payment = pricing::trade(terms(), quantity, price, bounds.band_bps, view.date())?;
+            ensure(bounds.headroom.is_none_or(|headroom| payment.due <= headroom), Status::OverLimit)?;
+            Plan { is_limited: bounds.headroom.is_some(), ..Plan::new(payment.due) }
                 .leg(seller, buyer, asset, quantity)
                 .leg(buyer, seller, terms().cash, payment.due)
                 .leg(seller, AccountId::FEES, terms().cash, payment.fee)
@@ -147,6 +155,7 @@ fn rule_call(movement: &Movement, plan: &Plan, record: &Asset, mark: Price) -> (
         quantity: delivery.amount.0.cast_signed(),
         price: price.0.cast_signed(),
         param: record.param.0.cast_signed(),
+        cost_max: record.cost_max,
     };
     (arguments, payer)
 }

@@ -20,24 +20,22 @@ pub(super) fn trade(
     security: &Security,
     quantity: Amount,
     price: Price,
+    authorities_band_bps: u16,
     date: Date,
 ) -> Result<Payment, Status> {
     let whole_bps = u64::from(WHOLE_BPS);
     let mut accrued = 0;
-    if let Some(coupon) = security.coupon {
+    if let Some(coupon) = &security.coupon {
         let accrual = coupon.accrual(date).ok_or(Status::Matured)?;
-        let earned = u64::from(coupon.rate_bps) * u64::from(accrual.elapsed_days);
-        accrued = scale(
-            quantity.0,
-            earned,
-            whole_bps * u64::from(coupon.frequency) * u64::from(accrual.period_days),
-        );
+        let earned = u64::from(coupon.rate_bps) * u64::from(accrual.days);
+        accrued = scale(quantity.0, earned, whole_bps * u64::from(accrual.days_a_year));
     }
     let mark = security.price.0;
-    let in_band = product(price.0.abs_diff(mark), whole_bps) <= product(mark, security.band_bps.into());
+    let band_bps = security.band_bps.min(authorities_band_bps);
+    let in_band = product(price.0.abs_diff(mark), whole_bps) <= product(mark, band_bps.into());
     ensure(in_band, Status::OffMarket)?;
 
-    // An overflow of the value is one of `due`, and the accrued interest is less than the quantity.
+    // An overflow of the value is one of `due`, which is never less.
     let value = narrow(scale(quantity.0, price.0, LOT_UNITS))?;
     let due = narrow(u128::from(value.0) + accrued)?;
     ensure(value.0 > 0, Status::TooSmall)?;

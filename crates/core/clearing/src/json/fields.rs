@@ -35,7 +35,8 @@ fields! {
     Quantity "quantity" Price "price" Account "account" CashAmount "cash_amount" Units "units" Txs "txs"
     Broker "broker" Allowed "allowed" First "first" Count "count" Class "class" Symbol "symbol" Kind "kind"
     Cash "cash" Issuer "issuer" BandBps "band_bps" FeeBps "fee_bps" CouponBps "coupon_bps" Frequency "frequency"
-    Maturity "maturity" Date "date" Frozen "frozen" Rule "rule" Wasm "wasm" Param "param"
+    Maturity "maturity" Date "date" Frozen "frozen" Rule "rule" Wasm "wasm" Param "param" CostMax "cost_max"
+    ChargeMax "charge_max" Limit "limit" Days "days" EndOfMonth "end_of_month" Dated "dated" DayCount "day_count"
 }
 
 impl Field {
@@ -50,7 +51,7 @@ impl Field {
 }
 
 /// The most fields that an operation has: those of a bond's `list_asset`.
-const FIELDS_MAX: usize = 13;
+const FIELDS_MAX: usize = 16;
 /// An error repeats no more than this of a name that the sender made up.
 const ECHO_CHARACTERS_MAX: usize = 40;
 

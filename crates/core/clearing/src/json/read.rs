@@ -1,13 +1,13 @@
 //! Which fields each operation takes, and of what type.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use keelhaul_rules::Module;
+use keelhaul_rules::{Module, limits::COST_MAX};
 use serde::{Deserialize, Deserializer};
 
 use super::fields::{self, Field, Fields, FromFields, Value, digits};
 use crate::{
-    AccountId, Amount, AssetId, BrokerId, Coupon, Date, Listing, Malformed, Movement, Operation, Price,
-    RuleId, Security, Symbol, Transaction, units::WHOLE_BPS,
+    AccountId, Amount, AssetId, BrokerId, Coupon, Date, DayCount, Listing, Malformed, Movement, Operation,
+    Price, RuleId, Security, Symbol, Transaction, units::WHOLE_BPS,
 };
 
 /// Reads and checks one transaction. It may leave out `by` if there is a default.
@@ -63,7 +63,7 @@ impl FromFields for Stated {
             Some(movement) => Operation::Move(movement),
             None => other_operation(&op, fields)?,
         };
-        let by = fields.has(Field::By).then(|| fields.get(Field::By)).transpose()?;
+        let by = fields.optional(Field::By, Fields::get)?;
         Ok(Self { by, operation })
     }
 }
@@ -121,6 +121,8 @@ fn other_operation(op: &str, fields: &mut Fields<'_>) -> Result<Operation, Malfo
             account: fields.get(Field::Account)?,
             broker: fields.get(Field::Broker)?,
             allowed: fields.flag(Field::Allowed)?,
+            band_bps: fields.get_or(Field::BandBps, WHOLE_BPS)?,
+            limit: fields.optional(Field::Limit, Fields::get)?,
         },
         "open_accounts" => Operation::OpenAccounts {
             first: fields.get(Field::First)?,
@@ -146,6 +148,7 @@ fn other_operation(op: &str, fields: &mut Fields<'_>) -> Result<Operation, Malfo
             Operation::SetPrice { asset: fields.get(Field::Asset)?, price: fields.get(Field::Price)? }
         }
         "set_date" => Operation::SetDate { date: fields.date(Field::Date)? },
+        "set_date_limit" => Operation::SetDateLimit { days: fields.get(Field::Days)? },
         "set_frozen" => {
             Operation::SetFrozen { account: fields.get(Field::Account)?, frozen: fields.flag(Field::Frozen)? }
         }
@@ -156,6 +159,8 @@ fn other_operation(op: &str, fields: &mut Fields<'_>) -> Result<Operation, Malfo
             asset: fields.get(Field::Asset)?,
             rule: fields.get(Field::Rule)?,
             param: fields.get_or(Field::Param, Amount(0))?,
+            cost_max: fields.get_or(Field::CostMax, COST_MAX)?,
+            charge_max: fields.get_or(Field::ChargeMax, Amount::MAX)?,
         },
         _ => return Err(Field::Op.fault("is not a known operation")),
     })
@@ -181,6 +186,9 @@ fn listing(fields: &mut Fields<'_>) -> Result<Listing, Malformed> {
             rate_bps: fields.get(Field::CouponBps)?,
             frequency: fields.get(Field::Frequency)?,
             maturity: fields.date(Field::Maturity)?,
+            end_of_month: fields.optional(Field::EndOfMonth, Fields::flag)?.unwrap_or(false),
+            dated: fields.optional(Field::Dated, Fields::date)?,
+            day_count: fields.optional(Field::DayCount, Fields::day_count)?.unwrap_or(DayCount::ActAct),
         }),
         _ => return Err(Field::Kind.fault("must be cash, fund or bond")),
     };
@@ -245,6 +253,19 @@ impl<'de> Fields<'de> {
 
     fn get_or<T: Integer>(&mut self, field: Field, default: T) -> Result<T, Malformed> {
         if self.has(field) { self.get(field) } else { Ok(default) }
+    }
+
+    #[inline]
+    fn optional<T>(
+        &mut self,
+        field: Field,
+        read: impl FnOnce(&mut Self, Field) -> Result<T, Malformed>,
+    ) -> Result<Option<T>, Malformed> {
+        self.has(field).then(|| read(self, field)).transpose()
+    }
+
+    fn day_count(&mut self, field: Field) -> Result<DayCount, Malformed> {
+        DayCount::from_name(&self.text(field)?).ok_or_else(|| field.fault("must be act_act or 30_360"))
     }
 
     fn text(&mut self, field: Field) -> Result<std::borrow::Cow<'de, str>, Malformed> {

@@ -1,4 +1,4 @@
-//! Writing a transaction, with every optional field spelled out.
+//! Writing a transaction, with every optional field that has a value spelled out.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 
@@ -29,9 +29,14 @@ impl Writer<'_> {
         match *operation {
             Operation::Move(ref movement) => self.movement(movement, stated),
             Operation::Atomic(ref movements) => self.open("atomic", stated).members(movements),
-            Operation::SetAuthority { account, broker, allowed } => {
+            Operation::SetAuthority { account, broker, allowed, band_bps, limit } => {
                 self.open("set_authority", stated).number(Field::Account, account.0);
-                self.number(Field::Broker, broker.0).flag(Field::Allowed, allowed)
+                self.number(Field::Broker, broker.0).flag(Field::Allowed, allowed);
+                self.number(Field::BandBps, band_bps);
+                match limit {
+                    Some(limit) => self.amount(Field::Limit, limit.0),
+                    None => self,
+                }
             }
             Operation::OpenAccounts { first, count, broker, class } => {
                 self.open("open_accounts", stated).number(Field::First, first.0).number(Field::Count, count);
@@ -59,10 +64,12 @@ impl Writer<'_> {
                 self.open("install_rule", stated).number(Field::Rule, rule.0);
                 self.text(Field::Wasm, &BASE64_STANDARD.encode(&module.0))
             }
-            Operation::SetRule { asset, rule, param } => {
+            Operation::SetRule { asset, rule, param, cost_max, charge_max } => {
                 self.open("set_rule", stated).number(Field::Asset, asset.0);
-                self.number(Field::Rule, rule.0).amount(Field::Param, param.0)
+                self.number(Field::Rule, rule.0).amount(Field::Param, param.0);
+                self.number(Field::CostMax, cost_max).amount(Field::ChargeMax, charge_max.0)
             }
+            Operation::SetDateLimit { days } => self.open("set_date_limit", stated).number(Field::Days, days),
         }
         .raw("}");
     }
@@ -111,7 +118,11 @@ impl Writer<'_> {
         self.number(Field::BandBps, security.band_bps).number(Field::FeeBps, security.fee_bps);
         let Some(coupon) = security.coupon else { return self };
         self.number(Field::CouponBps, coupon.rate_bps).number(Field::Frequency, coupon.frequency);
-        self.text(Field::Maturity, &coupon.maturity.to_string())
+        self.text(Field::Maturity, &coupon.maturity.to_string()).flag(Field::EndOfMonth, coupon.end_of_month);
+        if let Some(dated) = coupon.dated {
+            self.text(Field::Dated, &dated.to_string());
+        }
+        self.text(Field::DayCount, coupon.day_count.name())
     }
 
     fn open(&mut self, op: &str, by: Option<BrokerId>) -> &mut Self {

@@ -4,8 +4,8 @@ use keelhaul_rules::{InvalidRule, Verdict, limits::MODULE_BYTES_MAX};
 
 use crate::{Both, charge, module, validity};
 
-/// Either side of the libraries' 1,000 values, and the contract's most.
-const WIDTHS: [usize; 3] = [1000, 1001, 1024];
+/// The most parameters, or results, that the contract allows a type.
+const WIDTH: usize = 16;
 
 fn i64s(count: usize) -> String {
     "i64 ".repeat(count)
@@ -33,31 +33,27 @@ fn rule(fields: &str, body: &str, count: usize) -> Both {
 }
 
 #[test]
-fn a_function_may_take_and_return_1024_values() {
-    for width in WIDTHS {
-        let (values, push, fold) = (i64s(width), count_up(width), fold(width));
-        let all: String = (0..width).map(|local| format!("(local.get {local})")).collect();
-        let fields = format!("(func $same (param {values}) (result {values}) {all})");
-        let run = rule(&fields, &format!("{push} (call $same) {fold}"), width).call(0);
-        assert_eq!(run, charge(folded(width), 3 * width as u64 + 2));
-    }
+fn a_function_may_take_and_return_sixteen_values() {
+    let (values, push, fold) = (i64s(WIDTH), count_up(WIDTH), fold(WIDTH));
+    let all: String = (0..WIDTH).map(|local| format!("(local.get {local})")).collect();
+    let fields = format!("(func $same (param {values}) (result {values}) {all})");
+    let run = rule(&fields, &format!("{push} (call $same) {fold}"), WIDTH).call(0);
+    assert_eq!(run, charge(folded(WIDTH), 4 * WIDTH as u64 + 2));
 }
 
 #[test]
-fn a_block_may_take_and_return_1024_values() {
-    for width in WIDTHS {
-        let ty = format!("(param {0}) (result {0})", i64s(width));
-        let body = format!("{} (loop {ty} (block {ty} (br 0))) {}", count_up(width), fold(width));
-        assert_eq!(rule("", &body, width).call(0), charge(folded(width), 2 * width as u64 + 2));
-    }
+fn a_block_may_take_and_return_sixteen_values() {
+    let ty = format!("(param {0}) (result {0})", i64s(WIDTH));
+    let body = format!("{} (loop {ty} (block {ty} (br 0))) {}", count_up(WIDTH), fold(WIDTH));
+    assert_eq!(rule("", &body, WIDTH).call(0), charge(folded(WIDTH), 2 * WIDTH as u64 + 2));
 }
 
 #[test]
 fn a_call_through_the_table_compares_every_value_of_a_wide_type() {
-    let (rest, push) = (i64s(1022), count_up(1022));
-    for (first, verdict) in [("i64", Verdict::Charge(1022)), ("i32", Verdict::Failed)] {
+    let (rest, push) = (i64s(WIDTH - 1), count_up(WIDTH - 1));
+    for (first, verdict) in [("i64", Verdict::Charge(15)), ("i32", Verdict::Failed)] {
         let fields = format!(
-            "(table funcref (elem $last)) (func $last (param i64 {rest}) (result i64) (local.get 1022))"
+            "(table funcref (elem $last)) (func $last (param i64 {rest}) (result i64) (local.get 15))"
         );
         let body = format!(
             "({first}.const 0) {push} (call_indirect (param {first} {rest}) (result i64) (i32.const 0))"
@@ -67,57 +63,21 @@ fn a_call_through_the_table_compares_every_value_of_a_wide_type() {
 }
 
 #[test]
-fn sixty_four_frames_fit_with_1024_parameters_each() {
-    for width in WIDTHS {
-        let others: String = (1..width).map(|local| format!("(local.get {local})")).collect();
-        let fields = format!(
-            "(func $down (param {}) (result i64)
-              (local.set 0 (i64.sub (local.get 0) (i64.const 1)))
-              (if (i64.eqz (local.get 0)) (then (return (local.get {}))))
-              (local.get 0) {others} (call $down))",
-            i64s(width),
-            width - 1,
-        );
-        let mut rule = rule(&fields, &format!("(local.get $n) {} (call $down)", count_up(width - 1)), 1);
-        assert!(width > 1000 || rule.runner.compile(1, &rule.module), "native frames are tried too");
-        let cost = 63 * (width as u64 + 8) + 4;
-        assert_eq!(rule.call(63), charge(width as u64 - 1, cost));
-        assert_eq!(rule.call(64).verdict, Verdict::Failed);
+fn a_wider_type_is_refused_even_if_nothing_uses_it() {
+    for side in ["param", "result"] {
+        let of_width = |width| validity(&format!("(type (func ({side} {})))", i64s(width)));
+        assert_eq!([WIDTH, WIDTH + 1].map(of_width), [Ok(()), Err(InvalidRule::WideType(0))]);
+        assert!(of_width(60_000).is_err());
     }
 }
 
 #[test]
-fn a_wider_type_is_refused_only_where_it_would_pass_a_limit() {
-    for width in [1025, 1026, 60_000] {
-        let values = i64s(width);
-        let (locals, operands) = (Err(InvalidRule::Locals(0)), Err(InvalidRule::Operands(0)));
-        let call =
-            |before: &str| format!("(table 0 funcref) (func {before} (call_indirect (param {values} i32)))");
-        for (fields, expected) in [
-            (format!("(type (func (param {values})))"), Ok(())),
-            (format!("(type (func (result {values})))"), Ok(())),
-            (call("(unreachable) (i64.const 0) (i32.const 0) (i32.const 0)"), Ok(())),
-            (format!("(func (param {values}))"), locals),
-            (format!("(func (result {values}) (unreachable))"), operands.clone()),
-            (format!("(func (block (result {values}) (unreachable)) (return))"), operands.clone()),
-            (format!("(func (unreachable) (block (param {values}) (return)))"), operands),
-        ] {
-            assert_eq!(validity(&fields), expected, "{width}: {}", fields.replace(&values, "..."));
-        }
-        for before in ["(unreachable) (i64.const 0) (i32.const 0)", &"(i32.const 0)".repeat(2)] {
-            assert!(matches!(validity(&call(before)), Err(InvalidRule::Wasm(_))));
-        }
-        assert!(matches!(
-            validity(&format!("(type (func (param f32 {values})))")),
-            Err(InvalidRule::Type(0))
-        ));
-    }
-}
-
-#[test]
-fn exported_types_may_add_up_to_millions_of_values() {
-    let exports: String = (0..5000).map(|name| format!(r#"(export "{name}")"#)).collect();
-    let fields = format!("(func {exports} (param {0}) (result {0}) (unreachable))", i64s(1000));
+fn the_widest_function_may_be_exported_under_as_many_names_as_fit() {
+    let letters = || (b'#'..=b'~').filter(|&letter| letter != b'\\').map(char::from);
+    let names = letters().flat_map(|first| letters().map(move |second| format!("{first}{second}")));
+    let names = names.chain((100..4000).map(|number| format!("{number:03x}")));
+    let exports: String = names.map(|name| format!(r#"(export "{name}")"#)).collect();
+    let fields = format!("(func {exports} (param {0}) (result {0}) (unreachable))", i64s(WIDTH));
     assert_eq!(Both::new(module(&fields, "(local.get $n)")).call(5), charge(5, 1));
 }
 
@@ -205,7 +165,7 @@ fn code_may_nest_to_any_depth() {
 
 #[test]
 fn code_may_branch_and_compute_at_any_length() {
-    let (values, push, index) = (i64s(1000), count_up(1000), "(i32.wrap_i64 (local.get $n))");
+    let (values, push, index) = (i64s(WIDTH), count_up(WIDTH), "(i32.wrap_i64 (local.get $n))");
     let fields =
         format!("(global (mut i64) (i64.const 0)) (func $wide (param {values}) (result {values}) {push})");
     for (form, item) in [

@@ -17,22 +17,29 @@ fn the_sign_of_the_result_decides_between_a_charge_and_a_denial() {
 
 #[test]
 fn a_call_may_cost_ten_million_and_no_more() {
-    let looped = |tail: &str| Both::new(module("", &format!("(loop (nop) {AGAIN}) {tail} (i64.const 5)")));
-    assert_eq!(looped("(drop (i32.const 0))").call(1_428_571), charge(5, COST_MAX));
-    assert_eq!(looped("(drop (i32.eqz (i32.const 0)))").call(1_428_571).verdict, Verdict::Failed);
+    let mut rule = Both::new(module("", &format!("(loop (nop) {AGAIN}) (i64.const 5)")));
+    let turns = (u64::from(COST_MAX) - rule.module.0.len() as u64 - 7 - 1) / 7;
+    assert_eq!(rule.call(turns as i64), charge(5, 7 * turns + 1));
+    assert_eq!(rule.call(turns as i64 + 1).verdict, Verdict::Failed);
     assert_eq!(Both::new(module("", "(loop (br 0)) (i64.const 0)")).call(0).verdict, Verdict::Failed);
 }
 
 #[test]
-fn what_a_called_function_costs_is_counted_once() {
-    let fields = format!("{DATE} (func $leaf (drop (i32.const 0)))");
+fn a_call_pays_for_the_pages_and_the_elements_that_it_starts_with() {
+    let mut rule = Both::new(module("(memory 3) (table 100 funcref)", "(i64.const 5)"));
+    assert_eq!(rule.call(0), charge(5, 3 * 16_384 + 4 * 100 + 1));
+}
+
+#[test]
+fn what_a_called_function_costs_is_counted_once_with_its_locals() {
+    let fields = format!("{DATE} (func $leaf (local i32 i64 i64) (drop (i32.const 0)))");
     let rule = |tail: &str| {
         let body =
             format!("(loop (call $leaf) {AGAIN}) (call $leaf) (call $date) (call $leaf) (call $leaf) {tail}");
         Both::new(module(&fields, &body))
     };
-    assert_eq!(rule("").call(999_999), charge(1, COST_MAX));
-    assert_eq!(rule("(return)").call(999_999).verdict, Verdict::Failed);
+    assert_eq!(rule("").call(1000), charge(1, 13_019));
+    assert_eq!(rule("(return)").call(1000), charge(1, 13_020));
 }
 
 #[test]
@@ -49,12 +56,17 @@ fn only_the_path_taken_is_paid_for() {
 #[test]
 fn every_bulk_instruction_costs_its_length_on_top() {
     let fields = r#"(memory 1) (table 8 funcref) (data $d "12345678") (elem $e func 0 0 0 0 0 0 0 0)"#;
+    let start = 16_384 + 4 * 8;
     for instruction in ["memory.fill", "memory.copy", "memory.init $d", "table.copy", "table.init $e"] {
         let body = format!(
             "({instruction} (i32.const 0) (i32.const 0) (i32.wrap_i64 (local.get $n))) (i64.const 1)"
         );
         let mut rule = Both::new(module(fields, &body));
-        assert_eq!([0, 8].map(|n| rule.call(n)), [charge(1, 6), charge(1, 14)], "{instruction}");
+        assert_eq!(
+            [0, 8].map(|n| rule.call(n)),
+            [charge(1, start + 6), charge(1, start + 14)],
+            "{instruction}"
+        );
         assert_eq!(rule.call(-1).verdict, Verdict::Failed);
     }
 }
@@ -82,10 +94,10 @@ fn imports_may_be_called_256_times_directly_or_through_the_table() {
     let fields = format!("{DATE} (table funcref (elem $date))");
     let body = format!("(loop (drop (call_indirect (result i64) (i32.const 0))) {AGAIN}) (call $date)");
     let mut rule = Both::new(module(&fields, &body));
-    assert_eq!(rule.call(255), charge(256, 2551));
+    assert_eq!(rule.call(255), charge(256, 4 + 2551));
     assert_eq!(rule.call(256).verdict, Verdict::Failed);
     assert_eq!(
-        rule.call_answering(255, 2),
+        rule.call_answering(&arguments(255), 2),
         (Run { verdict: Verdict::Failed, cost: 0 }, vec![Question::Date; 3])
     );
 }
@@ -94,7 +106,10 @@ fn imports_may_be_called_256_times_directly_or_through_the_table() {
 fn an_import_passes_on_its_operands_in_order() {
     let fields = r#"(import "keelhaul" "holds" (func $holds (param i64 i64 i64) (result i64)))"#;
     let mut rule = Both::new(module(fields, "(call $holds (local.get 2) (local.get 3) (local.get $n))"));
-    assert_eq!(rule.call_answering(-5, 1).1, [Question::Holds { account: 3, asset: 4, amount: -5 }]);
+    assert_eq!(
+        rule.call_answering(&arguments(-5), 1).1,
+        [Question::Holds { account: 3, asset: 4, amount: -5 }]
+    );
 }
 
 #[test]
@@ -102,8 +117,11 @@ fn memory_grows_to_sixteen_pages_or_its_own_maximum() {
     let body = "(i64.extend_i32_s (memory.grow (i32.wrap_i64 (local.get $n))))";
     for (memory, room) in [("(memory 1)", 15), ("(memory 1 100)", 15), ("(memory 1 3)", 2)] {
         let mut rule = Both::new(module(memory, body));
-        assert_eq!([room, room].map(|n| rule.call(n)), [charge(1, 4); 2]);
-        assert_eq!(rule.call(room + 1).verdict, Verdict::Denied);
+        assert_eq!([room, room].map(|n| rule.call(n)), [charge(1, (1 + room as u64) * 16_384 + 4); 2]);
+        // The pages are paid for even if they are refused.
+        let refused = Run { verdict: Verdict::Denied, cost: (2 + room as u64) * 16_384 + 4 };
+        assert_eq!(rule.call(room + 1), refused);
+        assert_eq!(rule.call(-1).verdict, Verdict::Failed);
     }
 }
 
@@ -142,17 +160,9 @@ fn the_widest_frames_fit_whatever_the_thread() {
 }
 
 #[test]
-fn thousands_of_nested_loops_are_kept_from_the_compiler() {
-    let body = format!("{} {} (i64.const 0)", "loop ".repeat(2000), "end ".repeat(2000));
-    assert!(!Runner::new().compile(1, &module("", &body)));
-}
-
-#[test]
 fn a_module_too_heavy_to_compile_still_runs() {
-    let values = "i64 ".repeat(1000);
-    let fields = format!("(func $pass (param {values}) (result {values}) (unreachable))");
-    let body = format!("(return (i64.const 3)) {} (unreachable)", "(call $pass)".repeat(2000));
-    let (module, mut runner) = (module(&fields, &body), Runner::new());
+    let body = format!("{} {} (i64.const 3)", "loop ".repeat(2000), "end ".repeat(2000));
+    let (module, mut runner) = (module("", &body), Runner::new());
     assert!(!runner.compile(1, &module));
-    assert_eq!(runner.run(1, &module, &arguments(0), &mut |_| None), charge(3, 2));
+    assert_eq!(runner.run(1, &module, &arguments(0), &mut |_| None), charge(3, module.0.len() as u64 + 8));
 }

@@ -6,7 +6,9 @@ mod isolation;
 mod limits;
 mod validation;
 
-use keelhaul_rules::{Arguments, InvalidRule, Module, Question, Run, Runner, Verdict, explain, validate};
+use keelhaul_rules::{
+    Arguments, InvalidRule, Module, Question, Run, Runner, Verdict, explain, limits::COST_MAX, validate,
+};
 
 const CHECK: &str =
     r#"func $check (export "check") (param i64 i64 i64 i64) (param $n i64) (param i64 i64) (result i64)"#;
@@ -17,7 +19,7 @@ fn module(fields: &str, body: &str) -> Module {
 }
 
 fn arguments(quantity: i64) -> Arguments {
-    Arguments { op: 1, from: 2, to: 3, asset: 4, quantity, price: 6, param: 7 }
+    Arguments { op: 1, from: 2, to: 3, asset: 4, quantity, price: 6, param: 7, cost_max: COST_MAX }
 }
 
 fn charge(amount: u64, cost: u64) -> Run {
@@ -46,21 +48,32 @@ impl Both {
         Self { module, runner }
     }
 
+    /// The cost that it gives leaves out what every call of the module pays for its size and `check`'s seven
+    /// parameters. A call that returns is made twice more, to show that its cost is just what `cost_max` must cover.
     fn call(&mut self, quantity: i64) -> Run {
-        self.call_answering(quantity, usize::MAX).0
+        let call_within = |both: &mut Self, cost_max: u64| {
+            both.call_answering(&Arguments { cost_max: cost_max as u32, ..arguments(quantity) }, usize::MAX).0
+        };
+        let run = call_within(self, COST_MAX.into());
+        if run.verdict == Verdict::Failed {
+            return run;
+        }
+        assert_eq!(call_within(self, run.cost), run);
+        assert_eq!(call_within(self, run.cost - 1), Run { verdict: Verdict::Failed, cost: run.cost - 1 });
+        Run { cost: run.cost - self.module.0.len() as u64 - 7, ..run }
     }
 
     /// The host answers each question with its number, and abandons the call after `answers_max`.
-    fn call_answering(&mut self, quantity: i64, answers_max: usize) -> (Run, Vec<Question>) {
+    fn call_answering(&mut self, arguments: &Arguments, answers_max: usize) -> (Run, Vec<Question>) {
         let answer = |asked: &mut Vec<Question>, question| {
             asked.push(question);
             (asked.len() <= answers_max).then_some(asked.len() as i64)
         };
-        let (mut natively, mut interpreted, arguments) = (Vec::new(), Vec::new(), arguments(quantity));
+        let (mut natively, mut interpreted) = (Vec::new(), Vec::new());
         let run =
-            self.runner.run(1, &self.module, &arguments, &mut |question| answer(&mut natively, question));
-        let ending = explain(&self.module.0, &arguments, &mut |question| answer(&mut interpreted, question));
-        assert_eq!((run, &natively), (ending.unwrap().into(), &interpreted));
+            self.runner.run(1, &self.module, arguments, &mut |question| answer(&mut natively, question));
+        let ending = explain(&self.module.0, arguments, &mut |question| answer(&mut interpreted, question));
+        assert_eq!((run, &natively), (Run::of(ending.unwrap(), arguments), &interpreted));
         (run, natively)
     }
 }

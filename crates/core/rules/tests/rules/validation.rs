@@ -125,7 +125,7 @@ fn damaged_modules_are_refused_or_run_but_never_panic() {
         }
         let ending = explain(&wasm, &arguments(1), &mut |_| Some(0));
         survivors += u64::from(ending.is_ok());
-        // We read the types ourselves, so `wasmparser` alone is a second opinion.
+        // We allow more features outside the code than in it, so `wasmparser` alone is a second opinion.
         match (ending, Validator::new_with_features(features).validate_all(&wasm)) {
             (Ok(_), Err(error)) => assert!(error.message().contains("reference types"), "{seed}: {error}"),
             (Err(error @ (InvalidRule::Wasm(_) | InvalidRule::Type(_))), Ok(_)) => panic!("{seed}: {error}"),

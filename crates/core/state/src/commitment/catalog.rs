@@ -26,7 +26,8 @@ impl CatalogTree {
     pub fn update(&mut self, catalog: &Catalog) {
         let assets = self.assets.update(|id| catalog.asset(AssetId(id)).map(hash_asset));
         let rules = self.rules.update(|id| catalog.rule(RuleId(id)).map(|module| hash(&module.0)));
-        self.root = hash(&[&catalog.date().0.to_le_bytes()[..], &assets, &rules].concat());
+        let (date, date_limit) = (catalog.date().0.to_le_bytes(), catalog.date_limit().to_le_bytes());
+        self.root = hash(&[&date[..], &date_limit, &assets, &rules].concat());
     }
 
     pub fn root(&self) -> Hash {
@@ -63,6 +64,8 @@ fn hash_asset(asset: &Asset) -> Hash {
     bytes.extend(asset.supply.0.to_le_bytes());
     bytes.extend(asset.rule.0.to_le_bytes());
     bytes.extend(asset.param.0.to_le_bytes());
+    bytes.extend(asset.cost_max.to_le_bytes());
+    bytes.extend(asset.charge_max.0.to_le_bytes());
     bytes.push(asset.listing.symbol.0.len() as u8);
     bytes.extend(asset.listing.symbol.0.bytes());
     if let Some(security) = asset.listing.security {
@@ -75,6 +78,10 @@ fn hash_asset(asset: &Asset) -> Hash {
             bytes.extend(coupon.rate_bps.to_le_bytes());
             bytes.push(coupon.frequency);
             bytes.extend(coupon.maturity.0.to_le_bytes());
+            bytes.extend([coupon.end_of_month.into(), coupon.day_count as u8]);
+            if let Some(dated) = coupon.dated {
+                bytes.extend(dated.0.to_le_bytes());
+            }
         }
     }
     hash(&bytes)

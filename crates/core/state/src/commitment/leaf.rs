@@ -2,7 +2,7 @@
 //!
 //! With up to four balances and no authorities, that is a single BLAKE3 block.
 
-use keelhaul_clearing::{Account, AccountId, Amount, AssetId};
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Authority, BrokerId};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -21,10 +21,9 @@ struct Heading {
 
 impl Heading {
     fn of(state: &State, account: AccountId, slot: &Slot) -> Option<Self> {
-        let brokers = || state.authorities(account).iter().flat_map(|broker| broker.0.to_le_bytes());
         Some(Self {
             record: slot.record?,
-            authorities: slot.delegates.then(|| hash(&brokers().collect::<Vec<_>>())),
+            authorities: slot.delegates.then(|| hash_authorities(state.authorities(account))),
         })
     }
 
@@ -33,6 +32,23 @@ impl Heading {
         out.extend([self.record.class, self.record.frozen.into(), self.authorities.is_some().into()]);
         out.extend(self.authorities.iter().flatten());
     }
+}
+
+fn hash_authorities(authorities: &[(BrokerId, Authority)]) -> Hash {
+    let mut bytes = Vec::new();
+    for (broker, authority) in authorities {
+        bytes.extend(broker.0.to_le_bytes());
+        bytes.extend(authority.band_bps.to_le_bytes());
+        bytes.push(authority.limit.is_some().into());
+        // Without a limit nothing is counted, so there is no use to commit to.
+        if let Some(limit) = authority.limit {
+            let (used_on, used) = authority.last_used;
+            bytes.extend(limit.0.to_le_bytes());
+            bytes.extend(used_on.0.to_le_bytes());
+            bytes.extend(used.0.to_le_bytes());
+        }
+    }
+    hash(&bytes)
 }
 
 /// Hashes accounts, reusing its buffers from one to the next.

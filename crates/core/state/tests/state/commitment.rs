@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, AssetId, BrokerId, Date, PARTITIONS, RuleId, Shard, View, Write,
+    Account, AccountId, Amount, AssetId, Authority, BrokerId, Date, PARTITIONS, RuleId, Shard, View, Write,
 };
 use keelhaul_rules::Module;
 use keelhaul_state::{BalanceProof, Commitment, Hash, Serial, State, state_root};
@@ -31,7 +31,7 @@ fn batch() -> impl Strategy<Value = Vec<Write>> {
             2 => asset().prop_map(|asset| Write::Credit { first: AccountId(0), count: 3, asset, amount: Amount(1) }),
             1 => (account(), any::<bool>()).prop_map(|(first, frozen)| open(first, frozen)),
             2 => (account(), (0..3u16).prop_map(BrokerId), any::<bool>())
-                .prop_map(|(account, broker, allowed)| Write::Authority { account, broker, allowed }),
+                .prop_map(|(account, broker, allowed)| Write::Authority { account, broker, record: allowed.then(|| Box::new(Authority::UNLIMITED)) }),
             1 => (1..200u32, any::<u8>()).prop_map(|(rule, byte)| install(rule, byte)),
         ]
     };
@@ -183,16 +183,28 @@ proptest! {
 fn every_kind_of_write_changes_the_root() {
     let (account, asset) = (AccountId(1), AssetId(0));
     let record = Account { frozen: true, class: 1, broker: BrokerId(0) };
+    let grant = |broker, record| Write::Authority {
+        account,
+        broker: BrokerId(broker),
+        record: Some(Box::new(record)),
+    };
+    let limited = Authority::new(5, Some(Amount(9)));
     let writes = [
         open(AccountId(3), false),
         open(account, true),
         Write::Accounts { first: account, count: 1, record },
         Write::Accounts { first: account, count: 1, record: Account { broker: BrokerId(1), ..record } },
-        Write::Authority { account, broker: BrokerId(0), allowed: true },
-        Write::Authority { account, broker: BrokerId(1), allowed: true },
+        grant(0, Authority::UNLIMITED),
+        grant(1, Authority::UNLIMITED),
+        grant(1, Authority::new(5, None)),
+        grant(1, Authority::new(5, Some(Amount(0)))),
+        grant(1, limited),
+        grant(1, Authority { last_used: (Date(0), Amount(1)), ..limited }),
+        grant(1, Authority { last_used: (Date(1), Amount(1)), ..limited }),
         Write::Balance { account, asset, amount: Amount(1) },
         Write::Credit { first: account, count: 1, asset, amount: Amount(1) },
         Write::Date(Date(1)),
+        Write::DateLimit(1),
         install(1, 0),
         install(1, 1),
     ];

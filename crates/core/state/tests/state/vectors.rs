@@ -14,7 +14,7 @@ fn assert_documented(state: &str, root: Hash) {
 
 #[test]
 fn every_vector_gives_its_results_its_balances_and_its_root() {
-    for name in ["basic", "limits", "stress-charge", "extremes"] {
+    for name in ["basic", "limits", "stress-charge", "terms", "extremes"] {
         let [transactions, results, balances] = ["jsonl", "results", "balances"]
             .map(|extension| read(&format!("tests/vectors/{name}.{extension}")));
         let transactions: Vec<Transaction> =

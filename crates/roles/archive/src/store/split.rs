@@ -72,7 +72,9 @@ impl<'a> Dealer<'a> {
             Write::Accounts { first, count, record } => {
                 self.deal_range(first, count, |first, count| Write::Accounts { first, count, record });
             }
-            Write::Asset { .. } | Write::Rule { .. } | Write::Date(_) => self.catalog.push(&write),
+            Write::Asset { .. } | Write::Rule { .. } | Write::Date(_) | Write::DateLimit(_) => {
+                self.catalog.push(&write)
+            }
         }
         Ok(rest)
     }

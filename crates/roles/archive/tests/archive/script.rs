@@ -151,7 +151,11 @@ fn writes(opening: Option<&Packed<Write>>, rng: &mut ChaCha8Rng) -> Packed<Write
         let amount = Amount(rng.random_range(0..50));
         match rng.random_range(0..40) {
             0 => Write::Credit { first: account, count: rng.random_range(1..100), asset, amount },
-            1 => Write::Authority { account, broker: BrokerId(3), allowed: rng.random() },
+            1 => Write::Authority {
+                account,
+                broker: BrokerId(3),
+                record: rng.random::<bool>().then(|| Box::new(keelhaul_clearing::Authority::UNLIMITED)),
+            },
             2 => Write::Date(Date(rng.random_range(0..50_000))),
             _ => Write::Balance { account, asset, amount },
         }

@@ -3,7 +3,7 @@
 //! It follows legs, prices and the date. Any other change is rare, and at worst makes a prediction wrong.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, RuleId, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, RuleId, View, Write,
 };
 use keelhaul_protocol::speculation::Key;
 use keelhaul_rules::Module;
@@ -46,6 +46,10 @@ impl View for Overlay<'_> {
         self.changes.assets.get(&asset).or_else(|| self.exact.asset(asset))
     }
 
+    fn date_limit(&self) -> u16 {
+        self.exact.date_limit()
+    }
+
     fn rule(&self, rule: RuleId) -> Option<&Module> {
         self.exact.rule(rule)
     }
@@ -54,8 +58,8 @@ impl View for Overlay<'_> {
         self.exact.account(account)
     }
 
-    fn has_authority(&self, account: AccountId, broker: BrokerId) -> bool {
-        self.exact.has_authority(account, broker)
+    fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
+        self.exact.authority(account, broker)
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
