@@ -1,13 +1,15 @@
 //! Where commands write: the terminal, files, and a progress bar.
 
 use std::{
-    fs::File,
+    fs::{File, Permissions},
     io::{self, BufWriter, Write},
-    path::Path,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
 };
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
+use tempfile::TempPath;
 
 /// Files are read and written in pieces of this size.
 pub const BUFFER_BYTES: usize = 1 << 18;
@@ -52,12 +54,42 @@ pub fn progress_bar(total: Option<u64>) -> ProgressBar {
 pub struct Output<'a> {
     path: &'a Path,
     writer: BufWriter<File>,
+    /// The draft that is being written, and the file that it is to replace. Dropping it deletes the draft.
+    draft: Option<(TempPath, PathBuf)>,
 }
 
 impl<'a> Output<'a> {
+    /// Writes straight into the file, for lines that are worth having even if the command fails later.
     pub fn create(path: &'a Path) -> anyhow::Result<Self> {
         let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file) })
+        Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file), draft: None })
+    }
+
+    /// Writes a draft beside the file, so that whatever is there now stays whole until [`Self::finish`].
+    pub fn replace(path: &'a Path) -> anyhow::Result<Self> {
+        let old = path.metadata().ok();
+        // A pipe or a terminal has no contents to lose, and must not be renamed over.
+        if old.as_ref().is_some_and(|old| !old.is_file()) || path.starts_with("/dev/stdout") {
+            return Self::create(path);
+        }
+        let begin = || {
+            // The file behind a symbolic link is replaced, and not the link.
+            let target = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+            let permissions = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
+            let folder = target.parent().expect("a file is in a folder");
+            let draft =
+                tempfile::Builder::new().prefix(".keelhaul-").permissions(permissions).tempfile_in(folder)?;
+            io::Result::Ok((draft.into_parts(), target))
+        };
+        let ((file, draft), target) = begin().with_context(|| format!("cannot create {}", path.display()))?;
+        Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file), draft: Some((draft, target)) })
+    }
+
+    /// Puts the complete file in its place.
+    pub fn finish(self) -> anyhow::Result<()> {
+        let Some((draft, target)) = self.draft else { return Ok(()) };
+        let replaced = self.writer.get_ref().sync_data().and_then(|()| Ok(draft.persist(target)?));
+        replaced.with_context(|| format!("cannot write {}", self.path.display()))
     }
 
     pub fn write_all<T>(
@@ -69,4 +101,11 @@ impl<'a> Output<'a> {
             lines.try_for_each(|line| write(&mut self.writer, line)).and_then(|()| self.writer.flush());
         written.with_context(|| format!("cannot write {}", self.path.display()))
     }
+}
+
+/// Replaces a file with these bytes, all at once or not at all.
+pub fn replace_file(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
+    let mut output = Output::replace(path)?;
+    output.write_all([contents].into_iter(), Write::write_all)?;
+    output.finish()
 }

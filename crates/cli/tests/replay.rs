@@ -26,8 +26,12 @@ fn it_writes_results_and_balances_and_prints_the_root() {
 }
 
 #[test]
-fn a_malformed_line_is_a_failure_that_names_the_line() {
-    let output = replay("malformed", tempfile::tempdir().unwrap().path());
+fn a_malformed_line_is_a_failure_that_names_the_line_and_spoils_no_file() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("results"), "earlier").unwrap();
+    let output = replay("malformed", directory.path());
+    assert_eq!(read_to_string(directory.path().join("results")).unwrap(), "earlier");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 1, "no draft is left behind");
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8(output.stderr).unwrap().contains("malformed.jsonl: line 1: "));
 }

@@ -85,6 +85,11 @@ impl Venue {
 
     fn assert_audit_holds(&mut self) {
         self.wait_until_final();
+        self.assert_ledger_holds();
+    }
+
+    /// Checks that the final chain is exactly what was submitted.
+    fn assert_ledger_holds(&mut self) {
         let audit = self.json("audit --state audit.state", 0);
         assert_eq!(audit["transactions"], self.submitted);
         assert_eq!(audit["root"], hex::encode(self.serial.root()));
@@ -177,4 +182,100 @@ fn a_false_challenge_changes_nothing_and_an_upheld_one_halts_the_venue() {
     until("the venue halts", || {
         venue.try_submit(&[traffic.next().unwrap()]).is_err_and(|failure| failure.code == Code::Halted)
     });
+}
+
+impl Venue {
+    /// Every node but the base ledger's, which is not the venue's to back up.
+    fn own_nodes(&self) -> Vec<NodeId> {
+        self.cluster.nodes().into_iter().filter(|id| id.role != Role::Ledger).collect()
+    }
+
+    /// Stops the venue's own nodes, and runs `change` on each one's data folder and its place in a backup.
+    fn while_stopped(&mut self, change: impl Fn(&Path, &Path)) {
+        let nodes = self.own_nodes();
+        nodes.iter().for_each(|&id| self.cluster.kill(id).unwrap());
+        for &id in nodes.iter().filter(|&&id| self.cluster.data_dir(id).exists()) {
+            change(&self.cluster.data_dir(id), &self.folder.path().join(format!("backup-{id}")));
+        }
+        nodes.iter().for_each(|&id| self.cluster.restart(id).unwrap());
+    }
+
+    /// Submits some traffic before a backup and some after it, and waits until all of it is final.
+    fn outlive_a_backup(&mut self, workload: &Workload) {
+        self.submit(workload.setup());
+        self.while_stopped(copy_folder);
+        self.cluster.wait_until_ready(&self.own_nodes()).unwrap();
+        self.submit(workload.traffic().take(100));
+        self.wait_until_final();
+    }
+
+    fn restore_the_backup(&mut self) {
+        self.while_stopped(|data, backup| copy_folder(backup, data));
+    }
+
+    /// Waits until the venue gives this reason for being out of service, and checks that it really is.
+    fn assert_refuses(&mut self, reason: &str, transaction: Transaction) {
+        let path = self.cluster.manifest_path();
+        let status = || Command::new(PROGRAM).arg("status").arg("--cluster").arg(&path).output().unwrap();
+        until(reason, || String::from_utf8_lossy(&status().stderr).contains(reason));
+        assert_eq!(status().status.code(), Some(1));
+        for role in [Role::Gateway, Role::Poster] {
+            let nodes = self.own_nodes().into_iter().filter(|id| id.role == role);
+            until("health fails", || !nodes.clone().any(|id| self.cluster.is_ready(id)));
+        }
+        assert_eq!(self.try_submit(&[transaction]).unwrap_err().code, Code::Unavailable);
+        self.assert_ledger_holds();
+    }
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    _ = std::fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[test]
+fn a_venue_restored_from_an_earlier_copy_gives_out_no_number_that_the_ledger_holds() {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    venue.outlive_a_backup(&workload);
+    venue.restore_the_backup();
+    let transaction = workload.traffic().nth(100).unwrap();
+    assert!(venue.try_submit(std::slice::from_ref(&transaction)).is_err());
+    venue.assert_refuses("holds transactions that this venue lacks", transaction);
+}
+
+#[test]
+fn a_venue_that_forked_while_the_ledger_was_away_stops_when_it_returns() {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    venue.outlive_a_backup(&workload);
+    let ledgers: Vec<_> = venue.cluster.topology().of(Role::Ledger).collect();
+    ledgers.iter().for_each(|&id| venue.cluster.kill(id).unwrap());
+    venue.restore_the_backup();
+    let other_history: Vec<_> = workload.traffic().skip(100).take(300).collect();
+    venue.cluster.wait_until_ready(&[NodeId { role: Role::Gateway, index: 0 }]).unwrap();
+    venue.try_submit(&other_history).unwrap();
+    ledgers.iter().for_each(|&id| venue.cluster.restart(id).unwrap());
+    venue.assert_refuses("contradicts the base ledger", other_history[0].clone());
+}
+
+#[test]
+fn in_an_outage_status_fails_and_an_export_leaves_the_earlier_file_whole() {
+    let mut venue = Venue::start(&[]);
+    venue.submit(workload().setup());
+    let folder = venue.folder.path().to_owned();
+    let succeeds = |arguments: &str| {
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(&folder).args(arguments.split(' ')).args(["--cluster", "venue/cluster.json"]);
+        command.output().unwrap().status.success()
+    };
+    assert!(succeeds("status") && succeeds("export log log"));
+    let exported = std::fs::read(folder.join("log")).unwrap();
+    for id in venue.cluster.topology().of(Role::Archive) {
+        venue.cluster.kill(id).unwrap();
+    }
+    assert!(!succeeds("export log log --patience 1"));
+    assert!(std::fs::read(folder.join("log")).unwrap() == exported);
+    for id in venue.cluster.topology().of(Role::Sequencer) {
+        venue.cluster.kill(id).unwrap();
+    }
+    assert!(!succeeds("status") && !succeeds("status --json"));
 }

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_audit::{Audit, Error, Fault, Remote, Summary};
+use keelhaul_audit::{Audit, Error, Fault, Remote, Summary, Withheld};
 use serde_json::json;
 
 use crate::ledger::{LedgerArgs, POLL};
@@ -119,6 +119,9 @@ fn show(summary: &Summary, fault: Option<Fault>, as_json: bool) {
         if more > 0 {
             say!("{more} more batches, of {pending} transactions, are anchored and not yet checked");
         }
+    }
+    if let Some(batch) = summary.withheld_batch {
+        remark!("keelhaul: warning: {}", Withheld { batch });
     }
     if let Some(fault) = fault {
         remark!("keelhaul: {fault}; put it on record with `keelhaul challenge --batch {}`", fault.batch.0);

@@ -44,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |client, status| {
         // Not from the status, which is old on the small side of a partition.
         let mut last = Seq(client.query_at(&[], args.freshness.min_seq()).await?.seq);
-        let mut output = Output::create(&args.out)?;
+        let mut output = Output::replace(&args.out)?;
         if args.what == What::Balances {
             let balances;
             (last, balances) = client.balances(last).await?;
@@ -57,6 +57,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 .export(&client, status.broker)
                 .await?;
         }
+        output.finish()?;
         remark!("Wrote {}, up to transaction {last}.", args.out.display());
         Ok(())
     })

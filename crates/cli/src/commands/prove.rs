@@ -1,8 +1,7 @@
 //! `keelhaul prove`.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context;
 use keelhaul_audit::Remote;
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_client::{Client, Options};
@@ -10,7 +9,7 @@ use keelhaul_manifest::Manifest;
 use keelhaul_protocol::settle::BatchNumber;
 
 use super::verify::Claim;
-use crate::ledger::LedgerArgs;
+use crate::{ledger::LedgerArgs, output::replace_file};
 
 /// Fetch a proof of a balance, wait for its batch to be anchored, and check it against the base ledger
 #[derive(clap::Args)]
@@ -24,7 +23,7 @@ pub struct Args {
     /// Keep the proof in this file, for anyone to check with `keelhaul verify`
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Wait until the batch's header is deeper than any rewrite
+    /// Wait until the batch is published, and deeper than any rewrite
     #[arg(long = "final")]
     until_final: bool,
     /// The API key of the broker that carries the account [default: the venue's]
@@ -47,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     claim.check(&mut Remote::new(args.ledger.client()?)?, args.until_final)?;
     if let Some(path) = args.out {
         let text = serde_json::to_string_pretty(&claim)? + "\n";
-        fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        replace_file(&path, text.as_bytes())?;
     }
     Ok(())
 }

@@ -28,8 +28,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let name = args.file.display();
     let file = File::open(&args.file).with_context(|| format!("cannot open {name}"))?;
     let mut transactions = files::read_transactions(BufReader::with_capacity(BUFFER_BYTES, file));
-    let mut results = args.results.as_deref().map(Output::create).transpose()?;
-    let balances = args.balances.as_deref().map(Output::create).transpose()?;
+    let mut results = args.results.as_deref().map(Output::replace).transpose()?;
+    let balances = args.balances.as_deref().map(Output::replace).transpose()?;
 
     let mut serial = Serial::new();
     let mut numbers = (1..).map(Seq);
@@ -49,7 +49,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         balances.write_all(lines, |out, (account, asset, amount)| {
             files::write_balance(out, account, asset, amount)
         })?;
+        balances.finish()?;
     }
+    results.map_or(Ok(()), Output::finish)?;
     say!("{}", hex::encode(serial.root()));
     Ok(())
 }

@@ -1,11 +1,14 @@
 //! `keelhaul status`.
 
+use anyhow::bail;
 use indicatif::{HumanBytes, HumanCount};
 use keelhaul_client::rpc::{NodeStatus, StatusReply};
 
 use crate::cluster::ClusterArgs;
 
 /// Show the nodes, and the last transaction at each stage
+///
+/// Exits with 1 if the venue takes no transactions, because of an outage or a halt.
 #[derive(clap::Args)]
 pub struct Args {
     /// Print the answer of `GET /v1/status`
@@ -23,7 +26,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             print_nodes(&status.nodes);
             print_stages(&status);
         }
-        Ok(())
+        if let Some(batch) = status.halted {
+            bail!("the venue is halted: a challenge of batch {batch} was upheld");
+        }
+        status.outage.map_or(Ok(()), |outage| bail!("the venue is out of service: {outage}"))
     })
 }
 
@@ -61,8 +67,5 @@ fn print_stages(status: &StatusReply) {
     say!("\nbacklog    {backlog} of {budget}{drain}\nrewrites   {}", status.rewrites);
     if let Some(batch) = &status.batch {
         say!("batch      {}, with root {}", batch.number, batch.root);
-    }
-    if let Some(batch) = status.halted {
-        say!("HALTED: a challenge of batch {batch} was upheld");
     }
 }

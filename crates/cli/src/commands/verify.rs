@@ -18,7 +18,7 @@ pub struct Args {
     file: PathBuf,
     #[command(flatten)]
     ledger: LedgerArgs,
-    /// Wait until the batch's header is deeper than any rewrite
+    /// Wait until the batch is published, and deeper than any rewrite
     #[arg(long = "final")]
     until_final: bool,
 }
@@ -52,7 +52,7 @@ impl Claim {
         let proof = hex::decode(&self.proof).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
         let proof: BalanceProof = proof.context("the proof is damaged")?;
         ensure!((proof.account(), proof.asset()) == (*account, *asset), "the proof is of another balance");
-        let Anchored { header, height, is_final } = loop {
+        let Anchored { header, height, is_published, is_final } = loop {
             match ledger.anchored_header(self.batch)? {
                 Some(anchored) if anchored.is_final || !until_final => break anchored,
                 _ => thread::sleep(POLL),
@@ -61,7 +61,11 @@ impl Claim {
         let proven = proof.verify(&header.root).context("the proof does not lead to the anchored root")?;
         ensure!(proven.to_string() == *amount, "the proof shows {proven}, not {amount}");
         say!("Proven: account {account} held {amount} of asset {asset} after transaction {}.", header.last);
-        let depth = if is_final { "final" } else { "not yet final" };
+        let depth = match (is_published, is_final) {
+            (_, true) => "final",
+            (true, false) => "published, but not yet final",
+            (false, false) => "not yet published, so nobody outside can check that root yet",
+        };
         say!("Batch {batch} has root {} in ledger entry {} ({depth}).", hex::encode(header.root), height.0);
         Ok(())
     }

@@ -243,4 +243,8 @@ pub enum LedgerMessage {
     Answer { id: u64, answer: Answer },
     /// From a replica to its leader: somebody else's `Ask`, whose `Answer` it will pass back.
     Forward { id: u64, author: Author, request: Request },
+    /// From a leader that has reads to answer, to the other replicas: do you still follow me?
+    ConfirmLeader { round: u64 },
+    /// From a replica that does.
+    LeaderConfirmed { round: u64 },
 }

@@ -45,6 +45,8 @@ pub enum Message {
     Ledger(ledger::LedgerMessage),
     /// From every node to every gateway, twice a second.
     Report(Report),
+    /// From a poster to gateways, at least twice a second once it has reached both the ledger and an archive.
+    ForkCheck(settle::ForkCheck),
 }
 
 macro_rules! conversations {

@@ -37,7 +37,50 @@ impl Header {
     }
 }
 
-/// What a poster last saw on the base ledger. Sent at every change, and at least twice a second.
+/// How the venue's history compares with the newest header on the base ledger.
+///
+/// Each header holds the hash of the one before, so if the newest is the venue's own then all of them are.
+/// They can differ only if the venue has lost history, as when its disks were restored from an earlier copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkCheck {
+    /// That header's batch.
+    pub batch: BatchNumber,
+    /// Its last transaction.
+    pub seq: Seq,
+    /// What the archives have in its place.
+    pub finding: Finding,
+}
+
+/// What the archives have in the place of a header on the base ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finding {
+    /// The same header, or else the ledger has none yet.
+    Same,
+    /// No header. Either the archives are still catching up, or the venue has lost that batch.
+    Missing,
+    /// Another header: the venue's history has forked from the ledger's.
+    Different,
+}
+
+impl ForkCheck {
+    /// Explains to an operator why the venue cannot go on, unless it can.
+    pub fn objection(&self) -> Option<String> {
+        let Self { batch: BatchNumber(batch), seq, finding } = self;
+        let advice = "if it was restored from an earlier copy, see docs/operations.md";
+        match finding {
+            Finding::Same => None,
+            Finding::Missing => Some(format!(
+                "the base ledger holds transactions that this venue lacks, up to {seq} in batch {batch}; {advice}"
+            )),
+            Finding::Different => Some(format!(
+                "this venue's history contradicts the base ledger at or before batch {batch}; {advice}"
+            )),
+        }
+    }
+}
+
+/// What a poster last saw on the base ledger. It is sent at every change and at least twice a second, but only
+/// while the ledger's headers are known to be the venue's own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settled {
     /// Orders what different posters saw: it grows with every append and rewrite.
@@ -50,8 +93,8 @@ pub struct Settled {
     pub finalized: Seq,
     /// The last that no poster will need to read from an archive again.
     pub released: Seq,
-    /// How many transactions the ledger takes in a second when its entries are full.
-    pub drain_rate: u64,
+    /// How fast full entries shrink the backlog, which is measured before compression.
+    pub drain_bytes_per_second: u64,
     /// How many rewrites the ledger has made.
     pub rewrites: u64,
 }

@@ -4,7 +4,10 @@
 
 use std::{collections::VecDeque, path::Path};
 
-use keelhaul_protocol::ledger::{self, Height, PAGE_ENTRIES_MAX};
+use keelhaul_protocol::{
+    ledger::{self, Height, PAGE_ENTRIES_MAX},
+    settle::BatchNumber,
+};
 use keelhaul_settlement::Mark;
 use serde::Serialize;
 
@@ -27,6 +30,8 @@ pub struct Summary {
     pub anchored_batches: u64,
     /// How many transactions are in those.
     pub anchored_transactions: u64,
+    /// The first batch whose body stays unpublished while the ledger has room for it.
+    pub withheld_batch: Option<BatchNumber>,
 }
 
 /// Yields every final transaction with its result, and stops at the first batch that is wrong.
@@ -38,6 +43,9 @@ pub struct Audit<'a> {
     goal: Height,
     finalized: Mark,
     included: Mark,
+    /// The head's revision at the last refresh.
+    revision: Option<u64>,
+    withheld: Option<BatchNumber>,
 }
 
 impl<'a> Audit<'a> {
@@ -59,7 +67,16 @@ impl<'a> Audit<'a> {
 
     fn new(source: &'a mut dyn Source, auditor: Auditor) -> Result<Self, Error> {
         let (finalized, included) = Default::default();
-        let mut audit = Self { source, auditor, page: VecDeque::new(), goal: Height(0), finalized, included };
+        let mut audit = Self {
+            source,
+            auditor,
+            page: VecDeque::new(),
+            goal: Height(0),
+            finalized,
+            included,
+            revision: None,
+            withheld: None,
+        };
         audit.refresh()?;
         Ok(audit)
     }
@@ -67,6 +84,9 @@ impl<'a> Audit<'a> {
     /// Extends the audit to what has become final since.
     pub fn refresh(&mut self) -> Result<(), Error> {
         let head = self.source.head()?;
+        if self.revision == Some(head.revision) {
+            return Ok(());
+        }
         if head.finalized.height > self.goal {
             self.finalized = self.source.mark_at(head.finalized.height)?;
             self.goal = head.finalized.height;
@@ -74,6 +94,8 @@ impl<'a> Audit<'a> {
         let is_settled = head.included().height <= self.goal;
         self.included =
             if is_settled { self.finalized } else { self.source.mark_at(head.included().height)? };
+        self.withheld = self.source.withheld()?.map(|withheld| withheld.batch);
+        self.revision = Some(head.revision);
         Ok(())
     }
 
@@ -125,6 +147,7 @@ impl<'a> Audit<'a> {
             height: reader.place.link.height.0,
             anchored_batches: self.included.anchored.batch.0,
             anchored_transactions: self.included.anchored.seq.0,
+            withheld_batch: self.withheld,
         }
     }
 }

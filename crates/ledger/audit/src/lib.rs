@@ -17,4 +17,4 @@ pub use audit::{Audit, Summary};
 pub use auditor::Executed;
 pub use fault::{Error, Fault, Flaw};
 pub use referee::Referee;
-pub use source::{Anchored, Remote, Source};
+pub use source::{Anchored, Remote, Source, Withheld};

@@ -3,13 +3,28 @@
 use bytes::Bytes;
 use keelhaul_base_ledger::{Chain, http::Client};
 use keelhaul_protocol::{
-    ledger::{self, Answer, Author, Head, Height, PAGE_NOTES_MAX, Reply, Request},
+    ledger::{self, Answer, Author, ENTRY_BYTES_MAX, Head, Height, PAGE_NOTES_MAX, Reply, Request},
     settle::{BatchNumber, Header},
 };
 use keelhaul_settlement::{Entry, Mark, Notice, Verdict};
 use tokio::runtime::Runtime;
 
 use crate::Error;
+
+/// Bodies are overdue after this many slots with room. A rewrite wastes up to four, and so may a poster's restart.
+const WITHHOLDING_SLOTS: u64 = 12;
+
+/// A batch whose body is overdue. That proves no root wrong, but nobody can check the roots from there on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "batch {} is anchored but not published, although the ledger has had room for {WITHHOLDING_SLOTS} slots: \
+     the venue may be withholding its transactions",
+    batch.0
+)]
+pub struct Withheld {
+    /// The first such batch.
+    pub batch: BatchNumber,
+}
 
 /// A header, and where the ledger has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,7 +33,9 @@ pub struct Anchored {
     pub header: Header,
     /// The entry that holds it.
     pub height: Height,
-    /// Whether that entry is deeper than any rewrite.
+    /// Whether the batch's transactions are on the ledger too.
+    pub is_published: bool,
+    /// Whether they are, and deeper than any rewrite.
     pub is_final: bool,
 }
 
@@ -42,19 +59,23 @@ pub trait Source {
 
     /// What the venue claims to have settled by a height. Only an audit shows that it is so.
     fn mark_at(&mut self, height: Height) -> Result<Mark, Error> {
-        Ok(venue_entry_by(self, height)?.map_or_else(Mark::default, |(_, entry, _)| entry.mark))
+        Ok(venue_entry_by(self, height)?.map_or_else(Mark::default, |(_, entry)| entry.mark))
     }
 
     /// A batch's header, if it is anchored. The marks allow a binary search.
     fn anchored_header(&mut self, batch: BatchNumber) -> Result<Option<Anchored>, Error> {
-        let (mut low, mut high) = (1, self.head()?.included().height.0);
+        let head = self.head()?;
+        let (mut low, mut high) = (1, head.included().height.0);
         // The top comes first, as the newest batches are the ones most asked for.
         let mut probe = high;
         while low <= high {
             match venue_entry_by(self, Height(probe))? {
-                Some((height, entry, is_final)) if entry.mark.anchored.batch >= batch => {
+                Some((height, entry)) if entry.mark.anchored.batch >= batch => {
                     if let Some(&header) = entry.headers.iter().find(|header| header.number == batch) {
-                        return Ok(Some(Anchored { header, height, is_final }));
+                        let is_final = self.mark_at(head.finalized.height)?.published.batch >= batch;
+                        let is_published =
+                            is_final || self.mark_at(head.included().height)?.published.batch >= batch;
+                        return Ok(Some(Anchored { header, height, is_published, is_final }));
                     }
                     high = height.0 - 1;
                 }
@@ -63,6 +84,33 @@ pub trait Source {
             probe = low.midpoint(high);
         }
         Ok(None)
+    }
+
+    /// Whether bodies have stayed unpublished although the ledger had room for them.
+    ///
+    /// A backlog fills every entry. So if a batch was anchored before the last slots and is still not published,
+    /// and those slots were mostly empty, then the posters have failed or the venue is withholding it.
+    fn withheld(&mut self) -> Result<Option<Withheld>, Error> {
+        let head = self.head()?;
+        let latest = self.mark_at(head.included().height)?;
+        if latest.published == latest.anchored {
+            return Ok(None);
+        }
+        let mut height = head.included().height;
+        while height > Height(0)
+            && self
+                .entries(height, 1)?
+                .1
+                .first()
+                .is_some_and(|entry| entry.slot + WITHHOLDING_SLOTS > head.slot)
+        {
+            height.0 -= 1;
+        }
+        let earlier = self.mark_at(height)?;
+        let posted_bytes = latest.cursor.offset.saturating_sub(earlier.cursor.offset);
+        let had_room = posted_bytes < WITHHOLDING_SLOTS * ENTRY_BYTES_MAX as u64 / 4;
+        let has_waited = earlier.anchored.batch > latest.published.batch;
+        Ok((has_waited && had_room).then_some(Withheld { batch: latest.published.next_batch() }))
     }
 
     /// The referee's verdict on a batch, if there is one.
@@ -84,16 +132,16 @@ pub trait Source {
     }
 }
 
-/// The venue's last readable entry at or before a height, its own height, and whether it is final.
+/// The venue's last readable entry at or before a height, and its own height.
 fn venue_entry_by(
     source: &mut (impl Source + ?Sized),
     top: Height,
-) -> Result<Option<(Height, Entry, bool)>, Error> {
+) -> Result<Option<(Height, Entry)>, Error> {
     for height in (1..=top.0).rev().map(Height) {
-        let (head, entries) = source.entries(height, 1)?;
+        let (_, entries) = source.entries(height, 1)?;
         let ours = entries.first().filter(|entry| entry.author == Author::Venue);
         if let Some(entry) = ours.and_then(|entry| Entry::decode(&entry.payload).ok()) {
-            return Ok(Some((height, entry, height <= head.finalized.height)));
+            return Ok(Some((height, entry)));
         }
     }
     Ok(None)

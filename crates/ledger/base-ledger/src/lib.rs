@@ -7,6 +7,7 @@ mod board;
 mod chain;
 pub mod http;
 mod node;
+mod read_index;
 mod replay;
 
 pub use board::find_stamp;

@@ -1,7 +1,8 @@
 //! One replica of the ledger.
 //!
 //! Only the leader answers, and only once it has applied everything committed before its term. The others
-//! pass requests on to it, so a replica with an old or empty disk has no say in any answer.
+//! pass requests on to it, so a replica with an old or empty disk has no say in any answer. A read also
+//! waits until a majority confirms the leader, so no answer is older than one given before it was asked for.
 //!
 //! The leader keeps the slot clock and has one command in the log at a time. Every request is therefore
 //! judged against the very state that it would change, and one that changes nothing never reaches the disk.
@@ -21,6 +22,7 @@ use keelhaul_replicated_log::Replica;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    read_index::ReadIndex,
     replay::{Command, Replay},
     seeded_rewrite,
 };
@@ -93,12 +95,14 @@ struct Lead {
     /// The command that is in the log but not yet applied.
     in_flight: Option<(LogIndex, Option<Asker>)>,
     queue: VecDeque<(Author, Request, Asker)>,
+    reads: ReadIndex<(Author, Request, Asker)>,
 }
 
 /// One replica of the base ledger.
 pub struct Ledger {
     settings: Settings,
     slot: Duration,
+    peers: Vec<NodeId>,
     replica: Replica,
     replay: Replay,
     lead: Option<Lead>,
@@ -106,8 +110,6 @@ pub struct Ledger {
     slot_end: Time,
     /// By the id under which each went to the leader.
     forwarded: BTreeMap<u64, Forwarded>,
-    /// What went wrong outside a turn, for the next one to stop on.
-    failure: Option<Fatal>,
 }
 
 impl Ledger {
@@ -121,12 +123,12 @@ impl Ledger {
         Ok(Self {
             settings,
             slot: topology.slot,
+            peers: topology.of(Role::Ledger).filter(|&peer| peer != id).collect(),
             replica: Replica::open(id, topology, log_settings(), disk)?,
             replay: Replay::default(),
             lead: None,
             slot_end: topology.slot,
             forwarded: BTreeMap::new(),
-            failure: None,
         })
     }
 
@@ -139,9 +141,7 @@ impl Ledger {
         callback: impl FnOnce(Answer) + Send + 'static,
         io: &mut dyn Io,
     ) {
-        if let Err(failure) = self.route(author, request, Asker::Local(Box::new(callback)), io) {
-            self.failure = Some(failure);
-        }
+        self.route(author, request, Asker::Local(Box::new(callback)), io);
     }
 
     /// The end of the chain as far as this replica has applied the log.
@@ -149,54 +149,47 @@ impl Ledger {
         self.replay.chain.head()
     }
 
-    fn route(
-        &mut self,
-        author: Author,
-        request: Request,
-        asker: Asker,
-        io: &mut dyn Io,
-    ) -> Result<(), Fatal> {
+    fn route(&mut self, author: Author, request: Request, asker: Asker, io: &mut dyn Io) {
         if self.replica.leading().is_some() {
-            return self.serve(author, request, asker, io);
+            return self.enqueue(author, request, asker);
         }
         if let Some(leader) = self.replica.leader().filter(|_| self.forwarded.len() < FORWARDED_MAX) {
             let id = io.random();
             self.forwarded.insert(id, Forwarded { leader, deadline: io.now() + FORWARD_PATIENCE, asker });
             io.send(leader, Message::Ledger(LedgerMessage::Forward { id, author, request }));
         }
-        Ok(())
     }
 
-    /// Queues a write, or answers at once.
-    fn serve(
-        &mut self,
-        author: Author,
-        request: Request,
-        asker: Asker,
-        io: &mut dyn Io,
-    ) -> Result<(), Fatal> {
+    /// Queues a write for the log, or a read for the leader's confirmation.
+    fn enqueue(&mut self, author: Author, request: Request, asker: Asker) {
         let term = self.replica.leading();
         let Some(lead) = self.lead.as_mut().filter(|lead| lead.is_current && Some(lead.term) == term) else {
-            return Ok(());
+            return;
         };
         // An append may be the child of one that is still on its way into the log.
         let may_follow = author == Author::Venue
             && matches!(request, Request::Append(_))
             && (lead.in_flight.is_some() || !lead.queue.is_empty());
         if !may_follow && !self.replay.chain.would_change(author, &request) {
-            return self.read(author, request, asker, io);
-        }
-        if lead.queue.len() < if author == Author::Public { QUEUED_PUBLIC_MAX } else { QUEUED_MAX } {
+            lead.reads.push((author, request, asker));
+        } else if lead.queue.len() < if author == Author::Public { QUEUED_PUBLIC_MAX } else { QUEUED_MAX } {
             lead.queue.push_back((author, request, asker));
         }
-        Ok(())
     }
 
-    fn read(&mut self, author: Author, request: Request, asker: Asker, io: &mut dyn Io) -> Result<(), Fatal> {
-        if let Some(answer) = self.replay.read(&mut self.replica, author, request)? {
-            self.answer(asker, answer, io);
+    /// Answers the reads that a majority has confirmed, and says when to look again.
+    fn answer_reads(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        while let Some((author, request, asker)) =
+            self.lead.as_mut().and_then(|lead| lead.reads.pop_confirmed())
+        {
+            if self.replay.chain.would_change(author, &request) {
+                // It is a write that would have been rejected when it came, but the chain has moved since.
+                self.enqueue(author, request, asker);
+            } else if let Some(answer) = self.replay.read(&mut self.replica, author, request)? {
+                self.answer(asker, answer, io);
+            }
         }
-        Ok(())
+        Ok(self.lead.as_mut().map_or(Time::MAX, |lead| lead.reads.advance(io)))
     }
 
     fn answer(&self, asker: Asker, mut answer: Answer, io: &mut dyn Io) {
@@ -240,11 +233,16 @@ impl Ledger {
     }
 
     /// Notices a term's start or end.
-    fn follow_term(&mut self) {
+    fn follow_term(&mut self, io: &mut dyn Io) {
         let term = self.replica.leading();
         if self.lead.as_ref().map(|lead| lead.term) != term {
-            self.lead =
-                term.map(|term| Lead { term, is_current: false, in_flight: None, queue: VecDeque::new() });
+            self.lead = term.map(|term| Lead {
+                term,
+                is_current: false,
+                in_flight: None,
+                queue: VecDeque::new(),
+                reads: ReadIndex::new(self.peers.iter().copied(), io),
+            });
         }
     }
 
@@ -261,7 +259,8 @@ impl Ledger {
             )
         } else if let Some((author, request, asker)) = lead.queue.pop_front() {
             if !self.replay.chain.would_change(author, &request) {
-                return self.read(author, request, asker, io).map(|()| true);
+                lead.reads.push((author, request, asker));
+                return Ok(true);
             }
             (Command::Serve(author, request), Some(asker))
         } else {
@@ -275,15 +274,25 @@ impl Ledger {
 impl Node for Ledger {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match (from.role, message) {
-            (Role::Ledger, Message::Consensus(bytes)) => self.replica.receive(from, &bytes, io),
+            (Role::Ledger, Message::Consensus(bytes)) => self.replica.receive(from, &bytes, io)?,
             (Role::Ledger, Message::Ledger(LedgerMessage::Forward { id, author, request })) => {
-                self.serve(author, request, Asker::Node(from, id), io)
+                self.enqueue(author, request, Asker::Node(from, id));
+            }
+            // A replica forgets its leader as soon as it takes part in a later term.
+            (Role::Ledger, Message::Ledger(LedgerMessage::ConfirmLeader { round }))
+                if self.replica.leader() == Some(from) =>
+            {
+                io.send(from, Message::Ledger(LedgerMessage::LeaderConfirmed { round }));
+            }
+            (Role::Ledger, Message::Ledger(LedgerMessage::LeaderConfirmed { round })) => {
+                if let Some(lead) = &mut self.lead {
+                    lead.reads.hear_confirmation(from, round);
+                }
             }
             (Role::Ledger, Message::Ledger(LedgerMessage::Answer { id, answer })) => {
                 if let Some(Forwarded { asker, .. }) = self.forwarded.remove(&id) {
                     asker.answer(answer, io);
                 }
-                Ok(())
             }
             (role, Message::Ledger(LedgerMessage::Ask { id, request })) => {
                 let author = match role {
@@ -291,17 +300,18 @@ impl Node for Ledger {
                     Role::Referee => Author::Referee,
                     _ => Author::Public,
                 };
-                self.route(author, request, Asker::Node(from, id), io)
+                self.route(author, request, Asker::Node(from, id), io);
             }
-            _ => Ok(()),
+            _ => {}
         }
+        Ok(())
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        self.failure.take().map_or(Ok(()), Err)?;
         let wake = self.replica.advance(io)?;
-        self.follow_term();
+        self.follow_term(io);
         let has_applied = self.apply(io)?;
+        let wake = wake.min(self.answer_reads(io)?);
         let has_proposed = self.propose(io)?;
         let (now, leader) = (io.now(), self.replica.leader());
         self.forwarded.retain(|_, waiting| waiting.deadline > now && Some(waiting.leader) == leader);

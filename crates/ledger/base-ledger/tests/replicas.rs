@@ -248,3 +248,19 @@ fn a_nodes_role_decides_whether_it_may_append() {
         matches!(&replies[..], [first, second, Reply::Accepted(_)] if *first == forbidden && *second == forbidden)
     );
 }
+
+#[test]
+fn a_deposed_leader_never_answers_with_an_older_head() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, NO_REWRITES);
+        cluster.post_for(5 * SLOT);
+        let leader = (0..3).find(|&index| cluster.world.report(replica(index)).unwrap().leader).unwrap();
+        cluster.world.set_paused(replica(leader), true);
+        (0..3).for_each(|other| cluster.world.cut(replica(other), replica(leader)));
+        cluster.post_for(15 * SLOT);
+        let newest = cluster.ask(Request::Head).head.finalized.height;
+        cluster.world.set_paused(replica(leader), false);
+        let answer = cluster.try_ask(leader, Request::Head);
+        assert!(answer.is_none_or(|answer| answer.head.finalized.height >= newest), "seed {seed}");
+    }
+}

@@ -13,6 +13,8 @@ use keelhaul_protocol::{
 };
 use tracing::{info, warn};
 
+use crate::fork_guard::ForkGuard;
+
 /// The brake releases when the backlog is down to this share of its budget, so that it does not flutter.
 const RELEASE_PERCENT: u64 = 90;
 
@@ -23,6 +25,8 @@ pub struct Overview {
     pub nodes: Vec<NodeView>,
     /// Whether the gateway is in touch with a leader and a resolver.
     pub is_connected: bool,
+    /// Why it is not, if that has lasted longer than a failover.
+    pub outage: Option<String>,
     /// The furthest that a resolver has come.
     pub progress: Progress,
     /// The latest view of the base ledger.
@@ -62,8 +66,9 @@ pub(crate) struct ClusterView {
     /// Nothing is sent until a resolver has finished this entry.
     catch_up_to: Option<LogIndex>,
     connected_at: Time,
-    logged_outage: Option<&'static str>,
+    logged_outage: Option<String>,
     settled: Settled,
+    pub fork_guard: ForkGuard,
     holdings: BTreeMap<NodeId, (Holding, Time)>,
     reports: BTreeMap<NodeId, (Report, Time)>,
     backlog_bytes: u64,
@@ -82,6 +87,7 @@ impl ClusterView {
             connected_at: Time::ZERO,
             logged_outage: None,
             settled: Settled::default(),
+            fork_guard: ForkGuard::new(topology),
             holdings: BTreeMap::new(),
             reports: BTreeMap::new(),
             backlog_bytes: 0,
@@ -161,6 +167,7 @@ impl ClusterView {
     }
 
     pub fn on_report(&mut self, from: NodeId, report: Report, now: Time) {
+        self.fork_guard.on_report(from, &report, now);
         self.reports.insert(from, (report, now));
     }
 
@@ -182,16 +189,19 @@ impl ClusterView {
         self.live_leader(now, LEADER_TIMEOUT).is_some()
             && self.resolver_heard_at.is_some_and(|heard_at| now <= heard_at + RESOLVER_TIMEOUT)
             && self.catch_up_to.is_some_and(|index| self.progress.index >= index)
+            && self.fork_guard.objection().is_none()
     }
 
     /// What is missing, if it has been missing for longer than a failover takes.
-    pub fn outage(&self, now: Time) -> Option<&'static str> {
+    pub fn outage(&self, now: Time) -> Option<&str> {
         if self.is_connected(now) || now < self.connected_at + FAILOVER_MAX {
             None
+        } else if let Some(fork) = self.fork_guard.evidence() {
+            Some(fork)
         } else if self.live_leader(now, FAILOVER_MAX / 2).is_none() {
             Some("this gateway reaches no majority of the sequencers")
         } else {
-            Some("this gateway reaches no resolver that has caught up")
+            self.fork_guard.objection().or(Some("this gateway reaches no resolver that has caught up"))
         }
     }
 
@@ -199,11 +209,11 @@ impl ClusterView {
     pub fn log_outage(&mut self, now: Time) {
         let outage = self.outage(now);
         match outage {
-            _ if outage == self.logged_outage => {}
+            _ if outage == self.logged_outage.as_deref() => return,
             Some(cause) => warn!(cause, "unavailable: refusing new transactions"),
             None => info!("available again"),
         }
-        self.logged_outage = outage;
+        self.logged_outage = outage.map(str::to_owned);
     }
 
     /// Whether a resolver may yet answer a read.
@@ -230,6 +240,7 @@ impl ClusterView {
         Overview {
             nodes: self.topology.nodes.iter().map(view).collect(),
             is_connected: self.is_connected(now),
+            outage: self.outage(now).map(str::to_owned),
             progress: self.progress.clone(),
             settled: self.settled.clone(),
             rooted: self.holdings.values().map(|(holding, _)| holding.rooted).max().unwrap_or_default(),

@@ -213,13 +213,14 @@ impl<Ticket> Gateway<Ticket> {
             Some(wait) if wait >= WAIT_MAX && is_connected => self.admission.start_shedding(now),
             _ => {}
         }
-        let outage = self.cluster.outage(now);
+        let outage = self.cluster.outage(now).map(str::to_owned);
         let is_lost = |job: &mut Job<Ticket>| {
             outage.is_some() || now >= job.arrived_at + GATEWAY_CALL_TIMEOUT - WAIT_MAX
         };
         while let Some(job) = self.proposer.unsent.pop_front_if(is_lost) {
             self.release(&job);
-            let failure = Code::Unavailable.because(outage.unwrap_or("the cluster is not answering"));
+            let failure =
+                Code::Unavailable.because(outage.as_deref().unwrap_or("the cluster is not answering"));
             self.refuse_unless_duplicate(job, failure, io);
         }
         let leader = self.cluster.leader.filter(|_| self.cluster.is_connected(now));
@@ -286,6 +287,11 @@ impl<Ticket> Gateway<Ticket> {
         io: &mut dyn Io,
     ) {
         let failure = match disposition {
+            Disposition::Sequenced { first, count } if first <= job.arrived_after => {
+                self.cluster.fork_guard.note_reused(first);
+                outcomes.take(count as usize).for_each(drop);
+                outcome_unknown()
+            }
             Disposition::Sequenced { first, count } => {
                 let Task::Submit { mut original_results, .. } = job.task else {
                     panic!("only submissions are sequenced")
@@ -357,7 +363,10 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn read(&mut self, ticket: Ticket, read: Read, min_seq: Seq, io: &mut dyn Io) {
-        if self.cluster.has_resolver(io.now()) {
+        if let Some(fork) = self.cluster.fork_guard.evidence() {
+            // The reader's `min_seq` may count the transactions of a history that this venue has lost.
+            self.fail(ticket, Code::Unavailable.because(fork));
+        } else if self.cluster.has_resolver(io.now()) {
             self.request_for(ticket, Query::Read { read, min_seq, min_index: LogIndex(0) }, io);
         } else {
             self.fail(ticket, Code::Unavailable.because("this gateway reaches no resolver"));
@@ -492,6 +501,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Archive(ArchiveMessage::Holding(holding)) => self.cluster.on_holding(from, holding, now),
             Message::Archive(message) => self.on_archive_message(from, message, io),
             Message::Settled(settled) => self.cluster.on_settled(settled),
+            Message::ForkCheck(check) => self.cluster.fork_guard.on_check(check),
             Message::Report(report) => self.cluster.on_report(from, report, now),
             _ => {}
         }
@@ -499,6 +509,7 @@ impl<Ticket> Node for Gateway<Ticket> {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        self.cluster.fork_guard.update(self.cluster.progress.executed, io.now());
         self.is_ready = self.is_connected(io.now());
         self.cluster.log_outage(io.now());
         self.refresh_keys(io);
@@ -512,7 +523,9 @@ impl<Ticket> Node for Gateway<Ticket> {
     }
 
     fn report(&self) -> Report {
+        let objection = self.cluster.fork_guard.objection();
         let mut report = Report::healthy()
+            .not_ready_if(objection.is_some(), objection.unwrap_or_default())
             .not_ready_if(!self.is_ready, "it cannot reach a leader and a resolver")
             .counter("transactions_confirmed_total", "Transactions answered with a result.", self.confirmed)
             .counter(

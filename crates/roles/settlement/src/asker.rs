@@ -47,14 +47,15 @@ impl Asker {
         now >= self.next_poll
     }
 
-    /// Sends the message that `question` makes of a new id.
-    pub fn ask(&mut self, io: &mut dyn Io, question: impl FnOnce(u64) -> Message) {
+    /// Sends the message that `question` makes of a new id, and gives that id.
+    pub fn ask(&mut self, io: &mut dyn Io, question: impl FnOnce(u64) -> Message) -> u64 {
         let id = io.random();
         self.waiting = Some((id, io.now() + PATIENCE));
         self.next_poll = io.now() + self.poll;
         if let Some(turn) = self.turn.checked_rem(self.nodes.len()) {
             io.send(self.nodes[turn], question(id));
         }
+        id
     }
 
     /// Notes an answer, and says whether it is the one awaited. If it brought news it is followed up at

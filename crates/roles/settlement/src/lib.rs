@@ -7,6 +7,7 @@
 
 mod asker;
 mod entry;
+mod fork_check;
 mod frame;
 mod notice;
 mod plan;

@@ -17,6 +17,7 @@ use keelhaul_protocol::{
 
 use crate::{
     Asker, Stream, compose,
+    fork_check::ForkChecker,
     plan::{Plan, Situation, plan},
     supply::{Anchors, Bodies},
     watch::{Sight, Watch},
@@ -31,6 +32,7 @@ pub struct Poster {
     topology: Topology,
     ledger: Asker,
     watch: Watch,
+    fork_checker: ForkChecker,
     anchors: Anchors,
     bodies: Bodies,
     settled: Option<Settled>,
@@ -48,6 +50,7 @@ impl Poster {
             topology: topology.clone(),
             ledger: Asker::new(id, Role::Ledger, topology),
             watch: Watch::default(),
+            fork_checker: ForkChecker::new(id, topology),
             anchors: Anchors::new(id, topology),
             bodies: Bodies::new(id, topology),
             settled: None,
@@ -91,6 +94,9 @@ impl Poster {
         let Some(sight) = self.watch.sight.as_ref().filter(|_| self.watch.upheld.is_none()) else {
             return Plan::Rest;
         };
+        if !self.fork_checker.is_safe_to_post(now) {
+            return Plan::Rest;
+        }
         let newest = self.anchors.waiting().last().map_or(sight.tip.anchored.batch, |header| header.number);
         let stream = &self.bodies.stream;
         let fills_entry = stream.ready().saturating_sub(sight.tip.cursor.offset) >= ENTRY_BYTES_MAX as u64;
@@ -110,8 +116,9 @@ impl Poster {
     }
 
     fn announce(&mut self, io: &mut dyn Io) {
-        let settled =
-            self.watch.sight.as_ref().map(|sight| settled(sight, &self.bodies.stream, self.topology.slot));
+        // The stages of another history must not be shown as this one's, nor let the archives prune it.
+        let sight = self.watch.sight.as_ref().filter(|_| self.fork_checker.has_matched());
+        let settled = sight.map(|sight| settled(sight, &self.bodies.stream, self.topology.slot));
         let is_due = io.now() >= self.next_repeat;
         if is_due {
             self.next_repeat = io.now() + REPEAT;
@@ -120,8 +127,12 @@ impl Poster {
             }
         }
         // These two change all the time, and can wait for the next repeat.
-        let stages = |settled: &Settled| Settled { revision: 0, drain_rate: 0, ..settled.clone() };
+        let stages =
+            |settled: &Settled| Settled { revision: 0, drain_bytes_per_second: 0, ..settled.clone() };
         let has_changed = settled.as_ref().map(stages) != self.settled.as_ref().map(stages);
+        if let Some(check) = self.fork_checker.result().filter(|_| is_due || has_changed) {
+            self.tell(Role::Gateway, &Message::ForkCheck(check), io);
+        }
         if let Some(message) = settled.clone().filter(|_| is_due || has_changed).map(Message::Settled) {
             self.tell(Role::Gateway, &message, io);
             self.tell(Role::Archive, &message, io);
@@ -141,8 +152,8 @@ fn settled(sight: &Sight, stream: &Stream, slot: Duration) -> Settled {
         published: sight.included.published.seq,
         finalized: sight.finalized.published.seq,
         released: sight.finalized.segment.after.seq,
-        drain_rate: (ENTRY_BYTES_MAX as f64 / slot.as_secs_f64() / stream.bytes_per_transaction()).ceil()
-            as u64,
+        drain_bytes_per_second: (ENTRY_BYTES_MAX as f64 / slot.as_secs_f64() * stream.compression_ratio())
+            .ceil() as u64,
         rewrites: sight.head.rewrites,
     }
 }
@@ -158,6 +169,7 @@ impl Node for Poster {
                 self.ledger.answered(id, self.watch.wanted().is_some_and(|next| Some(next) != unread));
             }
             Message::Archive(ArchiveMessage::Looked { id, looked }) => {
+                self.fork_checker.receive(id, &looked, io.now());
                 self.anchors.receive(id, &looked);
                 self.bodies.receive(id, &looked);
             }
@@ -172,7 +184,10 @@ impl Node for Poster {
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let mut wake = Time::MAX;
         if let Some(Sight { finalized, tip, .. }) = self.watch.sight.as_ref() {
-            wake = self.anchors.advance(tip, io).min(self.bodies.advance(finalized, tip, io));
+            wake = self.fork_checker.advance(tip, io).min(self.anchors.advance(tip, io));
+            if self.fork_checker.has_matched() {
+                wake = wake.min(self.bodies.advance(finalized, tip, io));
+            }
         }
         self.announce(io);
         Ok(wake.min(self.talk_to_ledger(io)).min(self.next_repeat))
@@ -184,8 +199,10 @@ impl Node for Poster {
         let has_diverged = tip.is_some_and(|tip| {
             stream.ready() >= tip.cursor.offset && stream.following(tip.cursor, tip.anchored.batch).is_none()
         });
+        let objection = self.fork_checker.objection();
         Report::healthy()
             .not_ready_if(tip.is_none(), "it has not yet heard from the base ledger")
+            .not_ready_if(objection.is_some(), objection.unwrap_or_default())
             .counter("appends_total", "Entries offered to the base ledger.", self.appends)
             .counter("appends_rejected_total", "Offers that the base ledger rejected.", self.appends_rejected)
             .counter(

@@ -11,7 +11,10 @@ use std::collections::VecDeque;
 
 use keelhaul_clearing::{Packed, Transaction};
 use keelhaul_codec::{Decoder, Encoder};
-use keelhaul_protocol::settle::{BatchNumber, Header};
+use keelhaul_protocol::{
+    ledger::ENTRY_BYTES_MAX,
+    settle::{BatchNumber, Header},
+};
 
 use crate::{Boundary, Cursor, Frame, Segment};
 
@@ -26,9 +29,8 @@ const SEGMENT_BATCHES: u64 = 1 << 16;
 /// The most that is held back of one batch: some 5,000,000 transactions. Past that its frames go out
 /// checked against their source, and only the last waits for the header's hash.
 const HELD_BYTES_MAX: u64 = 32 << 20;
-/// What a transaction is taken to cost in a young segment, and how many transactions that guess weighs.
-const PRIOR_BYTES_PER_TRANSACTION: u64 = 6;
-const PRIOR_TRANSACTIONS: u64 = 10_000;
+/// The compression ratio is taken over about this much of the stream's end, which is what will be posted next.
+const RATIO_WINDOW_BYTES: u64 = 2 * ENTRY_BYTES_MAX as u64;
 
 /// A batch cannot be posted. The stream is of no more use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,6 +72,9 @@ pub struct Stream {
     end: Cursor,
     bytes: Vec<u8>,
     body_ends: VecDeque<BodyEnd>,
+    /// The size of the newest frames, and the canonical size of their transactions.
+    recent_frame_bytes: u64,
+    recent_canonical_bytes: u64,
 }
 
 impl Stream {
@@ -91,6 +96,8 @@ impl Stream {
             end: segment.start,
             bytes: Vec::new(),
             body_ends: VecDeque::new(),
+            recent_frame_bytes: 0,
+            recent_canonical_bytes: 0,
         }
     }
 
@@ -122,6 +129,12 @@ impl Stream {
         let written = self.bytes.len();
         Frame { opens_segment: self.end == self.segment.start, block: &block }.write(&mut self.bytes);
         self.end = self.end.past(&self.bytes[written..]);
+        if self.recent_frame_bytes > RATIO_WINDOW_BYTES {
+            self.recent_frame_bytes /= 2;
+            self.recent_canonical_bytes /= 2;
+        }
+        self.recent_frame_bytes += (self.bytes.len() - written) as u64;
+        self.recent_canonical_bytes += self.gathered_bytes as u64;
         self.segment_bytes += std::mem::take(&mut self.gathered_bytes) as u64;
         self.gathered.clear();
         Ok(())
@@ -182,12 +195,9 @@ impl Stream {
         while self.body_ends.pop_front_if(|end| end.offset <= offset).is_some() {}
     }
 
-    /// An estimate from the complete batches of the current segment.
-    pub(crate) fn bytes_per_transaction(&self) -> f64 {
-        let bytes = self.done_offset - self.segment.start.offset;
-        let transactions = self.done.seq.0 - self.segment.after.seq.0;
-        (bytes + PRIOR_BYTES_PER_TRANSACTION * PRIOR_TRANSACTIONS) as f64
-            / (transactions + PRIOR_TRANSACTIONS) as f64
+    /// How many canonical bytes a byte of the stream has lately stood for. Before any frame, it is 1.
+    pub(crate) fn compression_ratio(&self) -> f64 {
+        self.recent_canonical_bytes.max(1) as f64 / self.recent_frame_bytes.max(1) as f64
     }
 
     /// How many bytes the window holds.

@@ -2,11 +2,15 @@
 
 use std::{cell::Cell, iter::repeat, rc::Rc, time::Duration};
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, RuleId, Transaction};
+use keelhaul_audit::Source;
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, RuleId, Transaction,
+};
 use keelhaul_protocol::{
     Message, Role,
     archive::{ArchiveMessage, Looked, Lookup},
     ledger::{LedgerMessage, Reply, Request, Rewrite},
+    settle::BatchNumber,
 };
 use keelhaul_rules::Module;
 use keelhaul_sim_world::{Delivery, NetworkConditions};
@@ -14,7 +18,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    assert_settles,
+    assert_settles, audit,
     stage::{History, SLOT, Stage, StandIn, node},
     traffic,
 };
@@ -153,14 +157,15 @@ fn under_backlog_every_slot_is_full_and_headers_still_go_first() {
     stage.world.kill(node(Role::Archive, 1));
     (0..2).for_each(|index| stage.start_poster(index));
     stage.run_for(SLOT * 3);
-    let drain_rate = stage.shared.borrow().settled.drain_rate;
+    let drain_rate = stage.shared.borrow().settled.drain_bytes_per_second;
     stage.world.kill(node(Role::Poster, 0));
     assert_settles(&mut stage, "backlog");
 
     let usage = stage.usage();
     assert!(usage.entries >= 12 && usage.slots_used >= 0.95 && usage.fullness_min >= 0.99, "{usage:?}");
     assert!(usage.anchoring_max <= Duration::from_secs(30), "{usage:?}");
-    let true_rate = stage.history.transactions.len() as u64 / (SLOT.as_secs() * usage.entries as u64);
+    let backlog: Packed<Transaction> = stage.history.transactions.iter().collect();
+    let true_rate = backlog.bytes().len() as u64 / (SLOT.as_secs() * usage.entries as u64);
     assert!(drain_rate.abs_diff(true_rate) < true_rate / 2, "{drain_rate} was foretold, {true_rate} seen");
 }
 
@@ -183,20 +188,102 @@ fn transactions_that_an_archive_has_damaged_never_reach_the_ledger() {
     assert_settles(&mut stage, "two archives of three are damaged");
 }
 
-#[test]
-fn a_batch_of_huge_modules_is_posted_without_being_held_whole() {
+/// Transactions that each install a module of 64 KB.
+fn huge_modules(count: u32) -> Vec<Transaction> {
     let check = format!("(func (export \"check\") (param {}) (result i64) i64.const 0)", "i64 ".repeat(7));
     let wasm =
         wat::parse_str(format!("(module (memory 1) (data \"{}\") {check})", "x".repeat(64_000))).unwrap();
     let module = Box::new(Module(wasm.into()));
     let install = |rule| Operation::InstallRule { rule: RuleId(rule), module: module.clone() };
-    let installs = (1..=640).map(|rule| Transaction { by: BrokerId::VENUE, operation: install(rule) });
-    let mut stage = Stage::new(1, Rc::new(History::new(installs.collect(), [640])));
+    (1..=count).map(|rule| Transaction { by: BrokerId::VENUE, operation: install(rule) }).collect()
+}
+
+#[test]
+fn a_batch_of_huge_modules_is_posted_without_being_held_whole() {
+    let mut stage = Stage::new(1, Rc::new(History::new(huge_modules(640), [640])));
     stage.start_poster(0);
     stage.run_for(SLOT * 5);
     stage.start_poster(0);
     stage.run_for(SLOT);
     let held = stage.world.report(node(Role::Poster, 0)).unwrap().metric("stream_window_bytes");
     assert!(held < 34_000_000, "{held} bytes of a batch of 41,000,000 are held");
+    // Modules are posted as they are, so 41 MB of them take 157 entries.
+    let slots_to_drain = 41_000_000 / stage.shared.borrow().settled.drain_bytes_per_second / SLOT.as_secs();
+    assert!((150..165).contains(&slots_to_drain), "{slots_to_drain} slots were foretold");
     assert_settles(&mut stage, "huge modules");
+}
+
+#[test]
+fn a_backlog_is_not_published_from_a_history_that_was_restored_and_has_forked() {
+    let (transactions, sizes) = (bulky_traffic(90_000), [60_000, 1000, 1000, 1000]);
+    let history = Rc::new(History::new(transactions.clone(), sizes));
+    let forked = Rc::new(History::new([&transactions[..61_000], &transactions[70_000..]].concat(), sizes));
+    for poster_restarts in [true, false] {
+        let mut stage = Stage::new(1, history.clone());
+        stage.start_poster(0);
+        stage.run_for(SLOT * 3 / 2);
+        let archives: Vec<_> = stage.topology.of(Role::Archive).collect();
+        let restore = |stage: &mut Stage, history: &Rc<History>| {
+            for &id in &archives {
+                stage.world.start(id, StandIn { shared: stage.shared.clone(), history: history.clone() });
+            }
+        };
+        restore(&mut stage, &forked);
+        if poster_restarts {
+            stage.start_poster(0);
+        }
+        let tip = stage.chain().head().tip();
+        stage.run_for(SLOT * 12);
+        assert_eq!(stage.chain().head().tip(), tip, "a venue that has forked posts nothing");
+        assert_eq!(stage.shared.borrow().settled.finalized.0, 0);
+        assert!(!stage.world.report(node(Role::Poster, 0)).unwrap().is_ready());
+        restore(&mut stage, &history);
+        assert_settles(&mut stage, "the true history is back");
+    }
+}
+
+#[test]
+fn a_batch_whose_body_is_withheld_is_never_final_and_the_audit_warns_of_it() {
+    let mut stage = Stage::new(1, Rc::new(History::new(traffic(3, 300), repeat(100))));
+    stage.world.set_filter(|_, _, message| match message {
+        Message::Archive(ArchiveMessage::Looked { looked: Looked::History(_), .. }) => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    stage.start_poster(0);
+    let first = BatchNumber(1);
+    let look = |stage: &Stage| {
+        let anchored = stage.chain().anchored_header(first).unwrap().unwrap();
+        (anchored.is_published, anchored.is_final, audit(&mut *stage.chain()).unwrap().0.withheld_batch)
+    };
+    stage.run_for(SLOT * 6);
+    assert_eq!(look(&stage), (false, false, None));
+    stage.run_for(SLOT * 10);
+    assert_eq!(look(&stage), (false, false, Some(first)));
+    stage.world.set_filter(|_, _, _| Delivery::Pass);
+    assert_settles(&mut stage, "the body came at last");
+    assert_eq!(look(&stage), (true, true, None));
+}
+
+#[test]
+fn a_long_backlog_that_fills_the_ledger_is_not_taken_for_withholding() {
+    let mut stage = Stage::new(1, Rc::new(History::new(huge_modules(100), [100])));
+    stage.start_poster(0);
+    stage.run_for(SLOT * 20);
+    assert_eq!(stage.shared.borrow().settled.published.0, 0);
+    assert_eq!(stage.chain().withheld().unwrap(), None);
+}
+
+#[test]
+fn history_is_released_only_as_far_as_no_rewrite_can_need_it() {
+    let mut stage = Stage::new(1, Rc::new(History::new(traffic(4, 3000), repeat(50))));
+    // Every batch is a segment, so that nothing but finality holds the release back.
+    stage.segment_bytes = Some(1);
+    stage.start_poster(0);
+    for _ in 0..40 {
+        stage.run_for(SLOT / 4);
+        let final_height = stage.chain().head().finalized.height;
+        let last_final = stage.chain().mark_at(final_height).unwrap().published.seq;
+        assert!(stage.shared.borrow().settled.released <= last_final);
+    }
+    assert!(stage.shared.borrow().settled.released.0 > 1000);
 }

@@ -1,6 +1,7 @@
 //! Archives in a simulated world, checked against a script of the log.
 
 mod faults;
+mod finality;
 mod questions;
 mod rig;
 mod script;

@@ -38,6 +38,9 @@ impl StandIn {
                 let headers = self.history.headers[..sealed].iter().skip(from.0 as usize - 1);
                 Looked::Headers(headers.take(limit as usize).copied().collect())
             }
+            Lookup::HeaderOf(seq) => Looked::HeaderOf(
+                self.history.headers[..sealed].iter().find(|header| header.last >= seq).copied(),
+            ),
             Lookup::History { from, .. } if from <= settled.released => {
                 Looked::Pruned(Seq(settled.released.0 + 1))
             }

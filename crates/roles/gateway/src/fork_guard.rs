@@ -1,0 +1,162 @@
+//! Keeps a gateway from serving a history that the base ledger contradicts.
+//!
+//! If every disk of the venue is put back to an earlier copy, nothing inside the cluster can tell: only the base
+//! ledger remembers more. The posters compare the two. A gateway that has just started waits for their finding
+//! before it serves, unless the ledger is out of reach, because an outage of the ledger must not stop the venue.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{
+    NodeId, Report, Role, Time, Topology,
+    settle::{Finding, ForkCheck},
+};
+
+/// After a cold start, the ledger has this long to show that it is up. A report counts for as long.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct ForkGuard {
+    ledger_replicas: usize,
+    /// Whether the wait that follows a start is over.
+    has_started: bool,
+    /// The posters' latest finding.
+    check: Option<ForkCheck>,
+    /// Proof that history was lost. It stands until this gateway restarts.
+    fork: Option<String>,
+    ledger_heard_at: BTreeMap<NodeId, Time>,
+    ledger_leader_heard_at: Option<Time>,
+    ready_gateway_heard_at: Option<Time>,
+    /// Why nothing may be served, as of the last update.
+    objection: Option<String>,
+}
+
+impl ForkGuard {
+    pub fn new(topology: &Topology) -> Self {
+        let ledger_replicas = topology.of(Role::Ledger).count();
+        let mut guard = Self { ledger_replicas, has_started: ledger_replicas == 0, ..Self::default() };
+        guard.update(Seq(0), Time::ZERO);
+        guard
+    }
+
+    pub fn on_check(&mut self, check: ForkCheck) {
+        if check.finding == Finding::Different && self.fork.is_none() {
+            self.fork = check.objection();
+        }
+        self.check = Some(check);
+    }
+
+    pub fn on_report(&mut self, from: NodeId, report: &Report, now: Time) {
+        match from.role {
+            Role::Ledger => {
+                self.ledger_heard_at.insert(from, now);
+                if report.leader {
+                    self.ledger_leader_heard_at = Some(now);
+                }
+            }
+            Role::Gateway if report.is_ready() => self.ready_gateway_heard_at = Some(now),
+            _ => {}
+        }
+    }
+
+    /// Notes that the log gave out a sequence number for the second time. Only a gateway that kept running while
+    /// the other nodes were restored can see that.
+    pub fn note_reused(&mut self, seq: Seq) {
+        self.fork.get_or_insert_with(|| {
+            format!("the log gave out sequence number {seq} twice, so it was restored from an earlier copy")
+        });
+    }
+
+    /// Decides whether the gateway may serve, given the last transaction that the venue has executed.
+    pub fn update(&mut self, executed: Seq, now: Time) {
+        self.has_started = self.has_started || self.may_start(executed, now);
+        self.objection = match self.check {
+            _ if self.fork.is_some() => self.fork.clone(),
+            // If the log reaches that far, then it is only the archives that lag.
+            Some(check) if check.finding == Finding::Missing && executed < check.seq => check.objection(),
+            _ if self.has_started => None,
+            _ => {
+                Some("waiting for a poster to check this venue's history against the base ledger".to_owned())
+            }
+        };
+    }
+
+    fn may_start(&self, executed: Seq, now: Time) -> bool {
+        if self.check.is_some_and(|check| check.finding == Finding::Same && executed >= check.seq) {
+            return true;
+        }
+        let is_recent = |heard_at: &Time| now < *heard_at + LEDGER_TIMEOUT;
+        // Replicas that are all up will have a leader as soon as they have read their logs.
+        let replicas_up = self.ledger_heard_at.values().filter(|heard_at| is_recent(heard_at)).count();
+        let has_leader = self.ledger_leader_heard_at.as_ref().is_some_and(is_recent);
+        let is_ledger_up = has_leader || replicas_up == self.ledger_replicas;
+        // If another gateway serves, then this is no cold start, and the posters are merely down.
+        let is_warm_start = self.ready_gateway_heard_at.as_ref().is_some_and(is_recent);
+        now >= LEDGER_TIMEOUT && (is_warm_start || (!is_ledger_up && self.check.is_none()))
+    }
+
+    /// Why the gateway may not serve, if it may not.
+    pub fn objection(&self) -> Option<&str> {
+        self.objection.as_deref()
+    }
+
+    /// The objection, if it rests on evidence and is not just the wait after a start.
+    pub fn evidence(&self) -> Option<&str> {
+        let is_missing = self.check.is_some_and(|check| check.finding == Finding::Missing);
+        if self.fork.is_some() || is_missing { self.objection() } else { None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_protocol::settle::BatchNumber;
+
+    use super::*;
+
+    const LATER: Time = LEDGER_TIMEOUT.saturating_mul(2);
+
+    fn guard() -> ForkGuard {
+        let nodes = (0..3).map(|index| NodeId { role: Role::Ledger, index }).collect();
+        ForkGuard::new(&Topology { nodes, ..Topology::default() })
+    }
+
+    fn serves(guard: &mut ForkGuard, executed: u64, now: Time) -> bool {
+        guard.update(Seq(executed), now);
+        guard.objection().is_none()
+    }
+
+    fn check(finding: Finding) -> ForkCheck {
+        ForkCheck { batch: BatchNumber(3), seq: Seq(100), finding }
+    }
+
+    #[test]
+    fn a_start_waits_for_a_match_and_for_the_log_to_reach_it() {
+        let mut guard = guard();
+        assert!(!serves(&mut guard, 100, Time::ZERO));
+        guard.on_check(check(Finding::Same));
+        assert!(!serves(&mut guard, 99, LATER));
+        assert!(serves(&mut guard, 100, LATER));
+    }
+
+    #[test]
+    fn without_posters_a_start_needs_the_ledger_down_or_another_gateway_serving() {
+        assert!(serves(&mut guard(), 0, LATER));
+        let (mut guard, leader) = (guard(), Report::healthy().leading(true));
+        guard.on_report(NodeId { role: Role::Ledger, index: 0 }, &leader, LATER);
+        assert!(!serves(&mut guard, 0, LATER));
+        guard.on_report(NodeId { role: Role::Gateway, index: 1 }, &Report::healthy(), LATER);
+        assert!(serves(&mut guard, 0, LATER));
+    }
+
+    #[test]
+    fn archives_that_lag_stop_nothing_but_a_short_log_or_a_fork_does() {
+        let mut guard = guard();
+        assert!(serves(&mut guard, 0, LATER));
+        guard.on_check(check(Finding::Missing));
+        assert!(!serves(&mut guard, 99, LATER));
+        assert!(serves(&mut guard, 100, LATER));
+        guard.on_check(check(Finding::Different));
+        guard.on_check(check(Finding::Missing));
+        assert!(!serves(&mut guard, 100, LATER));
+    }
+}

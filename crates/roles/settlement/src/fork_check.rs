@@ -1,0 +1,132 @@
+//! Checks that the headers on the base ledger are the venue's own, before a poster builds on them.
+//!
+//! A poster learns where to go on from the ledger alone. If the venue's disks were put back to an earlier copy,
+//! that place may belong to a history which the venue no longer has, and posting would put new transactions under
+//! old headers. So the poster asks the archives for the header that holds the ledger's last anchored transaction,
+//! and compares hashes.
+
+use std::time::Duration;
+
+use keelhaul_protocol::{
+    Hash, Io, Message, NodeId, Role, Time, Topology,
+    archive::{ArchiveMessage, Looked, Lookup},
+    settle::{Finding, ForkCheck},
+};
+
+use crate::{Asker, Boundary, Mark};
+
+/// A header that matched is checked again this often, since the archives may be restored while a poster runs.
+const RECHECK_PERIOD: Duration = Duration::from_secs(1);
+/// A match allows posting for this long, which leaves time to try every archive.
+const MATCH_LIFETIME: Duration = RECHECK_PERIOD.saturating_mul(3);
+
+/// Compares the ledger's newest header with the archives'.
+#[derive(Debug)]
+pub(crate) struct ForkChecker {
+    archives: Asker,
+    /// Where the ledger's newest header ends, and its hash.
+    target: (Boundary, Hash),
+    /// The id of the lookup that is out, unless it was for an earlier target.
+    lookup_id: Option<u64>,
+    /// What an archive said of the target, and when.
+    finding: Option<(Finding, Time)>,
+    /// The last result, which stands for health and logging while a new tip is being checked.
+    last_result: Option<ForkCheck>,
+}
+
+impl ForkChecker {
+    pub fn new(id: NodeId, topology: &Topology) -> Self {
+        Self {
+            archives: Asker::new(id, Role::Archive, topology),
+            target: Default::default(),
+            lookup_id: None,
+            finding: None,
+            last_result: None,
+        }
+    }
+
+    /// Follows the ledger's tip, asks about it if need be, and says when to be called again.
+    pub fn advance(&mut self, tip: &Mark, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        let is_new = self.target != (tip.anchored, tip.header_hash);
+        if is_new {
+            self.target = (tip.anchored, tip.header_hash);
+            self.lookup_id = None;
+            self.finding = None;
+        }
+        if tip.anchored == Boundary::default() {
+            // Any history continues an empty chain.
+            self.record(Finding::Same, now);
+            return Time::MAX;
+        }
+        if let Some((Finding::Same, checked_at)) = self.finding
+            && now < checked_at + RECHECK_PERIOD
+        {
+            return checked_at + RECHECK_PERIOD;
+        }
+        // The next append waits for this, so a new tip does not wait for the next poll.
+        if is_new || (self.archives.is_free(now) && self.archives.is_poll_due(now)) {
+            let lookup = Lookup::HeaderOf(tip.anchored.seq);
+            let id = self.archives.ask(io, |id| Message::Archive(ArchiveMessage::Lookup { id, lookup }));
+            self.lookup_id = Some(id);
+        }
+        self.archives.wake(now)
+    }
+
+    pub fn receive(&mut self, id: u64, looked: &Looked, now: Time) {
+        let Looked::HeaderOf(header) = looked else { return };
+        let (end, hash) = self.target;
+        let finding = match header {
+            // A header speaks for itself, however late it comes and whichever lookup it answers.
+            Some(header) if header.hash() == hash => Finding::Same,
+            Some(header) if (header.first..=header.last).contains(&end.seq) => Finding::Different,
+            None if self.lookup_id == Some(id) => Finding::Missing,
+            _ => return,
+        };
+        self.archives.answered_or_behind(id, finding == Finding::Same);
+        // One archive that lags does not undo what another has just shown.
+        let is_known = self.is_safe_to_post(now) || matches!(self.finding, Some((Finding::Different, _)));
+        if finding != Finding::Missing || !is_known {
+            self.record(finding, now);
+        }
+    }
+
+    fn record(&mut self, finding: Finding, now: Time) {
+        self.finding = Some((finding, now));
+        let previous = self.last_result;
+        self.last_result = self.result();
+        if previous.is_some_and(|previous| previous.finding == finding) {
+            return;
+        }
+        match self.objection() {
+            Some(objection) => tracing::error!("posting nothing: {objection}"),
+            None => {
+                tracing::info!(batch = self.target.0.batch.0, "the base ledger's headers are this venue's")
+            }
+        }
+    }
+
+    /// What is known of the ledger's newest header.
+    pub fn result(&self) -> Option<ForkCheck> {
+        let Boundary { batch, seq } = self.target.0;
+        self.finding.map(|(finding, _)| ForkCheck { batch, seq, finding })
+    }
+
+    /// Whether the ledger's newest header was the venue's own when last checked, however long ago.
+    pub fn has_matched(&self) -> bool {
+        matches!(self.finding, Some((Finding::Same, _)))
+    }
+
+    /// Whether that was recent enough to post on.
+    pub fn is_safe_to_post(&self, now: Time) -> bool {
+        matches!(self.finding, Some((Finding::Same, checked_at)) if now < checked_at + MATCH_LIFETIME)
+    }
+
+    /// Why the poster is not healthy, unless the last word from the archives was a match.
+    pub fn objection(&self) -> Option<String> {
+        match self.last_result {
+            Some(check) => check.objection(),
+            None => Some("no archive has yet confirmed the base ledger's newest header".to_owned()),
+        }
+    }
+}
