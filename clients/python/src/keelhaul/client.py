@@ -4,6 +4,7 @@ import json
 import os
 import secrets
 import threading
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -68,7 +69,7 @@ class Client:
         Nobody else may write to it meanwhile.
         """
         if name is None:
-            name, next = secrets.token_hex(8), 1
+            name, next = f"tmp.{int(time.time())}.{secrets.token_hex(8)}", 1
         if next is None:
             next = int(self._read(f"/v1/streams/{quote(name, safe='')}")["next"])
         return Stream(self._gateways, name, next, self._note)

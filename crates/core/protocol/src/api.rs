@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub const REQUEST_TRANSACTIONS_MAX: usize = 8_000;
 /// The most that a request's transactions may take in their canonical encoding. The largest groups fit.
 pub const REQUEST_BYTES_MAX: usize = 6 << 20;
+/// The most balances in the answer to one query.
+pub const QUERY_BALANCES_MAX: usize = 1_000_000;
 
 /// Why a request failed. Every code but [`Code::OutcomeUnknown`] means that the request added nothing to
 /// the sequence, and never will.

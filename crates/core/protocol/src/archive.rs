@@ -57,8 +57,8 @@ pub struct CheckpointPage {
     pub last: bool,
     /// Applied to the genesis state, page after page, these give the shard and the catalog.
     pub writes: Packed<Write>,
-    /// On the last page, for a resolver: the encoded registry.
-    pub registry: Bytes,
+    /// For a resolver, after all the writes: the next of the registry's own pages.
+    pub registry: Vec<Bytes>,
 }
 
 /// An executor's part of a batch's state root.
@@ -179,8 +179,8 @@ pub enum ArchiveMessage {
     WantRecords { file: ArchiveFile, offset: u64 },
     /// Whole records. None at all means that the file was pruned, or that a later checkpoint covers it.
     Records { file: ArchiveFile, offset: u64, bytes: Bytes },
-    /// Between archives: asks for the description of a checkpoint later than this entry.
-    WantManifest { beyond: LogIndex },
-    /// That description, encoded.
-    Manifest(Bytes),
+    /// Between archives: asks for the description of a checkpoint later than this entry, from an offset on.
+    WantManifest { beyond: LogIndex, offset: u64 },
+    /// A piece of the encoded description of the sender's newest checkpoint, which is at `index`.
+    Manifest { index: LogIndex, offset: u64, bytes: Bytes, last: bool },
 }

@@ -23,6 +23,9 @@ pub use node::{Fatal, Io, Node};
 pub use report::{Histogram, Metric, Quantity, Report, Value};
 pub use topology::{NodeId, Role, Shard, Site, Topology};
 
+/// The largest encoded [`Message`] that a link carries. Whatever can grow beyond it must travel in pages.
+pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
+
 /// A BLAKE3 digest.
 pub type Hash = [u8; 32];
 

@@ -21,6 +21,10 @@ pub enum Disposition {
     OutOfOrder { next: u64 },
     /// Nothing was added, as it would open one stream more than a broker may have.
     TooManyStreams,
+    /// Nothing was added, as its temporary stream has ended. What the stream's numbers were used for is forgotten.
+    StreamEnded,
+    /// The key was not added, as there is no room for more.
+    TooManyKeys,
     /// Nothing was added, as the venue is halted.
     Halted,
     /// The key was set.
@@ -81,6 +85,8 @@ pub enum ReadResult {
     Keys(u64, Vec<(Hash, Option<BrokerId>)>),
     /// In the order asked.
     Carries(Vec<bool>),
+    /// The accounts that were asked for hold more balances than one answer may.
+    TooLarge,
 }
 
 /// How far a resolver has come.

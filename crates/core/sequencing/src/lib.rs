@@ -5,10 +5,12 @@
 //! gateway's bundles by their number in its channel, and a broker's requests by their number in its stream.
 
 mod channels;
+mod paged_map;
+mod pages;
+mod streams;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Hash,
@@ -17,12 +19,14 @@ use keelhaul_protocol::{
     results::Disposition,
     settle::BatchNumber,
 };
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-use crate::channels::Channels;
+pub use crate::streams::{STREAMS_PER_BROKER_MAX, StreamKey, TEMPORARY_STREAMS_PER_BROKER_MAX};
+use crate::{channels::Channels, streams::Streams};
 
-/// A stream is remembered for ever, so each broker has only so many.
-pub const STREAMS_PER_BROKER_MAX: u32 = 65_536;
+/// The most API keys that can ever be added. A revoked key is remembered too, and gateways are sent all of them in
+/// one message of at most 9 MB.
+pub const KEYS_MAX: usize = 262_144;
 
 /// What one entry of the log amounts to.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,7 +60,7 @@ impl Admitted {
     }
 }
 
-/// All that the log so far says, short of executing it.
+/// All that the log so far says, short of executing it. A copy is cheap, however many streams there are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registry {
     position: Position,
@@ -64,17 +68,11 @@ pub struct Registry {
     sealed: Seq,
     halted: Option<BatchNumber>,
     channels: Channels,
-    /// Each stream's next number. Brokers choose the names, so the hash is keyed; its order is never seen.
-    #[serde(serialize_with = "in_order")]
-    streams: HashMap<StreamId, u64>,
-    stream_counts: BTreeMap<BrokerId, u32>,
+    streams: Streams,
+    /// Not serialized with the rest, since a checkpoint holds it in pages.
+    #[serde(skip)]
     keys: BTreeMap<Hash, Option<BrokerId>>,
     keys_version: u64,
-}
-
-/// Equal registries must have equal bytes.
-fn in_order<S: Serializer>(streams: &HashMap<StreamId, u64>, serializer: S) -> Result<S::Ok, S::Error> {
-    streams.iter().collect::<BTreeMap<_, _>>().serialize(serializer)
 }
 
 impl Registry {
@@ -126,32 +124,35 @@ impl Registry {
         if venue_keys == [&change.key] && change.broker != Some(BrokerId::VENUE) {
             return Disposition::LastVenueKey;
         }
+        // A revocation is never refused for lack of room.
+        if self.keys.len() >= KEYS_MAX && change.broker.is_some() {
+            return Disposition::TooManyKeys;
+        }
         self.keys.insert(change.key, change.broker);
         self.keys_version += 1;
         Disposition::KeySet
     }
 
     fn submit(&mut self, stream: Option<&(StreamId, u64)>, count: u32) -> Disposition {
-        let known = stream.and_then(|(id, _)| self.streams.get_mut(id));
-        let next = known.as_deref().copied().unwrap_or(1);
+        let stream = stream.map(|(id, number)| (self.streams.find(id), *number));
         // A repeat comes before the halt, so that a broker can still learn what it was told before.
-        match stream {
-            Some(&(_, first)) if first < next => return Disposition::Repeat { next },
+        match &stream {
+            Some((stream, _)) if self.streams.has_ended(stream) => return Disposition::StreamEnded,
+            Some((stream, number)) if *number < stream.next() => {
+                return Disposition::Repeat { next: stream.next() };
+            }
             _ if self.halted.is_some() => return Disposition::Halted,
-            Some(&(_, first)) if first > next => return Disposition::OutOfOrder { next },
+            Some((stream, number)) if *number > stream.next() => {
+                return Disposition::OutOfOrder { next: stream.next() };
+            }
             _ => {}
         }
-        if let Some(next) = known {
-            *next += u64::from(count);
-        } else if let Some((id, _)) = stream {
-            let opened = self.stream_counts.entry(id.broker).or_default();
-            if *opened == STREAMS_PER_BROKER_MAX {
-                return Disposition::TooManyStreams;
-            }
-            *opened += 1;
-            self.streams.insert(id.clone(), next + u64::from(count));
-        }
         let first = Seq(self.position.seq.0 + 1);
+        if let Some((stream, _)) = &stream
+            && let Err(refusal) = self.streams.advance(stream, first, count)
+        {
+            return refusal;
+        }
         self.position.seq.0 += u64::from(count);
         Disposition::Sequenced { first, count }
     }
@@ -163,7 +164,7 @@ impl Registry {
 
     /// The number that a stream expects next.
     pub fn stream_next(&self, stream: &StreamId) -> u64 {
-        self.streams.get(stream).copied().unwrap_or(1)
+        self.streams.find(stream).next()
     }
 
     /// The batch whose challenge was upheld.
@@ -179,15 +180,5 @@ impl Registry {
     /// Each key that was ever set: its hash, and its broker unless it is revoked.
     pub fn keys(&self) -> Vec<(Hash, Option<BrokerId>)> {
         self.keys.iter().map(|(&hash, &broker)| (hash, broker)).collect()
-    }
-
-    /// Its bytes in a checkpoint.
-    pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("encoding into memory cannot fail").into()
-    }
-
-    /// Reads what [`Self::encode`] wrote. No bytes at all stand for the start of the log.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        if bytes.is_empty() { Some(Self::default()) } else { postcard::from_bytes(bytes).ok() }
     }
 }

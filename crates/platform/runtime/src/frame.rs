@@ -7,7 +7,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Far above any message that a role sends. It bounds what one peer can make a node hold.
-pub const PAYLOAD_BYTES_MAX: usize = 64 << 20;
+pub const PAYLOAD_BYTES_MAX: usize = keelhaul_protocol::MESSAGE_BYTES_MAX;
 const HEADER_BYTES: usize = 8;
 /// A buffer that grew beyond this for one burst is given back once it is empty.
 const KEPT_BYTES_MAX: usize = 2 << 20;

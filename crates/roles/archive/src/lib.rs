@@ -138,7 +138,12 @@ impl Archive {
                 self.store.batches.adopt(&mut self.files, &headers)?;
             }
             ArchiveMessage::Holding(holding) => self.peers.hear(from, holding, io.now()),
-            ArchiveMessage::Manifest(bytes) => {
+            ArchiveMessage::Manifest { index, offset, bytes, last } => {
+                let Some(bytes) =
+                    self.repair.receive_manifest_piece((from, index), (offset, &bytes), last, io)
+                else {
+                    return Ok(());
+                };
                 let turn = self.peers.others.iter().position(|&peer| peer == from).unwrap_or(0);
                 self.repair.receive_manifest(&self.store, &mut self.files, &bytes, turn)?;
                 // At once, as a transfer that is given up deletes a file that the compactor may be writing.

@@ -310,6 +310,10 @@ impl<Ticket> Gateway<Ticket> {
                 Code::OutOfOrder.because(format_args!("the stream expects number {next}")).with_next(next)
             }
             Disposition::TooManyStreams => Code::Forbidden.because("this broker may open no more streams"),
+            Disposition::StreamEnded => {
+                job.unless_in_doubt(Code::Pruned.because("this temporary stream has ended: open a new one"))
+            }
+            Disposition::TooManyKeys => Code::Forbidden.because("the venue may add no more keys"),
             Disposition::Halted => halted(),
         };
         self.fail(job.ticket, failure);

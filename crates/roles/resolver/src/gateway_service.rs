@@ -7,9 +7,10 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{Seq, View};
+use keelhaul_clearing::{AccountId, Seq, View};
 use keelhaul_protocol::{
     Io, NodeId, Time,
+    api::QUERY_BALANCES_MAX,
     log::{Channel, LogIndex},
     results::{BundleResult, Holdings, Read, ReadResult, ResultMessage},
 };
@@ -113,11 +114,23 @@ impl GatewayService {
     }
 }
 
+fn find_accounts(accounts: &[AccountId], pipeline: &Pipeline) -> ReadResult {
+    let (mut found, mut balance_count) = (Vec::with_capacity(accounts.len()), 0);
+    for &account in accounts {
+        let holdings =
+            pipeline.state.holdings(account).map(|(record, balances)| Holdings { record, balances });
+        balance_count += holdings.as_ref().map_or(0, |holdings| holdings.balances.len());
+        if balance_count > QUERY_BALANCES_MAX {
+            return ReadResult::TooLarge;
+        }
+        found.push(holdings);
+    }
+    ReadResult::Accounts(found)
+}
+
 fn find(read: &Read, pipeline: &Pipeline) -> ReadResult {
-    let holdings =
-        |&account| pipeline.state.holdings(account).map(|(record, balances)| Holdings { record, balances });
     match read {
-        Read::Accounts(accounts) => ReadResult::Accounts(accounts.iter().map(holdings).collect()),
+        Read::Accounts(accounts) => find_accounts(accounts, pipeline),
         Read::Stream(stream) => ReadResult::Stream(pipeline.registry.stream_next(stream)),
         Read::Keys => ReadResult::Keys(pipeline.registry.keys_version(), pipeline.registry.keys()),
         Read::Carries(broker, ranges) => {

@@ -28,6 +28,7 @@ mod intake;
 mod pipeline;
 mod read_predictor;
 mod settings;
+mod state_loader;
 mod turn;
 mod validator;
 
@@ -49,10 +50,11 @@ use self::{
     gateway_service::{GatewayService, PendingRead},
     intake::{BlockFetcher, LogFollower},
     pipeline::Pipeline,
+    state_loader::StateLoader,
     turn::{Readiness, Rhythm},
     validator::Validator,
 };
-use keelhaul_speculation::{CheckpointLoader, Rotation};
+use keelhaul_speculation::Rotation;
 
 /// The resolver role.
 pub struct Resolver {
@@ -79,7 +81,7 @@ impl Resolver {
             id,
             topology: topology.clone(),
             settings,
-            readiness: Readiness::Loading(CheckpointLoader::new(Shard::WHOLE, archives)),
+            readiness: Readiness::Loading(Box::new(StateLoader::new(archives))),
             rhythm: Rhythm::new(),
             follower: LogFollower::new(Rotation::new(topology, Role::Sequencer, 0)),
             block_fetcher: BlockFetcher::default(),
@@ -97,7 +99,7 @@ impl Resolver {
         tracing::warn!(%archive, finished = self.pipeline.finished().0, "loading the state afresh");
         let mut archives = Rotation::new(&self.topology, Role::Archive, 0);
         archives.choose(archive);
-        self.readiness = Readiness::Loading(CheckpointLoader::new(Shard::WHOLE, archives));
+        self.readiness = Readiness::Loading(Box::new(StateLoader::new(archives)));
         self.failover.stand_down();
         self.dispatcher.forget();
         self.validator.forget();
@@ -105,18 +107,8 @@ impl Resolver {
 
     fn on_page(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage) {
         let Readiness::Loading(loader) = &mut self.readiness else { return };
-        if !loader.accepts(from, shard, page) {
-            return;
-        }
-        if page.page == 0 {
-            self.pipeline = Pipeline::new(State::genesis(Shard::WHOLE), Registry::default());
-        }
-        self.pipeline.state.apply_all(page.writes.iter());
-        if page.last {
-            let registry = Registry::decode(&page.registry).expect("an archive checks what it reads");
-            assert_eq!(registry.position(), page.position, "a checkpoint's parts are of one moment");
+        if let Some((state, registry)) = loader.on_page(from, shard, page) {
             tracing::info!(seq = page.position.seq.0, "loaded a checkpoint");
-            let state = std::mem::replace(&mut self.pipeline.state, State::genesis(Shard::WHOLE));
             self.pipeline = Pipeline::new(state, registry);
             self.block_buffer = BlockBuffer::new(page.position.index);
             self.readiness = Readiness::CatchingUp(None);

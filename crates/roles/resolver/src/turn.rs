@@ -11,8 +11,7 @@ use keelhaul_protocol::{
     timing::Periodic,
 };
 
-use super::{Resolver, failover::LAG_MAX};
-use keelhaul_speculation::CheckpointLoader;
+use super::{Resolver, failover::LAG_MAX, state_loader::StateLoader};
 
 /// Messages wait this long at most, or for one rule. Every turn costs a system call for each busy link.
 const WORK_SLICE: Duration = Duration::from_millis(2);
@@ -27,7 +26,7 @@ const CATCH_UP_LAP: Duration = Duration::from_millis(500);
 const STRANDED_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) enum Readiness {
-    Loading(CheckpointLoader),
+    Loading(Box<StateLoader>),
     /// It serves no gateway yet. With the entry that it is making for, and since when.
     CatchingUp(Option<(LogIndex, Time)>),
     Current,

@@ -26,13 +26,14 @@ use std::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering},
     },
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 pub use keelhaul_api_types as rpc;
 use keelhaul_clearing::{BrokerId, Outcome, Seq};
 use keelhaul_manifest::Manifest;
 pub use keelhaul_protocol::api::{Code, Failure};
+use keelhaul_protocol::log::StreamId;
 pub use reads::{Entry, LogPage};
 pub use stream::Stream;
 use tokio::sync::mpsc;
@@ -145,9 +146,10 @@ impl Client {
         Stream::open(self.clone(), name, next)
     }
 
-    /// Opens a stream with a new, random name.
+    /// Opens a new temporary stream, which does not count against the broker's limit of streams.
     pub fn new_stream(&self) -> Stream {
-        self.stream(&format!("{:016x}", rand::random::<u64>()), 1)
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.stream(&StreamId::temporary_name(now.as_secs(), rand::random()), 1)
     }
 
     /// Opens a stream where it left off.

@@ -19,6 +19,8 @@ const TURN: Duration = Duration::from_micros(100);
 const POLL_PERIOD: Duration = Duration::from_micros(1);
 /// How many messages wait for a paused node, as in its sockets' buffers.
 const INBOX_MAX: usize = 4096;
+/// The real limit on a message, scaled down as a simulation's data is. It still fits a full page of anything.
+const MESSAGE_BYTES_MAX: usize = keelhaul_protocol::MESSAGE_BYTES_MAX / 16;
 
 trait Simulated: Node + Any {}
 impl<T: Node + Any> Simulated for T {}
@@ -168,7 +170,12 @@ impl World {
     }
 
     /// Sends a message in any node's name.
+    ///
+    /// # Panics
+    /// If it is too large. A real link would drop it every time that it was sent, and stall the sender for ever.
     pub fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
+        let size_bytes = postcard::experimental::serialized_size(&message).expect("a message can be encoded");
+        assert!(size_bytes <= MESSAGE_BYTES_MAX, "{from} sent {to} a message of {size_bytes} bytes");
         for delay in self.network.delays(from, to, &message, &mut self.rng) {
             self.schedule(self.now + delay, Event::Deliver { from, to, message: Box::new(message.clone()) });
         }

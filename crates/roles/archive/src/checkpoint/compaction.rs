@@ -6,16 +6,18 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use keelhaul_clearing::{AccountId, PARTITIONS, Packed, Packer, Shard, Write};
 use keelhaul_protocol::{
     archive::{ArchiveFile, Position},
     log::LogIndex,
 };
 use keelhaul_state::State;
+use serde::Serialize;
 
-use super::{Chunk, Manifest};
+use super::{Chunk, Manifest, Section};
 use crate::store::{
-    Cut, SYNC_BYTES, Store,
+    SYNC_BYTES, Store,
     files::{self, Fault, Files},
     segment::Segment,
     split::Split,
@@ -41,9 +43,11 @@ struct Part {
 
 pub(crate) struct Compaction {
     base: Manifest,
-    /// From `base` to `cut`.
+    /// From `base` to `end`.
     segments: Vec<Segment>,
-    cut: Cut,
+    end: Position,
+    /// The registry's pages that are not written yet. They come last, so this is `None` once all is written.
+    registry_pages: Option<Box<dyn Iterator<Item = Bytes> + Send>>,
     /// The parts that are not written yet.
     parts: VecDeque<Part>,
     parts_per_pass: usize,
@@ -76,7 +80,8 @@ impl Compaction {
         Some(Self {
             base: base.clone(),
             segments: segments().cloned().collect(),
-            cut: store.cuts[0].clone(),
+            end,
+            registry_pages: Some(Box::new(store.cuts[0].registry.clone().into_pages())),
             parts_per_pass: parts.len().div_ceil(passes as usize),
             parts,
             parts_in_pass: 0,
@@ -88,18 +93,24 @@ impl Compaction {
 
     /// Whether the whole state file is durable.
     pub fn is_written(&self) -> bool {
-        self.parts.is_empty()
+        self.registry_pages.is_none()
     }
 
     /// Does one step, if any is left. A failed step can be repeated.
     pub fn step(&mut self, files: &mut Files) -> Result<(), Fault> {
-        if self.is_written() {
+        let Some(registry_pages) = &mut self.registry_pages else { return Ok(()) };
+        if self.parts.is_empty() {
+            if let Some(page) = registry_pages.next() {
+                return self.write(files, Section::Registry, &page);
+            }
+            files.sync(self.file())?;
+            self.registry_pages = None;
             return Ok(());
         }
         if self.parts_in_pass == 0 {
             (self.parts_in_pass, self.gathered) = (self.parts_per_pass, self.base.position.index);
         }
-        if self.gathered < self.cut.position.index { self.gather(files) } else { self.fold(files) }
+        if self.gathered < self.end.index { self.gather(files) } else { self.fold(files) }
     }
 
     fn gather(&mut self, files: &mut Files) -> Result<(), Fault> {
@@ -119,24 +130,21 @@ impl Compaction {
 
     fn fold(&mut self, files: &mut Files) -> Result<(), Fault> {
         let part = &mut self.parts[0];
-        let partition = part.partition;
+        let section = part.section();
         if let Some(chunk) = part.old.front() {
-            let writes = self.base.read(files, chunk)?;
+            let writes: Packed<Write> = self.base.read(files, chunk)?;
             part.old.pop_front();
             if part.new.is_empty() {
-                return self.write(files, partition, &writes);
+                return self.write(files, section, &writes);
             }
             part.apply(&writes);
         } else if !part.new.is_empty() {
             part.apply_new();
         } else if part.state.is_some() {
             for writes in part.next_chunks() {
-                self.write(files, partition, &writes)?;
+                self.write(files, section, &writes)?;
             }
         } else {
-            if self.parts.len() == 1 {
-                files.sync(self.file())?;
-            }
             self.parts.pop_front();
             self.parts_in_pass -= 1;
         }
@@ -144,20 +152,15 @@ impl Compaction {
     }
 
     fn file(&self) -> ArchiveFile {
-        ArchiveFile::State(self.cut.position.index)
+        ArchiveFile::State(self.end.index)
     }
 
-    fn write(
-        &mut self,
-        files: &mut Files,
-        partition: Option<u16>,
-        writes: &Packed<Write>,
-    ) -> Result<(), Fault> {
+    fn write(&mut self, files: &mut Files, section: Section, contents: &impl Serialize) -> Result<(), Fault> {
         let (offset, mut bytes) = (self.chunks.last().map_or(0, |last| last.end), Vec::new());
-        files::append(&mut bytes, writes);
+        files::append(&mut bytes, self.file(), offset, contents);
         files.write(self.file(), offset, &bytes)?;
         let end = offset + bytes.len() as u64;
-        self.chunks.push(Chunk { partition, offset, end });
+        self.chunks.push(Chunk { section, offset, end });
         if end >= self.synced_bytes + SYNC_BYTES {
             files.sync(self.file())?;
             self.synced_bytes = end;
@@ -167,12 +170,11 @@ impl Compaction {
 
     /// Makes the checkpoint count, once it is written.
     pub fn finish(&mut self, store: &Store, files: &mut Files) -> Result<Manifest, Fault> {
-        let position = self.cut.position;
+        let position = self.end;
         let batch = store.batches.read(files, position.batch, u32::from(position.batch.0 > 0))?.pop();
         let before = store.finished.iter().take_while(|segment| segment.start.index < position.index);
         let manifest = Manifest {
             position,
-            registry: self.cut.registry.clone(),
             batch,
             published_bytes: store.batches.published_bytes,
             chunks: std::mem::take(&mut self.chunks),
@@ -187,9 +189,14 @@ impl Part {
     fn all(base: &Manifest) -> impl Iterator<Item = Self> {
         let mut chunks = base.chunks.iter().copied().peekable();
         [None].into_iter().chain(Shard::WHOLE.partitions().map(Some)).map(move |partition| {
-            let old = std::iter::from_fn(|| chunks.next_if(|chunk| chunk.partition == partition)).collect();
+            let section = partition.map_or(Section::Catalog, Section::Partition);
+            let old = std::iter::from_fn(|| chunks.next_if(|chunk| chunk.section == section)).collect();
             Self { partition, old, new: VecDeque::new(), state: None, unwritten: AccountId(0) }
         })
+    }
+
+    fn section(&self) -> Section {
+        self.partition.map_or(Section::Catalog, Section::Partition)
     }
 
     fn apply(&mut self, writes: &Packed<Write>) {

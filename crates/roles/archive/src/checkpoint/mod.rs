@@ -1,7 +1,7 @@
 //! A checkpoint: the state at the end of a segment, and a manifest of all else that a restart needs.
 //!
 //! The state file is a row of [`Chunk`]s of writes, which have nothing to do with an executor's chunks: first the
-//! catalog's, then each partition's. It is the same on every archive, so a reader may get each page from a
+//! catalog's, then each partition's, and last the registry's pages. It is the same on every archive, so a reader may get each page from a
 //! different one. The manifest is written last, and makes the checkpoint count.
 //!
 //! Making the next checkpoint is called `compaction`, and the `compactor` is the worker that does it.
@@ -12,13 +12,14 @@ pub(crate) mod compactor;
 use std::{io, time::Duration};
 
 use bytes::Bytes;
-use keelhaul_clearing::{Packed, Packer, Shard, Write};
+use keelhaul_clearing::{Packer, Shard};
 use keelhaul_protocol::{
     Time,
     archive::{ArchiveFile, CheckpointPage, Position},
     log::LogIndex,
 };
-use serde::{Deserialize, Serialize};
+use keelhaul_sequencing::Registry;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::store::{
     batches::Batch,
@@ -32,11 +33,18 @@ const PAGE_BYTES: u64 = 1 << 20;
 const GRACES_MAX: u32 = 6;
 const MANIFEST: &str = "manifest";
 
+/// What a stretch of a state file is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Section {
+    Catalog,
+    Partition(u16),
+    Registry,
+}
+
 /// One record of a state file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Chunk {
-    /// `None` for the catalog.
-    pub partition: Option<u16>,
+    pub section: Section,
     pub offset: u64,
     pub end: u64,
 }
@@ -45,7 +53,6 @@ pub(crate) struct Chunk {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub position: Position,
-    pub registry: Bytes,
     /// The last batch before it.
     pub batch: Option<Batch>,
     pub published_bytes: u64,
@@ -55,16 +62,32 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
-    /// The newest that is intact.
-    pub fn load_newest(files: &mut Files) -> io::Result<Self> {
+    /// The newest from which the archive can start, and its registry. Damage anywhere else in the state file can
+    /// be mended while the archive runs.
+    pub fn load_newest(files: &mut Files) -> io::Result<(Self, Registry)> {
         for name in files.disk.list()?.iter().rev() {
             if let Some((MANIFEST, index)) = files::parse_name(name)
-                && let Some(manifest) = files.load(&files::numbered(MANIFEST, index))?
+                && let Some(manifest) = files.load::<Self>(&files::numbered(MANIFEST, index))?
             {
-                return Ok(manifest);
+                match manifest.read_registry(files) {
+                    Ok(registry) => return Ok((manifest, registry)),
+                    Err(Fault::Damaged(_)) => tracing::warn!(name, "passing over a damaged checkpoint"),
+                    Err(Fault::Fatal(error)) => return Err(error),
+                }
             }
         }
-        Ok(Self::default())
+        Ok(Default::default())
+    }
+
+    fn read_registry(&self, files: &mut Files) -> Result<Registry, Fault> {
+        let mut registry = Registry::default();
+        for chunk in self.chunks.iter().filter(|chunk| chunk.section == Section::Registry) {
+            registry
+                .load_page(&self.read::<Bytes>(files, chunk)?)
+                .expect("an intact record holds what was written");
+        }
+        assert_eq!(registry.position(), self.position, "a checkpoint's parts are of one moment");
+        Ok(registry)
     }
 
     pub fn name(&self) -> String {
@@ -76,24 +99,31 @@ impl Manifest {
         Extent::whole(ArchiveFile::State(self.position.index), self.chunks.last().map_or(0, |last| last.end))
     }
 
-    pub fn read(&self, files: &mut Files, chunk: &Chunk) -> Result<Packed<Write>, Fault> {
+    pub fn read<T: DeserializeOwned>(&self, files: &mut Files, chunk: &Chunk) -> Result<T, Fault> {
         files.read_one(Extent { offset: chunk.offset, end: chunk.end, ..self.state() })
     }
 
     pub fn page(&self, files: &mut Files, shard: Shard, page: u32) -> Result<CheckpointPage, Fault> {
-        let held = |partition| partition % shard.count == shard.index;
-        let (mut writes, mut passed_bytes, mut last) = (Packer::default(), 0, true);
-        for chunk in self.chunks.iter().filter(|chunk| chunk.partition.is_none_or(held)) {
+        let is_wanted = |chunk: &&Chunk| match chunk.section {
+            Section::Catalog => true,
+            Section::Partition(partition) => partition % shard.count == shard.index,
+            Section::Registry => shard == Shard::WHOLE,
+        };
+        let (mut writes, mut registry) = (Packer::default(), Vec::new());
+        let (mut passed_bytes, mut last) = (0, true);
+        for chunk in self.chunks.iter().filter(is_wanted) {
             if passed_bytes / PAGE_BYTES > u64::from(page) {
                 last = false;
                 break;
             }
             if passed_bytes / PAGE_BYTES == u64::from(page) {
-                writes.append(&self.read(files, chunk)?);
+                match chunk.section {
+                    Section::Registry => registry.push(self.read(files, chunk)?),
+                    _ => writes.append(&self.read(files, chunk)?),
+                }
             }
             passed_bytes += chunk.end - chunk.offset;
         }
-        let registry = if last && shard == Shard::WHOLE { self.registry.clone() } else { Bytes::new() };
         Ok(CheckpointPage { position: self.position, page, last, writes: writes.take(), registry })
     }
 }

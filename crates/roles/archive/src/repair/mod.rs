@@ -44,6 +44,8 @@ pub(crate) struct Repair {
     stalls: usize,
     /// A manifest is welcome if it is later than this entry.
     wanted_beyond: Option<LogIndex>,
+    /// The beginning of a manifest that is too long for one message: whose it is, of which entry, and its bytes.
+    partial_manifest: Option<(NodeId, LogIndex, Vec<u8>)>,
     unscrubbed: VecDeque<Extent>,
     scrub_due: Time,
     pub damage_count: u64,
@@ -89,8 +91,34 @@ impl Repair {
     pub fn want_checkpoint(&mut self, peer: NodeId, beyond: LogIndex, io: &mut dyn Io) {
         if self.transfer.is_none() {
             self.wanted_beyond = Some(beyond);
-            send(io, peer, ArchiveMessage::WantManifest { beyond });
+            let begun = self.partial_manifest.as_ref().filter(|(sender, ..)| *sender == peer);
+            let offset = begun.map_or(0, |(_, _, bytes)| bytes.len() as u64);
+            send(io, peer, ArchiveMessage::WantManifest { beyond, offset });
         }
+    }
+
+    /// Takes in a piece of a peer's manifest. It gives the whole after the last, and otherwise asks for the next.
+    pub fn receive_manifest_piece(
+        &mut self,
+        (peer, index): (NodeId, LogIndex),
+        (offset, piece): (u64, &[u8]),
+        last: bool,
+        io: &mut dyn Io,
+    ) -> Option<Vec<u8>> {
+        let beyond = self.wanted_beyond?;
+        let mut bytes = match self.partial_manifest.take() {
+            _ if offset == 0 => Vec::new(),
+            Some((sender, of, bytes)) if (sender, of, bytes.len() as u64) == (peer, index, offset) => bytes,
+            // The piece is of another manifest, or out of turn. The next request starts over.
+            _ => return None,
+        };
+        bytes.extend(piece);
+        if last {
+            return Some(bytes);
+        }
+        self.partial_manifest = Some((peer, index, bytes));
+        self.want_checkpoint(peer, beyond, io);
+        None
     }
 
     /// Begins a transfer, if one is wanted.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_protocol::{
     Fatal, Io, Time,
+    api::REQUEST_BYTES_MAX,
     archive::{ArchiveFile, ArchiveMessage, Delta, Looked, Lookup, Run},
     log::{LogIndex, StreamId},
     settle::BatchNumber,
@@ -18,6 +19,7 @@ use keelhaul_protocol::{
 use self::lines::{Patrons, Waiting};
 use crate::{
     Archive,
+    checkpoint::Manifest,
     repair::mend,
     send,
     store::{
@@ -93,12 +95,9 @@ impl Archive {
             ArchiveMessage::WantRecords { file, offset } => {
                 self.records(file, offset, now)?.map(|bytes| ArchiveMessage::Records { file, offset, bytes })
             }
-            ArchiveMessage::WantManifest { beyond } => {
-                let (manifest, mut bytes) = (&self.store.checkpoints.newest, Vec::new());
-                (manifest.position.index > beyond).then(|| {
-                    files::encode(&mut bytes, manifest);
-                    ArchiveMessage::Manifest(bytes.into())
-                })
+            ArchiveMessage::WantManifest { beyond, offset } => {
+                let manifest = &self.store.checkpoints.newest;
+                (manifest.position.index > beyond).then(|| manifest_piece(manifest, offset))
             }
             _ => None,
         })
@@ -218,7 +217,10 @@ impl Archive {
             }
             runs.extend(found);
         }
-        Ok((next(runs) == end).then(|| Looked::Recall(std::mem::take(runs))))
+        // A repeat cannot be larger than a request, so that much is enough to show that it conflicts.
+        let size_bytes: usize = runs.iter().map(|run| run.transactions.bytes().len()).sum();
+        Ok((next(runs) == end || size_bytes > REQUEST_BYTES_MAX)
+            .then(|| Looked::Recall(std::mem::take(runs))))
     }
 
     fn pruned(&self) -> Looked {
@@ -234,4 +236,14 @@ impl Archive {
         }
         roots.map(|roots| Looked::Roots(Box::new(roots)))
     }
+}
+
+/// A manifest lists every segment of the history, so it has no bound on its size.
+fn manifest_piece(manifest: &Manifest, offset: u64) -> ArchiveMessage {
+    let mut whole = Vec::new();
+    files::encode(&mut whole, manifest);
+    let [start, end] =
+        [offset, offset.saturating_add(mend::STEP_BYTES)].map(|at| whole.len().min(at as usize));
+    let bytes = Bytes::copy_from_slice(&whole[start..end]);
+    ArchiveMessage::Manifest { index: manifest.position.index, offset, bytes, last: end == whole.len() }
 }

@@ -10,7 +10,6 @@ use std::{
 };
 
 use keelhaul_clearing::{PARTITIONS, Seq};
-use keelhaul_disk::record;
 use keelhaul_protocol::{
     Hash, Shard,
     archive::{ArchiveFile, ShardRoots},
@@ -23,7 +22,7 @@ use super::{
     segment::Entry,
 };
 
-/// Room for five hashes, four numbers and a record's framing.
+/// Room for five hashes, four numbers, and a record's framing and tag.
 const SLOT_BYTES: u64 = 216;
 /// Partition roots, 8 KiB a batch, are kept for this many batches either side of the last finished one.
 const ROOTS_WINDOW: u64 = 256;
@@ -261,13 +260,13 @@ fn slots(first: BatchNumber, count: u64) -> Extent {
 /// go back to a checkpoint.
 fn save(files: &mut Files, batches: &[Batch]) -> io::Result<()> {
     let Some(first) = batches.first() else { return Ok(()) };
-    let mut bytes = Vec::new();
+    let (offset, mut bytes) = (slots(first.header.number, 1).offset, Vec::new());
     for (batch, count) in batches.iter().zip(1..) {
-        record::append_with(&mut bytes, |bytes| {
+        files::append_with(&mut bytes, ArchiveFile::Headers, offset, |bytes| {
             files::encode(bytes, batch);
             bytes.resize(count * SLOT_BYTES as usize, 0);
         });
     }
-    files.write(ArchiveFile::Headers, slots(first.header.number, 1).offset, &bytes)?;
+    files.write(ArchiveFile::Headers, offset, &bytes)?;
     files.sync(ArchiveFile::Headers)
 }

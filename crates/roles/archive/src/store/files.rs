@@ -2,6 +2,9 @@
 //!
 //! Every [`ArchiveFile`] is a row of checksummed records, and a pure function of the log. So nothing is
 //! ever truncated: whatever is written again, after a crash or from a peer, lands on the same bytes.
+//!
+//! A checksum shows that a record is whole, but not that it is where it belongs. So each record begins with a *tag*
+//! made from its file's name and its offset, and one that is found anywhere else counts as damaged.
 
 use std::io;
 
@@ -69,25 +72,50 @@ pub(crate) fn encode(buffer: &mut Vec<u8>, value: &impl Serialize) {
     *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("encoding into memory cannot fail");
 }
 
-/// Appends a value to a buffer, as one record.
-pub(crate) fn append(buffer: &mut Vec<u8>, value: &impl Serialize) {
-    record::append_with(buffer, |buffer| encode(buffer, value));
+type Tag = [u8; 4];
+
+fn tag(name: &str, offset: u64) -> Tag {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(name.as_bytes());
+    hasher.update(&offset.to_le_bytes());
+    hasher.finalize().to_le_bytes()
 }
 
-/// How many of these bytes, from the start, are whole and intact records.
-pub(crate) fn intact_bytes(bytes: &[u8]) -> usize {
-    let mut rest = bytes;
-    while let Ok((_, tail)) = record::parse(rest) {
-        rest = tail;
+/// Appends a record to a buffer that will be written to `file` at `buffer_offset`. `fill` appends its value.
+pub(crate) fn append_with(
+    buffer: &mut Vec<u8>,
+    file: ArchiveFile,
+    buffer_offset: u64,
+    fill: impl FnOnce(&mut Vec<u8>),
+) {
+    let tag = tag(&name(file), buffer_offset + buffer.len() as u64);
+    record::append_with(buffer, |buffer| {
+        buffer.extend(tag);
+        fill(buffer);
+    });
+}
+
+/// Appends a value, as one record, to a buffer that will be written to `file` at `buffer_offset`.
+pub(crate) fn append(buffer: &mut Vec<u8>, file: ArchiveFile, buffer_offset: u64, value: &impl Serialize) {
+    append_with(buffer, file, buffer_offset, |buffer| encode(buffer, value));
+}
+
+/// How many of these bytes, which were read at `offset`, are intact records that belong there.
+pub(crate) fn intact_bytes(file: ArchiveFile, offset: u64, bytes: &[u8]) -> usize {
+    let (name, mut intact) = (name(file), 0);
+    while let Ok((payload, rest)) = record::parse(&bytes[intact..])
+        && payload.starts_with(&tag(&name, offset + intact as u64))
+    {
+        intact = bytes.len() - rest.len();
     }
-    bytes.len() - rest.len()
+    intact
 }
 
 /// Decodes, one by one, records that are known to be intact.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: Vec<u8>) -> impl Iterator<Item = T> {
     let mut offset = 0;
     std::iter::from_fn(move || {
-        let start = offset + record::HEADER_BYTES;
+        let start = offset + record::HEADER_BYTES + size_of::<Tag>();
         offset += record::size(&bytes[offset..]).ok()?;
         Some(postcard::from_bytes(&bytes[start..offset]).expect("an intact record holds what was written"))
     })
@@ -124,7 +152,7 @@ impl Files {
         }
         bytes.truncate(wanted);
         self.read_bytes += bytes.len() as u64;
-        bytes.truncate(intact_bytes(&bytes));
+        bytes.truncate(intact_bytes(extent.file, extent.offset, &bytes));
         Ok(bytes)
     }
 
@@ -168,12 +196,12 @@ impl Files {
     /// Reads a file that holds one value, unless it is missing or damaged.
     pub fn load<T: DeserializeOwned>(&mut self, name: &str) -> io::Result<Option<T>> {
         let payload = or_missing(record::read(self.disk.as_mut(), name, 0).map(Result::ok))?;
-        Ok(payload.and_then(|payload| postcard::from_bytes(&payload).ok()))
+        Ok(payload.and_then(|payload| postcard::from_bytes(payload.strip_prefix(&tag(name, 0))?).ok()))
     }
 
     /// Makes one value the whole of a file, atomically and durably.
     pub fn save(&mut self, name: &str, value: &impl Serialize) -> io::Result<()> {
-        let mut payload = Vec::new();
+        let mut payload = tag(name, 0).to_vec();
         encode(&mut payload, value);
         record::replace(self.disk.as_mut(), name, &payload)
     }

@@ -18,7 +18,6 @@ pub(crate) mod split;
 
 use std::{collections::VecDeque, io, time::Duration};
 
-use bytes::Bytes;
 use keelhaul_protocol::{
     Time,
     archive::{ArchiveFile, Block, Position},
@@ -53,7 +52,7 @@ pub(crate) const FLOOR: &str = "floor";
 #[derive(Clone)]
 pub(crate) struct Cut {
     pub position: Position,
-    pub registry: Bytes,
+    pub registry: Registry,
 }
 
 pub(crate) struct Store {
@@ -80,14 +79,14 @@ pub(crate) struct Store {
 impl Store {
     pub fn open(files: &mut Files, settings: Settings, now: Time) -> io::Result<Self> {
         files.scribe.catch_up(files.disk.as_mut())?;
-        let manifest = Manifest::load_newest(files)?;
+        let (manifest, registry) = Manifest::load_newest(files)?;
         let floor: LogIndex = files.load(FLOOR)?.unwrap_or_default();
         let kept = manifest.segments.iter().filter(|segment| segment.start.index >= floor);
         let mut finished: VecDeque<_> = kept.cloned().collect();
         finished.iter_mut().for_each(|segment| segment.finished_at = now);
         let mut store = Self {
             settings,
-            registry: Registry::decode(&manifest.registry).expect("an intact manifest holds a registry"),
+            registry,
             batches: Batches::new(manifest.batch, manifest.published_bytes),
             finished,
             cuts: VecDeque::new(),
@@ -208,7 +207,7 @@ impl Store {
     fn finish_segment(&mut self, files: &mut Files, now: Time) -> io::Result<()> {
         self.finished.push_back(self.tail.finish(files, now)?);
         self.cuts.truncate(CUTS_MAX - 1);
-        self.cuts.push_back(Cut { position: self.position(), registry: self.registry.encode() });
+        self.cuts.push_back(Cut { position: self.position(), registry: self.registry.clone() });
         Ok(())
     }
 

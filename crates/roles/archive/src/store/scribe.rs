@@ -108,13 +108,14 @@ fn write(disk: &mut dyn Disk, pieces: Vec<Piece>) -> io::Result<()> {
 fn a_read_finds_what_is_still_in_line() -> io::Result<()> {
     let (mut files, file) =
         (files::Files::new(Box::new(keelhaul_disk::SimulatedDisk::new())), ArchiveFile::Headers);
-    let mut record = Vec::new();
-    files::append(&mut record, &"block");
-    let size_bytes = record.len() as u64;
-    files.scribe.append(files.disk.as_mut(), file, 0, record.clone())?;
+    let mut records = Vec::new();
+    files::append(&mut records, file, 0, &"block");
+    let size_bytes = records.len() as u64;
+    files.scribe.append(files.disk.as_mut(), file, 0, records.clone())?;
+    files::append(&mut records, file, 0, &"block");
     files.scribe.start(files.disk.as_ref(), Vec::new())?;
-    files.scribe.append(files.disk.as_mut(), file, size_bytes, record.clone())?;
+    files.scribe.append(files.disk.as_mut(), file, size_bytes, records[size_bytes as usize..].to_vec())?;
     assert!(files.scribe.is_idle()? && !files.scribe.owes(file, size_bytes));
-    assert_eq!(files.intact(files::Extent::whole(file, 2 * size_bytes), u64::MAX)?, record.repeat(2));
+    assert_eq!(files.intact(files::Extent::whole(file, 2 * size_bytes), u64::MAX)?, records);
     Ok(())
 }

@@ -13,6 +13,7 @@ use keelhaul_protocol::{
     archive::{ArchiveFile, Position},
     log::{Command, LogIndex, Request, StreamId},
 };
+use keelhaul_sequencing::StreamKey;
 use serde::{Deserialize, Serialize};
 
 use super::files::{self, Extent, Fault, Files};
@@ -90,15 +91,15 @@ pub(crate) struct Mark {
 }
 
 /// For some streams, some of their numbers, each with the offset of the entry in which a request began so.
-type Bucket = BTreeMap<StreamId, Vec<(u64, u64)>>;
+type Bucket = BTreeMap<StreamKey, Vec<(u64, u64)>>;
 
+/// The name has no say, so brokers cannot fill one bucket beyond their own limits, nor make it outgrow a message.
 fn bucket_of(stream: &StreamId) -> usize {
-    let mix = |hash: usize, byte: u8| (hash * 31 + usize::from(byte)) % BUCKETS;
-    stream.name.bytes().fold(usize::from(stream.broker.0) % BUCKETS, mix)
+    usize::from(stream.broker.0) % BUCKETS
 }
 
 fn offset_in(bucket: &Bucket, stream: &StreamId, number: u64) -> Option<u64> {
-    let known = bucket.get(stream)?;
+    let known = bucket.get(&StreamKey::of(stream))?;
     known[..known.partition_point(|&(first, _)| first <= number)].last().map(|&(_, offset)| offset)
 }
 
@@ -196,8 +197,9 @@ impl Tail {
     pub fn push(&mut self, entry: &Entry, change: &Change) {
         self.index(entry);
         let before = (self.history.len(), self.writes.len());
-        files::append(&mut self.history, entry);
-        files::append(&mut self.writes, change);
+        let (history, writes) = (self.segment.history(), self.segment.changes(0));
+        files::append(&mut self.history, history.file, history.end - before.0 as u64, entry);
+        files::append(&mut self.writes, writes.file, writes.end - before.1 as u64, change);
         let end = &mut self.segment.end;
         end.position = entry.end;
         end.history_offset += (self.history.len() - before.0) as u64;
@@ -213,10 +215,9 @@ impl Tail {
         }
         for (stream, number) in entry.submissions().filter_map(|submission| submission.stream) {
             let (bucket, place) = (&mut buckets[bucket_of(stream)], (*number, here.history_offset));
-            match bucket.get_mut(stream) {
-                Some(known) if place.1 >= known[known.len() - 1].1 + STREAM_SPAN_BYTES => known.push(place),
-                Some(_) => {}
-                None => drop(bucket.insert(stream.clone(), vec![place])),
+            let known = bucket.entry(StreamKey::of(stream)).or_default();
+            if known.last().is_none_or(|&(_, offset)| place.1 >= offset + STREAM_SPAN_BYTES) {
+                known.push(place);
             }
         }
     }
@@ -243,11 +244,11 @@ impl Tail {
     pub fn finish(&mut self, files: &mut Files, now: Time) -> io::Result<Segment> {
         self.flush(files)?;
         let Indexes { marks, buckets } = self.segment.indexes.take().expect("the tail has its indexes");
-        let start = self.segment.end.history_offset;
-        files::append(&mut self.history, &marks);
+        let Extent { file, end: start, .. } = self.segment.history();
+        files::append(&mut self.history, file, start, &marks);
         self.segment.footer.push(start + self.history.len() as u64);
         for bucket in &buckets {
-            files::append(&mut self.history, bucket);
+            files::append(&mut self.history, file, start, bucket);
             self.segment.footer.push(start + self.history.len() as u64);
         }
         self.flush(files)?;

@@ -11,7 +11,7 @@ use rand::Rng;
 
 use crate::{
     rig::{ARCHIVES, Rig, SHARDS, archive, node},
-    script::STREAMS,
+    script::{STREAMS, Script},
 };
 
 /// Long enough for the scrub to come round.
@@ -123,6 +123,52 @@ fn a_failed_fsync_or_a_full_disk_stops_the_archive() {
     rig.disks[1].set_full(true);
     rig.play_out();
     assert_eq!(ARCHIVES.map(|index| rig.world.is_up(archive(index))), [false, false, true]);
+}
+
+/// The simulated network panics at a message of over 4 MiB.
+#[test]
+fn more_streams_than_fit_in_a_message_are_loaded_and_copied_in_pages() {
+    let script = Script::opening_streams(6, 500, Default::default(), 200);
+    let mut rig = Rig::playing(6, script, Settings::small());
+    rig.play_out();
+    rig.world.run_for(Duration::from_secs(2));
+    assert!(rig.metric(1, "checkpoint_index") > 400);
+    rig.stage.dropped.set(500);
+    rig.disks[0].wipe();
+    ARCHIVES.into_iter().for_each(|index| rig.start(archive(index)));
+    rig.settle();
+    rig.examine(0).unwrap();
+}
+
+#[test]
+fn any_two_files_that_are_swapped_are_found_and_mended() {
+    let kinds = ["headers", "history", "manifest", "state", "writes"];
+    let pairs = kinds
+        .iter()
+        .enumerate()
+        .flat_map(|(place, one)| kinds[place..].iter().map(move |other| (one, other)));
+    for ((one, other), restarts) in pairs.flat_map(|pair| [(pair, false), (pair, true)]) {
+        println!("{one} and {other}, with a restart: {restarts}");
+        let mut rig = Rig::new(7, 400, Settings::small());
+        rig.play_out();
+        let (first, second) = (contents(&rig, 0, one).remove(0), contents(&rig, 0, other).pop().unwrap());
+        for (name, bytes) in [(&first.0, &second.1), (&second.0, &first.1)] {
+            let disk = &mut rig.disks[0];
+            disk.write(name, 0, bytes).unwrap();
+            disk.truncate(name, bytes.len() as u64).unwrap();
+        }
+        if restarts {
+            rig.start(archive(0));
+        }
+        // Until the damage is mended there may be no answer, but there may never be a wrong one.
+        rig.read_history(0, Seq(1), 700);
+        rig.recall(0, 0, 1, 10);
+        rig.read_headers(0);
+        rig.load(0, Shard::WHOLE);
+        rig.world.run_for(SCRUB);
+        rig.settle();
+        rig.examine(0).unwrap();
+    }
 }
 
 /// Only archive 0 loses its whole disk, since no design survives the loss of every copy.

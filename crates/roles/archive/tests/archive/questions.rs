@@ -76,7 +76,9 @@ impl Rig {
     /// Loads an archive's newest checkpoint, getting each further page from the next archive.
     pub fn load(&mut self, archive: u16, shard: Shard) -> Option<(State, Position)> {
         let (mut state, mut page) = (State::genesis(shard), self.page(archive, shard, None, 0)?);
+        let mut registry = Registry::default();
         loop {
+            page.registry.iter().for_each(|bytes| registry.load_page(bytes).unwrap());
             page.writes.iter().for_each(|write| state.apply(&write));
             if page.last {
                 break;
@@ -86,7 +88,7 @@ impl Rig {
         }
         assert_eq!(page.position, self.script.positions[page.position.index.0 as usize]);
         if shard == Shard::WHOLE {
-            assert_eq!(Registry::decode(&page.registry), Some(self.script.registry(page.position.index)));
+            assert!(registry == self.script.registry(page.position.index));
         }
         assert!(state.writes().eq(self.script.state(shard, page.position.index).writes()));
         Some((state, page.position))

@@ -31,6 +31,8 @@ pub struct Script {
     pub streams: [Vec<Seq>; STREAMS],
     pub headers: Vec<Header>,
     pub roots: Vec<ShardRoots>,
+    /// How many streams each bundle opens besides, with the longest names that are allowed.
+    new_streams_per_bundle: u64,
 }
 
 pub fn stream(number: usize) -> StreamId {
@@ -40,9 +42,19 @@ pub fn stream(number: usize) -> StreamId {
 impl Script {
     /// It ends with a seal. Its first transaction makes the `extra` writes too.
     pub fn new(seed: u64, length: u64, extra: Packed<Write>) -> Self {
+        Self::opening_streams(seed, length, extra, 0)
+    }
+
+    pub fn opening_streams(
+        seed: u64,
+        length: u64,
+        extra: Packed<Write>,
+        new_streams_per_bundle: u64,
+    ) -> Self {
         let (mut rng, mut registry) = (ChaCha8Rng::seed_from_u64(seed), Registry::default());
         let (mut state, mut commitment) = (State::genesis(Shard::WHOLE), Commitment::new(Shard::WHOLE));
-        let mut script = Self { positions: vec![Position::default()], ..Self::default() };
+        let mut script =
+            Self { positions: vec![Position::default()], new_streams_per_bundle, ..Self::default() };
         let mut bundles = 0;
         for index in (1..=length).map(LogIndex) {
             let command = match rng.random_range(0..20) {
@@ -85,6 +97,14 @@ impl Script {
             });
             Request::Submit { stream, transactions: transactions.collect() }
         });
+        let openings = (0..self.new_streams_per_bundle).map(|place| {
+            let name = format!("{number:064}{place:064}");
+            let stream = Some((StreamId { broker: BrokerId(2 + (place % 200) as u16), name }, 1));
+            let transaction =
+                Transaction { by: BrokerId(2), operation: Operation::SetDate { date: Date(0) } };
+            Request::Submit { stream, transactions: [transaction].iter().collect() }
+        });
+        let requests = requests.chain(openings);
         let channel = Channel { gateway: node(Role::Gateway, 0), nonce: 1, opened: LogIndex(0) };
         Command::Bundle(Bundle { channel, number, requests: requests.collect() })
     }

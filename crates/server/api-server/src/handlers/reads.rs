@@ -4,7 +4,7 @@ use keelhaul_api_types as rpc;
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_protocol::{
-    api::{Code, Failure},
+    api::{Code, Failure, QUERY_BALANCES_MAX},
     archive::{Looked, Lookup},
     results::{Read, ReadResult},
 };
@@ -22,8 +22,6 @@ use crate::{
 const QUERY_ACCOUNTS_MAX: usize = 10_000;
 /// The venue may keep it for tens of milliseconds.
 const VENUE_QUERY_ACCOUNTS_MAX: usize = 200_000;
-/// An account with every asset, named over and over, would make a huge answer of a small request.
-const QUERY_BALANCES_MAX: usize = 1_000_000;
 /// A proof is asked of every executor.
 const PROOF_WORK: Work = Work::Reading(128);
 
@@ -47,7 +45,12 @@ pub async fn query(
     distinct.dedup();
     let service = &service.with_permit(broker, Work::Reading(request.accounts.len())).await?;
     let read = service.read(Read::Accounts(distinct.clone()), request.min_seq.map(Seq));
-    let (seq, ReadResult::Accounts(found)) = read.await? else { wrong_reply_kind() };
+    let too_large = || Code::TooLarge.because("field `accounts` asks for over 1,000,000 balances");
+    let (seq, found) = match read.await? {
+        (seq, ReadResult::Accounts(found)) => (seq, found),
+        (_, ReadResult::TooLarge) => return Err(too_large()),
+        _ => wrong_reply_kind(),
+    };
     let found: FxHashMap<_, _> = distinct.into_iter().zip(found).collect();
     let mut balances_shown = 0;
     let show = |account| {
@@ -58,7 +61,7 @@ pub async fn query(
         let balances = holdings.map_or(&[][..], |held| &held.balances);
         balances_shown += balances.len();
         if balances_shown > QUERY_BALANCES_MAX {
-            return Err(Code::TooLarge.because("field `accounts` asks for over 1,000,000 balances"));
+            return Err(too_large());
         }
         let balances = balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect();
         Ok(rpc::AccountBalances { account, balances })
