@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, hint::black_box, time::Duration};
 
 use keelhaul_clearing::{AccountId, Shard, Transaction, Write, execute};
 use keelhaul_rules::Runner;
-use keelhaul_state::{Changes, Commitment, Recording, State};
+use keelhaul_state::{WriteCoalescer, Commitment, Recording, State};
 
 use crate::{resident, timed};
 
@@ -15,7 +15,7 @@ const SLICE_ACCOUNTS: usize = 500;
 /// Measures the batch that ends the traffic. All before it is hashed first, from scratch.
 pub fn measure(transactions: impl Iterator<Item = Transaction>, total: usize) {
     let (mut state, mut runner, mut changes) =
-        (State::genesis(Shard::WHOLE), Runner::new(), Changes::default());
+        (State::genesis(Shard::WHOLE), Runner::new(), WriteCoalescer::default());
     let mut transactions = transactions.take(total);
     for transaction in transactions.by_ref().take(total.saturating_sub(BATCH_TRANSACTIONS)) {
         execute(&transaction, &mut state, &mut runner);

@@ -14,7 +14,7 @@ use std::{
 use clap::{Parser, ValueEnum};
 use keelhaul_clearing::{Account, AccountId, Shard, Transaction, View, Write, execute, json};
 use keelhaul_rules::Runner;
-use keelhaul_state::{Changes, HANDFUL, Recording, State};
+use keelhaul_state::{WriteCoalescer, PREFETCH_BATCH, Recording, State};
 use keelhaul_workload::{Params, Workload};
 
 #[global_allocator]
@@ -50,7 +50,7 @@ struct Args {
 fn main() {
     let Args { design, txs, params } = Args::parse();
     let workload = Workload::new(Params { name: keelhaul_workload::Name::Plain, ..params });
-    let (mut runner, mut changes) = (Runner::new(), Changes::default());
+    let (mut runner, mut changes) = (Runner::new(), WriteCoalescer::default());
     let genesis = State::genesis(Shard::WHOLE);
     match design {
         Design::Maps => {
@@ -127,9 +127,9 @@ fn resident() -> String {
         .join(" ")
 }
 
-/// Prefetches the next handful whenever the last one is used up.
+/// Prefetches the next batch whenever the last one is used up.
 fn prefetch(state: &State, upcoming: &[Transaction]) {
-    if upcoming.len().is_multiple_of(HANDFUL) {
-        state.prefetch_for(upcoming.iter().take(HANDFUL));
+    if upcoming.len().is_multiple_of(PREFETCH_BATCH) {
+        state.prefetch_for(upcoming.iter().take(PREFETCH_BATCH));
     }
 }

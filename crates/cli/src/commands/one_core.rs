@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use keelhaul_clearing::{Shard, Status, execute};
 use keelhaul_rules::Runner;
-use keelhaul_state::{HANDFUL, State};
+use keelhaul_state::{PREFETCH_BATCH, State};
 use keelhaul_workload::{Name, Params, Workload};
 
 /// Transactions generated at a time, with the clock stopped. More would count towards the memory.
@@ -41,9 +41,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         chunk.clear();
         chunk.extend(traffic.by_ref().take(CHUNK_TRANSACTIONS));
         let start = Instant::now();
-        for handful in chunk.chunks(HANDFUL) {
-            state.prefetch_for(handful);
-            let outcomes = handful.iter().map(|transaction| execute(transaction, &mut state, &mut runner));
+        for batch in chunk.chunks(PREFETCH_BATCH) {
+            state.prefetch_for(batch);
+            let outcomes = batch.iter().map(|transaction| execute(transaction, &mut state, &mut runner));
             succeeded += outcomes.filter(|outcome| outcome.status == Status::Ok).count() as u64;
         }
         elapsed += start.elapsed();

@@ -57,6 +57,43 @@ pub trait View {
     fn write(&mut self, write: Write);
 }
 
+/// Implements the reads of a [`View`] that are not of balances, by passing each on to the view in a field.
+#[macro_export]
+macro_rules! read_records_from {
+    ($field:ident) => {
+        #[inline]
+        fn date(&self) -> $crate::Date {
+            self.$field.date()
+        }
+
+        fn date_limit(&self) -> u16 {
+            self.$field.date_limit()
+        }
+
+        #[inline]
+        fn asset(&self, asset: $crate::AssetId) -> Option<&$crate::Asset> {
+            self.$field.asset(asset)
+        }
+
+        fn rule(&self, rule: $crate::RuleId) -> Option<&keelhaul_rules::Module> {
+            self.$field.rule(rule)
+        }
+
+        #[inline]
+        fn account(&self, account: $crate::AccountId) -> Option<$crate::Account> {
+            self.$field.account(account)
+        }
+
+        fn authority(
+            &self,
+            account: $crate::AccountId,
+            broker: $crate::BrokerId,
+        ) -> Option<$crate::Authority> {
+            self.$field.authority(account, broker)
+        }
+    };
+}
+
 /// Where a rule's verdict comes from: running it, or the record of an earlier run.
 pub trait Rules<V: View> {
     /// The verdict of an installed rule on `view`.

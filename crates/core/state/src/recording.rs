@@ -1,11 +1,8 @@
 //! Executing on a state while noting what changes.
 
-use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, RuleId, View, Write,
-};
-use keelhaul_rules::Module;
+use keelhaul_clearing::{AccountId, Amount, AssetId, Leg, View, Write};
 
-use crate::State;
+use crate::state::State;
 
 /// Where a [`Recording`] sends its writes.
 pub trait Sink {
@@ -30,29 +27,7 @@ impl<'a, S> Recording<'a, S> {
 }
 
 impl<S: Sink> View for Recording<'_, S> {
-    fn date(&self) -> Date {
-        self.state.date()
-    }
-
-    fn asset(&self, asset: AssetId) -> Option<&Asset> {
-        self.state.asset(asset)
-    }
-
-    fn date_limit(&self) -> u16 {
-        self.state.date_limit()
-    }
-
-    fn rule(&self, rule: RuleId) -> Option<&Module> {
-        self.state.rule(rule)
-    }
-
-    fn account(&self, account: AccountId) -> Option<Account> {
-        self.state.account(account)
-    }
-
-    fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
-        self.state.authority(account, broker)
-    }
+    keelhaul_clearing::read_records_from!(state);
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
         self.state.balance(account, asset)
@@ -60,7 +35,8 @@ impl<S: Sink> View for Recording<'_, S> {
 
     #[inline]
     fn try_leg(&mut self, leg: Leg) -> bool {
-        let Some([left, reached]) = self.state.settle(leg) else { return false };
+        let Some([left, reached]) = self.state.transfer(leg) else { return false };
+        // A leg from an account to itself only checks the balance.
         if leg.from != leg.to {
             self.sink.push(&Write::Balance { account: leg.from, asset: leg.asset, amount: left });
             self.sink.push(&Write::Balance { account: leg.to, asset: leg.asset, amount: reached });

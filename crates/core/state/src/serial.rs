@@ -3,7 +3,7 @@
 use keelhaul_clearing::{AccountId, AssetId, Outcome, Shard, Transaction, execute};
 use keelhaul_rules::Runner;
 
-use crate::{BalanceProof, Commitment, HANDFUL, Hash, Recording, State, state_root};
+use crate::{BalanceProof, Commitment, Hash, PREFETCH_BATCH, Recording, State, state_root};
 
 /// The whole state, with what it takes to execute on it and to hash it. It hashes only when asked.
 pub struct Serial {
@@ -40,9 +40,9 @@ impl Serial {
     /// Runs the next transactions. This is quicker than one by one, as it fetches their accounts ahead.
     pub fn execute_all(&mut self, transactions: &[Transaction]) -> Vec<Outcome> {
         let mut outcomes = Vec::with_capacity(transactions.len());
-        for handful in transactions.chunks(HANDFUL) {
-            self.state.prefetch_for(handful);
-            outcomes.extend(handful.iter().map(|transaction| self.execute(transaction)));
+        for batch in transactions.chunks(PREFETCH_BATCH) {
+            self.state.prefetch_for(batch);
+            outcomes.extend(batch.iter().map(|transaction| self.execute(transaction)));
         }
         outcomes
     }

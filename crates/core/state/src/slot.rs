@@ -26,7 +26,7 @@ pub(crate) struct Slot {
     /// `None` until the account is opened.
     pub record: Option<Account>,
     /// Whether it has given any authority.
-    pub delegates: bool,
+    pub has_authorities: bool,
     /// An asset named here is never in `spill`. Its place is free for another once its amount is 0.
     assets: [AssetId; INLINE_BALANCES],
     amounts: [Amount; INLINE_BALANCES],

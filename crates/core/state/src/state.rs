@@ -4,18 +4,23 @@ use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, PARTITIONS, RuleId, Shard,
-    View, Write,
+    Transaction, View, Write,
 };
 use keelhaul_rules::Module;
 
-use crate::{Catalog, HANDFUL, accounts::Accounts, slot::Slot};
+use crate::{
+    catalog::Catalog,
+    page_table::{Lookup, PREFETCH_BATCH, PageTable, STRIPES, Stripe},
+    prefetch::prefetch,
+    slot::Slot,
+};
 
 /// A shard's accounts, and the catalog. To a transaction, accounts outside the shard do not exist.
 #[derive(Clone, Debug)]
 pub struct State {
     shard: Shard,
     catalog: Catalog,
-    pub(crate) accounts: Accounts,
+    accounts: PageTable,
     /// Each list is sorted, and none is empty.
     authorities: BTreeMap<AccountId, Vec<(BrokerId, Authority)>>,
 }
@@ -26,7 +31,7 @@ impl State {
         let mut state = Self {
             shard,
             catalog: Catalog::default(),
-            accounts: Accounts::default(),
+            accounts: PageTable::default(),
             authorities: BTreeMap::new(),
         };
         state.apply(&Write::Accounts { first: AccountId::FEES, count: 1, record: Account::default() });
@@ -50,7 +55,7 @@ impl State {
             move |first: AccountId, count| first.range(count).filter(move |&account| shard.contains(account));
         match *write {
             Write::Balance { account, asset, amount } if shard.contains(account) => {
-                self.opened(account).update(asset, |_| Some(amount.0));
+                self.accounts.opened(account).update(asset, |_| Some(amount.0));
             }
             Write::Credit { first, count, asset, amount } => own(first, count).for_each(|account| {
                 self.credit(account, asset, amount);
@@ -61,24 +66,51 @@ impl State {
             Write::Authority { account, broker, ref record } if shard.contains(account) => {
                 self.set_authority(account, broker, record.as_deref().copied());
             }
+            // The catalog ignores what is left of the writes to accounts, which are those of other shards.
             _ => self.catalog.apply(write),
         }
     }
 
-    /// Makes many changes, a handful at a time, so that their cache misses overlap.
+    /// Makes many changes, a batch at a time, so that their cache misses overlap.
     pub fn apply_all(&mut self, writes: impl IntoIterator<Item = Write>) {
-        let (mut writes, mut handful) = (writes.into_iter(), Vec::with_capacity(HANDFUL));
+        let (mut writes, mut batch) = (writes.into_iter(), Vec::with_capacity(PREFETCH_BATCH));
         loop {
-            handful.extend(writes.by_ref().take(HANDFUL));
-            if handful.is_empty() {
+            batch.extend(writes.by_ref().take(PREFETCH_BATCH));
+            if batch.is_empty() {
                 return;
             }
-            self.prefetch_balances(handful.iter().filter_map(|write| match *write {
+            self.prefetch_balances(batch.iter().filter_map(|write| match *write {
                 Write::Balance { account, asset, .. } => Some((account, asset)),
                 _ => None,
             }));
-            handful.drain(..).for_each(|write| self.apply(&write));
+            batch.drain(..).for_each(|write| self.apply(&write));
         }
+    }
+
+    /// Splits the accounts into parts whose balances can be changed by different threads.
+    pub fn stripes(&mut self) -> [Stripe<'_>; STRIPES] {
+        self.accounts.stripes()
+    }
+
+    /// Starts loading the balances that a batch of up to [`PREFETCH_BATCH`] transactions name.
+    pub fn prefetch_for<'a>(&self, transactions: impl IntoIterator<Item = &'a Transaction>) {
+        let mut balances = Vec::with_capacity(2 * PREFETCH_BATCH);
+        for movement in transactions.into_iter().flat_map(Transaction::movements) {
+            movement.accounts().for_each(|account| balances.push((account, movement.asset())));
+        }
+        self.prefetch_balances(balances.iter().copied());
+    }
+
+    /// Starts loading about [`PREFETCH_BATCH`] balances, with their accounts' records.
+    pub fn prefetch_balances(&self, balances: impl Iterator<Item = (AccountId, AssetId)> + Clone) {
+        self.accounts.prefetch_balances(balances);
+    }
+
+    /// Starts loading a batch of accounts that are about to be read whole.
+    pub(crate) fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
+        let slots = accounts.filter_map(|account| self.slot(account));
+        slots.clone().for_each(|slot| prefetch(slot));
+        slots.for_each(|slot| slot.prefetch_spill());
     }
 
     /// An open account's record, and its balances above 0 in order of asset.
@@ -117,7 +149,7 @@ impl State {
     pub fn partition_writes_from(&self, partition: u16, first: AccountId) -> impl Iterator<Item = Write> {
         self.accounts.open(partition..partition + 1, first).flat_map(|(account, slot)| {
             let record = slot.record.map(|record| Write::Accounts { first: account, count: 1, record });
-            let brokers = if slot.delegates { self.authorities(account) } else { &[] };
+            let brokers = if slot.has_authorities { self.authorities(account) } else { &[] };
             let authorities = brokers.iter().map(move |&(broker, record)| Write::Authority {
                 account,
                 broker,
@@ -143,23 +175,16 @@ impl State {
 
     /// Applies a leg if the payer holds enough, and returns the two balances as it left each.
     #[inline]
-    pub(crate) fn settle(&mut self, leg: Leg) -> Option<[Amount; 2]> {
-        let left = self.opened(leg.from).update(leg.asset, |balance| balance.checked_sub(leg.amount.0))?;
+    pub fn transfer(&mut self, leg: Leg) -> Option<[Amount; 2]> {
+        let left =
+            self.accounts.opened(leg.from).update(leg.asset, |balance| balance.checked_sub(leg.amount.0))?;
         Some([left, self.credit(leg.to, leg.asset, leg.amount)])
     }
 
     #[inline]
     fn credit(&mut self, account: AccountId, asset: AssetId, amount: Amount) -> Amount {
-        let credited = self.opened(account).update(asset, |balance| balance.checked_add(amount.0));
+        let credited = self.accounts.opened(account).update(asset, |balance| balance.checked_add(amount.0));
         credited.expect("no balance passes its asset's supply")
-    }
-
-    #[inline]
-    fn opened(&mut self, account: AccountId) -> &mut Slot {
-        self.accounts
-            .slot_mut(account)
-            .filter(|slot| slot.record.is_some())
-            .expect("only open accounts change")
     }
 
     fn set_authority(&mut self, account: AccountId, broker: BrokerId, record: Option<Authority>) {
@@ -170,7 +195,7 @@ impl State {
             (Ok(place), None) => drop(brokers.remove(place)),
             (Err(_), None) => {}
         }
-        self.opened(account).delegates = !brokers.is_empty();
+        self.accounts.opened(account).has_authorities = !brokers.is_empty();
         if !brokers.is_empty() {
             self.authorities.insert(account, brokers);
         }
@@ -220,7 +245,7 @@ impl View for State {
 
     #[inline]
     fn try_leg(&mut self, leg: Leg) -> bool {
-        self.settle(leg).is_some()
+        self.transfer(leg).is_some()
     }
 
     fn undo_leg(&mut self, leg: Leg) {

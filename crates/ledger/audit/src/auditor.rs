@@ -3,7 +3,7 @@
 use keelhaul_clearing::{Outcome, Packer, Seq, Transaction};
 use keelhaul_protocol::{Hash, ledger, settle::Header};
 use keelhaul_settlement::Boundary;
-use keelhaul_state::HANDFUL;
+use keelhaul_state::PREFETCH_BATCH;
 use keelhaul_state::Serial;
 
 use crate::{
@@ -93,8 +93,10 @@ impl Auditor {
             {
                 let seq = open.next;
                 open.next.0 += 1;
-                if open.transactions.len() % HANDFUL == 0 {
-                    self.serial.state().prefetch_for(open.transactions.as_slice().iter().take(HANDFUL));
+                if open.transactions.len() % PREFETCH_BATCH == 0 {
+                    self.serial
+                        .state()
+                        .prefetch_for(open.transactions.as_slice().iter().take(PREFETCH_BATCH));
                 }
                 return Some((open.header, seq, transaction));
             }

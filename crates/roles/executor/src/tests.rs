@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     archive::{CheckpointPage, Position},
     speculation::Chunk,
 };
-use keelhaul_state::{Changes, Recording, State};
+use keelhaul_state::{Recording, State, WriteCoalescer};
 use keelhaul_workload::{Params, Workload};
 
 use super::*;
@@ -79,7 +79,7 @@ fn chunk(first: u64, operations: &[Operation]) -> Chunk {
 
 /// The writes that set up a small venue, which has rule 1 installed.
 fn venue() -> Packed<Write> {
-    let (mut state, mut changes) = (State::genesis(Shard::WHOLE), Changes::default());
+    let (mut state, mut changes) = (State::genesis(Shard::WHOLE), WriteCoalescer::default());
     let mut tracer =
         speculative_view::Tracer { runner: &mut Runner::new(), seq: Seq(0), traces: &mut Vec::new() };
     for transaction in Workload::new(Params::named("close", 100, 1)).setup() {

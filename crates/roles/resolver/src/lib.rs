@@ -40,7 +40,7 @@ use keelhaul_protocol::{
     speculation::{Cell, Key, SpeculationMessage},
 };
 use keelhaul_sequencing::Registry;
-use keelhaul_state::{HANDFUL, State};
+use keelhaul_state::{PREFETCH_BATCH, State};
 
 pub use self::settings::{Reads, Reruns, Settings};
 use self::{
@@ -201,9 +201,9 @@ impl Resolver {
 
 /// What some keys hold.
 fn cells<'a>(state: &'a State, keys: &'a [Key]) -> impl Iterator<Item = (Key, Cell)> {
-    keys.chunks(HANDFUL).flat_map(move |handful| {
-        state.prefetch_balances(handful.iter().copied());
-        handful.iter().map(move |&key| (key, keelhaul_speculation::read_cell(state, key)))
+    keys.chunks(PREFETCH_BATCH).flat_map(move |batch| {
+        state.prefetch_balances(batch.iter().copied());
+        batch.iter().map(move |&key| (key, keelhaul_speculation::read_cell(state, key)))
     })
 }
 

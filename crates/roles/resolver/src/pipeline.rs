@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     results::BundleResult,
 };
 use keelhaul_sequencing::{Admitted, Registry};
-use keelhaul_state::{Changes, HANDFUL, Recording, State};
+use keelhaul_state::{PREFETCH_BATCH, Recording, State, WriteCoalescer};
 
 use super::validator::Validator;
 
@@ -39,7 +39,7 @@ pub(crate) struct Pipeline {
     prefetched: Seq,
     /// What has come of the front entry so far, if it is begun.
     outcomes: Packer<Outcome>,
-    writes: Changes,
+    writes: WriteCoalescer,
 }
 
 impl Pipeline {
@@ -55,7 +55,7 @@ impl Pipeline {
             unpacked: position.index,
             prefetched: position.seq,
             outcomes: Packer::default(),
-            writes: Changes::default(),
+            writes: WriteCoalescer::default(),
         }
     }
 
@@ -129,8 +129,8 @@ impl Pipeline {
         let rules_run = validator.rules_run();
         while self.executed < through && validator.rules_run() == rules_run {
             if self.executed >= self.prefetched {
-                self.state.prefetch_for(self.transactions.iter().take(HANDFUL));
-                self.prefetched = Seq(self.executed.0 + self.transactions.len().min(HANDFUL) as u64);
+                self.state.prefetch_for(self.transactions.iter().take(PREFETCH_BATCH));
+                self.prefetched = Seq(self.executed.0 + self.transactions.len().min(PREFETCH_BATCH) as u64);
             }
             let transaction = self.transactions.pop_front().expect("it was unpacked above");
             self.executed.0 += 1;

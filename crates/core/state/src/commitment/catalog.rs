@@ -9,8 +9,8 @@ use crate::Catalog;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct CatalogTree {
-    assets: Register,
-    rules: Register,
+    assets: RecordTree,
+    rules: RecordTree,
     root: Hash,
 }
 
@@ -37,14 +37,14 @@ impl CatalogTree {
 
 /// Records by id, of which none is ever removed.
 #[derive(Clone, Debug, Default)]
-struct Register {
+struct RecordTree {
     /// The hash of each, in order of id.
     records: Vec<(u32, Hash)>,
     tree: ListTree,
     touched: BTreeSet<u32>,
 }
 
-impl Register {
+impl RecordTree {
     fn update(&mut self, hash_record: impl Fn(u32) -> Option<Hash>) -> Hash {
         for id in std::mem::take(&mut self.touched) {
             let record = (id, hash_record(id).expect("what was touched was also written"));

@@ -7,23 +7,23 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Hash, hash,
-    list::{self, Fork, ListTree},
+    list::{self, ListTree, PathStep},
     quad::EMPTY,
 };
 use crate::{State, slot::Slot};
 
 /// What comes before the balances.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Heading {
+struct LeafHeader {
     record: Account,
     authorities: Option<Hash>,
 }
 
-impl Heading {
+impl LeafHeader {
     fn of(state: &State, account: AccountId, slot: &Slot) -> Option<Self> {
         Some(Self {
             record: slot.record?,
-            authorities: slot.delegates.then(|| hash_authorities(state.authorities(account))),
+            authorities: slot.has_authorities.then(|| hash_authorities(state.authorities(account))),
         })
     }
 
@@ -67,12 +67,12 @@ impl LeafHasher {
         tree: impl FnOnce() -> &'a mut ListTree,
     ) -> Hash {
         let Some(slot) = state.slot(account) else { return EMPTY };
-        let Some(heading) = Heading::of(state, account, slot) else { return EMPTY };
+        let Some(header) = LeafHeader::of(state, account, slot) else { return EMPTY };
         slot.list_balances(&mut self.balances);
         let tree =
             if self.balances.len() > list::BUCKET_ENTRIES_MAX { tree() } else { &mut ListTree::default() };
         self.bytes.clear();
-        heading.encode(&mut self.bytes);
+        header.encode(&mut self.bytes);
         tree.encode(&self.balances, &mut self.bytes);
         hash(&self.bytes)
     }
@@ -80,20 +80,20 @@ impl LeafHasher {
 
 /// As much of a leaf as it takes to show one balance.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Opening {
-    heading: Heading,
+pub(super) struct LeafProof {
+    header: LeafHeader,
     bucket: Vec<(AssetId, Amount)>,
-    forks: Vec<Fork>,
+    steps: Vec<PathStep>,
 }
 
-impl Opening {
+impl LeafProof {
     /// `None` if the account is not open. `tree` is what is kept for its balances.
     pub fn of(state: &State, account: AccountId, asset: AssetId, tree: Option<&ListTree>) -> Option<Self> {
-        let heading = Heading::of(state, account, state.slot(account)?)?;
+        let header = LeafHeader::of(state, account, state.slot(account)?)?;
         let (_, balances) = state.holdings(account)?;
         let tree = tree.filter(|_| balances.len() > list::BUCKET_ENTRIES_MAX);
-        let (bucket, forks) = tree.map_or((&balances[..], Vec::new()), |tree| tree.path(&balances, asset.0));
-        Some(Self { heading, bucket: bucket.to_vec(), forks })
+        let (bucket, steps) = tree.map_or((&balances[..], Vec::new()), |tree| tree.path(&balances, asset.0));
+        Some(Self { header, bucket: bucket.to_vec(), steps })
     }
 
     pub fn amount(&self, asset: AssetId) -> Amount {
@@ -103,8 +103,8 @@ impl Opening {
     /// The leaf that it claims to be part of.
     pub fn hash(&self, asset: AssetId) -> Hash {
         let mut bytes = Vec::new();
-        self.heading.encode(&mut bytes);
-        bytes.extend(list::climb(&self.bucket, asset.0, &self.forks));
+        self.header.encode(&mut bytes);
+        bytes.extend(list::fold_path(&self.bucket, asset.0, &self.steps));
         hash(&bytes)
     }
 }

@@ -59,7 +59,7 @@ struct Split {
 
 /// One split on the way to a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Fork {
+pub(super) struct PathStep {
     pivot: u32,
     /// The hash of the half that the key is not in.
     sibling: Hash,
@@ -105,24 +105,24 @@ impl ListTree {
         digest
     }
 
-    /// The bucket where a key is or would be, and the forks from there up. Nothing may be stale.
-    pub fn path<'a, E: Entry>(&self, list: &'a [E], key: u32) -> (&'a [E], Vec<Fork>) {
+    /// The bucket where a key is or would be, and the steps from there up. Nothing may be stale.
+    pub fn path<'a, E: Entry>(&self, list: &'a [E], key: u32) -> (&'a [E], Vec<PathStep>) {
         let Some(split) = &self.split else { return (list, Vec::new()) };
         let side = usize::from(key >= split.pivot);
-        let (bucket, mut forks) = split.halves[side].path(halves(list, split.pivot)[side], key);
-        forks.push(Fork {
+        let (bucket, mut steps) = split.halves[side].path(halves(list, split.pivot)[side], key);
+        steps.push(PathStep {
             pivot: split.pivot,
             sibling: split.hashes[1 - side].expect("the tree is up to date"),
         });
-        (bucket, forks)
+        (bucket, steps)
     }
 }
 
 /// The encoding of the whole list, from what [`ListTree::path`] gave for `key`.
-pub(super) fn climb<E: Entry>(bucket: &[E], key: u32, forks: &[Fork]) -> Vec<u8> {
+pub(super) fn fold_path<E: Entry>(bucket: &[E], key: u32, steps: &[PathStep]) -> Vec<u8> {
     let mut encoding = Vec::new();
     encode_bucket(bucket, &mut encoding);
-    for &Fork { pivot, sibling } in forks {
+    for &PathStep { pivot, sibling } in steps {
         let own = hash(&encoding);
         encoding.clear();
         encode_split(pivot, if key < pivot { [own, sibling] } else { [sibling, own] }, &mut encoding);

@@ -14,7 +14,7 @@ mod quad;
 use keelhaul_clearing::{AccountId, AssetId, PARTITIONS, Shard, Write};
 pub use proof::{BalanceProof, PartitionPath};
 
-use crate::{Sink, State};
+use crate::{recording::Sink, state::State};
 use catalog::CatalogTree;
 use partition::PartitionTree;
 

@@ -1,23 +1,23 @@
 //! The hashes kept for one partition, and how they are brought up to date.
 //!
 //! Leaves are not kept: they would take half as much memory as the state itself. So the unit of work is a
-//! *family*, the four neighbouring accounts under one lowest node, which are all hashed if one has changed.
+//! *leaf group*, the four neighbouring accounts under one lowest node, which are all hashed if one has changed.
 
 use keelhaul_clearing::{AccountId, AssetId};
 use rustc_hash::FxHashMap;
 
 use super::{
     Hash, PartitionPath,
-    leaf::{LeafHasher, Opening},
+    leaf::{LeafHasher, LeafProof},
     list::ListTree,
     quad::{self, EMPTY, PARTITION_LEVELS, Quad},
 };
 use crate::State;
 
-/// Families hashed in one go. Their accounts are all fetched first, and must fit in the nearest cache.
-const STRIDE_FAMILIES: usize = 32;
-/// The room for stale families that is kept between batches. Loading a whole shard needs far more, once.
-const SPARE_FAMILIES: usize = 1024;
+/// Groups hashed in one go. Their accounts are all fetched first, and must fit in the nearest cache.
+const PREFETCH_GROUPS: usize = 32;
+/// The room for stale groups that is kept between batches. Loading a whole shard needs far more, once.
+const SPARE_GROUPS: usize = 1024;
 /// Neighbouring nodes that are allocated together.
 const BLOCK_NODES: usize = 8;
 
@@ -44,14 +44,14 @@ impl Level {
 pub(super) struct PartitionTree {
     number: u16,
     root: Hash,
-    /// From the families' parents up to the root.
+    /// From the groups' parents up to the root.
     levels: [Level; PARTITION_LEVELS - 1],
     /// The hashes within accounts that have, or once had, more than a bucket of balances.
     wide: FxHashMap<AccountId, ListTree>,
-    /// The places of the families touched since `queue` was last filled, as one bit each in words of 64.
+    /// The places of the groups touched since `queue` was last filled, as one bit each in words of 64.
     /// That is small enough to stay in the cache, which a set of places is not.
     touched: FxHashMap<u32, u64>,
-    /// Stale families in order, so that neighbours share the work on their ancestors.
+    /// Stale groups in order, so that neighbours share the work on their ancestors.
     queue: Vec<u32>,
 }
 
@@ -62,8 +62,8 @@ impl PartitionTree {
 
     #[inline]
     pub fn touch(&mut self, account: AccountId, asset: Option<AssetId>) {
-        let family = quad::place(account) / 4;
-        *self.touched.entry(family / u64::BITS).or_default() |= 1 << (family % u64::BITS);
+        let group = quad::place(account) / 4;
+        *self.touched.entry(group / u64::BITS).or_default() |= 1 << (group % u64::BITS);
         if let Some(asset) = asset
             && let Some(tree) = self.wide.get_mut(&account)
         {
@@ -71,23 +71,22 @@ impl PartitionTree {
         }
     }
 
-    /// Rehashes families while the budget lasts, and says whether none is left.
+    /// Rehashes groups while the budget lasts, and says whether none is left.
     pub fn update(&mut self, state: &State, budget: &mut usize) -> bool {
         let mut hasher = LeafHasher::default();
         let mut changed = Vec::new();
         if self.queue.is_empty() && !self.touched.is_empty() && *budget > 0 {
             self.queue_touched();
         }
-        let families = self.queue.split_off(self.queue.len().saturating_sub(*budget));
-        *budget -= families.len();
-        for stride in families.chunks(STRIDE_FAMILIES) {
-            state.prefetch_accounts(stride.iter().flat_map(|&family| self.members(family)));
-            changed
-                .extend(stride.iter().map(|&family| (family, self.hash_family(state, family, &mut hasher))));
+        let groups = self.queue.split_off(self.queue.len().saturating_sub(*budget));
+        *budget -= groups.len();
+        for batch in groups.chunks(PREFETCH_GROUPS) {
+            state.prefetch_accounts(batch.iter().flat_map(|&group| self.members(group)));
+            changed.extend(batch.iter().map(|&group| (group, self.hash_group(state, group, &mut hasher))));
         }
         self.propagate(changed);
         if self.queue.is_empty() {
-            self.queue.shrink_to(SPARE_FAMILIES);
+            self.queue.shrink_to(SPARE_GROUPS);
         }
         self.is_fresh() || (*budget > 0 && self.update(state, budget))
     }
@@ -99,7 +98,7 @@ impl PartitionTree {
 
     pub fn prove(&self, state: &State, account: AccountId, asset: AssetId) -> PartitionPath {
         assert!(self.is_fresh(), "the commitment is updated before it is read");
-        let open = |account| Opening::of(state, account, asset, self.wide.get(&account));
+        let open = |account| LeafProof::of(state, account, asset, self.wide.get(&account));
         let place = quad::place(account);
         let siblings = std::array::from_fn(|level| {
             let child = place >> (2 * level);
@@ -123,25 +122,25 @@ impl PartitionTree {
                 bits &= bits - 1;
             }
         }
-        self.touched.shrink_to(SPARE_FAMILIES / u64::BITS as usize);
+        self.touched.shrink_to(SPARE_GROUPS / u64::BITS as usize);
     }
 
     fn is_fresh(&self) -> bool {
         self.queue.is_empty() && self.touched.is_empty()
     }
 
-    fn members(&self, family: u32) -> [AccountId; 4] {
-        [0, 1, 2, 3].map(|member| quad::account_at(self.number, family * 4 + member))
+    fn members(&self, group: u32) -> [AccountId; 4] {
+        [0, 1, 2, 3].map(|member| quad::account_at(self.number, group * 4 + member))
     }
 
-    fn hash_family(&mut self, state: &State, family: u32, hasher: &mut LeafHasher) -> Hash {
-        let members = self.members(family);
+    fn hash_group(&mut self, state: &State, group: u32, hasher: &mut LeafHasher) -> Hash {
+        let members = self.members(group);
         quad::hash_quad(
             &members.map(|account| hasher.hash(state, account, || self.wide.entry(account).or_default())),
         )
     }
 
-    /// Carries new hashes of families, in order of place, up to the root.
+    /// Carries new hashes of groups, in order of place, up to the root.
     fn propagate(&mut self, mut changed: Vec<(u32, Hash)>) {
         if changed.is_empty() {
             return;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Hash, join,
-    leaf::Opening,
+    leaf::LeafProof,
     quad::{self, EMPTY, PARTITION_LEVELS, Siblings, TOP_LEVELS},
 };
 
@@ -15,7 +15,7 @@ pub struct PartitionPath {
     pub(super) account: AccountId,
     pub(super) asset: AssetId,
     /// `None` if the account is not open.
-    pub(super) leaf: Option<Opening>,
+    pub(super) leaf: Option<LeafProof>,
     pub(super) siblings: Box<[Siblings; PARTITION_LEVELS]>,
 }
 
@@ -58,8 +58,8 @@ impl BalanceProof {
         let PartitionPath { account, asset, ref leaf, ref siblings } = self.path;
         let (leaf, amount) =
             leaf.as_ref().map_or((EMPTY, Amount(0)), |leaf| (leaf.hash(asset), leaf.amount(asset)));
-        let partition = quad::climb(leaf, quad::place(account), &siblings[..]);
-        let accounts = quad::climb(partition, account.partition().into(), &self.siblings);
+        let partition = quad::fold_path(leaf, quad::place(account), &siblings[..]);
+        let accounts = quad::fold_path(partition, account.partition().into(), &self.siblings);
         (join(&accounts, &self.catalog) == *root).then_some(amount)
     }
 }

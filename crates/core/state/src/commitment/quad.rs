@@ -42,7 +42,7 @@ pub(super) fn siblings(quad: &Quad, place: u32) -> Siblings {
 }
 
 /// The hash that a path leads to from `start`, which is at `place` in its level.
-pub(super) fn climb(start: Hash, mut place: u32, path: &[Siblings]) -> Hash {
+pub(super) fn fold_path(start: Hash, mut place: u32, path: &[Siblings]) -> Hash {
     path.iter().fold(start, |child, &[first, second, third]| {
         let mut quad = [first, second, third, child];
         quad[place as usize % 4..].rotate_right(1);

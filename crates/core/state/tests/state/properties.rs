@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Shard, Status, Transaction, Write, execute};
 use keelhaul_rules::Runner;
-use keelhaul_state::{Changes, Recording, Serial, Sink, State};
+use keelhaul_state::{Recording, Serial, Sink, State, WriteCoalescer};
 use keelhaul_workload::conflict;
 use proptest::prelude::*;
 
 const TRANSACTIONS: usize = 1_000;
 
-fn record(transactions: &[Transaction], state: &mut State, changes: &mut Changes) {
+fn record(transactions: &[Transaction], state: &mut State, changes: &mut WriteCoalescer) {
     let mut runner = Runner::new();
     for transaction in transactions {
         execute(transaction, &mut Recording::new(state, changes), &mut runner);
@@ -24,7 +24,7 @@ fn a_hot_balance_is_written_seldom_and_last_with_its_last_value() {
         asset: AssetId(1),
         amount: Amount(amount),
     };
-    let mut changes = Changes::default();
+    let mut changes = WriteCoalescer::default();
     for client in 2..20_002 {
         changes.push(&balance(client, 1));
         changes.push(&balance(1, client.into()));
@@ -74,7 +74,7 @@ proptest! {
     fn the_recorded_writes_rebuild_the_state(seed: u64, block_transactions in 1..200usize) {
         for length in [1, block_transactions] {
             let (mut state, mut copy) = (State::genesis(Shard::WHOLE), State::genesis(Shard::WHOLE));
-            let mut changes = Changes::default();
+            let mut changes = WriteCoalescer::default();
             for block in conflict::random(seed, TRANSACTIONS).chunks(length) {
                 record(block, &mut state, &mut changes);
                 copy.apply_all(changes.take().iter());
@@ -88,7 +88,7 @@ proptest! {
     fn a_block_finishes_a_state_that_is_any_part_of_the_way_through_it(seed: u64, part in 0..TRANSACTIONS) {
         let block = conflict::random(seed, TRANSACTIONS);
         let [mut whole, mut partial] = [(); 2].map(|()| State::genesis(Shard::WHOLE));
-        let mut changes = Changes::default();
+        let mut changes = WriteCoalescer::default();
         record(&block, &mut whole, &mut changes);
         let writes = changes.take();
         record(&block[..part], &mut partial, &mut changes);

@@ -1,4 +1,4 @@
-//! What a run of transactions changed, with most of the repeats left out.
+//! Write coalescing: what a run of transactions changed, with most of the repeats left out.
 //!
 //! A hot account's balance changes hundreds of times in one block, and only the last value matters to those
 //! who apply it. So balances wait unpacked, where a later write can replace an earlier. They are found by a
@@ -14,20 +14,20 @@ const WAITING_MAX: usize = 4096;
 
 /// Collects writes. The same writes always give the same list, whatever came before the last [`take`](Self::take).
 #[derive(Debug)]
-pub struct Changes {
+pub struct WriteCoalescer {
     packed: Packer<Write>,
     waiting: Vec<(AccountId, AssetId, Amount)>,
     /// By a balance's hash, where in `waiting` one with that hash was last put. It is never cleared.
     places: Box<[u16; 1 << TABLE_BITS]>,
 }
 
-impl Default for Changes {
+impl Default for WriteCoalescer {
     fn default() -> Self {
         Self { packed: Packer::default(), waiting: Vec::new(), places: Box::new([0; _]) }
     }
 }
 
-impl Changes {
+impl WriteCoalescer {
     /// Hands over writes that have the effect of all that were pushed, and starts again.
     pub fn take(&mut self) -> Packed<Write> {
         self.pack();
@@ -48,11 +48,11 @@ impl Changes {
     }
 }
 
-impl Sink for Changes {
+impl Sink for WriteCoalescer {
     #[inline]
     fn push(&mut self, write: &Write) {
         let &Write::Balance { account, asset, amount } = write else {
-            // It may add to balances, so none may pass it.
+            // This write may add to balances, so the earlier writes of balances must be listed before it.
             self.pack();
             return self.packed.push(write);
         };
