@@ -24,7 +24,7 @@ best of 40 short rounds; compile times are single runs, and varied twofold.
 
 The interpreted column includes parsing the module, which a runner does only once.
 
-**The choice.** The module is rewritten to count for itself (`crates/core/rules/src/meter.rs`). Each straight stretch pays on entry,
+**The choice.** The module is rewritten to count for itself (`crates/core/rule-engine/src/meter.rs`). Each straight stretch pays on entry,
 from a counter in a local, which is tested only at loops, calls and bulk instructions. One instance is reused, and only what the
 module's instructions could change is put back.
 
@@ -93,7 +93,7 @@ which changes no verdict.
 Reading Wasmtime turned up one more: when the system refuses memory, `memory.grow` gives -1, and one machine's verdict would differ
 from the others'. Now any refusal hands the call to the interpreter. The tests reach that path by passing the maximum, not by running short.
 
-`crates/core/rules/tests/rules/extremes.rs` tests each of these, and fills modules with each kind of entry, nesting and branch, from 16
+`crates/core/rule-engine/tests/rules/extremes.rs` tests each of these, and fills modules with each kind of entry, nesting and branch, from 16
 until they pass 64 KiB. That found no further departure. It is also our only guard against a panic in the compiler, which would
 end a release build's process.
 
@@ -103,7 +103,7 @@ end a release build's process.
 
 Every test of a limit runs both ways, against costs counted by hand. `wasm-smith` modules must give the same verdict, cost and questions:
 10,000 of them did (7,310 calls returned and 12,690 failed), and 1,000,000 damaged modules caused no panic, with
-`KEELHAUL_FUZZ_ROUNDS=10000 cargo test -p keelhaul-rules`. Three faults planted in an earlier form of the meter (no cut at `else`, none at `br_if`, fuel not
+`KEELHAUL_FUZZ_ROUNDS=10000 cargo test -p keelhaul-rule-engine`. Three faults planted in an earlier form of the meter (no cut at `else`, none at `br_if`, fuel not
 saved at a `br_table` that returns) were each caught within the usual 300.
 
 With floating point switched off, `wasmparser` does not look for it in conversions such as `i32.trunc_f32_s`, which unreachable code can hold

@@ -2,7 +2,8 @@
 
 use std::{hint::black_box, time::Instant};
 
-use keelhaul_rules::{Arguments, Module, Question, Runner, explain};
+use keelhaul_rule_engine::{Runner, explain};
+use keelhaul_rules::{Arguments, Module, HostCall};
 use wasmtime::{Config, Engine, Linker, Store};
 
 use crate::{assemble, module};
@@ -33,7 +34,7 @@ pub fn run() {
     for (name, module, param) in cases {
         let arguments =
             Arguments { op: 2, from: 1, to: 3, asset: 2, quantity: 600_000, price: 1_000_000, param };
-        let mut host = |question: Question| Some(answer(question.import()));
+        let mut host = |question: HostCall| Some(answer(question.import()));
         let mut runner = Runner::new();
         assert!(runner.compile(1, &module));
         let cost = runner.run(1, &module, &arguments, &mut host).cost;

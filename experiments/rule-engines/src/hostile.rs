@@ -2,7 +2,8 @@
 
 use std::time::Instant;
 
-use keelhaul_rules::{Module, Runner, validate};
+use keelhaul_rule_engine::{Runner};
+use keelhaul_rules::{Module, validate};
 use wasmtime::Engine;
 
 use crate::module;

@@ -13,7 +13,7 @@ use std::{
 
 use clap::{Parser, ValueEnum};
 use keelhaul_clearing::{Account, AccountId, Shard, Transaction, View, Write, execute, json};
-use keelhaul_rules::Runner;
+use keelhaul_rule_engine::Runner;
 use keelhaul_state::{WriteCoalescer, PREFETCH_BATCH, Recording, State};
 use keelhaul_workload::{Params, Workload};
 

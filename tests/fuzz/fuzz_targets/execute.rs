@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use keelhaul_clearing::{Transaction, execute, files, json};
-use keelhaul_rules::Runner;
+use keelhaul_rule_engine::{Runner};
 use keelhaul_state::{Serial, State};
 
 /// A venue with small ids and huge balances, so that short inputs get past the first checks.

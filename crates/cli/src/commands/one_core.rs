@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use keelhaul_clearing::{Shard, Status, execute};
-use keelhaul_rules::Runner;
+use keelhaul_rule_engine::Runner;
 use keelhaul_state::{PREFETCH_BATCH, State};
 use keelhaul_workload::{Name, Params, Workload};
 

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail};
 use keelhaul_clearing::{BrokerId, Operation, RuleId, Transaction, answer, files};
-use keelhaul_rules::{Arguments, Module, Question, Returned, limits::COST_MAX};
+use keelhaul_rules::{Arguments, HostCall, Module, Returned, limits::COST_MAX};
 use keelhaul_state::Serial;
 
 /// Checks an issuer's rule, calls it once, and shows what it asked, what it decided and what that cost
@@ -90,7 +90,7 @@ fn call(wasm: &[u8], args: &Args) -> anyhow::Result<()> {
     let Call { op, from, to, asset, quantity, price, param, cost_max } = args.call;
     let (op, from, to, asset) = (op as i64, from.into(), to.into(), asset.into());
     let venue = args.state.as_deref().map(replay).transpose()?.unwrap_or_default();
-    let mut host = |question: Question| {
+    let mut host = |question: HostCall| {
         let given = args.answer.iter().rfind(|(import, _)| import == question.import());
         let value = given.map_or_else(|| answer(venue.state(), question), |&(_, value)| value);
         say!("  {question} = {value}");
@@ -99,7 +99,7 @@ fn call(wasm: &[u8], args: &Args) -> anyhow::Result<()> {
 
     say!("check({op}, {from}, {to}, {asset}, {quantity}, {price}, {param})");
     let arguments = Arguments { op, from, to, asset, quantity, price, param, cost_max };
-    let Returned { result, cost } = keelhaul_rules::explain(wasm, &arguments, &mut host)?
+    let Returned { result, cost } = keelhaul_rule_engine::explain(wasm, &arguments, &mut host)?
         .map_err(|failure| anyhow!("rule_failed: {failure}"))?;
     match result {
         ..0 => say!("rule_denied: it returned {result}"),

@@ -5,7 +5,7 @@
 
 use keelhaul_clearing::{AccountId, AssetId, RuleId, View, answer};
 use keelhaul_protocol::speculation::{Key, Trace};
-use keelhaul_rules::{Arguments, Question};
+use keelhaul_rules::{Arguments, HostCall};
 
 /// Why a trace cannot stand in for running its rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,8 +50,8 @@ pub fn find_conflict(
     let is_stale = |question, seen| answer(view, question) != seen;
     let &(question, _) = trace.read_set.iter().find(|&&(question, seen)| is_stale(question, seen))?;
     Some(match question {
-        Question::Balance { account, asset } => Conflict::Balance(key(account, asset)),
-        Question::Holds { account, asset, .. } => Conflict::Predicate(key(account, asset)),
+        HostCall::Balance { account, asset } => Conflict::Balance(key(account, asset)),
+        HostCall::Holds { account, asset, .. } => Conflict::Predicate(key(account, asset)),
         _ => Conflict::Record,
     })
 }

@@ -4,7 +4,6 @@
 //! runs on real machines and in the simulation. Any [`Message`] may be lost, delayed, repeated or
 //! reordered, so whoever needs an answer asks again.
 
-pub mod api;
 pub mod archive;
 pub mod ledger;
 pub mod log;
@@ -18,6 +17,7 @@ mod topology;
 
 use serde::{Deserialize, Serialize};
 
+pub use keelhaul_public_types::api;
 pub use keelhaul_timing::{self as timing, Time};
 pub use node::{Fatal, Io, Node};
 pub use report::{Histogram, Metric, Quantity, Report, Value};

@@ -65,17 +65,9 @@ pub struct StreamId {
 }
 
 impl StreamId {
-    const TEMPORARY_PREFIX: &str = "tmp.";
-
-    /// A name for a *temporary* stream, which the venue forgets once the broker has opened many newer ones.
-    /// `opened_at` is in seconds since the Unix epoch.
-    pub fn temporary_name(opened_at: u64, nonce: u64) -> String {
-        format!("{}{opened_at}.{nonce:016x}", Self::TEMPORARY_PREFIX)
-    }
-
     /// When the stream says that it was opened, if it is a temporary one.
     pub fn opened_at(&self) -> Option<u64> {
-        let (seconds, _) = self.name.strip_prefix(Self::TEMPORARY_PREFIX)?.split_once('.')?;
+        let (seconds, _) = self.name.strip_prefix(crate::api::TEMPORARY_STREAM_PREFIX)?.split_once('.')?;
         seconds.parse().ok()
     }
 }

@@ -1,13 +1,10 @@
 //! Batches, and how far they have come on the base ledger.
 
 use keelhaul_clearing::Seq;
+pub use keelhaul_public_types::BatchNumber;
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
-
-/// A batch's place in the chain, from 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BatchNumber(pub u64);
 
 /// What binds the venue to a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

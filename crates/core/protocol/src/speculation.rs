@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, RuleId, Seq, Transaction};
-use keelhaul_rules::{Arguments, Question, Verdict};
+use keelhaul_rules::{Arguments, HostCall, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{NodeId, Shard, log::LogIndex};
 
 /// A rule's questions and their answers. Most rules ask few, and those need no allocation.
-pub type ReadSet = SmallVec<[(Question, i64); 8]>;
+pub type ReadSet = SmallVec<[(HostCall, i64); 8]>;
 
 /// One run of a rule: what went in, what it asked and was told, and what came out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

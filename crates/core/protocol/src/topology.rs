@@ -3,62 +3,8 @@
 use std::{collections::BTreeMap, fmt, str::FromStr, time::Duration};
 
 pub use keelhaul_clearing::Shard;
+pub use keelhaul_public_types::Role;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-
-/// A job that a process does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    /// Serves the brokers' API, and proposes their transactions.
-    Gateway,
-    /// Keeps a replica of the log, which fixes the order of transactions.
-    Sequencer,
-    /// Executes transactions in sequence order, and validates the executors' speculative runs.
-    Resolver,
-    /// Runs rules speculatively, and holds and hashes one shard of the state.
-    Executor,
-    /// Keeps checkpoints, history and the backlog on disk.
-    Archive,
-    /// Carries batches to the base ledger.
-    Poster,
-    /// A replica of the base ledger.
-    Ledger,
-    /// Decides challenges.
-    Referee,
-}
-
-impl Role {
-    /// Every role, in the order that a transaction meets them.
-    pub const ALL: [Self; 8] = [
-        Self::Gateway,
-        Self::Sequencer,
-        Self::Resolver,
-        Self::Executor,
-        Self::Archive,
-        Self::Poster,
-        Self::Ledger,
-        Self::Referee,
-    ];
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&format!("{self:?}").to_lowercase())
-    }
-}
-
-impl FromStr for Role {
-    type Err = String;
-
-    fn from_str(name: &str) -> Result<Self, String> {
-        Self::ALL.into_iter().find(|role| role.to_string() == name).ok_or_else(|| {
-            format!(
-                "`{name}` is not a role; the roles are {}",
-                Self::ALL.map(|role| role.to_string()).join(", ")
-            )
-        })
-    }
-}
 
 /// Names a node, as in `executor-7`, which is also how text formats write it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

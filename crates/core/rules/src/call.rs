@@ -1,11 +1,11 @@
 //! The vocabulary of one call to a rule.
 //!
-//! A rule is a pure function of its [`Arguments`] and of the answers to its [`Question`]s.
+//! A rule is a pure function of its [`Arguments`] and of the answers to its [`HostCall`]s.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{FRAMES_MAX, QUESTIONS_MAX};
+use crate::limits::{FRAMES_MAX, HOST_CALLS_MAX};
 
 /// A rule's WebAssembly, exactly as its issuer wrote it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,7 +33,8 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    pub(crate) fn in_order(&self) -> [i64; 7] {
+    /// The seven that `check` takes, in order.
+    pub fn in_order(&self) -> [i64; 7] {
         [self.op, self.from, self.to, self.asset, self.quantity, self.price, self.param]
     }
 }
@@ -41,7 +42,7 @@ impl Arguments {
 /// A call from a rule to one of its imports, with the operands as the rule gave them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "docs/transactions.md defines each import")]
-pub enum Question {
+pub enum HostCall {
     Balance { account: i64, asset: i64 },
     Holds { account: i64, asset: i64, amount: i64 },
     Class { account: i64 },
@@ -52,15 +53,15 @@ pub enum Question {
     Date,
 }
 
-/// Whoever answers a running rule's questions.
+/// Whoever answers a running rule's host calls.
 pub trait Host {
     /// The answer, or `None` to abandon the call, whose verdict then means nothing.
-    fn answer(&mut self, question: Question) -> Option<i64>;
+    fn answer(&mut self, host_call: HostCall) -> Option<i64>;
 }
 
-impl<F: FnMut(Question) -> Option<i64>> Host for F {
-    fn answer(&mut self, question: Question) -> Option<i64> {
-        self(question)
+impl<F: FnMut(HostCall) -> Option<i64>> Host for F {
+    fn answer(&mut self, host_call: HostCall) -> Option<i64> {
+        self(host_call)
     }
 }
 
@@ -86,9 +87,11 @@ pub struct Run {
 }
 
 impl Run {
-    pub(crate) const ABANDONED: Self = Self { verdict: Verdict::Failed, cost: 0 };
+    /// A call that the host gave up on.
+    pub const ABANDONED: Self = Self { verdict: Verdict::Failed, cost: 0 };
 
-    pub(crate) fn failed(arguments: &Arguments) -> Self {
+    /// A call that trapped or passed a limit.
+    pub fn failed(arguments: &Arguments) -> Self {
         Self { verdict: Verdict::Failed, cost: arguments.cost_max.into() }
     }
 
@@ -121,10 +124,10 @@ pub enum Failure {
     Cost,
     #[error("it had more than {FRAMES_MAX} functions on the stack")]
     Frames,
-    #[error("it called imports more than {QUESTIONS_MAX} times")]
-    Questions,
+    #[error("it called imports more than {HOST_CALLS_MAX} times")]
+    HostCalls,
     #[error("it trapped: {0}")]
     Trap(&'static str),
-    #[error("a question of its went unanswered")]
+    #[error("a host call of its went unanswered")]
     Abandoned,
 }

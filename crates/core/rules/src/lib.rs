@@ -1,42 +1,16 @@
-//! Issuers' rules: validated, metered and run as WebAssembly.
+//! What an issuer's rule is: the vocabulary of a call, the contract's limits, and which modules are valid.
 //!
-//! A rule's limits are exact, so no engine's own fuel or stack can enforce them. There are two ways to
-//! run a rule here, and they give the same verdict, cost and questions:
-//!
-//! - The *interpreter* counts one instruction at a time, just as the contract is worded. It starts at once,
-//!   and needs time and memory only in proportion to the module.
-//! - *Native code* comes from a copy of the module that has been rewritten to count for itself.
-//!
-//! A [`Runner`] interprets a rule until it has proved busy, and has it compiled in the background. A module
-//! that would cost the compiler too much, or that it refuses, is interpreted for ever.
+//! A rule is a WebAssembly module that decides whether an asset may move, and at what charge. This crate runs
+//! none, so that clients and sequencers can check and carry rules without building a compiler. The crate
+//! `keelhaul-rule-engine` runs them.
 
 mod call;
-mod compiler;
-mod imports;
-mod interpreter;
+pub mod imports;
 pub mod limits;
-mod lower;
-mod meter;
-mod native;
-mod numeric;
-mod program;
-mod runner;
+mod timing;
+pub mod validation;
 
-pub use call::{Arguments, Failure, Host, Module, Question, Returned, Run, Verdict};
+pub use call::{Arguments, Failure, Host, HostCall, Module, Returned, Run, Verdict};
 pub use imports::import_names;
-pub use program::InvalidRule;
-pub use runner::Runner;
-
-/// Checks everything that the contract asks of a rule's module.
-pub fn validate(wasm: &[u8]) -> Result<(), InvalidRule> {
-    program::Program::parse(wasm).map(drop)
-}
-
-/// Makes one call in the interpreter, which can say why a call failed.
-pub fn explain(
-    wasm: &[u8],
-    arguments: &Arguments,
-    host: &mut dyn Host,
-) -> Result<Result<Returned, Failure>, InvalidRule> {
-    Ok(interpreter::call(&program::Program::parse(wasm)?, arguments, host))
-}
+pub use timing::worst_case_time;
+pub use validation::{InvalidRule, validate};

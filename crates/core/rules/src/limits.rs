@@ -11,7 +11,7 @@ pub const TABLE_ELEMENTS_MAX: u64 = 65_536;
 /// The size of the memory, at the start or grown.
 pub const MEMORY_PAGES_MAX: u64 = 16;
 /// Calls to imports, in one call.
-pub const QUESTIONS_MAX: usize = 256;
+pub const HOST_CALLS_MAX: usize = 256;
 /// The module's functions on the stack at once.
 pub const FRAMES_MAX: usize = 64;
 /// A function type's parameters, and also its results.

@@ -72,8 +72,11 @@ fn no_batch_is_empty() {
 #[test]
 fn temporary_streams_never_run_out_and_none_is_applied_twice() {
     let mut registry = Registry::default();
-    let name = |number: u64| StreamId::temporary_name(1_000 + number / 10, number);
-    let (busy, count) = (StreamId::temporary_name(0, 0), 3 * u64::from(TEMPORARY_STREAMS_PER_BROKER_MAX));
+    let name = |number: u64| keelhaul_protocol::api::temporary_stream_name(1_000 + number / 10, number);
+    let (busy, count) = (
+        keelhaul_protocol::api::temporary_stream_name(0, 0),
+        3 * u64::from(TEMPORARY_STREAMS_PER_BROKER_MAX),
+    );
     for number in 0..count {
         assert!(matches!(submit_on(&mut registry, 1, &name(number), 1, 1), Sequenced { .. }));
         if number % 100 == 0 {

@@ -1,7 +1,7 @@
 //! One transaction at a time on one thread: the definition of the right answer.
 
 use keelhaul_clearing::{AccountId, AssetId, Outcome, Shard, Transaction, execute};
-use keelhaul_rules::Runner;
+use keelhaul_rule_engine::Runner;
 
 use crate::{BalanceProof, Commitment, Hash, PREFETCH_BATCH, Recording, State, state_root};
 

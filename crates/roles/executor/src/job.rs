@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
     speculation::{Cell, Chunk, Key, SpeculationMessage, Trace, Traces},
 };
-use keelhaul_rules::Runner;
+use keelhaul_rule_engine::Runner;
 use rustc_hash::FxHashSet;
 
 use super::{

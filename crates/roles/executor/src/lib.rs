@@ -21,7 +21,7 @@ use keelhaul_protocol::{
     timing,
     timing::Periodic,
 };
-use keelhaul_rules::Runner;
+use keelhaul_rule_engine::Runner;
 
 use self::{
     job::{Counts, Job, JobContext},

@@ -11,7 +11,8 @@ use keelhaul_clearing::{
     Write,
 };
 use keelhaul_protocol::speculation::{Cell, Key, ReadSet, Trace};
-use keelhaul_rules::{Arguments, Host, Module, Question, Runner, Verdict};
+use keelhaul_rule_engine::Runner;
+use keelhaul_rules::{Arguments, Host, HostCall, Module, Verdict};
 use keelhaul_state::Catalog;
 use rustc_hash::FxHashMap;
 
@@ -148,7 +149,7 @@ struct RecordingHost<'a, V> {
 }
 
 impl<V: View> Host for RecordingHost<'_, V> {
-    fn answer(&mut self, question: Question) -> Option<i64> {
+    fn answer(&mut self, question: HostCall) -> Option<i64> {
         let answer = keelhaul_clearing::answer(self.view, question);
         self.read_set.push((question, answer));
         Some(answer)

@@ -6,7 +6,7 @@
 use std::{any::TypeId, marker::PhantomData};
 
 use bytes::Buf;
-use keelhaul_protocol::api::{Code, REQUEST_TRANSACTIONS_MAX};
+use keelhaul_public_types::api::{Code, REQUEST_TRANSACTIONS_MAX};
 use prost::{
     DecodeError, Message,
     encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},

@@ -1,6 +1,6 @@
 //! A [`Failure`] on the wire: as a message, or as the status of a gRPC call.
 
-use keelhaul_protocol::api::{Code, Failure};
+use keelhaul_public_types::api::{Code, Failure};
 use tonic::{Status, metadata::MetadataValue};
 
 use crate::Error;

@@ -32,8 +32,8 @@ use std::{
 pub use keelhaul_api_types as rpc;
 use keelhaul_clearing::{BrokerId, Outcome, Seq};
 use keelhaul_manifest::Manifest;
-pub use keelhaul_protocol::api::{Code, Failure};
-use keelhaul_protocol::log::StreamId;
+use keelhaul_public_types::api::temporary_stream_name;
+pub use keelhaul_public_types::api::{Code, Failure};
 pub use reads::{Entry, LogPage};
 pub use stream::Stream;
 use tokio::sync::mpsc;
@@ -149,7 +149,7 @@ impl Client {
     /// Opens a new temporary stream, which does not count against the broker's limit of streams.
     pub fn new_stream(&self) -> Stream {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.stream(&StreamId::temporary_name(now.as_secs(), rand::random()), 1)
+        self.stream(&temporary_stream_name(now.as_secs(), rand::random()), 1)
     }
 
     /// Opens a stream where it left off.

@@ -12,7 +12,7 @@ use keelhaul_api_types as rpc;
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Outcome, Packed, Seq, Status, Transaction, Write,
 };
-use keelhaul_protocol::settle::BatchNumber;
+use keelhaul_public_types::BatchNumber;
 use tokio::time::timeout;
 use tonic::{Request, Response};
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use keelhaul_clearing::{Packed, Transaction};
-use keelhaul_protocol::api::{REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
+use keelhaul_public_types::api::{REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
 use tokio::sync::oneshot;
 
 use crate::{Client, Code, Failure, Results, driver::Order};

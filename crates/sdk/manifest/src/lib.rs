@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use keelhaul_protocol::Role;
+use keelhaul_public_types::Role;
 use serde::{Deserialize, Serialize};
 
 /// Where commands look for the manifest unless told otherwise.

@@ -5,7 +5,8 @@ use std::collections::{HashMap, HashSet};
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Movement, Operation, Outcome, Status, Transaction, View, answer,
 };
-use keelhaul_rules::{Arguments, explain};
+use keelhaul_rule_engine::explain;
+use keelhaul_rules::Arguments;
 use keelhaul_state::Serial;
 use keelhaul_workload::{Lane, Params, Workload, conflict};
 

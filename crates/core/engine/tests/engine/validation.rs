@@ -6,7 +6,7 @@
 use keelhaul_clearing::{AccountId, AssetId, RuleId, Rules, Seq, Shard, View, answer, execute};
 use keelhaul_engine::{Conflict, find_conflict};
 use keelhaul_protocol::speculation::Trace;
-use keelhaul_rules::{Arguments, Question, Verdict};
+use keelhaul_rules::{Arguments, HostCall, Verdict};
 use keelhaul_state::State;
 use keelhaul_workload::{Params, Workload};
 
@@ -30,14 +30,14 @@ fn valid_trace() -> (State, Trace) {
     let (rule, arguments) = first_call.0.expect("the traffic has a trade in a bond");
     let (account, asset) = (arguments.to, arguments.asset);
     let questions = [
-        Question::Balance { account, asset },
-        Question::Holds { account, asset, amount: 1 },
-        Question::Class { account },
-        Question::Price { asset },
-        Question::CouponBps { asset },
-        Question::Frequency { asset },
-        Question::CouponsLeft { asset },
-        Question::Date,
+        HostCall::Balance { account, asset },
+        HostCall::Holds { account, asset, amount: 1 },
+        HostCall::Class { account },
+        HostCall::Price { asset },
+        HostCall::CouponBps { asset },
+        HostCall::Frequency { asset },
+        HostCall::CouponsLeft { asset },
+        HostCall::Date,
     ];
     let read_set = questions.map(|question| (question, answer(&state, question))).into_iter().collect();
     let trace = Trace { seq: Seq(1), rule, arguments, read_set, verdict: Verdict::Charge(1), cost: 1 };
@@ -54,14 +54,14 @@ fn a_wrong_answer_to_any_question_is_a_conflict() {
         trace.read_set[place].1 ^= 1;
         // There is no wildcard, so that a new kind of question cannot be forgotten here.
         let expected = match question {
-            Question::Balance { .. } => Conflict::Balance(key),
-            Question::Holds { .. } => Conflict::Predicate(key),
-            Question::Class { .. }
-            | Question::Price { .. }
-            | Question::CouponBps { .. }
-            | Question::Frequency { .. }
-            | Question::CouponsLeft { .. }
-            | Question::Date => Conflict::Record,
+            HostCall::Balance { .. } => Conflict::Balance(key),
+            HostCall::Holds { .. } => Conflict::Predicate(key),
+            HostCall::Class { .. }
+            | HostCall::Price { .. }
+            | HostCall::CouponBps { .. }
+            | HostCall::Frequency { .. }
+            | HostCall::CouponsLeft { .. }
+            | HostCall::Date => Conflict::Record,
         };
         assert_eq!(
             find_conflict(&trace, valid.rule, &valid.arguments, &state),

@@ -1,7 +1,7 @@
 //! Corners of the contract that ordinary traffic never reaches.
 
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Status, View, answer, json};
-use keelhaul_rules::Question;
+use keelhaul_rules::HostCall;
 use keelhaul_state::Serial;
 
 /// Accounts 1 and 2, cash 1, fund 2 and bond 3. Account 2 issues both, and only account 1 has cash.
@@ -100,24 +100,24 @@ fn imports_give_0_for_what_does_not_exist_or_lacks_the_field() {
     let serial = play(r#"ok 0 {"op":"set_date","date":"1970-02-28"}"#);
     let past_ids = 1 << 32;
     let answers = [
-        (Question::Balance { account: 1, asset: 2 }, 1000),
-        (Question::Balance { account: past_ids + 1, asset: 2 }, 0),
-        (Question::Balance { account: 1, asset: 2 - past_ids }, 0),
-        (Question::Holds { account: 1, asset: 2, amount: 1000 }, 1),
-        (Question::Holds { account: 1, asset: 2, amount: 1001 }, 0),
-        (Question::Holds { account: 1, asset: 3, amount: 0 }, 1),
-        (Question::Holds { account: 1, asset: 3, amount: i64::MIN }, 1),
-        (Question::Holds { account: 3, asset: 3, amount: 0 }, 0),
-        (Question::Holds { account: 1, asset: 4, amount: -1 }, 0),
-        (Question::Class { account: 2 }, 7),
-        (Question::Class { account: past_ids + 2 }, 0),
-        (Question::Price { asset: 1 }, 0),
-        (Question::Price { asset: 2 }, 1_000_000),
-        (Question::CouponBps { asset: 2 }, 0),
-        (Question::Frequency { asset: 3 }, 2),
-        (Question::CouponsLeft { asset: 2 }, 0),
-        (Question::CouponsLeft { asset: 3 }, 5),
-        (Question::Date, 58),
+        (HostCall::Balance { account: 1, asset: 2 }, 1000),
+        (HostCall::Balance { account: past_ids + 1, asset: 2 }, 0),
+        (HostCall::Balance { account: 1, asset: 2 - past_ids }, 0),
+        (HostCall::Holds { account: 1, asset: 2, amount: 1000 }, 1),
+        (HostCall::Holds { account: 1, asset: 2, amount: 1001 }, 0),
+        (HostCall::Holds { account: 1, asset: 3, amount: 0 }, 1),
+        (HostCall::Holds { account: 1, asset: 3, amount: i64::MIN }, 1),
+        (HostCall::Holds { account: 3, asset: 3, amount: 0 }, 0),
+        (HostCall::Holds { account: 1, asset: 4, amount: -1 }, 0),
+        (HostCall::Class { account: 2 }, 7),
+        (HostCall::Class { account: past_ids + 2 }, 0),
+        (HostCall::Price { asset: 1 }, 0),
+        (HostCall::Price { asset: 2 }, 1_000_000),
+        (HostCall::CouponBps { asset: 2 }, 0),
+        (HostCall::Frequency { asset: 3 }, 2),
+        (HostCall::CouponsLeft { asset: 2 }, 0),
+        (HostCall::CouponsLeft { asset: 3 }, 5),
+        (HostCall::Date, 58),
     ];
     for (question, expected) in answers {
         assert_eq!(answer(serial.state(), question), expected, "{question:?}");

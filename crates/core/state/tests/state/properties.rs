@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Shard, Status, Transaction, Write, execute};
-use keelhaul_rules::Runner;
+use keelhaul_rule_engine::Runner;
 use keelhaul_state::{Recording, Serial, Sink, State, WriteCoalescer};
 use keelhaul_workload::conflict;
 use proptest::prelude::*;

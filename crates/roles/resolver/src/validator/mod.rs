@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, VecDeque};
 use keelhaul_clearing::{Packed, RuleId, Rules, Seq, Transaction, View, answer};
 use keelhaul_engine::{Conflict, find_conflict};
 use keelhaul_protocol::speculation::{Key, Trace};
-use keelhaul_rules::{Arguments, Host, Question, Runner, Verdict};
+use keelhaul_rule_engine::Runner;
+use keelhaul_rules::{Arguments, Host, HostCall, Verdict};
 
 use self::{cost_estimator::CostEstimator, hot_accounts::HotAccounts};
 use keelhaul_speculation::AccessPatterns;
@@ -223,7 +224,7 @@ impl Validator {
 struct Exact<'a, V>(&'a V);
 
 impl<V: View> Host for Exact<'_, V> {
-    fn answer(&mut self, question: Question) -> Option<i64> {
+    fn answer(&mut self, question: HostCall) -> Option<i64> {
         Some(answer(self.0, question))
     }
 }

@@ -4,11 +4,14 @@
 
 use std::ops::Range;
 
-use crate::{
+use keelhaul_rules::{
     Arguments, Failure, Host, Returned,
-    limits::{FRAMES_MAX, PAGE_COST, QUESTIONS_MAX},
-    lower::{Body, Branch, Bulk, Step},
+    limits::{FRAMES_MAX, HOST_CALLS_MAX, PAGE_COST},
+};
+
+use crate::{
     program::{PAGE_BYTES, Program, Segment},
+    step::{Body, Branch, Bulk, Step},
 };
 
 /// A function that has been called and has not returned.
@@ -30,7 +33,7 @@ struct Machine<'a> {
     table: Space<'a, Option<u32>>,
     cost: u64,
     cost_max: u64,
-    questions: usize,
+    host_calls: usize,
 }
 
 pub(crate) fn call(
@@ -53,7 +56,7 @@ pub(crate) fn call(
         table: Space::new(program.table_elements, &program.elements)?,
         cost,
         cost_max,
-        questions: 0,
+        host_calls: 0,
     };
     machine.enter(program.check)?;
     while let Some(frame) = machine.frames.pop() {
@@ -204,16 +207,16 @@ impl<'a> Machine<'a> {
     }
 
     fn ask(&mut self, import: u32) -> Result<(), Failure> {
-        if self.questions == QUESTIONS_MAX {
-            return Err(Failure::Questions);
+        if self.host_calls == HOST_CALLS_MAX {
+            return Err(Failure::HostCalls);
         }
-        self.questions += 1;
+        self.host_calls += 1;
         let import = self.program.imports[import as usize];
         let mut operands = [0; 3];
         for operand in operands[..import.operands].iter_mut().rev() {
             *operand = self.pop() as i64;
         }
-        let answer = self.host.answer((import.question)(&operands)).ok_or(Failure::Abandoned)?;
+        let answer = self.host.answer((import.host_call)(&operands)).ok_or(Failure::Abandoned)?;
         self.stack.push(answer as u64);
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use wasmparser::{MemArg, Operator, Operator::*};
 
-use crate::lower::Step::{self, Binary, Const, Division, Unary};
+use crate::step::Step::{self, Binary, Const, Division, Unary};
 
 /// The step for a constant, an arithmetic instruction, a load or a store.
 pub(crate) fn step(operator: &Operator<'_>) -> Option<Step> {

@@ -1,94 +1,28 @@
-//! Turns a function's structured code into a flat list of steps for the interpreter, while validating it.
+//! Turns a function's structured code into a flat list of steps for the interpreter.
 //!
 //! The free instructions leave no step behind, but for two jumps. Every other instruction is one step,
 //! so the list is never longer than the code.
 
-use wasmparser::{BlockType, FrameKind, FuncValidator, FunctionBody, Operator, ValidatorResources};
+use keelhaul_rules::{
+    InvalidRule,
+    validation::{self, Visitor},
+};
+use wasmparser::{BlockType, FrameKind, FuncValidator, Operator, Payload, ValidatorResources};
 
 use crate::{
-    limits::{LOCALS_MAX, OPERANDS_MAX},
     numeric,
-    program::{InvalidRule, Program},
+    program::Program,
+    step::{Body, Branch, Bulk, Step},
 };
 
-/// A jump that keeps the top `carried` operands, and leaves `height` others beneath them.
-#[derive(Clone, Copy)]
-pub(crate) struct Branch {
-    pub label: u32,
-    pub height: u16,
-    pub carried: u16,
-}
+type Validator = FuncValidator<ValidatorResources>;
 
-/// One instruction.
-pub(crate) enum Step {
-    /// The `else` that a `then` arm runs into. It is free.
-    Else {
-        end_label: u32,
-    },
-    /// The function's last `end`. It is free.
-    End,
-    Unreachable,
-    If {
-        else_label: u32,
-    },
-    Br(Branch),
-    BrIf(Branch),
-    /// The last is the default.
-    BrTable(Box<[Branch]>),
-    Call(u32),
-    CallIndirect {
-        canonical_type: u32,
-    },
-    Drop,
-    Select,
-    LocalGet(u32),
-    LocalSet(u32),
-    LocalTee(u32),
-    GlobalGet(u32),
-    GlobalSet(u32),
-    Const(u64),
-    Unary(fn(u64) -> u64),
-    Binary(fn(u64, u64) -> u64),
-    Division(fn(u64, u64) -> Option<u64>),
-    Load {
-        offset: u64,
-        bytes: u8,
-        extend: fn(u64) -> u64,
-    },
-    Store {
-        offset: u64,
-        bytes: u8,
-    },
-    MemorySize,
-    MemoryGrow,
-    Bulk(Bulk),
-    DataDrop(u32),
-    ElemDrop(u32),
-}
-
-/// The instructions that cost their length on top.
-#[derive(Clone, Copy)]
-pub(crate) enum Bulk {
-    MemoryFill,
-    MemoryCopy,
-    MemoryInit(u32),
-    TableCopy,
-    TableInit(u32),
-}
-
-/// One of the module's own functions.
-#[derive(Default)]
-pub(crate) struct Body {
-    pub steps: Vec<Step>,
-    /// The step at which each label stands.
-    pub labels: Vec<u32>,
-    pub parameters: usize,
-    /// Parameters included.
-    pub locals: usize,
-    pub operands_max: usize,
-    pub results: usize,
-    /// How many loops lie one within another.
-    pub loop_depth_max: usize,
+/// Validates a module, and prepares it for running.
+pub(crate) fn module(wasm: &[u8]) -> Result<Program, InvalidRule> {
+    let mut lowering =
+        Lowering { program: Program::new(wasm.len()), open: Vec::new(), body: Body::default() };
+    validation::visit(wasm, &mut lowering)?;
+    Ok(lowering.program)
 }
 
 /// A block that has not ended yet.
@@ -102,52 +36,39 @@ struct Open {
     loop_depth: usize,
 }
 
-struct Lowering<'a> {
-    program: &'a Program,
-    validator: FuncValidator<ValidatorResources>,
+struct Lowering {
+    program: Program,
     open: Vec<Open>,
+    /// The function under way.
     body: Body,
 }
 
-pub(crate) fn body(
-    program: &Program,
-    mut validator: FuncValidator<ValidatorResources>,
-    code: &FunctionBody<'_>,
-) -> Result<Body, InvalidRule> {
-    let function = validator.index();
-    validator.read_locals(&mut code.get_binary_reader())?;
-    if validator.len_locals() > LOCALS_MAX {
-        return Err(InvalidRule::Locals(function));
+impl Visitor for Lowering {
+    fn section(&mut self, section: Payload<'_>) -> Result<(), InvalidRule> {
+        self.program.add_section(section)
     }
-    let signature = program.signature(function);
-    let body = Body {
-        parameters: signature.params().len(),
-        locals: validator.len_locals() as usize,
-        results: signature.results().len(),
-        ..Body::default()
-    };
-    let mut lowering = Lowering { program, validator, open: Vec::new(), body };
-    lowering.open_block(None, false);
 
-    let mut operators = code.get_operators_reader()?;
-    while !operators.eof() {
-        let (operator, offset) = operators.read_with_offset()?;
-        lowering.validator.op(offset, &operator)?;
-        let operands = lowering.validator.operand_stack_height();
-        if operands > OPERANDS_MAX {
-            return Err(InvalidRule::Operands(function));
-        }
-        lowering.body.operands_max = lowering.body.operands_max.max(operands as usize);
-        lowering.add(&operator)?;
+    fn function(&mut self, validator: &Validator) {
+        let signature = self.program.signature(validator.index());
+        self.body.parameters = signature.params().len();
+        self.body.results = signature.results().len();
+        self.body.locals = validator.len_locals() as usize;
+        self.open_block(None, false);
     }
-    operators.finish()?;
-    lowering.body.steps.push(Step::End);
-    Ok(lowering.body)
+
+    fn instruction(&mut self, operator: &Operator<'_>, validator: &Validator) {
+        self.body.operands_max = self.body.operands_max.max(validator.operand_stack_height() as usize);
+        self.add(operator, validator);
+        // The function's own block is the last to end.
+        if self.open.is_empty() {
+            self.body.steps.push(Step::End);
+            self.program.bodies.push(std::mem::take(&mut self.body));
+        }
+    }
 }
 
-impl Lowering<'_> {
-    /// Lowers an instruction that the validator has just accepted.
-    fn add(&mut self, operator: &Operator<'_>) -> Result<(), InvalidRule> {
+impl Lowering {
+    fn add(&mut self, operator: &Operator<'_>, validator: &Validator) {
         match operator {
             Operator::Nop => {}
             Operator::Block { .. } => self.open_block(None, false),
@@ -169,23 +90,22 @@ impl Lowering<'_> {
                 self.place((!open.is_loop).then_some(open.label));
             }
             _ => {
-                let step = self.step(operator)?;
+                let step = self.step(operator, validator);
                 self.body.steps.push(step);
             }
         }
-        Ok(())
     }
 
-    fn step(&self, operator: &Operator<'_>) -> Result<Step, InvalidRule> {
-        Ok(match *operator {
+    fn step(&self, operator: &Operator<'_>, validator: &Validator) -> Step {
+        match *operator {
             Operator::Unreachable => Step::Unreachable,
-            Operator::Br { relative_depth } => Step::Br(self.branch(relative_depth)),
-            Operator::BrIf { relative_depth } => Step::BrIf(self.branch(relative_depth)),
+            Operator::Br { relative_depth } => Step::Br(self.branch(validator, relative_depth)),
+            Operator::BrIf { relative_depth } => Step::BrIf(self.branch(validator, relative_depth)),
             Operator::BrTable { ref targets } => {
                 let depths = targets.targets().flatten().chain([targets.default()]);
-                Step::BrTable(depths.map(|depth| self.branch(depth)).collect())
+                Step::BrTable(depths.map(|depth| self.branch(validator, depth)).collect())
             }
-            Operator::Return => Step::Br(self.branch(self.open.len() as u32 - 1)),
+            Operator::Return => Step::Br(self.branch(validator, self.open.len() as u32 - 1)),
             Operator::Call { function_index } => Step::Call(function_index),
             Operator::CallIndirect { type_index, .. } => {
                 Step::CallIndirect { canonical_type: self.program.canonical_types[type_index as usize] }
@@ -206,16 +126,12 @@ impl Lowering<'_> {
             Operator::TableInit { elem_index, .. } => Step::Bulk(Bulk::TableInit(elem_index)),
             Operator::DataDrop { data_index } => Step::DataDrop(data_index),
             Operator::ElemDrop { elem_index } => Step::ElemDrop(elem_index),
-            // In unreachable code, `wasmparser` lets through conversions from floating point.
-            _ => numeric::step(operator).ok_or_else(|| InvalidRule::Instruction {
-                function: self.validator.index(),
-                instruction: format!("{operator:?}"),
-            })?,
-        })
+            _ => numeric::step(operator).expect("validation lets no other instruction through"),
+        }
     }
 
-    fn branch(&self, depth: u32) -> Branch {
-        let frame = self.validator.get_control_frame(depth as usize).expect("a valid branch has a target");
+    fn branch(&self, validator: &Validator, depth: u32) -> Branch {
+        let frame = validator.get_control_frame(depth as usize).expect("a valid branch has a target");
         let (parameters, results) = match frame.block_type {
             BlockType::Empty => (0, 0),
             BlockType::Type(_) => (0, 1),

@@ -1,6 +1,7 @@
 //! Each limit holds to the last unit. The costs here were counted by hand.
 
-use keelhaul_rules::{Question, Run, Runner, Verdict, limits::COST_MAX};
+use keelhaul_rule_engine::Runner;
+use keelhaul_rules::{HostCall, Run, Verdict, limits::COST_MAX};
 
 use crate::{Both, arguments, charge, module};
 
@@ -98,7 +99,7 @@ fn imports_may_be_called_256_times_directly_or_through_the_table() {
     assert_eq!(rule.call(256).verdict, Verdict::Failed);
     assert_eq!(
         rule.call_answering(&arguments(255), 2),
-        (Run { verdict: Verdict::Failed, cost: 0 }, vec![Question::Date; 3])
+        (Run { verdict: Verdict::Failed, cost: 0 }, vec![HostCall::Date; 3])
     );
 }
 
@@ -108,7 +109,7 @@ fn an_import_passes_on_its_operands_in_order() {
     let mut rule = Both::new(module(fields, "(call $holds (local.get 2) (local.get 3) (local.get $n))"));
     assert_eq!(
         rule.call_answering(&arguments(-5), 1).1,
-        [Question::Holds { account: 3, asset: 4, amount: -5 }]
+        [HostCall::Holds { account: 3, asset: 4, amount: -5 }]
     );
 }
 

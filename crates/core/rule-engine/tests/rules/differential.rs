@@ -1,10 +1,11 @@
-//! Generated modules give the same verdict, cost and questions both ways.
+//! Generated modules give the same verdict, cost and host calls both ways.
 //!
 //! The two ways share only the parser: the interpreter counts single instructions of the module as written,
 //! and native code runs the metered copy. `KEELHAUL_FUZZ_ROUNDS` makes the search longer.
 
 use arbitrary::Unstructured;
-use keelhaul_rules::{Module, Runner, Verdict, validate};
+use keelhaul_rule_engine::Runner;
+use keelhaul_rules::{Module, Verdict, validate};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

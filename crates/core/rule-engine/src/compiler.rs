@@ -7,7 +7,9 @@ use std::{
     sync::{Arc, LazyLock, OnceLock, mpsc},
 };
 
-use crate::{Module, lower::Step, meter, native::Code, program::Program};
+use keelhaul_rules::Module;
+
+use crate::{meter, native::Code, program::Program, step::Step};
 
 /// A module heavier than this is never compiled. See journal/running-rules.md for what the worst take.
 pub(crate) const WEIGHT_MAX: u64 = 100_000;

@@ -1,6 +1,7 @@
 //! Nothing that one call does is seen by the next.
 
-use keelhaul_rules::{Runner, Verdict};
+use keelhaul_rule_engine::Runner;
+use keelhaul_rules::Verdict;
 
 use crate::{Both, arguments, module};
 

@@ -1,7 +1,7 @@
 //! Rewrites a rule so that it enforces its own cost and frame limits, exactly, on any engine.
 //!
-//! Code is cut into *stretches*, which end at every branch, call and label. Once a stretch begins, all of it
-//! runs or it traps, and a trap is the same verdict as running out. So a stretch pays its whole cost on entry.
+//! Code is cut into *basic blocks*, which end at every branch, call and label. Once a basic block begins, all of it
+//! runs or it traps, and a trap is the same verdict as running out. So a basic block pays its whole cost on entry.
 //!
 //! What is left to spend, the *fuel*, lives in a local, where the compiler can keep it in a register. It may run
 //! below 0 for a while, as it is looked at only where that matters: at the top of a loop, and before a call or a
@@ -9,6 +9,10 @@
 //! all through globals. A function that never looks at the fuel counts down from 0 instead, so that it need not
 //! wait for its caller's figure to come through memory.
 
+use keelhaul_rules::{
+    limits::{FRAMES_MAX, PAGE_COST},
+    validation::{ARGUMENTS, ENTRY},
+};
 use wasm_encoder::{
     BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection, GlobalSection,
     GlobalType, InstructionSink, MemorySection, MemoryType, RawSection, TypeSection, ValType,
@@ -16,9 +20,8 @@ use wasm_encoder::{
 use wasmparser::{FunctionBody, Operator, Parser, Payload};
 
 use crate::{
-    limits::{FRAMES_MAX, PAGE_COST},
-    lower::{Body, Step},
-    program::{ARGUMENTS, ENTRY, Program},
+    program::Program,
+    step::{Body, Step},
 };
 
 /// The name under which the rewritten module exports its memory.
@@ -160,10 +163,10 @@ struct Meter {
     /// How many blocks are open, apart from the function's own.
     depth: u32,
     done: Vec<u8>,
-    /// The stretch under way, which is held back until its cost is known.
-    stretch: Vec<u8>,
-    stretch_cost: i64,
-    stretch_tops_a_loop: bool,
+    /// The basic block under way, which is held back until its cost is known.
+    block: Vec<u8>,
+    block_cost: i64,
+    is_loop_header: bool,
 }
 
 impl Meter {
@@ -180,10 +183,10 @@ impl Meter {
             length_local: locals + 3,
             depth: 0,
             done: Vec::new(),
-            stretch: Vec::new(),
-            // Entering a function costs 1 for each local, which its first stretch pays.
-            stretch_cost: locals.into(),
-            stretch_tops_a_loop: false,
+            block: Vec::new(),
+            // Entering a function costs 1 for each local, which its first basic block pays.
+            block_cost: locals.into(),
+            is_loop_header: false,
         }
     }
 
@@ -204,7 +207,7 @@ impl Meter {
         while !operators.eof() {
             let (operator, start) = operators.read_with_offset()?;
             self.before(&operator);
-            self.stretch.extend(&wasm[start..operators.original_position()]);
+            self.block.extend(&wasm[start..operators.original_position()]);
             self.after(&operator);
         }
 
@@ -217,10 +220,10 @@ impl Meter {
 
     fn before(&mut self, operator: &Operator<'_>) {
         use Operator::*;
-        self.stretch_cost += i64::from(!matches!(operator, Block { .. } | Loop { .. } | Else | End | Nop));
+        self.block_cost += i64::from(!matches!(operator, Block { .. } | Loop { .. } | Else | End | Nop));
         let may_return = self.may_return(operator);
         let may_call_import = !matches!(operator, Call { function_index } if *function_index >= self.imports);
-        let mut code = InstructionSink::new(&mut self.stretch);
+        let mut code = InstructionSink::new(&mut self.block);
         match operator {
             Call { .. } | CallIndirect { .. } => {
                 trap_if_spent(&mut code, self.fuel_local);
@@ -258,7 +261,7 @@ impl Meter {
             Block { .. } | Loop { .. } | If { .. } => self.depth += 1,
             End => self.depth = self.depth.saturating_sub(1),
             Call { .. } | CallIndirect { .. } => {
-                InstructionSink::new(&mut self.stretch)
+                InstructionSink::new(&mut self.block)
                     .local_get(self.fuel_local)
                     .global_get(self.spent_global)
                     .i64_sub()
@@ -269,8 +272,8 @@ impl Meter {
         let leaves = matches!(operator, Br { .. } | BrIf { .. } | BrTable { .. } | Return | Unreachable);
         let calls = matches!(operator, Call { .. } | CallIndirect { .. });
         if leaves || calls || matches!(operator, Loop { .. } | If { .. } | Else | End) {
-            self.end_stretch();
-            self.stretch_tops_a_loop = matches!(operator, Loop { .. });
+            self.end_basic_block();
+            self.is_loop_header = matches!(operator, Loop { .. });
         }
     }
 
@@ -288,16 +291,16 @@ impl Meter {
         }
     }
 
-    fn end_stretch(&mut self) {
+    fn end_basic_block(&mut self) {
         let mut code = InstructionSink::new(&mut self.done);
-        if self.stretch_cost > 0 {
-            code.local_get(self.fuel_local).i64_const(self.stretch_cost).i64_sub().local_set(self.fuel_local);
+        if self.block_cost > 0 {
+            code.local_get(self.fuel_local).i64_const(self.block_cost).i64_sub().local_set(self.fuel_local);
         }
-        if self.stretch_tops_a_loop {
+        if self.is_loop_header {
             trap_if_spent(&mut code, self.fuel_local);
         }
-        self.done.append(&mut self.stretch);
-        self.stretch_cost = 0;
+        self.done.append(&mut self.block);
+        self.block_cost = 0;
     }
 }
 

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use keelhaul_clearing::{RuleId, Rules, View, answer};
+use keelhaul_rules::{Arguments, Host, Module, Run, Verdict};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Arguments, Host, Module, Run,
     compiler::{self, Ticket},
-    interpreter,
-    lower::Step,
+    interpreter, lower,
     native::{Native, Unfinished},
     program::Program,
+    step::Step,
 };
 
 /// Roughly the most memory that one runner's rules may take: over 500 like rules/stress-charge.wat, compiled.
@@ -51,7 +52,7 @@ impl Runner {
     /// Calls a rule. An `id` must always name the same module.
     ///
     /// # Panics
-    /// If the module has not passed [`validate`](crate::validate).
+    /// If the module has not passed [`validate`](keelhaul_rules::validate).
     pub fn run(&mut self, id: u32, module: &Module, arguments: &Arguments, host: &mut dyn Host) -> Run {
         self.rule(id, module).run(module, arguments, host)
     }
@@ -92,11 +93,18 @@ impl Runner {
     }
 }
 
+impl<V: View> Rules<V> for Runner {
+    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
+        let module = view.rule(rule).expect("an asset's rule is installed");
+        self.run(rule.0, module, arguments, &mut |host_call| Some(answer(view, host_call))).verdict
+    }
+}
+
 impl Rule {
     fn new(module: &Module) -> Self {
         /// An instance, and the least that its code takes.
         const INSTANCE_BYTES: usize = 32 << 10;
-        let program = Program::parse(&module.0).expect("a rule is validated before it is installed");
+        let program = lower::module(&module.0).expect("a rule is validated before it is installed");
         let weight = compiler::weight(&program);
         let tier = match weight {
             ..=compiler::WEIGHT_MAX => Tier::Warming { cost_left: weight * COST_PER_WEIGHT },
@@ -116,9 +124,9 @@ impl Rule {
             return run;
         };
         native.call(arguments, host).unwrap_or_else(|Unfinished { answers }| {
-            // The rule will ask the same again, and the host must hear each question only once.
+            // The rule will ask the same again, and the host must hear each host call only once.
             let mut answers = answers.into_iter();
-            let mut replay = |question| answers.next().or_else(|| host.answer(question));
+            let mut replay = |host_call| answers.next().or_else(|| host.answer(host_call));
             Run::of(interpreter::call(&self.program, arguments, &mut replay), arguments)
         })
     }

@@ -6,9 +6,8 @@ mod isolation;
 mod limits;
 mod validation;
 
-use keelhaul_rules::{
-    Arguments, InvalidRule, Module, Question, Run, Runner, Verdict, explain, limits::COST_MAX, validate,
-};
+use keelhaul_rule_engine::{Runner, explain};
+use keelhaul_rules::{Arguments, HostCall, InvalidRule, Module, Run, Verdict, limits::COST_MAX, validate};
 
 const CHECK: &str =
     r#"func $check (export "check") (param i64 i64 i64 i64) (param $n i64) (param i64 i64) (result i64)"#;
@@ -63,16 +62,16 @@ impl Both {
         Run { cost: run.cost - self.module.0.len() as u64 - 7, ..run }
     }
 
-    /// The host answers each question with its number, and abandons the call after `answers_max`.
-    fn call_answering(&mut self, arguments: &Arguments, answers_max: usize) -> (Run, Vec<Question>) {
-        let answer = |asked: &mut Vec<Question>, question| {
-            asked.push(question);
+    /// The host answers each host call with its number, and abandons the call after `answers_max`.
+    fn call_answering(&mut self, arguments: &Arguments, answers_max: usize) -> (Run, Vec<HostCall>) {
+        let answer = |asked: &mut Vec<HostCall>, host_call| {
+            asked.push(host_call);
             (asked.len() <= answers_max).then_some(asked.len() as i64)
         };
         let (mut natively, mut interpreted) = (Vec::new(), Vec::new());
         let run =
-            self.runner.run(1, &self.module, arguments, &mut |question| answer(&mut natively, question));
-        let ending = explain(&self.module.0, arguments, &mut |question| answer(&mut interpreted, question));
+            self.runner.run(1, &self.module, arguments, &mut |host_call| answer(&mut natively, host_call));
+        let ending = explain(&self.module.0, arguments, &mut |host_call| answer(&mut interpreted, host_call));
         assert_eq!((run, &natively), (Run::of(ending.unwrap(), arguments), &interpreted));
         (run, natively)
     }

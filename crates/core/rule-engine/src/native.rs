@@ -7,18 +7,21 @@
 
 use std::sync::LazyLock;
 
+use keelhaul_rules::{
+    Arguments, Host, Returned, Run,
+    imports::{self, IMPORTS, Import},
+    limits::{HOST_CALLS_MAX, MEMORY_PAGES_MAX},
+    validation::ENTRY,
+};
 use wasmtime::{
     Caller, Config, Engine, InstancePre, Linker, Memory, Store, StoreLimits, StoreLimitsBuilder, Trap,
     TypedFunc,
 };
 
 use crate::{
-    Arguments, Host, Returned, Run,
-    imports::{self, IMPORTS, Import},
-    limits::{MEMORY_PAGES_MAX, QUESTIONS_MAX},
-    lower::{Bulk, Step},
     meter,
-    program::{ENTRY, PAGE_BYTES, Program},
+    program::{PAGE_BYTES, Program},
+    step::{Bulk, Step},
 };
 
 /// Native frames may take this much. A call that needs more is finished by the interpreter.
@@ -68,10 +71,10 @@ fn linker() -> wasmtime::Result<Linker<Asked>> {
 
 fn ask(mut call: Caller<'_, Asked>, import: &Import, operands: &[i64]) -> wasmtime::Result<i64> {
     let asked = call.data_mut();
-    if asked.answers.len() == QUESTIONS_MAX {
+    if asked.answers.len() == HOST_CALLS_MAX {
         return Err(Trap::Interrupt.into());
     }
-    let answer = HOST.with(|host| host.answer((import.question)(operands)));
+    let answer = HOST.with(|host| host.answer((import.host_call)(operands)));
     asked.answers.extend(answer);
     asked.abandoned = answer.is_none();
     answer.ok_or_else(|| Trap::Interrupt.into())

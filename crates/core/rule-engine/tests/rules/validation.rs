@@ -1,6 +1,7 @@
 //! What is a rule, and what is not.
 
-use keelhaul_rules::{InvalidRule, explain, validate};
+use keelhaul_rule_engine::explain;
+use keelhaul_rules::{InvalidRule, validate};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wasmparser::{Validator, WasmFeatures};

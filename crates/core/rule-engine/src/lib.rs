@@ -1,0 +1,33 @@
+//! Runs issuers' rules.
+//!
+//! A rule's limits are exact, so no engine's own fuel or stack can enforce them. There are two ways to
+//! run a rule here, and they give the same verdict, cost and host calls:
+//!
+//! - The *interpreter* counts one instruction at a time, just as the contract is worded. It starts at once,
+//!   and needs time and memory only in proportion to the module.
+//! - *Native code* comes from a copy of the module that has been rewritten to count for itself.
+//!
+//! A [`Runner`] interprets a rule until it has proved busy, and has it compiled in the background. A module
+//! that would cost the compiler too much, or that it refuses, is interpreted for ever.
+
+mod compiler;
+mod interpreter;
+mod lower;
+mod meter;
+mod native;
+mod numeric;
+mod program;
+mod runner;
+mod step;
+
+use keelhaul_rules::{Arguments, Failure, Host, InvalidRule, Returned};
+pub use runner::Runner;
+
+/// Makes one call in the interpreter, which can say why a call failed.
+pub fn explain(
+    wasm: &[u8],
+    arguments: &Arguments,
+    host: &mut dyn Host,
+) -> Result<Result<Returned, Failure>, InvalidRule> {
+    Ok(interpreter::call(&lower::module(wasm)?, arguments, host))
+}
