@@ -7,17 +7,17 @@ use std::{
     process::{Command, Output},
 };
 
-use keelhaul_audit::{Remote, Source};
+use keelhaul_audit::{LedgerSource, RemoteLedger};
 use keelhaul_base_ledger::http;
 use keelhaul_clearing::{AccountId, AssetId, Packed, Transaction};
 use keelhaul_client::{Client, Code, Failure, Results};
+use keelhaul_ledger_format::{BodyEncoder, CodecSegment, compose};
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{
     NodeId, Role,
     ledger::{Append, Reply, Request, Rewrite},
-    settle::Header,
+    settlement::Header,
 };
-use keelhaul_settlement::{Segment, Stream, compose};
 use keelhaul_state::Serial;
 use keelhaul_workload::{Params, Workload};
 use serde_json::{Value, json};
@@ -32,7 +32,7 @@ struct Venue {
     client: Client,
     runtime: Runtime,
     /// The ledger, with the venue's token.
-    ledger: Remote,
+    ledger: RemoteLedger,
     /// Executes all that is submitted, for comparison.
     serial: Serial,
     submitted: u64,
@@ -49,7 +49,8 @@ impl Venue {
         let client =
             runtime.block_on(async { Client::new(keelhaul_client::Options::of(&manifest)) }).unwrap();
         let ledger =
-            Remote::new(http::Client::new(&manifest.ledgers).with_token(&manifest.ledger_token)).unwrap();
+            RemoteLedger::new(http::Client::new(&manifest.ledgers).with_token(&manifest.ledger_token))
+                .unwrap();
         Self { cluster, client, runtime, ledger, serial: Serial::new(), submitted: 0, folder }
     }
 
@@ -98,21 +99,22 @@ impl Venue {
     /// Appends, with the venue's token, a batch that is right in all but its state root.
     fn forge_batch(&mut self, transaction: Transaction) -> u64 {
         let tip = self.ledger.head().unwrap().tip();
-        let mark = self.ledger.mark_at(tip.height).unwrap();
+        let watermarks = self.ledger.watermarks_at(tip.height).unwrap();
         let header = Header {
-            number: mark.anchored.next_batch(),
-            first: mark.anchored.next_seq(),
-            last: mark.anchored.next_seq(),
-            parent: mark.header_hash,
+            number: watermarks.anchored.next_batch(),
+            first: watermarks.anchored.next_seq(),
+            last: watermarks.anchored.next_seq(),
+            parent: watermarks.header_hash,
             previous_root: self.serial.root(),
             root: [6; 32],
             transactions_hash: blake3::hash(Packed::<Transaction>::from_iter([&transaction]).bytes()).into(),
             results_hash: blake3::hash(&postcard::to_stdvec(&self.serial.execute(&transaction)).unwrap())
                 .into(),
         };
-        let mut stream = Stream::new(Segment { after: mark.published, start: mark.cursor });
+        let mut stream =
+            BodyEncoder::new(CodecSegment { after: watermarks.published, start: watermarks.cursor });
         stream.push(&header, transaction).unwrap();
-        let payload = compose(&mark, &[header], &stream).unwrap().encode();
+        let payload = compose(&watermarks, &[header], &stream).unwrap().encode();
         self.ledger
             .ask(Request::Append(Append { height: tip.height.next(), parent: tip.hash, payload }))
             .unwrap();

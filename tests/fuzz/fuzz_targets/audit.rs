@@ -7,9 +7,9 @@ use keelhaul_base_ledger::Chain;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     ledger::Append,
-    settle::{BatchNumber, Header},
+    settlement::{BatchNumber, Header},
 };
-use keelhaul_settlement::{Cursor, Entry, Frame, Mark};
+use keelhaul_ledger_format::{Cursor, Payload, Frame, Watermarks};
 
 /// An entry that is right as far as the codec's block, so that the block is decoded and executed.
 fn wrapped(block: &[u8]) -> Vec<u8> {
@@ -25,8 +25,8 @@ fn wrapped(block: &[u8]) -> Vec<u8> {
         transactions_hash: [0; 32],
         results_hash: [0; 32],
     };
-    let mark = Mark { cursor: Cursor::default().past(&body), ..Mark::default() };
-    Entry { headers: vec![header], mark, body: body.into() }.encode().into()
+    let watermarks = Watermarks { cursor: Cursor::default().past(&body), ..Watermarks::default() };
+    Payload { headers: vec![header], watermarks, body: body.into() }.encode().into()
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

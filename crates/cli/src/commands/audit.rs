@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_audit::{Audit, Error, Fault, Remote, Summary, Withheld};
+use keelhaul_audit::{Audit, Error, InvalidBatch, RemoteLedger, Summary, Withheld};
 use serde_json::json;
 
 use crate::ledger::{LedgerArgs, POLL};
@@ -44,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn check(args: &Args) -> anyhow::Result<ExitCode> {
-    let mut ledger = Remote::new(args.ledger.client()?)?;
+    let mut ledger = RemoteLedger::new(args.ledger.client()?)?;
     let mut audit = match &args.state {
         Some(path) if path.exists() => Audit::resume(&mut ledger, path)?,
         _ => Audit::start(&mut ledger)?,
@@ -54,8 +54,8 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         let outcome = catch_up(&mut audit, args, &mut saved);
         let summary = audit.summary();
         match outcome {
-            Err(Error::Wrong(fault)) => {
-                show(&summary, Some(fault), args.json);
+            Err(Error::Wrong(invalid)) => {
+                show(&summary, Some(invalid), args.json);
                 return Ok(ExitCode::FAILURE);
             }
             Err(error) if args.follow => remark!("keelhaul: {error}; trying again"),
@@ -100,13 +100,13 @@ fn catch_up(audit: &mut Audit, args: &Args, saved: &mut Instant) -> Result<(), E
     Ok(())
 }
 
-fn show(summary: &Summary, fault: Option<Fault>, as_json: bool) {
+fn show(summary: &Summary, invalid: Option<InvalidBatch>, as_json: bool) {
     if as_json {
         let mut line = json!(summary);
-        line["ok"] = json!(fault.is_none());
-        if let Some(fault) = fault {
-            line["wrong_batch"] = json!(fault.batch);
-            line["reason"] = json!(fault.flaw.to_string());
+        line["ok"] = json!(invalid.is_none());
+        if let Some(invalid) = invalid {
+            line["wrong_batch"] = json!(invalid.batch);
+            line["reason"] = json!(invalid.defect.to_string());
         }
         say!("{line}");
     } else {
@@ -123,7 +123,10 @@ fn show(summary: &Summary, fault: Option<Fault>, as_json: bool) {
     if let Some(batch) = summary.withheld_batch {
         remark!("keelhaul: warning: {}", Withheld { batch });
     }
-    if let Some(fault) = fault {
-        remark!("keelhaul: {fault}; put it on record with `keelhaul challenge --batch {}`", fault.batch.0);
+    if let Some(invalid) = invalid {
+        remark!(
+            "keelhaul: {invalid}; put it on record with `keelhaul challenge --batch {}`",
+            invalid.batch.0
+        );
     }
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
-use keelhaul_audit::{Audit, Executed, Remote};
+use keelhaul_audit::{Audit, Executed, RemoteLedger};
 use keelhaul_clearing::{BrokerId, Seq, files};
 use keelhaul_client::{Client, Code, Entry};
 use tokio::task::block_in_place;
@@ -91,7 +91,7 @@ impl History<'_, '_> {
     /// Nothing is pruned before it is final. Results are not on the ledger, so they come from re-execution.
     fn export_final(&mut self) -> anyhow::Result<()> {
         let manifest = self.args.cluster.manifest()?;
-        let mut ledger = Remote::new(public_client(manifest.ledgers, manifest.ca.as_deref())?)?;
+        let mut ledger = RemoteLedger::new(public_client(manifest.ledgers, manifest.ca.as_deref())?)?;
         let mut audit = Audit::start(&mut ledger)?;
         let (wanted, mut batch) = (self.next, Vec::new());
         while self.next <= self.last

@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use keelhaul_audit::Remote;
+use keelhaul_audit::RemoteLedger;
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_client::{Client, Options};
 use keelhaul_manifest::Manifest;
-use keelhaul_protocol::settle::BatchNumber;
+use keelhaul_protocol::settlement::BatchNumber;
 
 use super::verify::Claim;
 use crate::{ledger::LedgerArgs, output::replace_file};
@@ -43,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let batch = BatchNumber(reply.batch);
     let claim = Claim { account, asset, amount: reply.amount.to_string(), batch, proof: reply.proof };
     remark!("Waiting for batch {} on the base ledger.", batch.0);
-    claim.check(&mut Remote::new(args.ledger.client()?)?, args.until_final)?;
+    claim.check(&mut RemoteLedger::new(args.ledger.client()?)?, args.until_final)?;
     if let Some(path) = args.out {
         let text = serde_json::to_string_pretty(&claim)? + "\n";
         replace_file(&path, text.as_bytes())?;

@@ -3,9 +3,9 @@
 use std::{fs, path::PathBuf, thread};
 
 use anyhow::{Context, ensure};
-use keelhaul_audit::{Anchored, Remote, Source};
+use keelhaul_audit::{Anchored, LedgerSource, RemoteLedger};
 use keelhaul_clearing::{AccountId, AssetId};
-use keelhaul_protocol::settle::BatchNumber;
+use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_state::BalanceProof;
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let name = args.file.display();
     let text = fs::read(&args.file).with_context(|| format!("cannot read {name}"))?;
     let claim: Claim = serde_json::from_slice(&text).with_context(|| format!("{name} is not a proof"))?;
-    let mut ledger = Remote::new(args.ledger.client()?)?;
+    let mut ledger = RemoteLedger::new(args.ledger.client()?)?;
     let is_anchored = ledger.anchored_header(claim.batch)?.is_some();
     ensure!(is_anchored, "batch {} is not anchored on this ledger", claim.batch.0);
     claim.check(&mut ledger, args.until_final)
@@ -47,7 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 impl Claim {
     /// Waits for the batch's header on the ledger, checks the proof against it, and prints what is proven.
-    pub fn check(&self, ledger: &mut Remote, until_final: bool) -> anyhow::Result<()> {
+    pub fn check(&self, ledger: &mut RemoteLedger, until_final: bool) -> anyhow::Result<()> {
         let Self { account, asset, amount, batch: BatchNumber(batch), .. } = self;
         let proof = hex::decode(&self.proof).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
         let proof: BalanceProof = proof.context("the proof is damaged")?;

@@ -125,8 +125,9 @@ impl Broker {
             batch = threads.block_on(client.transaction(self.last)).unwrap().batch;
             batch.is_some()
         });
-        let header =
-            threads.block_on(client.batch(keelhaul_protocol::settle::BatchNumber(batch.unwrap()))).unwrap();
+        let header = threads
+            .block_on(client.batch(keelhaul_protocol::settlement::BatchNumber(batch.unwrap())))
+            .unwrap();
         assert_eq!(header.root, hex::encode(self.serial.root()));
     }
 }

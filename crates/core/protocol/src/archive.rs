@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash, Shard,
     log::{Command, LogIndex, StreamId},
-    settle::{BatchNumber, Header},
+    settlement::{BatchNumber, Header},
 };
 
 /// One entry of the log, and all that came of it. Every resolver makes the same block.

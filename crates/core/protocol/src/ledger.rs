@@ -1,6 +1,6 @@
 //! The conversation with the base ledger, which knows nothing of what its entries mean.
 //!
-//! Any replica takes any [`Request`]. Every [`Answer`] carries the [`Head`] that it was read under, so one
+//! Any replica takes any [`Request`]. Every [`Response`] carries the [`Head`] that it was read under, so one
 //! answer is always consistent, and [`Head::revision`] orders the answers of different replicas.
 
 use bytes::Bytes;
@@ -81,14 +81,14 @@ impl Entry {
     }
 
     /// Names it.
-    pub fn link(&self) -> Link {
-        Link { height: self.height, hash: self.hash(), slot: self.slot }
+    pub fn link(&self) -> EntryRef {
+        EntryRef { height: self.height, hash: self.hash(), slot: self.slot }
     }
 }
 
 /// Names an entry. The default names the start of the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Link {
+pub struct EntryRef {
     /// Its place.
     pub height: Height,
     /// Its hash.
@@ -109,11 +109,11 @@ pub struct Head {
     /// About how long it has left. An append just before its end waits least.
     pub slot_left_ms: u64,
     /// The last entry that no rewrite can touch.
-    pub finalized: Link,
+    pub finalized: EntryRef,
     /// The entries after it, two at most, which a rewrite may still take.
-    pub recent: Vec<Link>,
+    pub recent: Vec<EntryRef>,
     /// The appends after those, accepted but not yet included. A rewrite drops them all.
-    pub pending: Vec<Link>,
+    pub pending: Vec<EntryRef>,
     /// How many notes there are.
     pub notes: u64,
     /// How many rewrites there have been.
@@ -122,12 +122,12 @@ pub struct Head {
 
 impl Head {
     /// The last included entry.
-    pub fn included(&self) -> Link {
+    pub fn included(&self) -> EntryRef {
         self.recent.last().copied().unwrap_or(self.finalized)
     }
 
     /// What the next append must name as its parent: the last entry, pending or included.
-    pub fn tip(&self) -> Link {
+    pub fn tip(&self) -> EntryRef {
         self.pending.last().copied().unwrap_or_else(|| self.included())
     }
 
@@ -183,14 +183,14 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reply {
-    /// See [`Answer::head`].
+    /// See [`Response::head`].
     Head,
     /// Consecutive entries, perhaps none.
     Entries(Vec<Entry>),
     /// Consecutive notes, perhaps none.
     Notes(Vec<Note>),
     /// The append is durable and pending.
-    Accepted(Link),
+    Accepted(EntryRef),
     /// This many entries were taken.
     Rewritten(u8),
     /// The note is durable under this number.
@@ -225,7 +225,7 @@ pub enum Rejection {
 
 /// A reply, and the head just after it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Answer {
+pub struct Response {
     /// The end of the chain.
     pub head: Head,
     /// What was asked for.
@@ -238,10 +238,10 @@ pub struct Answer {
 pub enum LedgerMessage {
     /// To any replica. Posters speak as the venue, and referees as the referee. A replica that knows
     /// of no leader stays silent, so ask another after a while.
-    Ask { id: u64, request: Request },
-    /// The answer to the `Ask` with that id.
-    Answer { id: u64, answer: Answer },
-    /// From a replica to its leader: somebody else's `Ask`, whose `Answer` it will pass back.
+    Request { id: u64, request: Request },
+    /// The answer to the `Request` with that id.
+    Response { id: u64, response: Response },
+    /// From a replica to its leader: another node's request, whose `Response` it will pass back.
     Forward { id: u64, author: Author, request: Request },
     /// From a leader that has reads to answer, to the other replicas: do you still follow me?
     ConfirmLeader { round: u64 },

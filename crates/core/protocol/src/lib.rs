@@ -8,9 +8,10 @@ pub mod archive;
 pub mod ledger;
 pub mod log;
 mod node;
+mod replica_client;
 mod report;
 pub mod results;
-pub mod settle;
+pub mod settlement;
 pub mod speculation;
 pub mod text;
 mod topology;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use keelhaul_public_types::api;
 pub use keelhaul_timing::{self as timing, Time};
 pub use node::{Fatal, Io, Node};
+pub use replica_client::ReplicaClient;
 pub use report::{Histogram, Metric, Quantity, Report, Value};
 pub use topology::{NodeId, Role, Shard, Site, Topology};
 
@@ -43,13 +45,13 @@ pub enum Message {
     /// To or from an archive.
     Archive(archive::ArchiveMessage),
     /// From a poster to gateways and archives.
-    Settled(settle::Settled),
+    Settlement(settlement::SettlementProgress),
     /// To or from the base ledger.
     Ledger(ledger::LedgerMessage),
     /// From every node to every gateway, twice a second.
     Report(Report),
     /// From a poster to gateways, at least twice a second once it has reached both the ledger and an archive.
-    ForkCheck(settle::ForkCheck),
+    ForkCheck(settlement::ForkCheck),
 }
 
 macro_rules! conversations {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, NodeId, Time, settle::BatchNumber};
+use crate::{Hash, NodeId, Time, settlement::BatchNumber};
 
 /// An entry's place in the log, from 1. As a position, the state after that many entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

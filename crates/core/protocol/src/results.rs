@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash,
     log::{Channel, LogIndex, StreamId},
-    settle::BatchNumber,
+    settlement::BatchNumber,
 };
 
 /// What the log made of one request.

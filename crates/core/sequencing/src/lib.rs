@@ -17,7 +17,7 @@ use keelhaul_protocol::{
     archive::Position,
     log::{Bundle, Command, KeyChange, LogIndex, Request, StreamId},
     results::Disposition,
-    settle::BatchNumber,
+    settlement::BatchNumber,
 };
 use serde::{Deserialize, Serialize};
 

@@ -5,9 +5,9 @@ use keelhaul_protocol::{
     NodeId, Role,
     log::{Bundle, Channel, Command, Request, StreamId},
     results::Disposition::{self, Halted, OutOfOrder, Repeat, Sequenced, StreamEnded},
-    settle::BatchNumber,
+    settlement::BatchNumber,
 };
-use keelhaul_sequencing::{Admitted, Registry, TEMPORARY_STREAMS_PER_BROKER_MAX};
+use keelhaul_sequencing::{Admitted, Registry, STREAMS_PER_BROKER_MAX, TEMPORARY_STREAMS_PER_BROKER_MAX};
 
 fn admit(registry: &mut Registry, command: &Command) -> Admitted {
     registry.admit(registry.position().index.next(), command)
@@ -93,5 +93,20 @@ fn temporary_streams_never_run_out_and_none_is_applied_twice() {
     assert!(
         matches!(submit_on(&mut registry, 2, &name(0), 1, 1), Sequenced { .. }),
         "it is another broker's"
+    );
+}
+
+#[test]
+fn a_broker_opens_only_so_many_streams_even_after_a_checkpoint() {
+    let mut registry = Registry::default();
+    for name in 0..STREAMS_PER_BROKER_MAX {
+        assert!(matches!(submit_on(&mut registry, 1, &name.to_string(), 1, 1), Sequenced { .. }));
+    }
+    let mut registry = through_a_checkpoint(&registry);
+    assert_eq!(submit_on(&mut registry, 1, "one more", 1, 1), Disposition::TooManyStreams);
+    assert!(matches!(submit_on(&mut registry, 1, "0", 2, 1), Sequenced { .. }), "its open streams go on");
+    assert!(
+        matches!(submit_on(&mut registry, 2, "one more", 1, 1), Sequenced { .. }),
+        "others are not affected"
     );
 }

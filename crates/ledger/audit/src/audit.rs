@@ -4,14 +4,14 @@
 
 use std::{collections::VecDeque, path::Path};
 
+use keelhaul_ledger_format::Watermarks;
 use keelhaul_protocol::{
     ledger::{self, Height, PAGE_ENTRIES_MAX},
-    settle::BatchNumber,
+    settlement::BatchNumber,
 };
-use keelhaul_settlement::Mark;
 use serde::Serialize;
 
-use crate::{Error, Executed, Source, auditor::Auditor, saved};
+use crate::{Error, Executed, LedgerSource, auditor::Auditor, state_file};
 
 /// What has been found to hold, and how far the venue claims to be beyond that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -36,13 +36,13 @@ pub struct Summary {
 
 /// Yields every final transaction with its result, and stops at the first batch that is wrong.
 pub struct Audit<'a> {
-    source: &'a mut dyn Source,
+    source: &'a mut dyn LedgerSource,
     auditor: Auditor,
     page: VecDeque<ledger::Entry>,
-    /// The last final entry when the head was last read, and its mark.
+    /// The last final entry when the head was last read, and its watermarks.
     goal: Height,
-    finalized: Mark,
-    included: Mark,
+    finalized: Watermarks,
+    included: Watermarks,
     /// The head's revision at the last refresh.
     revision: Option<u64>,
     withheld: Option<BatchNumber>,
@@ -50,14 +50,14 @@ pub struct Audit<'a> {
 
 impl<'a> Audit<'a> {
     /// Starts from the first entry, and will go as far as is final now.
-    pub fn start(source: &'a mut dyn Source) -> Result<Self, Error> {
+    pub fn start(source: &'a mut dyn LedgerSource) -> Result<Self, Error> {
         Self::new(source, Auditor::genesis())
     }
 
     /// Starts where [`Self::save`] left off.
-    pub fn resume(source: &'a mut dyn Source, path: &Path) -> Result<Self, Error> {
-        let auditor = saved::load(path)?;
-        let link = auditor.reader.place.link;
+    pub fn resume(source: &'a mut dyn LedgerSource, path: &Path) -> Result<Self, Error> {
+        let auditor = state_file::load(path)?;
+        let link = auditor.reader.state.link;
         let (_, entries) = source.entries(link.height, 1)?;
         if entries.first().map(ledger::Entry::hash) != Some(link.hash) {
             return Err(Error::Unchecked(format!("{} was saved from another ledger", path.display())));
@@ -65,7 +65,7 @@ impl<'a> Audit<'a> {
         Self::new(source, auditor)
     }
 
-    fn new(source: &'a mut dyn Source, auditor: Auditor) -> Result<Self, Error> {
+    fn new(source: &'a mut dyn LedgerSource, auditor: Auditor) -> Result<Self, Error> {
         let (finalized, included) = Default::default();
         let mut audit = Self {
             source,
@@ -88,12 +88,12 @@ impl<'a> Audit<'a> {
             return Ok(());
         }
         if head.finalized.height > self.goal {
-            self.finalized = self.source.mark_at(head.finalized.height)?;
+            self.finalized = self.source.watermarks_at(head.finalized.height)?;
             self.goal = head.finalized.height;
         }
         let is_settled = head.included().height <= self.goal;
         self.included =
-            if is_settled { self.finalized } else { self.source.mark_at(head.included().height)? };
+            if is_settled { self.finalized } else { self.source.watermarks_at(head.included().height)? };
         self.withheld = self.source.withheld()?.map(|withheld| withheld.batch);
         self.revision = Some(head.revision);
         Ok(())
@@ -107,8 +107,8 @@ impl<'a> Audit<'a> {
             if let Some(executed) = self.auditor.step() {
                 return Ok(Some(executed));
             }
-            if self.auditor.reader.is_stopped() || self.auditor.reader.place.link.height >= self.goal {
-                return self.auditor.fault().map_or(Ok(None), |fault| Err(fault.into()));
+            if self.auditor.reader.is_stopped() || self.auditor.reader.state.link.height >= self.goal {
+                return self.auditor.invalid().map_or(Ok(None), |invalid| Err(invalid.into()));
             }
             let entry = self.next_entry()?;
             self.auditor.reader.take(&entry);
@@ -116,7 +116,7 @@ impl<'a> Audit<'a> {
     }
 
     fn next_entry(&mut self) -> Result<ledger::Entry, Error> {
-        let height = self.auditor.reader.place.link.height.next();
+        let height = self.auditor.reader.state.link.height.next();
         if self.page.is_empty() {
             let (head, entries) = self.source.entries(height, PAGE_ENTRIES_MAX)?;
             self.page.extend(entries.into_iter().take_while(|entry| entry.height <= head.finalized.height));
@@ -133,7 +133,7 @@ impl<'a> Audit<'a> {
 
     /// Writes a file to resume from. Call it straight after a step that ends a batch.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
-        saved::store(&self.auditor, path)
+        state_file::store(&self.auditor, path)
     }
 
     /// Where the audit stands.
@@ -142,9 +142,9 @@ impl<'a> Audit<'a> {
         Summary {
             batches: verified.batch.0,
             transactions: verified.seq.0,
-            bytes: reader.place.bytes,
+            bytes: reader.state.bytes,
             root: hex::encode(root),
-            height: reader.place.link.height.0,
+            height: reader.state.link.height.0,
             anchored_batches: self.included.anchored.batch.0,
             anchored_transactions: self.included.anchored.seq.0,
             withheld_batch: self.withheld,

@@ -1,14 +1,14 @@
 //! Re-execution, one transaction at a time.
 
 use keelhaul_clearing::{Outcome, Packer, Seq, Transaction};
-use keelhaul_protocol::{Hash, ledger, settle::Header};
-use keelhaul_settlement::Boundary;
+use keelhaul_ledger_format::BatchEnd;
+use keelhaul_protocol::{Hash, ledger, settlement::Header};
 use keelhaul_state::PREFETCH_BATCH;
 use keelhaul_state::Serial;
 
 use crate::{
-    Fault, Flaw,
-    reader::{Place, Reader},
+    Defect, InvalidBatch,
+    reader::{Reader, ReaderState},
 };
 
 /// Outcomes are hashed this many at a time, as the hash is slow on single ones.
@@ -38,7 +38,7 @@ pub(crate) struct Auditor {
     pub reader: Reader,
     pub serial: Serial,
     /// The last batch that holds, and its root.
-    pub verified: Boundary,
+    pub verified: BatchEnd,
     pub root: Hash,
     open: Option<Open>,
     outcomes: Packer<Outcome>,
@@ -47,13 +47,13 @@ pub(crate) struct Auditor {
 
 impl Auditor {
     pub fn genesis() -> Self {
-        Self::resume(Place::genesis(), Serial::new(), Boundary::default())
+        Self::resume(ReaderState::genesis(), Serial::new(), BatchEnd::default())
     }
 
     /// Goes on after a batch whose state `serial` holds, reading from the start of that batch's segment.
-    pub fn resume(bookmark: Place, mut serial: Serial, verified: Boundary) -> Self {
+    pub fn resume(segment_start: ReaderState, mut serial: Serial, verified: BatchEnd) -> Self {
         Self {
-            reader: Reader::new(bookmark),
+            reader: Reader::new(segment_start),
             root: serial.root(),
             serial,
             verified,
@@ -64,13 +64,13 @@ impl Auditor {
     }
 
     /// The first fault among the entries taken so far.
-    pub fn fault(&self) -> Option<Fault> {
-        self.reader.place.fault
+    pub fn invalid(&self) -> Option<InvalidBatch> {
+        self.reader.state.invalid
     }
 
     /// Whether an entry is the one that comes next.
     pub fn follows(&self, entry: &ledger::Entry) -> bool {
-        let link = self.reader.place.link;
+        let link = self.reader.state.link;
         (entry.height, entry.parent) == (link.height.next(), link.hash)
     }
 
@@ -79,9 +79,9 @@ impl Auditor {
         let (header, seq, transaction) = self.next_transaction()?;
         let checked = self.execute(&header, seq, transaction);
         checked
-            .inspect_err(|&flaw| {
+            .inspect_err(|&defect| {
                 self.open = None;
-                self.reader.place.blame(header.number, flaw);
+                self.reader.state.reject(header.number, defect);
             })
             .ok()
     }
@@ -100,17 +100,17 @@ impl Auditor {
                 }
                 return Some((open.header, seq, transaction));
             }
-            let piece = self.reader.next_piece()?;
-            self.open = (piece.header.number > self.verified.batch).then(|| Open {
-                header: piece.header,
-                next: piece.first,
-                transactions: piece.transactions.into_iter(),
+            let frame = self.reader.next_frame()?;
+            self.open = (frame.header.number > self.verified.batch).then(|| Open {
+                header: frame.header,
+                next: frame.first,
+                transactions: frame.transactions.into_iter(),
             });
         }
     }
 
-    fn execute(&mut self, header: &Header, seq: Seq, transaction: Transaction) -> Result<Executed, Flaw> {
-        transaction.check().map_err(|_| Flaw::Malformed(seq))?;
+    fn execute(&mut self, header: &Header, seq: Seq, transaction: Transaction) -> Result<Executed, Defect> {
+        transaction.check().map_err(|_| Defect::Malformed(seq))?;
         let outcome = self.serial.execute(&transaction);
         self.outcomes.push(&outcome);
         let ends_batch = seq == header.last;
@@ -119,12 +119,12 @@ impl Auditor {
         }
         if ends_batch {
             if self.serial.root() != header.root {
-                return Err(Flaw::Root);
+                return Err(Defect::Root);
             }
             if std::mem::take(&mut self.hasher).finalize() != header.results_hash {
-                return Err(Flaw::Results);
+                return Err(Defect::Results);
             }
-            (self.verified, self.root) = (Boundary::after(header), header.root);
+            (self.verified, self.root) = (BatchEnd::after(header), header.root);
         }
         Ok(Executed { seq, transaction, outcome, ends_batch })
     }

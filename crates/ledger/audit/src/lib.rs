@@ -7,14 +7,14 @@
 
 mod audit;
 mod auditor;
-mod fault;
+mod error;
 mod reader;
 mod referee;
-mod saved;
 mod source;
+mod state_file;
 
 pub use audit::{Audit, Summary};
 pub use auditor::Executed;
-pub use fault::{Error, Fault, Flaw};
+pub use error::{Defect, Error, InvalidBatch};
 pub use referee::Referee;
-pub use source::{Anchored, Remote, Source, Withheld};
+pub use source::{Anchored, LedgerSource, RemoteLedger, Withheld};

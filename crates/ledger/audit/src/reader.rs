@@ -8,26 +8,26 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes};
 use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_codec::Decoder;
+use keelhaul_ledger_format::{BatchEnd, CodecSegment, Cursor, DecodeError, Frame, Payload, Watermarks};
 use keelhaul_protocol::{
     Hash,
-    ledger::{self, Author, Link},
-    settle::{BatchNumber, Header},
+    ledger::{self, Author, EntryRef},
+    settlement::{BatchNumber, Header},
 };
-use keelhaul_settlement::{Boundary, Cursor, Entry, Frame, Mark, Segment, Unreadable};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Flaw};
+use crate::{Defect, InvalidBatch};
 
 /// All of a reader but its codec. Taken at the start of a segment, it is enough to read on from there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Place {
+pub(crate) struct ReaderState {
     /// The last entry taken.
-    pub link: Link,
+    pub link: EntryRef,
     /// The size of the venue's entries up to it.
     pub bytes: u64,
-    /// What that entry's mark says, until it has been compared with `mark`.
-    claimed: Option<Mark>,
-    mark: Mark,
+    /// What that entry's watermarks say, until it has been compared with `watermarks`.
+    claimed: Option<Watermarks>,
+    watermarks: Watermarks,
     /// The state root of the last header.
     root: Hash,
     /// The headers whose bodies are still to come.
@@ -35,13 +35,13 @@ pub(crate) struct Place {
     /// The part of the stream that is not yet decoded, and where it begins.
     unread: Bytes,
     read: Cursor,
-    segment: Option<Segment>,
-    pub fault: Option<Fault>,
+    segment: Option<CodecSegment>,
+    pub invalid: Option<InvalidBatch>,
 }
 
 /// The transactions of one frame.
 #[derive(Debug)]
-pub(crate) struct Piece {
+pub(crate) struct DecodedFrame {
     pub header: Header,
     pub first: Seq,
     pub transactions: Vec<Transaction>,
@@ -49,58 +49,58 @@ pub(crate) struct Piece {
 
 #[derive(Debug)]
 pub(crate) struct Reader {
-    pub place: Place,
+    pub state: ReaderState,
     /// The place at the start of the current segment.
-    pub bookmark: Place,
+    pub segment_start: ReaderState,
     decoder: Option<Decoder>,
     /// How many transactions of the open batch were decoded, and their hash.
     decoded: u64,
     hasher: blake3::Hasher,
 }
 
-impl Place {
+impl ReaderState {
     pub fn genesis() -> Self {
         Self {
-            link: Link::default(),
+            link: EntryRef::default(),
             bytes: 0,
             claimed: None,
-            mark: Mark::default(),
+            watermarks: Watermarks::default(),
             root: keelhaul_state::genesis_root(),
             headers: VecDeque::new(),
             unread: Bytes::new(),
             read: Cursor::default(),
             segment: None,
-            fault: None,
+            invalid: None,
         }
     }
 
     /// Records a fault, unless one is known in an earlier batch or the same.
-    pub fn blame(&mut self, batch: BatchNumber, flaw: Flaw) {
-        if self.fault.is_none_or(|known| batch < known.batch) {
-            self.fault = Some(Fault { batch, flaw });
+    pub fn reject(&mut self, batch: BatchNumber, defect: Defect) {
+        if self.invalid.is_none_or(|known| batch < known.batch) {
+            self.invalid = Some(InvalidBatch { batch, defect });
         }
     }
 
-    fn blame_open_batch(&mut self, flaw: Flaw) {
-        self.blame(self.mark.published.next_batch(), flaw);
+    fn reject_open_batch(&mut self, defect: Defect) {
+        self.reject(self.watermarks.published.next_batch(), defect);
     }
 
-    fn anchor(&mut self, header: Header) -> Result<(), Flaw> {
-        let expected = self.mark.anchored.next_batch();
+    fn anchor(&mut self, header: Header) -> Result<(), Defect> {
+        let expected = self.watermarks.anchored.next_batch();
         if header.number > expected {
-            return Err(Flaw::Gap(header.number));
+            return Err(Defect::Gap(header.number));
         } else if header.number < expected {
-            return Err(Flaw::Duplicate(header.number));
-        } else if header.first.0.checked_sub(1) != Some(self.mark.anchored.seq.0)
+            return Err(Defect::Duplicate(header.number));
+        } else if header.first.0.checked_sub(1) != Some(self.watermarks.anchored.seq.0)
             || header.last < header.first
         {
-            return Err(Flaw::Range);
-        } else if header.parent != self.mark.header_hash {
-            return Err(Flaw::Parent);
+            return Err(Defect::Range);
+        } else if header.parent != self.watermarks.header_hash {
+            return Err(Defect::Parent);
         } else if header.previous_root != self.root {
-            return Err(Flaw::PreviousRoot);
+            return Err(Defect::PreviousRoot);
         }
-        (self.mark.anchored, self.mark.header_hash) = (Boundary::after(&header), header.hash());
+        (self.watermarks.anchored, self.watermarks.header_hash) = (BatchEnd::after(&header), header.hash());
         self.root = header.root;
         self.headers.push_back(header);
         Ok(())
@@ -108,86 +108,91 @@ impl Place {
 }
 
 impl Reader {
-    pub fn new(place: Place) -> Self {
-        Self { bookmark: place.clone(), place, decoder: None, decoded: 0, hasher: blake3::Hasher::new() }
+    pub fn new(state: ReaderState) -> Self {
+        Self { segment_start: state.clone(), state, decoder: None, decoded: 0, hasher: blake3::Hasher::new() }
     }
 
     /// Whether no further entry can change the verdict.
     pub fn is_stopped(&self) -> bool {
-        self.place.fault.is_some_and(|fault| fault.batch <= self.place.mark.published.next_batch())
+        self.state
+            .invalid
+            .is_some_and(|invalid| invalid.batch <= self.state.watermarks.published.next_batch())
     }
 
-    /// Takes the next final entry, once `next_piece` has no more to give.
+    /// Takes the next final entry, once `next_frame` has no more to give.
     pub fn take(&mut self, entry: &ledger::Entry) {
-        let place = &mut self.place;
-        place.link = entry.link();
+        let state = &mut self.state;
+        state.link = entry.link();
         if entry.author != Author::Venue {
             return;
         }
-        place.bytes += entry.payload.len() as u64;
-        let Entry { headers, mark, body } = match Entry::decode(&entry.payload) {
+        state.bytes += entry.payload.len() as u64;
+        let Payload { headers, watermarks, body } = match Payload::decode(&entry.payload) {
             Ok(decoded) => decoded,
-            Err(Unreadable::Version(version)) => {
-                return place.blame_open_batch(Flaw::OtherVersion(entry.height, version));
+            Err(DecodeError::Version(version)) => {
+                return state.reject_open_batch(Defect::OtherVersion(entry.height, version));
             }
-            Err(Unreadable::Foreign) => return place.blame_open_batch(Flaw::UnreadableEntry(entry.height)),
+            Err(DecodeError::Foreign) => {
+                return state.reject_open_batch(Defect::UnreadableEntry(entry.height));
+            }
         };
-        if place.fault.is_none()
-            && let Err(flaw) = headers.into_iter().try_for_each(|header| place.anchor(header))
+        if state.invalid.is_none()
+            && let Err(defect) = headers.into_iter().try_for_each(|header| state.anchor(header))
         {
-            place.blame(place.mark.anchored.next_batch(), flaw);
+            state.reject(state.watermarks.anchored.next_batch(), defect);
         }
-        place.mark.cursor = place.mark.cursor.past(&body);
-        if place.mark.cursor != mark.cursor {
-            return place.blame_open_batch(Flaw::FalseMark(entry.height));
+        state.watermarks.cursor = state.watermarks.cursor.past(&body);
+        if state.watermarks.cursor != watermarks.cursor {
+            return state.reject_open_batch(Defect::FalseWatermarks(entry.height));
         }
-        place.unread = [&place.unread[..], &body[..]].concat().into();
-        place.claimed = Some(mark);
+        state.unread = [&state.unread[..], &body[..]].concat().into();
+        state.claimed = Some(watermarks);
     }
 
     /// Decodes a frame. `None` if it takes another entry, or the reader has stopped.
-    pub fn next_piece(&mut self) -> Option<Piece> {
+    pub fn next_frame(&mut self) -> Option<DecodedFrame> {
         if self.is_stopped() {
             return None;
         }
-        self.read_frame().unwrap_or_else(|flaw| {
-            self.place.blame_open_batch(flaw);
+        self.read_frame().unwrap_or_else(|defect| {
+            self.state.reject_open_batch(defect);
             None
         })
     }
 
-    fn read_frame(&mut self) -> Result<Option<Piece>, Flaw> {
-        let unread = self.place.unread.clone();
-        let Some((frame, size)) = Frame::read(&unread).map_err(|_| Flaw::Undecodable)? else {
-            let claimed = self.place.claimed.take().filter(|_| self.place.fault.is_none());
-            let is_false = claimed.is_some_and(|claimed| claimed != self.place.mark);
-            return if is_false { Err(Flaw::FalseMark(self.place.link.height)) } else { Ok(None) };
+    fn read_frame(&mut self) -> Result<Option<DecodedFrame>, Defect> {
+        let unread = self.state.unread.clone();
+        let Some((frame, size)) = Frame::read(&unread).map_err(|_| Defect::Undecodable)? else {
+            let claimed = self.state.claimed.take().filter(|_| self.state.invalid.is_none());
+            let is_false = claimed.is_some_and(|claimed| claimed != self.state.watermarks);
+            return if is_false { Err(Defect::FalseWatermarks(self.state.link.height)) } else { Ok(None) };
         };
-        let header = *self.place.headers.front().ok_or(Flaw::Unanchored)?;
+        let header = *self.state.headers.front().ok_or(Defect::Unanchored)?;
         if frame.opens_segment {
             self.open_segment()?;
         }
-        let decoder = self.decoder.as_mut().ok_or(Flaw::Undecodable)?;
-        let transactions = decoder.decode(frame.block).map_err(|_| Flaw::Undecodable)?;
-        self.place.read = self.place.read.past(&unread[..size]);
-        self.place.unread.advance(size);
+        let decoder = self.decoder.as_mut().ok_or(Defect::Undecodable)?;
+        let transactions = decoder.decode(frame.block).map_err(|_| Defect::Undecodable)?;
+        self.state.read = self.state.read.past(&unread[..size]);
+        self.state.unread.advance(size);
         let first = Seq(header.first.0 + self.decoded);
         self.count(&header, &transactions)?;
-        Ok(Some(Piece { header, first, transactions }))
+        Ok(Some(DecodedFrame { header, first, transactions }))
     }
 
-    fn open_segment(&mut self) -> Result<(), Flaw> {
+    fn open_segment(&mut self) -> Result<(), Defect> {
         if self.decoded > 0 {
-            return Err(Flaw::Undecodable);
+            return Err(Defect::Undecodable);
         }
-        self.bookmark = self.place.clone();
-        self.place.segment = Some(Segment { after: self.place.mark.published, start: self.place.read });
+        self.segment_start = self.state.clone();
+        self.state.segment =
+            Some(CodecSegment { after: self.state.watermarks.published, start: self.state.read });
         self.decoder = Some(Decoder::new());
         Ok(())
     }
 
     /// Counts a frame's transactions toward their batch, and ends it with its last.
-    fn count(&mut self, header: &Header, transactions: &[Transaction]) -> Result<(), Flaw> {
+    fn count(&mut self, header: &Header, transactions: &[Transaction]) -> Result<(), Defect> {
         let due = header.last.0 - header.first.0 + 1;
         self.decoded += transactions.len() as u64;
         self.hasher.update(transactions.iter().collect::<Packed<Transaction>>().bytes());
@@ -195,12 +200,13 @@ impl Reader {
             return Ok(());
         }
         if self.decoded > due || std::mem::take(&mut self.hasher).finalize() != header.transactions_hash {
-            return Err(Flaw::Transactions);
+            return Err(Defect::Transactions);
         }
         self.decoded = 0;
-        self.place.headers.pop_front();
-        self.place.mark.published = Boundary::after(header);
-        self.place.mark.segment = self.place.segment.expect("a frame was decoded, so a segment is open");
+        self.state.headers.pop_front();
+        self.state.watermarks.published = BatchEnd::after(header);
+        self.state.watermarks.segment =
+            self.state.segment.expect("a frame was decoded, so a segment is open");
         Ok(())
     }
 }

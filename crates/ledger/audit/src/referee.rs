@@ -6,12 +6,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use keelhaul_ledger_format::{Notice, Verdict};
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    ledger::{self, Answer, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request},
-    settle::BatchNumber,
+    Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
+    ledger::{self, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response},
+    settlement::BatchNumber,
 };
-use keelhaul_settlement::{Asker, Notice, Verdict};
 
 use crate::auditor::Auditor;
 
@@ -20,7 +20,7 @@ const TRANSACTIONS_PER_SLICE: usize = 128;
 
 /// Decides every challenge on the notice board by re-execution.
 pub struct Referee {
-    ledger: Asker,
+    ledger: ReplicaClient,
     head: Option<Head>,
     notes_read: u64,
     /// The batches with a challenge and no verdict, and those with a verdict. The board bounds both.
@@ -36,7 +36,7 @@ impl Referee {
     /// A referee that has read nothing yet.
     pub fn new(id: NodeId, topology: &Topology) -> Self {
         Self {
-            ledger: Asker::new(id, Role::Ledger, topology),
+            ledger: ReplicaClient::new(id, Role::Ledger, topology),
             head: None,
             notes_read: 0,
             open: BTreeSet::new(),
@@ -48,7 +48,7 @@ impl Referee {
     }
 
     /// Takes in any answer, however late, and says whether it moved things on.
-    fn learn(&mut self, Answer { head, reply }: Answer) -> bool {
+    fn learn(&mut self, Response { head, reply }: Response) -> bool {
         let before = (self.notes_read, self.page.len(), self.head.as_ref().map(|head| head.notes));
         match reply {
             Reply::Notes(notes) => notes.iter().for_each(|note| self.read_note(note)),
@@ -75,9 +75,16 @@ impl Referee {
         self.notes_read = note.number;
         match Notice::read(note) {
             Some(Notice::Challenge(batch)) if !self.decided.contains(&batch) => {
+                tracing::info!(batch = batch.0, note = note.number, "a batch was challenged");
                 self.open.insert(batch);
             }
             Some(Notice::Verdict(verdict)) => {
+                tracing::info!(
+                    batch = verdict.batch.0,
+                    upheld = verdict.wrong.is_some(),
+                    verdict.reason,
+                    "a challenge was decided"
+                );
                 self.open.remove(&verdict.batch);
                 self.decided.insert(verdict.batch);
                 self.upheld += u64::from(verdict.wrong.is_some());
@@ -93,7 +100,7 @@ impl Referee {
     fn has_unread_entries(&self) -> bool {
         let reader = &self.auditor.reader;
         let is_behind =
-            self.head.as_ref().is_some_and(|head| head.finalized.height > reader.place.link.height);
+            self.head.as_ref().is_some_and(|head| head.finalized.height > reader.state.link.height);
         is_behind && !reader.is_stopped()
     }
 
@@ -119,9 +126,9 @@ impl Referee {
             return Some(Verdict { batch, wrong: None, reason });
         }
         // A bad header is upheld without waiting for the bodies before it, once all that is final is read.
-        let fault = self.auditor.fault().filter(|_| !is_executing && !self.has_unread_entries())?;
-        let batch = *self.open.range(fault.batch..).next()?;
-        Some(Verdict { batch, wrong: Some(fault.batch), reason: fault.to_string() })
+        let invalid = self.auditor.invalid().filter(|_| !is_executing && !self.has_unread_entries())?;
+        let batch = *self.open.range(invalid.batch..).next()?;
+        Some(Verdict { batch, wrong: Some(invalid.batch), reason: invalid.to_string() })
     }
 
     fn next_request(&self, is_executing: bool) -> Request {
@@ -130,7 +137,7 @@ impl Referee {
         } else if let Some(verdict) = self.decide(is_executing) {
             Request::Post { body: Notice::Verdict(verdict).encode(), stamp: 0 }
         } else if !self.open.is_empty() && self.page.is_empty() && self.has_unread_entries() {
-            let from = self.auditor.reader.place.link.height.next();
+            let from = self.auditor.reader.state.link.height.next();
             Request::Entries { from, limit: PAGE_ENTRIES_MAX, pending: false }
         } else {
             Request::Head
@@ -140,9 +147,9 @@ impl Referee {
 
 impl Node for Referee {
     fn receive(&mut self, _from: NodeId, message: Message, _io: &mut dyn Io) -> Result<(), Fatal> {
-        if let Message::Ledger(LedgerMessage::Answer { id, answer }) = message {
-            let brought_news = self.learn(answer);
-            self.ledger.answered(id, brought_news);
+        if let Message::Ledger(LedgerMessage::Response { id, response }) = message {
+            let brought_news = self.learn(response);
+            self.ledger.on_response(id, brought_news);
         }
         Ok(())
     }
@@ -150,11 +157,11 @@ impl Node for Referee {
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let is_executing = self.execute();
         let now = io.now();
-        if self.ledger.is_free(now) && self.ledger.is_poll_due(now) {
+        if self.ledger.is_idle(now) && self.ledger.is_poll_due(now) {
             let request = self.next_request(is_executing);
-            self.ledger.ask(io, |id| Message::Ledger(LedgerMessage::Ask { id, request }));
+            self.ledger.send(io, |id| Message::Ledger(LedgerMessage::Request { id, request }));
         }
-        Ok(if is_executing { now } else { self.ledger.wake(now) })
+        Ok(if is_executing { now } else { self.ledger.next_wake(now) })
     }
 
     fn report(&self) -> Report {

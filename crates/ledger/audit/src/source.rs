@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use keelhaul_base_ledger::{Chain, http::Client};
+use keelhaul_ledger_format::{Notice, Payload, Verdict, Watermarks};
 use keelhaul_protocol::{
-    ledger::{self, Answer, Author, ENTRY_BYTES_MAX, Head, Height, PAGE_NOTES_MAX, Reply, Request},
-    settle::{BatchNumber, Header},
+    ledger::{self, Author, ENTRY_BYTES_MAX, Head, Height, PAGE_NOTES_MAX, Reply, Request, Response},
+    settlement::{BatchNumber, Header},
 };
-use keelhaul_settlement::{Entry, Mark, Notice, Verdict};
 use tokio::runtime::Runtime;
 
 use crate::Error;
@@ -40,9 +40,9 @@ pub struct Anchored {
 }
 
 /// A base ledger, as the public sees it. Calls block.
-pub trait Source {
+pub trait LedgerSource {
     /// Asks one thing.
-    fn ask(&mut self, request: Request) -> Result<Answer, Error>;
+    fn ask(&mut self, request: Request) -> Result<Response, Error>;
 
     /// The end of the chain.
     fn head(&mut self) -> Result<Head, Error> {
@@ -52,17 +52,17 @@ pub trait Source {
     /// Up to `limit` included entries from `from` on, and the head that they were read under.
     fn entries(&mut self, from: Height, limit: u32) -> Result<(Head, Vec<ledger::Entry>), Error> {
         match self.ask(Request::Entries { from, limit, pending: false })? {
-            Answer { head, reply: Reply::Entries(entries) } => Ok((head, entries)),
+            Response { head, reply: Reply::Entries(entries) } => Ok((head, entries)),
             _ => Err(Error::Unchecked("the ledger did not answer with entries".into())),
         }
     }
 
     /// What the venue claims to have settled by a height. Only an audit shows that it is so.
-    fn mark_at(&mut self, height: Height) -> Result<Mark, Error> {
-        Ok(venue_entry_by(self, height)?.map_or_else(Mark::default, |(_, entry)| entry.mark))
+    fn watermarks_at(&mut self, height: Height) -> Result<Watermarks, Error> {
+        Ok(venue_entry_by(self, height)?.map_or_else(Watermarks::default, |(_, entry)| entry.watermarks))
     }
 
-    /// A batch's header, if it is anchored. The marks allow a binary search.
+    /// A batch's header, if it is anchored. The watermarks allow a binary search.
     fn anchored_header(&mut self, batch: BatchNumber) -> Result<Option<Anchored>, Error> {
         let head = self.head()?;
         let (mut low, mut high) = (1, head.included().height.0);
@@ -70,11 +70,11 @@ pub trait Source {
         let mut probe = high;
         while low <= high {
             match venue_entry_by(self, Height(probe))? {
-                Some((height, entry)) if entry.mark.anchored.batch >= batch => {
+                Some((height, entry)) if entry.watermarks.anchored.batch >= batch => {
                     if let Some(&header) = entry.headers.iter().find(|header| header.number == batch) {
-                        let is_final = self.mark_at(head.finalized.height)?.published.batch >= batch;
+                        let is_final = self.watermarks_at(head.finalized.height)?.published.batch >= batch;
                         let is_published =
-                            is_final || self.mark_at(head.included().height)?.published.batch >= batch;
+                            is_final || self.watermarks_at(head.included().height)?.published.batch >= batch;
                         return Ok(Some(Anchored { header, height, is_published, is_final }));
                     }
                     high = height.0 - 1;
@@ -92,7 +92,7 @@ pub trait Source {
     /// and those slots were mostly empty, then the posters have failed or the venue is withholding it.
     fn withheld(&mut self) -> Result<Option<Withheld>, Error> {
         let head = self.head()?;
-        let latest = self.mark_at(head.included().height)?;
+        let latest = self.watermarks_at(head.included().height)?;
         if latest.published == latest.anchored {
             return Ok(None);
         }
@@ -106,7 +106,7 @@ pub trait Source {
         {
             height.0 -= 1;
         }
-        let earlier = self.mark_at(height)?;
+        let earlier = self.watermarks_at(height)?;
         let posted_bytes = latest.cursor.offset.saturating_sub(earlier.cursor.offset);
         let had_room = posted_bytes < WITHHOLDING_SLOTS * ENTRY_BYTES_MAX as u64 / 4;
         let has_waited = earlier.anchored.batch > latest.published.batch;
@@ -134,32 +134,32 @@ pub trait Source {
 
 /// The venue's last readable entry at or before a height, and its own height.
 fn venue_entry_by(
-    source: &mut (impl Source + ?Sized),
+    source: &mut (impl LedgerSource + ?Sized),
     top: Height,
-) -> Result<Option<(Height, Entry)>, Error> {
+) -> Result<Option<(Height, Payload)>, Error> {
     for height in (1..=top.0).rev().map(Height) {
         let (_, entries) = source.entries(height, 1)?;
         let ours = entries.first().filter(|entry| entry.author == Author::Venue);
-        if let Some(entry) = ours.and_then(|entry| Entry::decode(&entry.payload).ok()) {
+        if let Some(entry) = ours.and_then(|entry| Payload::decode(&entry.payload).ok()) {
             return Ok(Some((height, entry)));
         }
     }
     Ok(None)
 }
 
-impl Source for Chain {
-    fn ask(&mut self, request: Request) -> Result<Answer, Error> {
+impl LedgerSource for Chain {
+    fn ask(&mut self, request: Request) -> Result<Response, Error> {
         Ok(self.serve(Author::Public, request))
     }
 }
 
 /// A ledger reached over HTTP. It has a runtime of its own, so async code must use it from another thread.
-pub struct Remote {
+pub struct RemoteLedger {
     runtime: Runtime,
     client: Client,
 }
 
-impl Remote {
+impl RemoteLedger {
     /// Reads through a client.
     pub fn new(client: Client) -> Result<Self, Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
@@ -167,13 +167,13 @@ impl Remote {
     }
 
     /// Posts a note, with the proof of work that a busy board asks for.
-    pub fn post(&mut self, body: Bytes) -> Result<Answer, Error> {
+    pub fn post(&mut self, body: Bytes) -> Result<Response, Error> {
         self.runtime.block_on(self.client.post(body)).map_err(unchecked)
     }
 }
 
-impl Source for Remote {
-    fn ask(&mut self, request: Request) -> Result<Answer, Error> {
+impl LedgerSource for RemoteLedger {
+    fn ask(&mut self, request: Request) -> Result<Response, Error> {
         self.runtime.block_on(self.client.ask(request)).map_err(unchecked)
     }
 }

@@ -15,11 +15,11 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use keelhaul_protocol::ledger::{
-    Answer, Append, Author, ENTRY_BYTES_MAX, Entry, Head, Height, Link, PAGE_ENTRIES_MAX, Rejection, Reply,
-    Request, Rewrite,
+    Append, Author, ENTRY_BYTES_MAX, Entry, EntryRef, Head, Height, PAGE_ENTRIES_MAX, Rejection, Reply,
+    Request, Response, Rewrite,
 };
 
-use crate::board::Board;
+use crate::notice_board::NoticeBoard;
 
 /// An entry is final once this many later slots have begun.
 const FINALITY_SLOTS: u64 = 2;
@@ -32,17 +32,17 @@ const PENDING_MAX: usize = 4;
 #[derive(Clone, Debug, Default)]
 pub struct Chain {
     /// The final entries that have not been handed over, the recent ones and the pending ones.
-    entries: VecDeque<(Link, Entry)>,
-    finalized: Link,
+    entries: VecDeque<(EntryRef, Entry)>,
+    finalized: EntryRef,
     slot: u64,
     revision: u64,
     rewrites: u64,
-    board: Board,
+    board: NoticeBoard,
 }
 
 impl Chain {
     /// Serves any request. In the answer, `slot_left_ms` is 0, as a chain has no clock.
-    pub fn serve(&mut self, author: Author, request: Request) -> Answer {
+    pub fn serve(&mut self, author: Author, request: Request) -> Response {
         let reply = match request {
             Request::Head => Ok(Reply::Head),
             Request::Entries { from, limit, pending } => Ok(Reply::Entries(self.page(from, limit, pending))),
@@ -52,11 +52,11 @@ impl Chain {
             Request::Rewrite(rewrite) => self.rewrite(rewrite).map(Reply::Rewritten),
             Request::Post { body, stamp } => self.post(author, body, stamp).map(Reply::Posted),
         };
-        Answer { head: self.head(), reply: reply.unwrap_or_else(Reply::Rejected) }
+        Response { head: self.head(), reply: reply.unwrap_or_else(Reply::Rejected) }
     }
 
     /// Accepts the venue's next entry as pending.
-    pub fn append(&mut self, append: Append) -> Result<Link, Rejection> {
+    pub fn append(&mut self, append: Append) -> Result<EntryRef, Rejection> {
         self.check_append(&append)?;
         let Append { height, parent, payload } = append;
         let slot = (self.slot + LATENCY_SLOTS).max(self.head().tip().slot + 1);
@@ -68,8 +68,8 @@ impl Chain {
     pub fn tick(&mut self) {
         self.slot += 1;
         self.revision += 1;
-        let buried = self.unsettled().take_while(|link| link.slot + FINALITY_SLOTS <= self.slot).last();
-        self.finalized = buried.unwrap_or(self.finalized);
+        let newly_final = self.not_final().take_while(|link| link.slot + FINALITY_SLOTS <= self.slot).last();
+        self.finalized = newly_final.unwrap_or(self.finalized);
     }
 
     /// Takes up to `depth` recent entries, and with them all that is pending. Says how many it took.
@@ -83,7 +83,9 @@ impl Chain {
         self.entries.truncate(self.entries.len() - taken.len() - pending.len());
         self.rewrites += 1;
         self.revision += 1;
-        for &Link { height, slot, .. } in taken.iter().filter(|_| rewrite.replace) {
+        assert!(taken[0].height > self.finalized.height, "a rewrite takes nothing that is final");
+        let replaced = if rewrite.replace { taken } else { &[] };
+        for &EntryRef { height, slot, .. } in replaced {
             let payload = Bytes::from(format!("filler of rewrite {}", self.rewrites));
             let parent = self.head().tip().hash;
             self.push(Entry { height, parent, slot, author: Author::Public, payload });
@@ -101,7 +103,7 @@ impl Chain {
 
     /// The end of the chain.
     pub fn head(&self) -> Head {
-        let (recent, pending) = self.unsettled().partition(|link| link.slot <= self.slot);
+        let (recent, pending) = self.not_final().partition(|link| link.slot <= self.slot);
         Head {
             revision: self.revision,
             slot: self.slot,
@@ -157,12 +159,12 @@ impl Chain {
     }
 
     /// The recent entries, then the pending ones.
-    fn unsettled(&self) -> impl Iterator<Item = Link> + '_ {
+    fn not_final(&self) -> impl Iterator<Item = EntryRef> + '_ {
         let start = self.entries.partition_point(|(link, _)| link.height <= self.finalized.height);
         self.entries.range(start..).map(|&(link, _)| link)
     }
 
-    fn push(&mut self, entry: Entry) -> Link {
+    fn push(&mut self, entry: Entry) -> EntryRef {
         let link = entry.link();
         self.entries.push_back((link, entry));
         link
@@ -177,6 +179,6 @@ fn check_depth(rewrite: Rewrite) -> Result<(), Rejection> {
 pub fn seeded_rewrite(seed: u64, one_in: u32, slot: u64) -> Option<Rewrite> {
     let hash = blake3::hash(&[seed.to_le_bytes(), slot.to_le_bytes()].concat());
     let [a, b, c, d, shape, ..] = *hash.as_bytes();
-    let strikes = u32::from_le_bytes([a, b, c, d]).checked_rem(one_in) == Some(0);
-    strikes.then_some(Rewrite { depth: 1 + (shape & 1), replace: shape & 2 != 0 })
+    let is_due = u32::from_le_bytes([a, b, c, d]).checked_rem(one_in) == Some(0);
+    is_due.then_some(Rewrite { depth: 1 + (shape & 1), replace: shape & 2 != 0 })
 }

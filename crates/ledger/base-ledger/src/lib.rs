@@ -3,13 +3,13 @@
 //! It knows nothing of what its entries mean. [`Chain`] is the whole model, with no clock or disk.
 //! [`Ledger`] is one replica of it, and [`http`] is how the public reaches one.
 
-mod board;
 mod chain;
 pub mod http;
 mod node;
+mod notice_board;
 mod read_index;
-mod replay;
+mod state_machine;
 
-pub use board::find_stamp;
 pub use chain::{Chain, seeded_rewrite};
 pub use node::{Ledger, Settings};
+pub use notice_board::find_stamp;

@@ -15,7 +15,7 @@ use std::{
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    ledger::{Answer, Author, Head, LedgerMessage, Request},
+    ledger::{Author, Head, LedgerMessage, Request, Response},
     log::LogIndex,
 };
 use keelhaul_replicated_log::Replica;
@@ -23,8 +23,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     read_index::ReadIndex,
-    replay::{Command, Replay},
     seeded_rewrite,
+    state_machine::{Command, StateMachine},
 };
 
 /// How much of the log one turn applies: about a millisecond of reading and hashing.
@@ -36,7 +36,7 @@ const QUEUED_PUBLIC_MAX: usize = 16;
 /// Requests that may wait for the leader's answer.
 const FORWARDED_MAX: usize = 4096;
 /// How long they wait.
-const FORWARD_PATIENCE: Duration = Duration::from_secs(2);
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The ledger's part of the configuration file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,16 +66,16 @@ fn log_settings() -> keelhaul_replicated_log::Settings {
 }
 
 /// Who waits for an answer.
-enum Asker {
+enum Caller {
     Node(NodeId, u64),
-    Local(Box<dyn FnOnce(Answer) + Send>),
+    Local(Box<dyn FnOnce(Response) + Send>),
 }
 
-impl Asker {
-    fn answer(self, answer: Answer, io: &mut dyn Io) {
+impl Caller {
+    fn respond(self, response: Response, io: &mut dyn Io) {
         match self {
-            Self::Node(node, id) => io.send(node, Message::Ledger(LedgerMessage::Answer { id, answer })),
-            Self::Local(callback) => callback(answer),
+            Self::Node(node, id) => io.send(node, Message::Ledger(LedgerMessage::Response { id, response })),
+            Self::Local(callback) => callback(response),
         }
     }
 }
@@ -84,18 +84,18 @@ impl Asker {
 struct Forwarded {
     leader: NodeId,
     deadline: Time,
-    asker: Asker,
+    caller: Caller,
 }
 
-/// What a leader has in hand. It is dropped with the term, and the askers try again.
-struct Lead {
+/// What a leader has in hand. It is dropped with the term, and the callers try again.
+struct Leadership {
     term: u64,
     /// The term's barrier has been applied.
     is_current: bool,
     /// The command that is in the log but not yet applied.
-    in_flight: Option<(LogIndex, Option<Asker>)>,
-    queue: VecDeque<(Author, Request, Asker)>,
-    reads: ReadIndex<(Author, Request, Asker)>,
+    in_flight: Option<(LogIndex, Option<Caller>)>,
+    queue: VecDeque<(Author, Request, Caller)>,
+    reads: ReadIndex<(Author, Request, Caller)>,
 }
 
 /// One replica of the base ledger.
@@ -104,8 +104,8 @@ pub struct Ledger {
     slot: Duration,
     peers: Vec<NodeId>,
     replica: Replica,
-    replay: Replay,
-    lead: Option<Lead>,
+    state: StateMachine,
+    leadership: Option<Leadership>,
     /// Followers track it too, so that a new leader does not cut a slot short.
     slot_end: Time,
     /// By the id under which each went to the leader.
@@ -125,8 +125,8 @@ impl Ledger {
             slot: topology.slot,
             peers: topology.of(Role::Ledger).filter(|&peer| peer != id).collect(),
             replica: Replica::open(id, topology, log_settings(), disk)?,
-            replay: Replay::default(),
-            lead: None,
+            state: StateMachine::default(),
+            leadership: None,
             slot_end: topology.slot,
             forwarded: BTreeMap::new(),
         })
@@ -138,92 +138,105 @@ impl Ledger {
         &mut self,
         author: Author,
         request: Request,
-        callback: impl FnOnce(Answer) + Send + 'static,
+        callback: impl FnOnce(Response) + Send + 'static,
         io: &mut dyn Io,
     ) {
-        self.route(author, request, Asker::Local(Box::new(callback)), io);
+        self.route(author, request, Caller::Local(Box::new(callback)), io);
     }
 
     /// The end of the chain as far as this replica has applied the log.
     pub fn head(&self) -> Head {
-        self.replay.chain.head()
+        self.state.chain.head()
     }
 
-    fn route(&mut self, author: Author, request: Request, asker: Asker, io: &mut dyn Io) {
+    fn route(&mut self, author: Author, request: Request, caller: Caller, io: &mut dyn Io) {
         if self.replica.leading().is_some() {
-            return self.enqueue(author, request, asker);
+            return self.enqueue(author, request, caller);
         }
-        if let Some(leader) = self.replica.leader().filter(|_| self.forwarded.len() < FORWARDED_MAX) {
+        // Otherwise the request is dropped, and its sender tries another replica.
+        if let Some(leader) = self.replica.leader()
+            && self.forwarded.len() < FORWARDED_MAX
+        {
             let id = io.random();
-            self.forwarded.insert(id, Forwarded { leader, deadline: io.now() + FORWARD_PATIENCE, asker });
+            self.forwarded.insert(id, Forwarded { leader, deadline: io.now() + FORWARD_TIMEOUT, caller });
             io.send(leader, Message::Ledger(LedgerMessage::Forward { id, author, request }));
         }
     }
 
     /// Queues a write for the log, or a read for the leader's confirmation.
-    fn enqueue(&mut self, author: Author, request: Request, asker: Asker) {
+    fn enqueue(&mut self, author: Author, request: Request, caller: Caller) {
         let term = self.replica.leading();
-        let Some(lead) = self.lead.as_mut().filter(|lead| lead.is_current && Some(lead.term) == term) else {
+        let Some(leadership) = self
+            .leadership
+            .as_mut()
+            .filter(|leadership| leadership.is_current && Some(leadership.term) == term)
+        else {
             return;
         };
         // An append may be the child of one that is still on its way into the log.
         let may_follow = author == Author::Venue
             && matches!(request, Request::Append(_))
-            && (lead.in_flight.is_some() || !lead.queue.is_empty());
-        if !may_follow && !self.replay.chain.would_change(author, &request) {
-            lead.reads.push((author, request, asker));
-        } else if lead.queue.len() < if author == Author::Public { QUEUED_PUBLIC_MAX } else { QUEUED_MAX } {
-            lead.queue.push_back((author, request, asker));
+            && (leadership.in_flight.is_some() || !leadership.queue.is_empty());
+        let queued_max = if author == Author::Public { QUEUED_PUBLIC_MAX } else { QUEUED_MAX };
+        if !may_follow && !self.state.chain.would_change(author, &request) {
+            leadership.reads.push((author, request, caller));
+        } else if leadership.queue.len() < queued_max {
+            leadership.queue.push_back((author, request, caller));
         }
     }
 
     /// Answers the reads that a majority has confirmed, and says when to look again.
-    fn answer_reads(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        while let Some((author, request, asker)) =
-            self.lead.as_mut().and_then(|lead| lead.reads.pop_confirmed())
+    fn serve_reads(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        while let Some((author, request, caller)) =
+            self.leadership.as_mut().and_then(|leadership| leadership.reads.pop_confirmed())
         {
-            if self.replay.chain.would_change(author, &request) {
+            if self.state.chain.would_change(author, &request) {
                 // It is a write that would have been rejected when it came, but the chain has moved since.
-                self.enqueue(author, request, asker);
-            } else if let Some(answer) = self.replay.read(&mut self.replica, author, request)? {
-                self.answer(asker, answer, io);
+                self.enqueue(author, request, caller);
+            } else if let Some(response) = self.state.read(&mut self.replica, author, request)? {
+                self.respond(caller, response, io);
             }
         }
-        Ok(self.lead.as_mut().map_or(Time::MAX, |lead| lead.reads.advance(io)))
+        Ok(self.leadership.as_mut().map_or(Time::MAX, |leadership| leadership.reads.advance(io)))
     }
 
-    fn answer(&self, asker: Asker, mut answer: Answer, io: &mut dyn Io) {
-        answer.head.slot_left_ms = self.slot_end.saturating_sub(io.now()).as_millis() as u64;
-        asker.answer(answer, io);
+    fn respond(&self, caller: Caller, mut response: Response, io: &mut dyn Io) {
+        response.head.slot_left_ms = self.slot_end.saturating_sub(io.now()).as_millis() as u64;
+        caller.respond(response, io);
     }
 
     /// Applies some of what is committed, and says whether there was any.
     fn apply(&mut self, io: &mut dyn Io) -> Result<bool, Fatal> {
-        if self.replay.applied >= self.replica.committed() {
+        if self.state.applied >= self.replica.committed() {
             return Ok(false);
         }
-        let commands = self.replica.read(self.replay.applied.next(), APPLY_BYTES_MAX)?;
+        let commands = self.replica.read(self.state.applied.next(), APPLY_BYTES_MAX)?;
         for bytes in &commands {
             let command = Command::decode(bytes)?;
             let ends_slot = matches!(command, Command::EndSlot(_));
-            let answer = self.replay.apply(command);
-            let landed = self.land();
-            if ends_slot {
-                self.begin_slot(landed.is_some(), io.now());
+            let before = self.head();
+            let response = self.state.apply(command);
+            let own_caller = self.take_applied_caller();
+            // Only the leader that proposed a change logs it, so that a replay at a restart stays silent.
+            if own_caller.is_some() {
+                log_changes(&before, &self.head());
             }
-            if let Some((asker, answer)) = landed.flatten().zip(answer) {
-                self.answer(asker, answer, io);
+            if ends_slot {
+                self.begin_slot(own_caller.is_some(), io.now());
+            }
+            if let Some((caller, response)) = own_caller.flatten().zip(response) {
+                self.respond(caller, response, io);
             }
         }
         Ok(!commands.is_empty())
     }
 
     /// If the command just applied is this leader's own, gives whoever waits for it.
-    fn land(&mut self) -> Option<Option<Asker>> {
-        let lead = self.lead.as_mut()?;
-        let (_, asker) = lead.in_flight.take_if(|(index, _)| *index == self.replay.applied)?;
-        lead.is_current = true;
-        Some(asker)
+    fn take_applied_caller(&mut self) -> Option<Option<Caller>> {
+        let leadership = self.leadership.as_mut()?;
+        let (_, caller) = leadership.in_flight.take_if(|(index, _)| *index == self.state.applied)?;
+        leadership.is_current = true;
+        Some(caller)
     }
 
     /// A leader keeps to its grid, unless it is so late that the new slot would be cut in half.
@@ -233,10 +246,10 @@ impl Ledger {
     }
 
     /// Notices a term's start or end.
-    fn follow_term(&mut self, io: &mut dyn Io) {
+    fn track_leadership(&mut self, io: &mut dyn Io) {
         let term = self.replica.leading();
-        if self.lead.as_ref().map(|lead| lead.term) != term {
-            self.lead = term.map(|term| Lead {
+        if self.leadership.as_ref().map(|leadership| leadership.term) != term {
+            self.leadership = term.map(|term| Leadership {
                 term,
                 is_current: false,
                 in_flight: None,
@@ -248,26 +261,41 @@ impl Ledger {
 
     /// Does the leader's next job, if the log is free for it, and says whether there was one.
     fn propose(&mut self, io: &mut dyn Io) -> Result<bool, Fatal> {
-        let Some(lead) = self.lead.as_mut().filter(|lead| lead.in_flight.is_none()) else { return Ok(false) };
-        let (command, asker) = if !lead.is_current {
+        let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.in_flight.is_none())
+        else {
+            return Ok(false);
+        };
+        let (command, caller) = if !leadership.is_current {
             (Command::Barrier, None)
         } else if io.now() >= self.slot_end {
             let Settings { rewrite_seed, rewrite_one_in } = self.settings;
-            (
-                Command::EndSlot(seeded_rewrite(rewrite_seed, rewrite_one_in, self.replay.chain.head().slot)),
-                None,
-            )
-        } else if let Some((author, request, asker)) = lead.queue.pop_front() {
-            if !self.replay.chain.would_change(author, &request) {
-                lead.reads.push((author, request, asker));
+            let rewrite = seeded_rewrite(rewrite_seed, rewrite_one_in, self.state.chain.head().slot);
+            (Command::EndSlot(rewrite), None)
+        } else if let Some((author, request, caller)) = leadership.queue.pop_front() {
+            if !self.state.chain.would_change(author, &request) {
+                leadership.reads.push((author, request, caller));
                 return Ok(true);
             }
-            (Command::Serve(author, request), Some(asker))
+            (Command::Serve(author, request), Some(caller))
         } else {
             return Ok(false);
         };
-        lead.in_flight = self.replica.propose(command.encode()).map(|index| (index, asker));
-        Ok(lead.in_flight.is_some())
+        leadership.in_flight = self.replica.propose(command.encode()).map(|index| (index, caller));
+        Ok(leadership.in_flight.is_some())
+    }
+}
+
+fn log_changes(before: &Head, after: &Head) {
+    if after.rewrites > before.rewrites {
+        tracing::info!(
+            slot = after.slot,
+            tip_before = before.tip().height.0,
+            tip_now = after.tip().height.0,
+            "rewrote the newest entries"
+        );
+    }
+    if after.notes > before.notes {
+        tracing::info!(number = after.notes, "added a note to the notice board");
     }
 }
 
@@ -276,7 +304,7 @@ impl Node for Ledger {
         match (from.role, message) {
             (Role::Ledger, Message::Consensus(bytes)) => self.replica.receive(from, &bytes, io)?,
             (Role::Ledger, Message::Ledger(LedgerMessage::Forward { id, author, request })) => {
-                self.enqueue(author, request, Asker::Node(from, id));
+                self.enqueue(author, request, Caller::Node(from, id));
             }
             // A replica forgets its leader as soon as it takes part in a later term.
             (Role::Ledger, Message::Ledger(LedgerMessage::ConfirmLeader { round }))
@@ -285,22 +313,22 @@ impl Node for Ledger {
                 io.send(from, Message::Ledger(LedgerMessage::LeaderConfirmed { round }));
             }
             (Role::Ledger, Message::Ledger(LedgerMessage::LeaderConfirmed { round })) => {
-                if let Some(lead) = &mut self.lead {
-                    lead.reads.hear_confirmation(from, round);
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.reads.on_confirmation(from, round);
                 }
             }
-            (Role::Ledger, Message::Ledger(LedgerMessage::Answer { id, answer })) => {
-                if let Some(Forwarded { asker, .. }) = self.forwarded.remove(&id) {
-                    asker.answer(answer, io);
+            (Role::Ledger, Message::Ledger(LedgerMessage::Response { id, response })) => {
+                if let Some(Forwarded { caller, .. }) = self.forwarded.remove(&id) {
+                    caller.respond(response, io);
                 }
             }
-            (role, Message::Ledger(LedgerMessage::Ask { id, request })) => {
+            (role, Message::Ledger(LedgerMessage::Request { id, request })) => {
                 let author = match role {
                     Role::Poster => Author::Venue,
                     Role::Referee => Author::Referee,
                     _ => Author::Public,
                 };
-                self.route(author, request, Asker::Node(from, id), io);
+                self.route(author, request, Caller::Node(from, id), io);
             }
             _ => {}
         }
@@ -309,22 +337,23 @@ impl Node for Ledger {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let wake = self.replica.advance(io)?;
-        self.follow_term(io);
+        self.track_leadership(io);
         let has_applied = self.apply(io)?;
-        let wake = wake.min(self.answer_reads(io)?);
+        let wake = wake.min(self.serve_reads(io)?);
         let has_proposed = self.propose(io)?;
         let (now, leader) = (io.now(), self.replica.leader());
         self.forwarded.retain(|_, waiting| waiting.deadline > now && Some(waiting.leader) == leader);
         if has_applied || has_proposed {
             return Ok(now);
         }
-        let slot_end = Some(self.slot_end).filter(|&end| self.lead.is_some() && end > now);
+        // A slot that is overdue waits for the command in flight, whose commit will wake this replica.
+        let slot_end = (self.leadership.is_some() && self.slot_end > now).then_some(self.slot_end);
         Ok(self.forwarded.values().map(|waiting| waiting.deadline).chain(slot_end).fold(wake, Time::min))
     }
 
     fn report(&self) -> Report {
         let head = self.head();
-        let is_replaying = self.lead.as_ref().is_some_and(|lead| !lead.is_current);
+        let is_replaying = self.leadership.as_ref().is_some_and(|leadership| !leadership.is_current);
         self.replica
             .report()
             .not_ready_if(is_replaying, "it leads, but has not yet applied the whole log")

@@ -40,7 +40,7 @@ impl<Read> ReadIndex<Read> {
         }
     }
 
-    pub fn hear_confirmation(&mut self, from: NodeId, round: u64) {
+    pub fn on_confirmation(&mut self, from: NodeId, round: u64) {
         if let Some(confirmed) = self.confirmed.get_mut(&from)
             && (*confirmed..=self.round).contains(&round)
         {

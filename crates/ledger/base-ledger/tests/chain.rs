@@ -3,15 +3,16 @@
 use bytes::Bytes;
 use keelhaul_base_ledger::{Chain, find_stamp, seeded_rewrite};
 use keelhaul_protocol::ledger::{
-    Append, Author, ENTRY_BYTES_MAX, Entry, Height, Link, NOTE_BYTES_MAX, Rejection, Reply, Request, Rewrite,
+    Append, Author, ENTRY_BYTES_MAX, Entry, EntryRef, Height, NOTE_BYTES_MAX, Rejection, Reply, Request,
+    Rewrite,
 };
 use proptest::prelude::*;
 
-fn child_of(parent: Link, payload: impl Into<Bytes>) -> Append {
+fn child_of(parent: EntryRef, payload: impl Into<Bytes>) -> Append {
     Append { height: parent.height.next(), parent: parent.hash, payload: payload.into() }
 }
 
-fn append(chain: &mut Chain, payload: impl Into<Bytes>) -> Result<Link, Rejection> {
+fn append(chain: &mut Chain, payload: impl Into<Bytes>) -> Result<EntryRef, Rejection> {
     chain.append(child_of(chain.head().tip(), payload))
 }
 
@@ -65,9 +66,12 @@ fn repeats_forks_and_oversized_entries_are_rejected_without_a_trace() {
     let mut chain = busy_chain();
     let before = chain.head();
     assert_eq!(chain.append(child_of(before.included(), "d")), Err(Rejection::Stale));
-    assert_eq!(chain.append(child_of(Link { hash: [7; 32], ..before.tip() }, "e")), Err(Rejection::Stale));
     assert_eq!(
-        chain.append(child_of(Link { height: Height(9), ..before.tip() }, "e")),
+        chain.append(child_of(EntryRef { hash: [7; 32], ..before.tip() }, "e")),
+        Err(Rejection::Stale)
+    );
+    assert_eq!(
+        chain.append(child_of(EntryRef { height: Height(9), ..before.tip() }, "e")),
         Err(Rejection::Stale)
     );
     assert_eq!(append(&mut chain, vec![0; ENTRY_BYTES_MAX + 1]), Err(Rejection::TooLarge));
@@ -160,7 +164,7 @@ proptest! {
             prop_assert!(after.recent.len() <= 2);
             prop_assert!(chain.final_entries().take(was_final.len()).eq(&was_final));
         }
-        let mut parent = Link::default();
+        let mut parent = EntryRef::default();
         for entry in chain.final_entries() {
             prop_assert!(entry.height == parent.height.next() && entry.parent == parent.hash && entry.slot > parent.slot);
             parent = entry.link();

@@ -55,7 +55,7 @@ fn first_append(bytes: usize) -> Request {
 #[tokio::test]
 async fn the_venue_appends_a_full_entry_and_anyone_reads_it_from_any_replica() {
     let urls = start(Duration::from_millis(50)).await;
-    let public = http::Client::new(&urls).with_patience(PATIENCE);
+    let public = http::Client::new(&urls).with_timeout(PATIENCE);
     let venue = public.clone().with_token(TOKEN);
     for stranger in [public.clone(), public.clone().with_token("a guess")] {
         for request in [first_append(1), Request::Rewrite(Rewrite { depth: 1, replace: false })] {
@@ -71,18 +71,18 @@ async fn the_venue_appends_a_full_entry_and_anyone_reads_it_from_any_replica() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     for url in urls {
-        let client = http::Client::new(["http://127.0.0.1:1", &url]).with_patience(PATIENCE);
-        let answer =
+        let client = http::Client::new(["http://127.0.0.1:1", &url]).with_timeout(PATIENCE);
+        let response =
             client.ask(Request::Entries { from: Height(1), limit: 8, pending: false }).await.unwrap();
         assert!(
-            matches!(&answer.reply, Reply::Entries(entries) if entries.len() == 1 && entries[0].link() == tip)
+            matches!(&response.reply, Reply::Entries(entries) if entries.len() == 1 && entries[0].link() == tip)
         );
     }
 }
 
 #[tokio::test]
 async fn the_client_works_its_way_onto_a_busy_board() {
-    let client = http::Client::new(start(Duration::from_secs(3600)).await).with_patience(PATIENCE);
+    let client = http::Client::new(start(Duration::from_secs(3600)).await).with_timeout(PATIENCE);
     for number in 1..=20 {
         assert_eq!(client.post(format!("note {number}").into()).await.unwrap().reply, Reply::Posted(number));
     }
@@ -107,6 +107,6 @@ async fn a_malformed_request_is_told_so() {
 
 #[tokio::test]
 async fn a_ledger_that_is_not_there_is_an_error_that_names_it() {
-    let client = http::Client::new(["http://127.0.0.1:1"]).with_patience(Duration::ZERO);
+    let client = http::Client::new(["http://127.0.0.1:1"]).with_timeout(Duration::ZERO);
     assert!(client.ask(Request::Head).await.unwrap_err().to_string().contains("127.0.0.1:1"));
 }

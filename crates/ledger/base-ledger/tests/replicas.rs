@@ -6,7 +6,9 @@ use keelhaul_base_ledger::{Ledger, Settings};
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
     Message, NodeId, Role, Topology,
-    ledger::{Answer, Append, Author, Head, Height, LedgerMessage, Link, Rejection, Reply, Request, Rewrite},
+    ledger::{
+        Append, Author, EntryRef, Head, Height, LedgerMessage, Rejection, Reply, Request, Response, Rewrite,
+    },
 };
 use keelhaul_sim_world::{Delivery, NetworkConditions, World};
 use rand::Rng;
@@ -47,42 +49,42 @@ impl Cluster {
     }
 
     /// Asks one replica once, and checks its answer against all earlier ones.
-    fn try_ask(&mut self, index: usize, request: Request) -> Option<Answer> {
+    fn try_ask(&mut self, index: usize, request: Request) -> Option<Response> {
         let (sender, answers) = mpsc::channel();
         self.world.call(replica(index), |ledger: &mut Ledger, io| {
-            ledger.ask(Author::Venue, request, move |answer| drop(sender.send(answer)), io);
+            ledger.ask(Author::Venue, request, move |response| drop(sender.send(response)), io);
         });
-        let mut answer = None;
+        let mut response = None;
         let _ = self.world.run_until(Duration::from_millis(50), |_| {
-            answer = answers.try_recv().ok();
-            answer.is_some()
+            response = answers.try_recv().ok();
+            response.is_some()
         });
-        let head = Head { slot_left_ms: 0, ..answer.as_ref()?.head.clone() };
+        let head = Head { slot_left_ms: 0, ..response.as_ref()?.head.clone() };
         assert_eq!(self.heads.entry(head.revision).or_insert(head.clone()), &head, "one revision, two heads");
-        answer
+        response
     }
 
-    fn ask(&mut self, request: Request) -> Answer {
+    fn ask(&mut self, request: Request) -> Response {
         let deadline = self.world.now() + PATIENCE;
         loop {
             let index = self.world.rng().random_range(0..3);
-            if let Some(answer) = self.try_ask(index, request.clone()) {
-                return answer;
+            if let Some(response) = self.try_ask(index, request.clone()) {
+                return response;
             }
             assert!(self.world.now() < deadline, "nobody answers");
         }
     }
 
     /// Appends through random replicas for a while, and gives what was accepted.
-    fn post_for(&mut self, duration: Duration) -> Vec<Link> {
+    fn post_for(&mut self, duration: Duration) -> Vec<EntryRef> {
         let (end, mut accepted) = (self.world.now() + duration, Vec::new());
         while self.world.now() < end {
             let index = self.world.rng().random_range(0..3);
-            let head = self.try_ask(index, Request::Head).map(|answer| answer.head);
+            let head = self.try_ask(index, Request::Head).map(|response| response.head);
             if let Some(tip) = head.filter(Head::next_slot_is_free).map(|head| head.tip()) {
                 let payload = format!("{:?}", self.world.now()).into();
                 let append = Request::Append(Append { height: tip.height.next(), parent: tip.hash, payload });
-                if let Some(Answer { reply: Reply::Accepted(link), .. }) = self.try_ask(index, append) {
+                if let Some(Response { reply: Reply::Accepted(link), .. }) = self.try_ask(index, append) {
                     accepted.push(link);
                 }
             }
@@ -92,11 +94,11 @@ impl Cluster {
     }
 
     /// Lets the chain settle, reads all of it, and checks every head that was ever shown against it.
-    fn final_chain(&mut self) -> Vec<Link> {
+    fn final_chain(&mut self) -> Vec<EntryRef> {
         while self.ask(Request::Head).head.finalized != self.ask(Request::Head).head.tip() {
             self.world.run_for(SLOT);
         }
-        let mut chain = vec![Link::default()];
+        let mut chain = vec![EntryRef::default()];
         while let Reply::Entries(page) = self.ask(page_from(chain.len())).reply
             && !page.is_empty()
         {
@@ -114,7 +116,7 @@ impl Cluster {
     }
 
     /// Does some harm to one replica, appends meanwhile, and waits until it is well again.
-    fn strike(&mut self) -> Vec<Link> {
+    fn strike(&mut self) -> Vec<EntryRef> {
         let (index, harm, seed) = (
             self.world.rng().random_range(0..3),
             self.world.rng().random_range(0..5),
@@ -226,10 +228,10 @@ fn a_nodes_role_decides_whether_it_may_append() {
     let mut cluster = Cluster::new(4, NO_REWRITES);
     let (sender, replies) = mpsc::channel();
     cluster.world.set_filter(move |_, to, message| {
-        if let Message::Ledger(LedgerMessage::Answer { answer, .. }) = message
+        if let Message::Ledger(LedgerMessage::Response { response, .. }) = message
             && to.role != Role::Ledger
         {
-            sender.send(answer.reply.clone()).unwrap();
+            sender.send(response.reply.clone()).unwrap();
         }
         Delivery::Pass
     });
@@ -238,7 +240,7 @@ fn a_nodes_role_decides_whether_it_may_append() {
         cluster.world.send(
             NodeId { role, index: 0 },
             replica(1),
-            Message::Ledger(LedgerMessage::Ask { id: 7, request }),
+            Message::Ledger(LedgerMessage::Request { id: 7, request }),
         );
         cluster.world.run_for(SLOT);
     }
@@ -260,7 +262,7 @@ fn a_deposed_leader_never_answers_with_an_older_head() {
         cluster.post_for(15 * SLOT);
         let newest = cluster.ask(Request::Head).head.finalized.height;
         cluster.world.set_paused(replica(leader), false);
-        let answer = cluster.try_ask(leader, Request::Head);
-        assert!(answer.is_none_or(|answer| answer.head.finalized.height >= newest), "seed {seed}");
+        let response = cluster.try_ask(leader, Request::Head);
+        assert!(response.is_none_or(|response| response.head.finalized.height >= newest), "seed {seed}");
     }
 }

@@ -13,13 +13,13 @@ pub const HEADER_BYTES: usize = 12;
 
 /// Why some bytes are not a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Flaw {
+pub enum RecordError {
     /// The bytes end before the record does, or there are none.
     #[error("the record is cut short")]
-    Short,
+    Truncated,
     /// A checksum does not match.
     #[error("the record fails its checksum")]
-    Damaged,
+    Corrupt,
 }
 
 /// Appends a record to a buffer.
@@ -47,29 +47,29 @@ pub fn append_with(buffer: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
 }
 
 /// The size of the record that starts these bytes, header included. Only the header need be there.
-pub fn size(bytes: &[u8]) -> Result<usize, Flaw> {
-    let header = bytes.get(..HEADER_BYTES).ok_or(Flaw::Short)?;
+pub fn size(bytes: &[u8]) -> Result<usize, RecordError> {
+    let header = bytes.get(..HEADER_BYTES).ok_or(RecordError::Truncated)?;
     if crc32fast::hash(&header[..8]) != word(header, 2) {
-        return Err(Flaw::Damaged);
+        return Err(RecordError::Corrupt);
     }
     Ok(HEADER_BYTES + word(header, 0) as usize)
 }
 
 /// The payload of the record that starts these bytes, and the bytes after it.
-pub fn parse(bytes: &[u8]) -> Result<(&[u8], &[u8]), Flaw> {
-    let (record, rest) = bytes.split_at_checked(size(bytes)?).ok_or(Flaw::Short)?;
+pub fn parse(bytes: &[u8]) -> Result<(&[u8], &[u8]), RecordError> {
+    let (record, rest) = bytes.split_at_checked(size(bytes)?).ok_or(RecordError::Truncated)?;
     let payload = &record[HEADER_BYTES..];
-    if crc32fast::hash(payload) == word(record, 1) { Ok((payload, rest)) } else { Err(Flaw::Damaged) }
+    if crc32fast::hash(payload) == word(record, 1) { Ok((payload, rest)) } else { Err(RecordError::Corrupt) }
 }
 
 /// Reads the payload of the record at an offset. The next record is [`HEADER_BYTES`] plus its length on.
-pub fn read(disk: &mut dyn Disk, name: &str, offset: u64) -> io::Result<Result<Vec<u8>, Flaw>> {
+pub fn read(disk: &mut dyn Disk, name: &str, offset: u64) -> io::Result<Result<Vec<u8>, RecordError>> {
     let mut bytes = match size(&disk.read(name, offset, HEADER_BYTES)?) {
         Ok(size) => disk.read(name, offset, size)?,
-        Err(flaw) => return Ok(Err(flaw)),
+        Err(error) => return Ok(Err(error)),
     };
-    if let Err(flaw) = parse(&bytes) {
-        return Ok(Err(flaw));
+    if let Err(error) = parse(&bytes) {
+        return Ok(Err(error));
     }
     bytes.drain(..HEADER_BYTES);
     Ok(Ok(bytes))

@@ -30,12 +30,12 @@ impl Change {
     }
 
     /// Applies none, some or all of the change.
-    fn tear(&self, contents: &mut Vec<u8>, dice: &mut ChaCha8Rng) {
-        match (dice.random_range(0..3), self) {
+    fn tear(&self, contents: &mut Vec<u8>, rng: &mut ChaCha8Rng) {
+        match (rng.random_range(0..3), self) {
             (0, _) => {}
             (1, Self::Write { offset, bytes }) => {
                 for (number, sector) in bytes.chunks(SECTOR_BYTES).enumerate() {
-                    if dice.random() {
+                    if rng.random() {
                         write_at(contents, offset + number * SECTOR_BYTES, sector);
                     }
                 }
@@ -66,9 +66,9 @@ impl File {
         self.unsynced.push(change);
     }
 
-    fn after_power_loss(self, dice: &mut ChaCha8Rng) -> Option<Self> {
-        let mut contents = self.durable.or_else(|| dice.random::<bool>().then(Vec::new))?;
-        self.unsynced.iter().for_each(|change| change.tear(&mut contents, dice));
+    fn after_power_loss(self, rng: &mut ChaCha8Rng) -> Option<Self> {
+        let mut contents = self.durable.or_else(|| rng.random::<bool>().then(Vec::new))?;
+        self.unsynced.iter().for_each(|change| change.tear(&mut contents, rng));
         Some(Self { durable: Some(contents.clone()), contents, unsynced: Vec::new() })
     }
 }
@@ -104,11 +104,11 @@ impl SimulatedDisk {
 
     /// Drops, tears or keeps each unsynced write, as the seed decides.
     pub fn lose_power(&self, seed: u64) {
-        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let files = &mut self.device().files;
         *files = std::mem::take(files)
             .into_iter()
-            .filter_map(|(name, file)| Some((name, file.after_power_loss(&mut dice)?)))
+            .filter_map(|(name, file)| Some((name, file.after_power_loss(&mut rng)?)))
             .collect();
     }
 

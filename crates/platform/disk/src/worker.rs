@@ -15,7 +15,7 @@ use crate::Disk;
 type Job = Box<dyn FnOnce() + Send>;
 
 /// For how many polls one job after another is held. Most disks are quick, and now and then one is not.
-const HELD_POLLS: [u32; 7] = [0, 0, 3, 1, 40, 0, 8];
+const DELAY_POLLS: [u32; 7] = [0, 0, 3, 1, 40, 0, 8];
 
 /// Does one job at a time, each with a result of type `T`. Dropping it waits for a job that has begun.
 pub struct Worker<T> {
@@ -24,14 +24,14 @@ pub struct Worker<T> {
     thread: Option<Sender<Job>>,
     result: Option<Receiver<T>>,
     /// A job on a simulated disk, and how many more polls it waits for.
-    held: Option<(Job, u32)>,
-    held_count: usize,
+    delayed: Option<(Job, u32)>,
+    jobs_started: usize,
 }
 
 impl<T: Send + 'static> Worker<T> {
     /// An idle worker. Its thread will show under this name.
     pub fn new(name: &'static str) -> Self {
-        Self { name, thread: None, result: None, held: None, held_count: 0 }
+        Self { name, thread: None, result: None, delayed: None, jobs_started: 0 }
     }
 
     /// Whether a job's result is yet to be taken.
@@ -62,8 +62,8 @@ impl<T: Send + 'static> Worker<T> {
         let (sender, receiver) = mpsc::sync_channel(1);
         let job: Job = Box::new(move || drop(sender.send(work())));
         if is_simulated {
-            self.held = Some((job, HELD_POLLS[self.held_count % HELD_POLLS.len()]));
-            self.held_count += 1;
+            self.delayed = Some((job, DELAY_POLLS[self.jobs_started % DELAY_POLLS.len()]));
+            self.jobs_started += 1;
             self.pass_polls(0);
         } else {
             self.thread()?.send(job).expect("the thread outlives its worker");
@@ -88,8 +88,8 @@ impl<T: Send + 'static> Worker<T> {
     }
 
     fn pass_polls(&mut self, count: u32) {
-        match self.held.take() {
-            Some((job, polls)) if polls > count => self.held = Some((job, polls - count)),
+        match self.delayed.take() {
+            Some((job, polls)) if polls > count => self.delayed = Some((job, polls - count)),
             Some((job, _)) => job(),
             None => {}
         }
@@ -107,7 +107,7 @@ impl<T: Send + 'static> Worker<T> {
 
 impl<T> Drop for Worker<T> {
     fn drop(&mut self) {
-        self.held = None;
+        self.delayed = None;
         self.result.take().and_then(|result| result.recv().ok());
     }
 }

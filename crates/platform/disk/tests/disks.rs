@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io::ErrorKind};
 
 use keelhaul_disk::{
     Disk, FileDisk, SimulatedDisk, Worker,
-    record::{self, Flaw},
+    record::{self, RecordError},
 };
 
 #[test]
@@ -59,10 +59,10 @@ fn every_flipped_bit_is_damage_and_every_cut_is_short() {
     for bit in 0..bytes.len() * 8 {
         let mut flipped = bytes.clone();
         flipped[bit / 8] ^= 1 << (bit % 8);
-        assert_eq!(record::parse(&flipped), Err(Flaw::Damaged));
-        assert_eq!(record::parse(&bytes[..bit / 8]), Err(Flaw::Short));
+        assert_eq!(record::parse(&flipped), Err(RecordError::Corrupt));
+        assert_eq!(record::parse(&bytes[..bit / 8]), Err(RecordError::Truncated));
     }
-    assert_eq!(record::parse(&[0; 64]), Err(Flaw::Damaged));
+    assert_eq!(record::parse(&[0; 64]), Err(RecordError::Corrupt));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use keelhaul_protocol::{
     Fatal, Io, NodeId, Role, Time,
     archive::{ArchiveMessage, Block, Lookup},
     log::LogIndex,
-    settle::BatchNumber,
+    settlement::BatchNumber,
 };
 
 use crate::{Archive, peers, send, store::batches::HEADERS_MAX};

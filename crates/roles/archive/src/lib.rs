@@ -32,7 +32,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Holding, Looked},
     log::LogMessage,
-    settle::Settled,
+    settlement::SettlementProgress,
 };
 pub use settings::Settings;
 
@@ -71,7 +71,7 @@ pub struct Archive {
     compactor: Compactor,
     repair: Repair,
     /// The latest that any poster has reported in this life.
-    settled: Option<Settled>,
+    settled: Option<SettlementProgress>,
     holding_due: Time,
     release_due: Time,
     checkpoint_count: u64,
@@ -168,7 +168,7 @@ impl Archive {
         Ok(())
     }
 
-    fn hear_settled(&mut self, settled: Settled) -> Result<(), Fatal> {
+    fn hear_settled(&mut self, settled: SettlementProgress) -> Result<(), Fatal> {
         if self.settled.as_ref().is_some_and(|known| known.revision > settled.revision) {
             return Ok(());
         }
@@ -233,7 +233,7 @@ impl Node for Archive {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Archive(message) => self.converse(from, message, io),
-            Message::Settled(settled) => self.hear_settled(settled),
+            Message::Settlement(settled) => self.hear_settled(settled),
             _ => Ok(()),
         }
     }

@@ -8,7 +8,7 @@ use std::{
 use keelhaul_protocol::{
     Io, NodeId, Time,
     archive::{ArchiveMessage, ShardRoots},
-    settle::BatchNumber,
+    settlement::BatchNumber,
     speculation::Key,
 };
 

@@ -11,7 +11,7 @@ use keelhaul_clearing::{AccountId, Amount, AssetId, Seq, Write};
 use keelhaul_protocol::{
     Shard, Time,
     archive::{Delta, Position, ShardRoots},
-    settle::BatchNumber,
+    settlement::BatchNumber,
     speculation::{Cell, Key},
 };
 use keelhaul_state::{Catalog, Commitment, PartitionPath, State};

@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     archive::{Looked, Lookup},
     log::StreamId,
     results::{Read, ReadResult},
-    settle::BatchNumber,
+    settlement::BatchNumber,
 };
 
 use crate::{

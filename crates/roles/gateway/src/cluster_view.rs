@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     archive::Holding,
     log::LogIndex,
     results::Progress,
-    settle::{BatchNumber, Settled},
+    settlement::{BatchNumber, SettlementProgress},
     timing::{FAILOVER_MAX, LEADER_TIMEOUT, REPORT_TIMEOUT, RESOLVER_TIMEOUT},
 };
 use tracing::{info, warn};
@@ -30,7 +30,7 @@ pub struct Overview {
     /// The furthest that a resolver has come.
     pub progress: Progress,
     /// The latest view of the base ledger.
-    pub settled: Settled,
+    pub settled: SettlementProgress,
     /// The last batch whose root is known.
     pub rooted: BatchNumber,
     /// The size of what is not yet published.
@@ -67,7 +67,7 @@ pub(crate) struct ClusterView {
     catch_up_to: Option<LogIndex>,
     connected_at: Time,
     logged_outage: Option<String>,
-    settled: Settled,
+    settled: SettlementProgress,
     pub fork_guard: ForkGuard,
     holdings: BTreeMap<NodeId, (Holding, Time)>,
     reports: BTreeMap<NodeId, (Report, Time)>,
@@ -86,7 +86,7 @@ impl ClusterView {
             catch_up_to: None,
             connected_at: Time::ZERO,
             logged_outage: None,
-            settled: Settled::default(),
+            settled: SettlementProgress::default(),
             fork_guard: ForkGuard::new(topology),
             holdings: BTreeMap::new(),
             reports: BTreeMap::new(),
@@ -140,7 +140,7 @@ impl ClusterView {
         self.progress.executed = self.progress.executed.max(seq);
     }
 
-    pub fn on_settled(&mut self, settled: Settled) {
+    pub fn on_settled(&mut self, settled: SettlementProgress) {
         if settled.revision >= self.settled.revision {
             self.settled = settled;
         }

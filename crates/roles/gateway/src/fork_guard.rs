@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     NodeId, Report, Role, Time, Topology,
-    settle::{Finding, ForkCheck},
+    settlement::{Finding, ForkCheck},
 };
 
 /// After a cold start, the ledger has this long to show that it is up. A report counts for as long.
@@ -109,7 +109,7 @@ impl ForkGuard {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_protocol::settle::BatchNumber;
+    use keelhaul_protocol::settlement::BatchNumber;
 
     use super::*;
 

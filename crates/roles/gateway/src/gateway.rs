@@ -504,7 +504,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             }
             Message::Archive(ArchiveMessage::Holding(holding)) => self.cluster.on_holding(from, holding, now),
             Message::Archive(message) => self.on_archive_message(from, message, io),
-            Message::Settled(settled) => self.cluster.on_settled(settled),
+            Message::Settlement(settled) => self.cluster.on_settled(settled),
             Message::ForkCheck(check) => self.cluster.fork_guard.on_check(check),
             Message::Report(report) => self.cluster.on_report(from, report, now),
             _ => {}

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use keelhaul_audit::{Remote, Source};
+use keelhaul_audit::{LedgerSource, RemoteLedger};
 use keelhaul_base_ledger::http;
 use keelhaul_clearing::{AccountId, Outcome, Seq, Transaction};
 use keelhaul_client::{Client, Failure};
@@ -26,7 +26,7 @@ pub(crate) fn check_run(
     record: &mut Record,
     must_settle: bool,
 ) -> anyhow::Result<Result<Summary, Violation>> {
-    let mut ledger = Remote::new(ledger_client(manifest)?.with_patience(RECOVERY_TIMEOUT))?;
+    let mut ledger = RemoteLedger::new(ledger_client(manifest)?.with_timeout(RECOVERY_TIMEOUT))?;
     let log = match load.runtime.block_on(export(&load.venue)) {
         Ok(log) => log,
         Err(failure) => return Ok(Err(Check::Recovery.fails(format!("the log cannot be read: {failure}")))),
@@ -77,12 +77,12 @@ async fn export(venue: &Client) -> Result<Vec<(Transaction, Outcome)>, Failure> 
 }
 
 /// Waits until the final entries hold the whole log, or else its headers, or until settlement stands still.
-fn await_ledger(ledger: &mut Remote, end: Seq, must_settle: bool) -> Result<(), keelhaul_audit::Error> {
+fn await_ledger(ledger: &mut RemoteLedger, end: Seq, must_settle: bool) -> Result<(), keelhaul_audit::Error> {
     let (mut reached, mut moved_at) = (Seq(0), Instant::now());
     while reached < end && moved_at.elapsed() < RECOVERY_TIMEOUT {
         std::thread::sleep(POLL_PERIOD);
         let height = ledger.head()?.finalized.height;
-        let mark = ledger.mark_at(height)?;
+        let mark = ledger.watermarks_at(height)?;
         let stage = if must_settle { mark.published.seq } else { mark.anchored.seq };
         if stage > reached {
             (reached, moved_at) = (stage, Instant::now());

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_audit::{Remote, Source};
+use keelhaul_audit::{LedgerSource, RemoteLedger};
 use keelhaul_history_checker::{Check, Incident, Violation};
 use keelhaul_node::{Faults, LocalCluster};
 use keelhaul_protocol::{NodeId, Time, ledger::Request};
@@ -48,7 +48,7 @@ struct ActiveFault {
 pub(crate) struct Nemesis<'a> {
     trial: &'a Trial,
     cluster: &'a mut LocalCluster,
-    ledger: Remote,
+    ledger: RemoteLedger,
     fault_schedule: FaultSchedule,
     down: BTreeSet<NodeId>,
     frozen: BTreeSet<NodeId>,
@@ -66,7 +66,7 @@ impl<'a> Nemesis<'a> {
         }
         let manifest = cluster.manifest();
         let ledger = crate::check::ledger_client(&manifest)?.with_token(&manifest.ledger_token);
-        let ledger = Remote::new(ledger.with_patience(LEDGER_TIMEOUT))?;
+        let ledger = RemoteLedger::new(ledger.with_timeout(LEDGER_TIMEOUT))?;
         let fault_schedule = FaultSchedule::new(trial.seed, &trial.kinds, cluster.topology());
         Ok(Self {
             trial,

@@ -1,20 +1,20 @@
 //! Promise 3, for batches whose bodies may still wait in the backlog: their headers form one chain, and
 //! commit to the log.
 
-use keelhaul_audit::Source;
+use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::{Packed, Seq};
+use keelhaul_ledger_format::Payload;
 use keelhaul_protocol::{
     ledger::{Author, Height, PAGE_ENTRIES_MAX},
-    settle::Header,
+    settlement::Header,
 };
-use keelhaul_settlement::Entry;
 use keelhaul_state::genesis_root;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Check, Log, Violation, violation::require};
 
 /// The headers in the ledger's final entries. All is checked but their roots, which takes execution.
-pub(crate) fn check(log: &Log, ledger: &mut dyn Source) -> Result<Vec<Header>, Violation> {
+pub(crate) fn check(log: &Log, ledger: &mut dyn LedgerSource) -> Result<Vec<Header>, Violation> {
     let headers = read(ledger)?;
     let (mut parent, mut root, mut last) = ([0; 32], genesis_root(), 0);
     for (number, header) in (1..).zip(&headers) {
@@ -31,7 +31,7 @@ pub(crate) fn check(log: &Log, ledger: &mut dyn Source) -> Result<Vec<Header>, V
     Ok(headers)
 }
 
-fn read(ledger: &mut dyn Source) -> Result<Vec<Header>, Violation> {
+fn read(ledger: &mut dyn LedgerSource) -> Result<Vec<Header>, Violation> {
     let top = ledger.head().map_err(|error| Check::Chain.fails(error))?.finalized.height;
     let (mut headers, mut next) = (Vec::new(), Height(1));
     while next <= top {
@@ -40,7 +40,8 @@ fn read(ledger: &mut dyn Source) -> Result<Vec<Header>, Violation> {
         require!(!entries.is_empty(), Chain, "the ledger has lost its final entry {}", next.0);
         next.0 += entries.len() as u64;
         for entry in entries.iter().filter(|entry| entry.height <= top && entry.author == Author::Venue) {
-            headers.extend(Entry::decode(&entry.payload).map_err(|error| Check::Chain.fails(error))?.headers);
+            headers
+                .extend(Payload::decode(&entry.payload).map_err(|error| Check::Chain.fails(error))?.headers);
         }
     }
     Ok(headers)
@@ -53,8 +54,8 @@ fn hash<'a, T: Serialize + DeserializeOwned + 'a>(items: impl Iterator<Item = &'
 #[cfg(test)]
 mod tests {
     use keelhaul_base_ledger::Chain;
-    use keelhaul_protocol::{ledger::Append, settle::BatchNumber};
-    use keelhaul_settlement::Mark;
+    use keelhaul_ledger_format::Watermarks;
+    use keelhaul_protocol::{ledger::Append, settlement::BatchNumber};
     use keelhaul_state::Serial;
 
     use super::*;
@@ -80,7 +81,11 @@ mod tests {
         tamper(&mut headers);
         let mut chain = Chain::default();
         for header in headers {
-            let entry = Entry { headers: vec![header], mark: Mark::default(), body: Default::default() };
+            let entry = Payload {
+                headers: vec![header],
+                watermarks: Watermarks::default(),
+                body: Default::default(),
+            };
             let tip = chain.head().tip();
             chain
                 .append(Append { height: tip.height.next(), parent: tip.hash, payload: entry.encode() })

@@ -16,9 +16,9 @@ mod settlement;
 mod violation;
 
 pub use fault::{FaultKind, Incident};
-use keelhaul_audit::Source;
+use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::{Outcome, Transaction};
-use keelhaul_protocol::settle::Header;
+use keelhaul_protocol::settlement::Header;
 pub use record::{Due, Exchange, Failed, Observation, Question, Record, Stages, Submit};
 use serde::Serialize;
 use violation::require;
@@ -49,7 +49,7 @@ pub struct Summary {
 /// Checks a finished run, and gives the first broken promise.
 ///
 /// Export `log` after the last submit has ended, and call this once all of it is final.
-pub fn check(record: &Record, log: &Log, ledger: &mut dyn Source) -> Result<Summary, Violation> {
+pub fn check(record: &Record, log: &Log, ledger: &mut dyn LedgerSource) -> Result<Summary, Violation> {
     check_answers(record, log)?;
     let batch_ends = settlement::audit(log, ledger)?;
     let (finalized, end) = (batch_ends.last().copied().unwrap_or_default(), log.len() as u64);
@@ -60,7 +60,11 @@ pub fn check(record: &Record, log: &Log, ledger: &mut dyn Source) -> Result<Summ
 
 /// As [`check`], for a ledger that is too slow to take the whole log: call it once every header is final.
 /// What has been published is audited, and every anchored root is held against execution of the log.
-pub fn check_backlogged(record: &Record, log: &Log, ledger: &mut dyn Source) -> Result<Summary, Violation> {
+pub fn check_backlogged(
+    record: &Record,
+    log: &Log,
+    ledger: &mut dyn LedgerSource,
+) -> Result<Summary, Violation> {
     let headers = anchors::check(log, ledger)?;
     check_with_roots(record, log, &headers)?;
     let final_ends = settlement::audit(log, ledger)?;

@@ -2,7 +2,7 @@
 //! where a header claims a root.
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Seq};
-use keelhaul_protocol::settle::Header;
+use keelhaul_protocol::settlement::Header;
 use keelhaul_state::{Serial, State};
 
 use crate::{Exchange, Log, Observation, Question, Record, Violation, violation::require};

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use keelhaul_audit::{Audit, Error, Executed, Source};
+use keelhaul_audit::{Audit, Error, Executed, LedgerSource};
 use keelhaul_clearing::Seq;
 
 use crate::{Check, Log, Observation, Record, Stages, Violation, violation::require};
 
 /// Gives the last sequence number of each final batch.
-pub(crate) fn audit(log: &Log, ledger: &mut dyn Source) -> Result<BTreeSet<Seq>, Violation> {
+pub(crate) fn audit(log: &Log, ledger: &mut dyn LedgerSource) -> Result<BTreeSet<Seq>, Violation> {
     let broken = |error: Error| Check::Chain.fails(error);
     let mut audit = Audit::start(ledger).map_err(broken)?;
     let mut ends = BTreeSet::new();

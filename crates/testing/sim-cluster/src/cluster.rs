@@ -14,14 +14,14 @@ use keelhaul_base_ledger::Ledger;
 use keelhaul_executor::Executor;
 use keelhaul_gateway::{Call, Gateway, Reply};
 use keelhaul_history_checker::{Check, Violation};
+use keelhaul_poster::Poster;
 use keelhaul_protocol::{
     Fatal, NodeId, Report, Role,
     api::Failure,
-    ledger::{Answer, Author, Request},
+    ledger::{Author, Request, Response},
 };
 use keelhaul_resolver::Resolver;
 use keelhaul_sequencer::Sequencer;
-use keelhaul_settlement::Poster;
 use keelhaul_sim_world::World;
 
 use crate::{
@@ -159,7 +159,7 @@ impl Cluster {
     }
 
     /// Asks a replica of the ledger. The answer may come later, or never.
-    pub fn ask_ledger(&mut self, replica: NodeId, author: Author, request: Request) -> Receiver<Answer> {
+    pub fn ask_ledger(&mut self, replica: NodeId, author: Author, request: Request) -> Receiver<Response> {
         let (sender, answer) = mpsc::sync_channel(1);
         let deliver = move |answer| drop(sender.send(answer));
         self.world.call(replica, |ledger: &mut Ledger, io| ledger.ask(author, request, deliver, io));

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use keelhaul_audit::{Audit, Error, Source};
+use keelhaul_audit::{Audit, Error, LedgerSource};
 use keelhaul_clearing::{Outcome, Seq, Transaction};
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_history_checker::{Check, Violation};
 use keelhaul_protocol::{
     Role,
     archive::{Looked, Lookup},
-    ledger::{Answer, Author, Request},
+    ledger::{Author, Request, Response},
 };
 
 use crate::{cluster::Cluster, gateway_host::CallId};
@@ -71,8 +71,8 @@ impl Cluster {
 
 /// A replica may drop a request, as when it finds the entry damaged. So they are asked in turn, as the
 /// ledger's own client asks them.
-impl Source for Cluster {
-    fn ask(&mut self, request: Request) -> Result<Answer, Error> {
+impl LedgerSource for Cluster {
+    fn ask(&mut self, request: Request) -> Result<Response, Error> {
         let (replicas, mut answer) = (self.of(Role::Ledger), None);
         for &replica in &replicas {
             let receiver = self.ask_ledger(replica, Author::Public, request.clone());

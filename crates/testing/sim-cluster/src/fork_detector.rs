@@ -46,7 +46,7 @@ impl ForkDetector {
             Message::Archive(ArchiveMessage::Blocks(blocks)) => blocks
                 .iter()
                 .try_for_each(|block| agree(&mut self.blocks, from, block.index, block, Check::Serial)),
-            Message::Ledger(LedgerMessage::Answer { answer, .. }) => {
+            Message::Ledger(LedgerMessage::Response { response: answer, .. }) => {
                 let link = answer.head.finalized;
                 agree(&mut self.final_entries, from, link.height, &link.hash, Check::Chain)
             }

@@ -8,12 +8,12 @@ use std::{cell::RefCell, ops::Range, panic, rc::Rc, time::Duration};
 use keelhaul_clearing::Seq;
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_history_checker::{Check, Failed, FaultKind, Violation};
+use keelhaul_ledger_format::Notice;
 use keelhaul_protocol::{
     Role,
     ledger::{Author, Request},
-    settle::BatchNumber,
+    settlement::BatchNumber,
 };
-use keelhaul_settlement::Notice;
 use keelhaul_sim_world::World;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, iter::repeat, rc::Rc, time::Duration};
 
-use keelhaul_audit::Source;
+use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, RuleId, Transaction,
 };
@@ -10,7 +10,7 @@ use keelhaul_protocol::{
     Message, Role,
     archive::{ArchiveMessage, Looked, Lookup},
     ledger::{LedgerMessage, Reply, Request, Rewrite},
-    settle::BatchNumber,
+    settlement::BatchNumber,
 };
 use keelhaul_rules::Module;
 use keelhaul_sim_world::{Delivery, NetworkConditions};
@@ -38,8 +38,8 @@ fn bulky_traffic(count: usize) -> Vec<Transaction> {
 /// Whether a message moves posting on, as polls that find nothing do not.
 fn is_step(message: &Message) -> bool {
     match message {
-        Message::Ledger(LedgerMessage::Ask { request, .. }) => *request != Request::Head,
-        Message::Ledger(LedgerMessage::Answer { answer, .. }) => answer.reply != Reply::Head,
+        Message::Ledger(LedgerMessage::Request { request, .. }) => *request != Request::Head,
+        Message::Ledger(LedgerMessage::Response { response, .. }) => response.reply != Reply::Head,
         Message::Archive(ArchiveMessage::Lookup { lookup, .. }) => matches!(lookup, Lookup::History { .. }),
         Message::Archive(ArchiveMessage::Looked { looked, .. }) => {
             !matches!(looked, Looked::Headers(headers) if headers.is_empty())
@@ -282,7 +282,7 @@ fn history_is_released_only_as_far_as_no_rewrite_can_need_it() {
     for _ in 0..40 {
         stage.run_for(SLOT / 4);
         let final_height = stage.chain().head().finalized.height;
-        let last_final = stage.chain().mark_at(final_height).unwrap().published.seq;
+        let last_final = stage.chain().watermarks_at(final_height).unwrap().published.seq;
         assert!(stage.shared.borrow().settled.released <= last_final);
     }
     assert!(stage.shared.borrow().settled.released.0 > 1000);

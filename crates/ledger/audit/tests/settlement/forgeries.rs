@@ -3,17 +3,17 @@
 use std::{cell::RefCell, iter::repeat, rc::Rc};
 
 use bytes::Bytes;
-use keelhaul_audit::{Error, Fault, Flaw, Referee, Source};
+use keelhaul_audit::{Defect, Error, InvalidBatch, LedgerSource, Referee};
 use keelhaul_base_ledger::Chain;
 use keelhaul_clearing::{AssetId, Operation, Packed, Price, Seq, Transaction};
+use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Notice, Payload, Verdict, Watermarks, compose};
 use keelhaul_protocol::{
     Message, Role,
     ledger::{Append, Author, Height},
     log::{Command, LogMessage},
     results::{Progress, ResultMessage},
-    settle::{BatchNumber, Header},
+    settlement::{BatchNumber, Header},
 };
-use keelhaul_settlement::{Entry, Mark, Notice, Segment, Stream, Verdict, compose};
 use keelhaul_sim_world::{Delivery, NetworkConditions};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -31,8 +31,9 @@ fn honest() -> History {
 }
 
 /// One entry for each batch, whose body is the given transactions whatever its header says.
-fn entries(headers: &[Header], bodies: &[&[Transaction]]) -> Vec<Entry> {
-    let (mut stream, mut mark, mut fed) = (Stream::new(Segment::default()), Mark::default(), 0);
+fn entries(headers: &[Header], bodies: &[&[Transaction]]) -> Vec<Payload> {
+    let (mut stream, mut watermarks, mut fed) =
+        (BodyEncoder::new(CodecSegment::default()), Watermarks::default(), 0);
     let mut entries = Vec::new();
     for (header, body) in headers.iter().zip(bodies) {
         fed += body.len() as u64;
@@ -40,14 +41,15 @@ fn entries(headers: &[Header], bodies: &[&[Transaction]]) -> Vec<Entry> {
         let truthful = Header { last: Seq(fed), transactions_hash, ..*header };
         body.iter().for_each(|transaction| _ = stream.push(&truthful, transaction.clone()).unwrap());
         // A forger links each header to the last, however that was altered.
-        let entry = compose(&mark, &[Header { parent: mark.header_hash, ..*header }], &stream).unwrap();
-        mark = entry.mark;
+        let entry =
+            compose(&watermarks, &[Header { parent: watermarks.header_hash, ..*header }], &stream).unwrap();
+        watermarks = entry.watermarks;
         entries.push(entry);
     }
     entries
 }
 
-fn entries_of(history: &History) -> Vec<Entry> {
+fn entries_of(history: &History) -> Vec<Payload> {
     entries(&history.headers, &history.transactions.chunks(BATCH).collect::<Vec<_>>())
 }
 
@@ -62,13 +64,13 @@ fn chain_of(payloads: impl IntoIterator<Item = Bytes>) -> Chain {
     chain
 }
 
-fn with_third_header(forge: impl FnOnce(&mut Header)) -> Vec<Entry> {
+fn with_third_header(forge: impl FnOnce(&mut Header)) -> Vec<Payload> {
     let mut history = honest();
     forge(&mut history.headers[2]);
     entries_of(&history)
 }
 
-fn with_third_body(forge: impl FnOnce(&mut Vec<Transaction>)) -> Vec<Entry> {
+fn with_third_body(forge: impl FnOnce(&mut Vec<Transaction>)) -> Vec<Payload> {
     let history = honest();
     let mut bodies: Vec<_> = history.transactions.chunks(BATCH).collect();
     let mut third = bodies[2].to_vec();
@@ -78,14 +80,14 @@ fn with_third_body(forge: impl FnOnce(&mut Vec<Transaction>)) -> Vec<Entry> {
     entries(&history.headers, &bodies)
 }
 
-fn with_entries(forge: impl FnOnce(&mut Vec<Entry>)) -> Vec<Entry> {
+fn with_entries(forge: impl FnOnce(&mut Vec<Payload>)) -> Vec<Payload> {
     let mut entries = entries_of(&honest());
     forge(&mut entries);
     entries
 }
 
 /// The venue executes one thing, and posts and commits to another.
-fn with_third_batch_restated(forge: impl FnOnce(&mut [Transaction])) -> Vec<Entry> {
+fn with_third_batch_restated(forge: impl FnOnce(&mut [Transaction])) -> Vec<Payload> {
     let mut history = honest();
     let third = &mut history.transactions[2 * BATCH..3 * BATCH];
     forge(third);
@@ -119,38 +121,42 @@ fn start_referee(stage: &mut Stage) {
 fn every_forgery_is_caught_at_its_batch_and_a_challenge_of_it_is_upheld() {
     let zero_price = Operation::SetPrice { asset: AssetId(1), price: Price(0) };
     let cases = [
-        ("a forged root", with_third_header(|header| header.root[0] ^= 1), Flaw::Root),
-        ("forged results", with_third_header(|header| header.results_hash[0] ^= 1), Flaw::Results),
-        ("another start", with_third_header(|header| header.previous_root[0] ^= 1), Flaw::PreviousRoot),
-        ("a skipped number", with_third_header(|header| header.first.0 += 1), Flaw::Range),
-        ("a changed transaction", with_third_body(|body| body[9].by.0 ^= 1), Flaw::Transactions),
-        ("a dropped transaction", with_third_body(|body| drop(body.remove(9))), Flaw::FalseMark(Height(3))),
-        ("an added transaction", with_third_body(|body| body.push(body[0].clone())), Flaw::Transactions),
-        ("reordered transactions", with_third_body(|body| body.swap(9, 10)), Flaw::Transactions),
-        ("executed in another order", with_third_batch_restated(<[_]>::reverse), Flaw::Root),
+        ("a forged root", with_third_header(|header| header.root[0] ^= 1), Defect::Root),
+        ("forged results", with_third_header(|header| header.results_hash[0] ^= 1), Defect::Results),
+        ("another start", with_third_header(|header| header.previous_root[0] ^= 1), Defect::PreviousRoot),
+        ("a skipped number", with_third_header(|header| header.first.0 += 1), Defect::Range),
+        ("a changed transaction", with_third_body(|body| body[9].by.0 ^= 1), Defect::Transactions),
+        (
+            "a dropped transaction",
+            with_third_body(|body| drop(body.remove(9))),
+            Defect::FalseWatermarks(Height(3)),
+        ),
+        ("an added transaction", with_third_body(|body| body.push(body[0].clone())), Defect::Transactions),
+        ("reordered transactions", with_third_body(|body| body.swap(9, 10)), Defect::Transactions),
+        ("executed in another order", with_third_batch_restated(<[_]>::reverse), Defect::Root),
         (
             "a malformed transaction",
             with_third_batch_restated(|body| body[0].operation = zero_price),
-            Flaw::Malformed(Seq(2 * BATCH as u64 + 1)),
+            Defect::Malformed(Seq(2 * BATCH as u64 + 1)),
         ),
-        ("a gap", with_entries(|entries| drop(entries.remove(2))), Flaw::Gap(BatchNumber(4))),
+        ("a gap", with_entries(|entries| drop(entries.remove(2))), Defect::Gap(BatchNumber(4))),
         (
             "a duplicate",
             with_entries(|entries| entries.insert(2, entries[1].clone())),
-            Flaw::Duplicate(BatchNumber(2)),
+            Defect::Duplicate(BatchNumber(2)),
         ),
-        ("a fork", with_entries(|entries| entries[2].headers[0].parent[0] ^= 1), Flaw::Parent),
+        ("a fork", with_entries(|entries| entries[2].headers[0].parent[0] ^= 1), Defect::Parent),
     ];
-    for (case, entries, flaw) in cases {
-        let mut chain = chain_of(entries.iter().map(Entry::encode));
-        let fault = Fault { batch: BatchNumber(3), flaw };
+    for (case, entries, defect) in cases {
+        let mut chain = chain_of(entries.iter().map(Payload::encode));
+        let invalid = InvalidBatch { batch: BatchNumber(3), defect };
         match audit(&mut chain) {
-            Err(Error::Wrong(found)) => assert_eq!(found, fault, "{case}"),
+            Err(Error::Wrong(found)) => assert_eq!(found, invalid, "{case}"),
             other => panic!("{case}: {:?}", other.map(|(summary, _)| summary)),
         }
         let mut stage = stage_with_referee(honest(), chain);
         let wrong = [4, 2, 3].map(|batch| challenge(&mut stage, batch).wrong);
-        assert_eq!(wrong, [Some(fault.batch), None, Some(fault.batch)], "{case}");
+        assert_eq!(wrong, [Some(invalid.batch), None, Some(invalid.batch)], "{case}");
     }
 }
 
@@ -159,13 +165,16 @@ fn a_bad_header_does_not_hide_an_earlier_batch_whose_body_comes_later() {
     let mut history = honest();
     history.headers[0].results_hash[0] ^= 1;
     let first = entries_of(&history).remove(0);
-    let anchoring =
-        Mark { anchored: first.mark.anchored, header_hash: first.mark.header_hash, ..Mark::default() };
-    let header_only = Entry { mark: anchoring, body: Bytes::new(), ..first.clone() };
-    let body_only = Entry { headers: Vec::new(), ..first };
-    let mut chain = chain_of([&header_only, &header_only, &body_only].map(Entry::encode));
-    let fault = Fault { batch: BatchNumber(1), flaw: Flaw::Results };
-    assert!(matches!(audit(&mut chain), Err(Error::Wrong(found)) if found == fault));
+    let anchoring = Watermarks {
+        anchored: first.watermarks.anchored,
+        header_hash: first.watermarks.header_hash,
+        ..Watermarks::default()
+    };
+    let header_only = Payload { watermarks: anchoring, body: Bytes::new(), ..first.clone() };
+    let body_only = Payload { headers: Vec::new(), ..first };
+    let mut chain = chain_of([&header_only, &header_only, &body_only].map(Payload::encode));
+    let invalid = InvalidBatch { batch: BatchNumber(1), defect: Defect::Results };
+    assert!(matches!(audit(&mut chain), Err(Error::Wrong(found)) if found == invalid));
 }
 
 #[test]
@@ -177,23 +186,23 @@ fn garbage_on_the_ledger_gives_a_verdict_and_never_other_transactions() {
     for round in 0..150 {
         let mut entries = sound.clone();
         let victim = rng.random_range(0..entries.len());
-        let mut payloads: Vec<Bytes> = entries.iter().map(Entry::encode).collect();
+        let mut payloads: Vec<Bytes> = entries.iter().map(Payload::encode).collect();
         if round % 2 == 0 {
             payloads[victim] = mutate(&payloads[victim], &mut rng);
         } else {
             // With the marks made to fit, the damage gets as far as the decoder.
             entries[victim].body = mutate(&entries[victim].body, &mut rng);
-            let mut cursor = Mark::default().cursor;
+            let mut cursor = Watermarks::default().cursor;
             for (entry, payload) in entries.iter_mut().zip(&mut payloads) {
                 cursor = cursor.past(&entry.body);
-                entry.mark.cursor = cursor;
+                entry.watermarks.cursor = cursor;
                 *payload = entry.encode();
             }
         }
         match audit(&mut chain_of(payloads)) {
             Ok((_, transactions)) => assert!(transactions == history.transactions, "round {round}"),
-            Err(Error::Wrong(fault)) => {
-                assert!(fault.batch.0 > victim as u64, "round {round} blames a sound batch: {fault}");
+            Err(Error::Wrong(invalid)) => {
+                assert!(invalid.batch.0 > victim as u64, "round {round} blames a sound batch: {invalid}");
                 caught += 1;
             }
             Err(error) => panic!("round {round}: {error}"),

@@ -5,11 +5,11 @@ mod forgeries;
 mod reading;
 mod stage;
 
-use keelhaul_audit::{Audit, Error, Source, Summary};
+use keelhaul_audit::{Audit, Error, LedgerSource, Summary};
 use keelhaul_clearing::Transaction;
 
 /// Audits all that is final, and gives the transactions that it found.
-fn audit(ledger: &mut dyn Source) -> Result<(Summary, Vec<Transaction>), Error> {
+fn audit(ledger: &mut dyn LedgerSource) -> Result<(Summary, Vec<Transaction>), Error> {
     let mut audit = Audit::start(ledger)?;
     let mut transactions = Vec::new();
     while let Some(executed) = audit.step()? {

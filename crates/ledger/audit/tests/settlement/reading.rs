@@ -2,11 +2,11 @@
 
 use std::{cell::RefCell, iter::repeat, path::Path, rc::Rc};
 
-use keelhaul_audit::{Audit, Error, Source};
+use keelhaul_audit::{Audit, Error, LedgerSource};
 use keelhaul_base_ledger::Chain;
 use keelhaul_protocol::{
-    ledger::{Answer, Request, Rewrite},
-    settle::BatchNumber,
+    ledger::{Request, Response, Rewrite},
+    settlement::BatchNumber,
 };
 
 use crate::{
@@ -18,8 +18,8 @@ use crate::{
 /// The stage's chain, which moves on between one question and the next.
 struct Live(Rc<RefCell<Shared>>);
 
-impl Source for Live {
-    fn ask(&mut self, request: Request) -> Result<Answer, Error> {
+impl LedgerSource for Live {
+    fn ask(&mut self, request: Request) -> Result<Response, Error> {
         self.0.borrow_mut().chain.ask(request)
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelhaul_protocol::ledger::{Answer, ENTRY_BYTES_MAX, PAGE_ENTRIES_MAX, Rejection, Reply, Request};
+use keelhaul_protocol::ledger::{ENTRY_BYTES_MAX, PAGE_ENTRIES_MAX, Rejection, Reply, Request, Response};
 use reqwest::RequestBuilder;
 use tokio::time::Instant;
 
@@ -17,9 +17,9 @@ use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRIT
 use crate::find_stamp;
 
 /// A replica that sends nothing for this long is given up. A live one answers sooner, if only with an error.
-const SILENCE_MAX: Duration = Duration::from_secs(4);
+const READ_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long to go on trying by default: enough for an election on a busy machine.
-const PATIENCE: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Room for a full page in base64.
 const ANSWER_BYTES_MAX: usize = 2 * PAGE_ENTRIES_MAX as usize * ENTRY_BYTES_MAX;
@@ -37,9 +37,9 @@ pub struct Client {
     http: reqwest::Client,
     urls: Vec<String>,
     /// Counts failures, and so picks the URL.
-    turn: Arc<AtomicUsize>,
+    failures: Arc<AtomicUsize>,
     token: Option<String>,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Client {
@@ -48,9 +48,9 @@ impl Client {
         Self {
             http: builder().build().expect("the built-in TLS settings are valid"),
             urls: urls.into_iter().map(|url| url.as_ref().trim_end_matches('/').to_owned()).collect(),
-            turn: Arc::default(),
+            failures: Arc::default(),
             token: None,
-            patience: PATIENCE,
+            timeout: REQUEST_TIMEOUT,
         }
     }
 
@@ -62,8 +62,8 @@ impl Client {
 
     /// Goes on trying for this long, though always until every replica has been tried.
     #[must_use]
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     /// Trusts the certificate authority in this PEM text.
@@ -74,18 +74,18 @@ impl Client {
 
     /// Sends a request until a replica answers. If an answer was lost on the way, an append comes back as
     /// stale although it is in the head, and a rewrite happens twice.
-    pub async fn ask(&self, request: Request) -> Result<Answer, Unreachable> {
-        let deadline = Instant::now() + self.patience;
+    pub async fn ask(&self, request: Request) -> Result<Response, Unreachable> {
+        let deadline = Instant::now() + self.timeout;
         let mut failure = "no URL was given".to_owned();
         while !self.urls.is_empty() {
             for _ in 0..self.urls.len() {
-                let turn = self.turn.load(Ordering::Relaxed);
-                let url = &self.urls[turn % self.urls.len()];
+                let failures = self.failures.load(Ordering::Relaxed);
+                let url = &self.urls[failures % self.urls.len()];
                 match fetch(self.prepare(url, &request)).await {
-                    Ok(answer) => return Ok(answer),
+                    Ok(response) => return Ok(response),
                     Err(reason) => failure = format!("{url}: {reason}"),
                 }
-                self.turn.fetch_max(turn + 1, Ordering::Relaxed);
+                self.failures.fetch_max(failures + 1, Ordering::Relaxed);
             }
             if Instant::now() >= deadline {
                 break;
@@ -96,17 +96,17 @@ impl Client {
     }
 
     /// Posts a note, and does the work that a busy board asks for, within reason.
-    pub async fn post(&self, body: Bytes) -> Result<Answer, Unreachable> {
+    pub async fn post(&self, body: Bytes) -> Result<Response, Unreachable> {
         let (mut stamp, mut stamp_bits) = (0, 0);
         loop {
-            let answer = self.ask(Request::Post { body: body.clone(), stamp }).await?;
-            match answer.reply {
+            let response = self.ask(Request::Post { body: body.clone(), stamp }).await?;
+            match response.reply {
                 Reply::Rejected(Rejection::NeedsWork(bits)) if stamp_bits < bits && bits <= WORK_BITS_MAX => {
                     let body = body.clone();
                     let search = tokio::task::spawn_blocking(move || find_stamp(&body, bits));
                     (stamp, stamp_bits) = (search.await.ok().flatten().unwrap_or(stamp), bits);
                 }
-                _ => return Ok(answer),
+                _ => return Ok(response),
             }
         }
     }
@@ -130,10 +130,10 @@ impl Client {
 }
 
 fn builder() -> reqwest::ClientBuilder {
-    reqwest::Client::builder().connect_timeout(SILENCE_MAX).read_timeout(SILENCE_MAX)
+    reqwest::Client::builder().connect_timeout(READ_TIMEOUT).read_timeout(READ_TIMEOUT)
 }
 
-async fn fetch(request: RequestBuilder) -> Result<Answer, String> {
+async fn fetch(request: RequestBuilder) -> Result<Response, String> {
     let mut response = request.send().await.map_err(|error| root_cause(&error))?;
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await.map_err(|error| root_cause(&error))? {

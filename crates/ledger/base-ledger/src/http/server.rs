@@ -9,12 +9,12 @@ use axum::{
         rejection::{JsonRejection, QueryRejection},
     },
     http::{HeaderMap, StatusCode, header::AUTHORIZATION},
-    response::{IntoResponse, Response},
+    response::{IntoResponse, Response as HttpResponse},
     routing::{get, post},
 };
 use keelhaul_protocol::{
     Hash,
-    ledger::{Answer, Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite},
+    ledger::{Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Response, Rewrite},
 };
 use keelhaul_runtime::Handle;
 use serde::Serialize;
@@ -24,7 +24,7 @@ use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRIT
 use crate::Ledger;
 
 /// Every request is answered within this.
-const PATIENCE: Duration = Duration::from_secs(3);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// Room for a full entry in base64.
 const BODY_BYTES_MAX: usize = 2 * ENTRY_BYTES_MAX;
 /// The public's requests reach the replica this many at a time, so that they cannot starve its log.
@@ -34,15 +34,15 @@ struct Server {
     ledger: Handle<Ledger>,
     /// Hashes compare in constant time.
     token: blake3::Hash,
-    public_turns: Semaphore,
+    public_permits: Semaphore,
 }
 
 type Shared = State<Arc<Server>>;
-type Answered = Result<Response, Failure>;
+type Handled = Result<HttpResponse, Failure>;
 
 /// The public API of one replica. Whoever shows the token with this BLAKE3 hash speaks as the venue.
 pub fn router(ledger: Handle<Ledger>, token_hash: Hash) -> Router {
-    let public_turns = Semaphore::new(PUBLIC_REQUESTS_MAX);
+    let public_permits = Semaphore::new(PUBLIC_REQUESTS_MAX);
     Router::new()
         .route(HEAD_PATH, get(head))
         .route(ENTRIES_PATH, get(entries))
@@ -50,29 +50,29 @@ pub fn router(ledger: Handle<Ledger>, token_hash: Hash) -> Router {
         .route(APPEND_PATH, post(append))
         .route(REWRITE_PATH, post(rewrite))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
-        .with_state(Arc::new(Server { ledger, token: token_hash.into(), public_turns }))
+        .with_state(Arc::new(Server { ledger, token: token_hash.into(), public_permits }))
 }
 
-async fn head(server: Shared) -> Answered {
+async fn head(server: Shared) -> Handled {
     server.serve(Author::Public, Request::Head).await
 }
 
-async fn entries(server: Shared, page: Result<Query<Page>, QueryRejection>) -> Answered {
+async fn entries(server: Shared, page: Result<Query<Page>, QueryRejection>) -> Handled {
     let Page { from, limit, pending } = page?.0;
     server.serve(Author::Public, Request::Entries { from: Height(from), limit, pending }).await
 }
 
-async fn notes(server: Shared, page: Result<Query<Page>, QueryRejection>) -> Answered {
+async fn notes(server: Shared, page: Result<Query<Page>, QueryRejection>) -> Handled {
     let Page { from, limit, .. } = page?.0;
     server.serve(Author::Public, Request::Notes { from, limit }).await
 }
 
-async fn post_note(server: Shared, headers: HeaderMap, note: Result<Json<Post>, JsonRejection>) -> Answered {
+async fn post_note(server: Shared, headers: HeaderMap, note: Result<Json<Post>, JsonRejection>) -> Handled {
     let Post { body, stamp } = note?.0;
     server.serve(server.author(&headers), Request::Post { body, stamp }).await
 }
 
-async fn append(server: Shared, headers: HeaderMap, append: Result<Json<Append>, JsonRejection>) -> Answered {
+async fn append(server: Shared, headers: HeaderMap, append: Result<Json<Append>, JsonRejection>) -> Handled {
     server.serve(server.author(&headers), Request::Append(append?.0)).await
 }
 
@@ -80,7 +80,7 @@ async fn rewrite(
     server: Shared,
     headers: HeaderMap,
     rewrite: Result<Json<Rewrite>, JsonRejection>,
-) -> Answered {
+) -> Handled {
     server.serve(server.author(&headers), Request::Rewrite(rewrite?.0)).await
 }
 
@@ -94,26 +94,27 @@ impl Server {
         }
     }
 
-    async fn serve(&self, author: Author, request: Request) -> Answered {
-        let answer = tokio::time::timeout(PATIENCE, self.ask(author, request)).await.ok().flatten();
-        let answer = answer.ok_or_else(|| Failure {
+    async fn serve(&self, author: Author, request: Request) -> Handled {
+        let response = tokio::time::timeout(REQUEST_TIMEOUT, self.ask(author, request)).await.ok().flatten();
+        let response = response.ok_or_else(|| Failure {
             status: StatusCode::SERVICE_UNAVAILABLE,
             code: "unavailable",
             message:
                 "the ledger's leader did not answer, and a write may or may not have happened: try again"
                     .into(),
         })?;
-        let error = if let Reply::Rejected(rejection) = answer.reply { Some(rejection.into()) } else { None };
-        Ok(Body { answer: Some(answer), error }.into_response())
+        let error =
+            if let Reply::Rejected(rejection) = response.reply { Some(rejection.into()) } else { None };
+        Ok(Body { response: Some(response), error }.into_response())
     }
 
-    async fn ask(&self, author: Author, request: Request) -> Option<Answer> {
-        let _turn = if author == Author::Public { self.public_turns.acquire().await.ok() } else { None };
-        let (sender, answer) = oneshot::channel();
+    async fn ask(&self, author: Author, request: Request) -> Option<Response> {
+        let _permit = if author == Author::Public { self.public_permits.acquire().await.ok() } else { None };
+        let (sender, response) = oneshot::channel();
         self.ledger
-            .cast(move |ledger, io| ledger.ask(author, request, |answer| drop(sender.send(answer)), io))
+            .cast(move |ledger, io| ledger.ask(author, request, |response| drop(sender.send(response)), io))
             .ok()?;
-        answer.await.ok()
+        response.await.ok()
     }
 }
 
@@ -121,7 +122,7 @@ impl Server {
 #[derive(Serialize)]
 struct Body {
     #[serde(flatten)]
-    answer: Option<Answer>,
+    response: Option<Response>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<Failure>,
 }
@@ -135,14 +136,14 @@ struct Failure {
 }
 
 impl IntoResponse for Body {
-    fn into_response(self) -> Response {
+    fn into_response(self) -> HttpResponse {
         (self.error.as_ref().map_or(StatusCode::OK, |error| error.status), Json(self)).into_response()
     }
 }
 
 impl IntoResponse for Failure {
-    fn into_response(self) -> Response {
-        Body { answer: None, error: Some(self) }.into_response()
+    fn into_response(self) -> HttpResponse {
+        Body { response: None, error: Some(self) }.into_response()
     }
 }
 

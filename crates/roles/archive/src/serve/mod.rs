@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     api::REQUEST_BYTES_MAX,
     archive::{ArchiveFile, ArchiveMessage, Delta, Looked, Lookup, Run},
     log::{LogIndex, StreamId},
-    settle::BatchNumber,
+    settlement::BatchNumber,
 };
 
 use self::lines::{Patrons, Waiting};

@@ -13,7 +13,7 @@ use keelhaul_clearing::{PARTITIONS, Seq};
 use keelhaul_protocol::{
     Hash, Shard,
     archive::{ArchiveFile, ShardRoots},
-    settle::{BatchNumber, Header},
+    settlement::{BatchNumber, Header},
 };
 use serde::{Deserialize, Serialize};
 

@@ -2,13 +2,13 @@
 
 use std::{io, time::Duration};
 
-use keelhaul_protocol::{Time, archive::ArchiveFile, log::LogIndex, settle::Settled};
+use keelhaul_protocol::{Time, archive::ArchiveFile, log::LogIndex, settlement::SettlementProgress};
 
 use super::{FLOOR, Store, files::Files};
 
 impl Store {
     /// Drops the oldest segments, as far as posters, brokers and the settings all allow.
-    pub fn prune(&mut self, files: &mut Files, settled: &Settled, now: Time) -> io::Result<()> {
+    pub fn prune(&mut self, files: &mut Files, settled: &SettlementProgress, now: Time) -> io::Result<()> {
         let mut later_bytes: u64 = self.segments().map(|segment| segment.history().end).sum();
         let prunable = self.finished.iter().take_while(|segment| {
             let end = segment.end.position;
@@ -37,7 +37,11 @@ impl Store {
 
     /// How much of the log this archive can stand in for: what is final, in its checkpoint, and not in a
     /// file that it `lacks`.
-    pub fn releasable(&self, settled: &Settled, lacks: impl Fn(ArchiveFile) -> bool) -> Option<LogIndex> {
+    pub fn releasable(
+        &self,
+        settled: &SettlementProgress,
+        lacks: impl Fn(ArchiveFile) -> bool,
+    ) -> Option<LogIndex> {
         let checkpoint = &self.checkpoints.newest;
         if lacks(checkpoint.state().file) || lacks(ArchiveFile::Headers) {
             return None;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelhaul_archive::Settings;
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_disk::{Disk, DiskImage};
-use keelhaul_protocol::{Role, settle::Settled};
+use keelhaul_protocol::{Role, settlement::SettlementProgress};
 use keelhaul_sim_world::{Delivery, NetworkConditions};
 use rand::Rng;
 
@@ -54,7 +54,7 @@ fn withhold_history(rig: &mut Rig) {
 }
 
 fn assert_silent_though_all_is_final(rig: &mut Rig) {
-    rig.post(&Settled { finalized: rig.position().seq, ..Settled::default() });
+    rig.post(&SettlementProgress { finalized: rig.position().seq, ..SettlementProgress::default() });
     assert_eq!((rig.read_history(0, Seq(1), 1), rig.recall(0, 0, 1, 1), rig.released(0)), (None, None, None));
 }
 

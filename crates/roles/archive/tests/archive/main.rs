@@ -15,7 +15,7 @@ use keelhaul_protocol::{
     Message, Node, Role,
     archive::{ArchiveMessage, Looked, Lookup},
     log::LogIndex,
-    settle::Settled,
+    settlement::SettlementProgress,
 };
 
 use crate::{
@@ -121,8 +121,8 @@ fn the_backlog_and_the_release_follow_the_ledger() {
     let mut rig = Rig::new(7, 600, Settings::small());
     rig.play_out();
     let (published, finalized) = (rig.script.headers[30].last, rig.script.headers[20].last);
-    rig.post(&Settled { revision: 2, published, finalized, ..Settled::default() });
-    rig.post(&Settled { revision: 1, ..Settled::default() });
+    rig.post(&SettlementProgress { revision: 2, published, finalized, ..SettlementProgress::default() });
+    rig.post(&SettlementProgress { revision: 1, ..SettlementProgress::default() });
     let waiting: Packed<Transaction> =
         rig.script.history[published.0 as usize..].iter().map(|(transaction, _)| transaction).collect();
     assert_eq!(rig.metric(0, "backlog_bytes"), waiting.bytes().len() as u64);
@@ -135,7 +135,7 @@ fn history_is_pruned_only_when_every_limit_allows() {
     let pruned = |settings, released| {
         let mut rig = Rig::new(8, 600, settings);
         rig.play_out();
-        rig.post(&Settled { released: Seq(released), ..Settled::default() });
+        rig.post(&SettlementProgress { released: Seq(released), ..SettlementProgress::default() });
         (rig.metric(0, "pruned_seq"), rig)
     };
     assert_eq!(pruned(lenient, 0).0, 0);

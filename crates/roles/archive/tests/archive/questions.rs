@@ -4,7 +4,7 @@ use keelhaul_clearing::{Seq, Shard};
 use keelhaul_protocol::{
     archive::{ArchiveMessage, CheckpointPage, Looked, Lookup, Position, Run},
     log::LogIndex,
-    settle::BatchNumber,
+    settlement::BatchNumber,
 };
 use keelhaul_sequencing::Registry;
 use keelhaul_state::State;

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Position, ShardRoots},
     log::{LogIndex, LogMessage},
-    settle::Settled,
+    settlement::SettlementProgress,
 };
 use keelhaul_sim_world::World;
 
@@ -205,9 +205,9 @@ impl Rig {
     }
 
     /// Speaks as a poster, and leaves time for what follows from it.
-    pub fn post(&mut self, settled: &Settled) {
+    pub fn post(&mut self, settled: &SettlementProgress) {
         for index in ARCHIVES {
-            self.world.send(node(Role::Poster, 0), archive(index), Message::Settled(settled.clone()));
+            self.world.send(node(Role::Poster, 0), archive(index), Message::Settlement(settled.clone()));
         }
         self.world.run_for(Duration::from_millis(1100));
     }

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     Role,
     archive::{Block, Position, ShardRoots},
     log::{Bundle, Channel, Command, LogIndex, Request, StreamId},
-    settle::Header,
+    settlement::Header,
 };
 use keelhaul_sequencing::{Admitted, Registry};
 use keelhaul_state::{Commitment, State, genesis_root, state_root};

@@ -2,7 +2,7 @@
 
 use keelhaul_gateway::{Call, Gateway, Reply, Settings, key_hash};
 use keelhaul_protocol::{
-    Message, NodeId, Role, api::Code, log::Command, results::ResultMessage, settle::BatchNumber,
+    Message, NodeId, Role, api::Code, log::Command, results::ResultMessage, settlement::BatchNumber,
 };
 use keelhaul_sim_world::Delivery;
 

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{Looked, Lookup},
     results::Read,
-    settle::{BatchNumber, Header, Settled},
+    settlement::{BatchNumber, Header, SettlementProgress},
     timing::READ_BARRIER_TIMEOUT,
 };
 use tokio::time::timeout;
@@ -108,13 +108,13 @@ pub async fn header(service: &Service, number: BatchNumber) -> Result<Option<Hea
 }
 
 /// The stage of a transaction that is executed.
-pub fn stage(seq: Seq, settled: &Settled) -> &'static str {
+pub fn stage(seq: Seq, settled: &SettlementProgress) -> &'static str {
     let stages =
         [(settled.finalized, "final"), (settled.published, "published"), (settled.anchored, "anchored")];
     stages.into_iter().find(|&(last, _)| seq <= last).map_or("executed", |(_, name)| name)
 }
 
-pub fn describe(header: &Header, settled: &Settled) -> rpc::Batch {
+pub fn describe(header: &Header, settled: &SettlementProgress) -> rpc::Batch {
     rpc::Batch {
         number: header.number.0,
         first: header.first.0,

@@ -9,11 +9,11 @@ use keelhaul_base_ledger::Ledger;
 use keelhaul_clearing::BrokerId;
 use keelhaul_executor::Executor;
 use keelhaul_gateway::Gateway;
+use keelhaul_poster::Poster;
 use keelhaul_protocol::{Hash, Role};
 use keelhaul_resolver::Resolver;
 use keelhaul_runtime::Handle;
 use keelhaul_sequencer::Sequencer;
-use keelhaul_settlement::Poster;
 use serde::Deserialize;
 
 use super::Process;

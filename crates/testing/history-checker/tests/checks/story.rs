@@ -5,13 +5,13 @@ use std::{ops::Range, time::Duration};
 use keelhaul_base_ledger::Chain;
 use keelhaul_clearing::{AccountId, BrokerId, Outcome, Packed, Seq, Transaction};
 use keelhaul_history_checker::{Check, Due, Exchange, Failed, Observation, Question, Record, Submit, check};
+use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Watermarks, compose};
 use keelhaul_protocol::{
     api::Code,
     ledger::Append,
     log::StreamId,
-    settle::{BatchNumber, Header},
+    settlement::{BatchNumber, Header},
 };
-use keelhaul_settlement::{Mark, Segment, Stream, compose};
 use keelhaul_state::{Serial, genesis_root};
 use keelhaul_workload::{Params, Workload};
 
@@ -120,9 +120,9 @@ impl Story {
             results_hash: blake3::hash(outcomes.bytes()).into(),
         };
         forge(&mut header);
-        let (mut stream, mut chain) = (Stream::new(Segment::default()), Chain::default());
+        let (mut stream, mut chain) = (BodyEncoder::new(CodecSegment::default()), Chain::default());
         transactions.iter().for_each(|transaction| _ = stream.push(&header, transaction).unwrap());
-        let payload = compose(&Mark::default(), &[header], &stream).unwrap().encode();
+        let payload = compose(&Watermarks::default(), &[header], &stream).unwrap().encode();
         chain.append(Append { height: chain.head().tip().height.next(), parent: [0; 32], payload }).unwrap();
         (0..5).for_each(|_| chain.tick());
         chain

@@ -1,7 +1,7 @@
 //! What an honest venue would have sealed.
 
 use keelhaul_clearing::{Outcome, Packed, Seq, Transaction};
-use keelhaul_protocol::settle::{BatchNumber, Header};
+use keelhaul_protocol::settlement::{BatchNumber, Header};
 use keelhaul_state::Serial;
 
 /// Transactions, and the headers of their batches.

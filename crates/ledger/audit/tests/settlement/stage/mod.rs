@@ -12,8 +12,8 @@ use std::{
 
 pub use history::History;
 use keelhaul_base_ledger::Chain;
+use keelhaul_poster::Poster;
 use keelhaul_protocol::{NodeId, Role, Topology};
-use keelhaul_settlement::Poster;
 use keelhaul_sim_world::World;
 pub use stand_ins::{Shared, StandIn};
 

@@ -3,15 +3,18 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use keelhaul_base_ledger::Chain;
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Packer, Seq};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time,
     archive::{ArchiveMessage, Looked, Lookup, Run},
     ledger::{Author, LedgerMessage},
-    settle::Settled,
+    settlement::SettlementProgress,
 };
 
 use super::History;
+
+/// As on a real archive, an answer stops early at a size that fits in a message.
+const PAGE_BYTES: usize = 1 << 20;
 
 /// What all the stand-ins see.
 #[derive(Default)]
@@ -21,7 +24,7 @@ pub struct Shared {
     /// How many batches have been sealed.
     pub sealed: usize,
     /// The newest word from the posters. History is pruned as soon as they release it.
-    pub settled: Settled,
+    pub settled: SettlementProgress,
 }
 
 /// An archive or a replica of the ledger.
@@ -46,8 +49,14 @@ impl StandIn {
             }
             Lookup::History { from, limit, .. } => {
                 let transactions = self.history.transactions[from.0 as usize - 1..].iter();
-                let transactions = transactions.take(limit as usize).collect();
-                Looked::History(Run { first: from, transactions, ..Run::default() })
+                let mut page = Packer::default();
+                for transaction in transactions.take(limit as usize) {
+                    if page.size_bytes() >= PAGE_BYTES {
+                        break;
+                    }
+                    page.push(transaction);
+                }
+                Looked::History(Run { first: from, transactions: page.take(), ..Run::default() })
             }
             _ => panic!("a poster has no use for {lookup:?}"),
         }
@@ -60,14 +69,14 @@ impl Node for StandIn {
             Message::Archive(ArchiveMessage::Lookup { id, lookup }) => {
                 io.send(from, Message::Archive(ArchiveMessage::Looked { id, looked: self.look_up(&lookup) }));
             }
-            Message::Ledger(LedgerMessage::Ask { id, request }) => {
+            Message::Ledger(LedgerMessage::Request { id, request }) => {
                 let author = if from.role == Role::Poster { Author::Venue } else { Author::Referee };
                 let mut shared = self.shared.borrow_mut();
-                let mut answer = shared.chain.serve(author, request);
-                answer.head.slot_left_ms = shared.slot_left.as_millis() as u64;
-                io.send(from, Message::Ledger(LedgerMessage::Answer { id, answer }));
+                let mut response = shared.chain.serve(author, request);
+                response.head.slot_left_ms = shared.slot_left.as_millis() as u64;
+                io.send(from, Message::Ledger(LedgerMessage::Response { id, response }));
             }
-            Message::Settled(settled) if settled.revision >= self.shared.borrow().settled.revision => {
+            Message::Settlement(settled) if settled.revision >= self.shared.borrow().settled.revision => {
                 let known = &mut self.shared.borrow_mut().settled;
                 assert!(settled.finalized >= known.finalized, "what is final stays final");
                 *known = settled;

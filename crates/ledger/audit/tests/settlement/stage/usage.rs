@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_audit::Source;
+use keelhaul_audit::LedgerSource;
 use keelhaul_protocol::ledger::ENTRY_BYTES_MAX;
 
 use super::{SLOT, Stage};

@@ -1,7 +1,7 @@
 //! The ways in which a chain can be wrong, and in which a check can fail to happen.
 
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::{ledger::Height, settle::BatchNumber};
+use keelhaul_protocol::{ledger::Height, settlement::BatchNumber};
 use serde::{Deserialize, Serialize};
 
 /// Why an audit did not pass.
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub enum Error {
     /// The ledger proves the venue wrong.
     #[error(transparent)]
-    Wrong(#[from] Fault),
+    Wrong(#[from] InvalidBatch),
     /// Nothing is proven either way.
     #[error("could not check: {0}")]
     Unchecked(String),
@@ -17,22 +17,22 @@ pub enum Error {
 
 /// The first batch that does not hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("batch {} is wrong: {flaw}", batch.0)]
-pub struct Fault {
+#[error("batch {} is wrong: {defect}", batch.0)]
+pub struct InvalidBatch {
     /// The batch.
     pub batch: BatchNumber,
     /// What is wrong with it.
-    pub flaw: Flaw,
+    pub defect: Defect,
 }
 
 /// What can be wrong with a batch. Each message is its documentation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
-pub enum Flaw {
+pub enum Defect {
     #[error("the venue's entry at height {} is unreadable", .0.0)]
     UnreadableEntry(Height),
     #[error("the entry at height {} misstates what the ledger holds", .0.0)]
-    FalseMark(Height),
+    FalseWatermarks(Height),
     #[error("there is a gap: batch {} stands in its place", .0.0)]
     Gap(BatchNumber),
     #[error("there is a duplicate: batch {} is posted again in its place", .0.0)]

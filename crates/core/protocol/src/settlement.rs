@@ -79,7 +79,7 @@ impl ForkCheck {
 /// What a poster last saw on the base ledger. It is sent at every change and at least twice a second, but only
 /// while the ledger's headers are known to be the venue's own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settled {
+pub struct SettlementProgress {
     /// Orders what different posters saw: it grows with every append and rewrite.
     pub revision: u64,
     /// The last transaction whose header is on the ledger.

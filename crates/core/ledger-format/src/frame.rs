@@ -1,6 +1,6 @@
 //! The body stream is a row of frames, each one block of the codec. No frame spans two batches.
 
-use crate::Unreadable;
+use crate::DecodeError;
 
 /// A reader never buffers more than this for one frame. A poster's frames stay far below it.
 const BLOCK_BYTES_MAX: usize = 1 << 20;
@@ -25,15 +25,15 @@ impl<'a> Frame<'a> {
     }
 
     /// The frame at the start of `stream` and its size there, or `None` if it is not all there yet.
-    pub fn read(stream: &'a [u8]) -> Result<Option<(Self, usize)>, Unreadable> {
+    pub fn read(stream: &'a [u8]) -> Result<Option<(Self, usize)>, DecodeError> {
         let (prefix, rest) = match postcard::take_from_bytes::<u32>(stream) {
             Ok(taken) => taken,
             Err(postcard::Error::DeserializeUnexpectedEnd) => return Ok(None),
-            Err(_) => return Err(Unreadable::Foreign),
+            Err(_) => return Err(DecodeError::Foreign),
         };
         let length = (prefix >> 1) as usize;
         if length > BLOCK_BYTES_MAX {
-            return Err(Unreadable::Foreign);
+            return Err(DecodeError::Foreign);
         }
         let size = stream.len() - rest.len() + length;
         Ok(rest.get(..length).map(|block| (Self { opens_segment: prefix & 1 == 1, block }, size)))

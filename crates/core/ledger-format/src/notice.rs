@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use keelhaul_protocol::{
     ledger::{Author, Note},
-    settle::BatchNumber,
+    settlement::BatchNumber,
 };
 use serde::{Deserialize, Serialize};
 

@@ -8,7 +8,7 @@ use std::io;
 use bytes::Bytes;
 use keelhaul_protocol::{
     Fatal,
-    ledger::{Answer, Author, Entry, Height, PAGE_ENTRIES_MAX, Reply, Request, Rewrite},
+    ledger::{Author, Entry, Height, PAGE_ENTRIES_MAX, Reply, Request, Response, Rewrite},
     log::LogIndex,
 };
 use keelhaul_replicated_log::Replica;
@@ -42,18 +42,18 @@ impl Command {
 
 /// The chain after some prefix of the log.
 #[derive(Debug, Default)]
-pub(crate) struct Replay {
+pub(crate) struct StateMachine {
     pub applied: LogIndex,
     pub chain: Chain,
     /// Every final entry, the venue's without their payloads.
-    shelf: Vec<Entry>,
+    final_entries: Vec<Entry>,
     /// For each height, the last append that was accepted there.
     appends: Vec<LogIndex>,
 }
 
-impl Replay {
+impl StateMachine {
     /// Applies the log's next command, and gives the answer if it was a request.
-    pub fn apply(&mut self, command: Command) -> Option<Answer> {
+    pub fn apply(&mut self, command: Command) -> Option<Response> {
         self.applied = self.applied.next();
         match command {
             Command::Barrier => None,
@@ -62,16 +62,16 @@ impl Replay {
                     self.chain.rewrite(rewrite).expect("a seeded rewrite has a valid depth");
                 }
                 self.chain.tick();
-                self.shelve();
+                self.move_final_entries();
                 None
             }
             Command::Serve(author, request) => {
-                let answer = self.chain.serve(author, request);
-                if let Reply::Accepted(link) = answer.reply {
-                    self.appends.resize(place(link.height), LogIndex::default());
+                let response = self.chain.serve(author, request);
+                if let Reply::Accepted(link) = response.reply {
+                    self.appends.resize(index(link.height), LogIndex::default());
                     self.appends.push(self.applied);
                 }
-                Some(answer)
+                Some(response)
             }
         }
     }
@@ -82,32 +82,34 @@ impl Replay {
         replica: &mut Replica,
         author: Author,
         request: Request,
-    ) -> Result<Option<Answer>, Fatal> {
+    ) -> Result<Option<Response>, Fatal> {
         let Request::Entries { from, limit, pending } = request else {
             return Ok(Some(self.chain.serve(author, request)));
         };
         let limit = limit.min(PAGE_ENTRIES_MAX) as usize;
-        let shelved = (place(from)..self.shelf.len()).take(limit).map(|place| self.unshelve(replica, place));
-        let Some(mut entries) = shelved.collect::<Result<Option<Vec<_>>, _>>()? else { return Ok(None) };
+        let older = (index(from)..self.final_entries.len())
+            .take(limit)
+            .map(|index| self.read_final_entry(replica, index));
+        let Some(mut entries) = older.collect::<Result<Option<Vec<_>>, _>>()? else { return Ok(None) };
         entries.extend(self.chain.page(from, (limit - entries.len()) as u32, pending));
-        Ok(Some(Answer { head: self.chain.head(), reply: Reply::Entries(entries) }))
+        Ok(Some(Response { head: self.chain.head(), reply: Reply::Entries(entries) }))
     }
 
-    fn shelve(&mut self) {
+    fn move_final_entries(&mut self) {
         while let Some(mut entry) = self.chain.take_final() {
             if entry.author == Author::Venue {
                 entry.payload = Bytes::new();
             }
-            self.shelf.push(entry);
+            self.final_entries.push(entry);
         }
     }
 
-    fn unshelve(&self, replica: &mut Replica, place: usize) -> Result<Option<Entry>, Fatal> {
-        let entry = self.shelf[place].clone();
+    fn read_final_entry(&self, replica: &mut Replica, index: usize) -> Result<Option<Entry>, Fatal> {
+        let entry = self.final_entries[index].clone();
         if entry.author != Author::Venue {
             return Ok(Some(entry));
         }
-        let Some(bytes) = replica.read(self.appends[place], 1)?.into_iter().next() else { return Ok(None) };
+        let Some(bytes) = replica.read(self.appends[index], 1)?.into_iter().next() else { return Ok(None) };
         let Command::Serve(_, Request::Append(append)) = Command::decode(&bytes)? else {
             panic!("the log has changed under the entry at {:?}", entry.height);
         };
@@ -115,6 +117,6 @@ impl Replay {
     }
 }
 
-fn place(height: Height) -> usize {
+fn index(height: Height) -> usize {
     height.0.saturating_sub(1) as usize
 }

@@ -8,12 +8,12 @@
 use std::time::Duration;
 
 use keelhaul_protocol::{
-    Hash, Io, Message, NodeId, Role, Time, Topology,
+    Hash, Io, Message, NodeId, ReplicaClient, Role, Time, Topology,
     archive::{ArchiveMessage, Looked, Lookup},
-    settle::{Finding, ForkCheck},
+    settlement::{Finding, ForkCheck},
 };
 
-use crate::{Asker, Boundary, Mark};
+use keelhaul_ledger_format::{BatchEnd, Watermarks};
 
 /// A header that matched is checked again this often, since the archives may be restored while a poster runs.
 const RECHECK_PERIOD: Duration = Duration::from_secs(1);
@@ -23,9 +23,9 @@ const MATCH_LIFETIME: Duration = RECHECK_PERIOD.saturating_mul(3);
 /// Compares the ledger's newest header with the archives'.
 #[derive(Debug)]
 pub(crate) struct ForkChecker {
-    archives: Asker,
+    archives: ReplicaClient,
     /// Where the ledger's newest header ends, and its hash.
-    target: (Boundary, Hash),
+    target: (BatchEnd, Hash),
     /// The id of the lookup that is out, unless it was for an earlier target.
     lookup_id: Option<u64>,
     /// What an archive said of the target, and when.
@@ -37,7 +37,7 @@ pub(crate) struct ForkChecker {
 impl ForkChecker {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
         Self {
-            archives: Asker::new(id, Role::Archive, topology),
+            archives: ReplicaClient::new(id, Role::Archive, topology),
             target: Default::default(),
             lookup_id: None,
             finding: None,
@@ -46,7 +46,7 @@ impl ForkChecker {
     }
 
     /// Follows the ledger's tip, asks about it if need be, and says when to be called again.
-    pub fn advance(&mut self, tip: &Mark, io: &mut dyn Io) -> Time {
+    pub fn advance(&mut self, tip: &Watermarks, io: &mut dyn Io) -> Time {
         let now = io.now();
         let is_new = self.target != (tip.anchored, tip.header_hash);
         if is_new {
@@ -54,7 +54,7 @@ impl ForkChecker {
             self.lookup_id = None;
             self.finding = None;
         }
-        if tip.anchored == Boundary::default() {
+        if tip.anchored == BatchEnd::default() {
             // Any history continues an empty chain.
             self.record(Finding::Same, now);
             return Time::MAX;
@@ -65,12 +65,12 @@ impl ForkChecker {
             return checked_at + RECHECK_PERIOD;
         }
         // The next append waits for this, so a new tip does not wait for the next poll.
-        if is_new || (self.archives.is_free(now) && self.archives.is_poll_due(now)) {
+        if is_new || (self.archives.is_idle(now) && self.archives.is_poll_due(now)) {
             let lookup = Lookup::HeaderOf(tip.anchored.seq);
-            let id = self.archives.ask(io, |id| Message::Archive(ArchiveMessage::Lookup { id, lookup }));
+            let id = self.archives.send(io, |id| Message::Archive(ArchiveMessage::Lookup { id, lookup }));
             self.lookup_id = Some(id);
         }
-        self.archives.wake(now)
+        self.archives.next_wake(now)
     }
 
     pub fn receive(&mut self, id: u64, looked: &Looked, now: Time) {
@@ -83,7 +83,7 @@ impl ForkChecker {
             None if self.lookup_id == Some(id) => Finding::Missing,
             _ => return,
         };
-        self.archives.answered_or_behind(id, finding == Finding::Same);
+        self.archives.on_response_or_rotate(id, finding == Finding::Same);
         // One archive that lags does not undo what another has just shown.
         let is_known = self.is_safe_to_post(now) || matches!(self.finding, Some((Finding::Different, _)));
         if finding != Finding::Missing || !is_known {
@@ -108,7 +108,7 @@ impl ForkChecker {
 
     /// What is known of the ledger's newest header.
     pub fn result(&self) -> Option<ForkCheck> {
-        let Boundary { batch, seq } = self.target.0;
+        let BatchEnd { batch, seq } = self.target.0;
         self.finding.map(|(finding, _)| ForkCheck { batch, seq, finding })
     }
 

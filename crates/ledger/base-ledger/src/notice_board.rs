@@ -17,12 +17,12 @@ const FREE_NOTES_PER_SLOT: u8 = 8;
 
 /// Every note, in order.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Board {
+pub(crate) struct NoticeBoard {
     notes: Vec<Note>,
     numbers: BTreeMap<(Author, Hash), u64>,
 }
 
-impl Board {
+impl NoticeBoard {
     pub fn len(&self) -> u64 {
         self.notes.len() as u64
     }

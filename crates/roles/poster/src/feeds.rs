@@ -6,13 +6,13 @@ use std::collections::VecDeque;
 
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_protocol::{
-    Io, Message, NodeId, Role, Time, Topology,
+    Io, Message, NodeId, ReplicaClient, Role, Time, Topology,
     archive::{ArchiveMessage, Looked, Lookup},
     ledger::ENTRY_BYTES_MAX,
-    settle::{BatchNumber, Header},
+    settlement::{BatchNumber, Header},
 };
 
-use crate::{Asker, Mark, Mismatch, Segment, Stream};
+use keelhaul_ledger_format::{BodyEncoder, BodyMismatch, CodecSegment, Watermarks};
 
 /// The most headers in one entry, or in one answer. They fill two fifths of an entry.
 const HEADERS_MAX: usize = 1024;
@@ -21,8 +21,8 @@ const HISTORY_MAX: u32 = 16_384;
 /// How far the stream is made ahead of the ledger: the next entry, and one more for slack.
 const LOOKAHEAD_BYTES: u64 = 2 * ENTRY_BYTES_MAX as u64;
 
-fn ask(asker: &mut Asker, lookup: Lookup, io: &mut dyn Io) {
-    asker.ask(io, |id| Message::Archive(ArchiveMessage::Lookup { id, lookup }));
+fn ask(archives: &mut ReplicaClient, lookup: Lookup, io: &mut dyn Io) {
+    archives.send(io, |id| Message::Archive(ArchiveMessage::Lookup { id, lookup }));
 }
 
 /// Consecutive headers from a given batch on.
@@ -34,12 +34,13 @@ struct HeaderQueue {
 
 impl HeaderQueue {
     fn start_at(&mut self, batch: BatchNumber) {
+        // After a rewrite the queue must start further back, so all of it is fetched again.
         let passed = if batch.0 < self.first { u64::MAX } else { batch.0 - self.first };
         self.headers.drain(..passed.min(self.headers.len() as u64) as usize);
         self.first = batch.0;
     }
 
-    fn wanted(&self) -> Option<Lookup> {
+    fn next_request(&self) -> Option<Lookup> {
         let limit = (HEADERS_MAX - self.headers.len()) as u32;
         (limit > 0).then_some(Lookup::Headers { from: self.next(), limit })
     }
@@ -62,32 +63,32 @@ impl HeaderQueue {
 
 /// The headers that are finished and not yet on the ledger.
 #[derive(Debug)]
-pub(crate) struct Anchors {
-    asker: Asker,
+pub(crate) struct HeaderFeed {
+    archives: ReplicaClient,
     queue: HeaderQueue,
 }
 
-impl Anchors {
+impl HeaderFeed {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
-        Self { asker: Asker::new(id, Role::Archive, topology), queue: HeaderQueue::default() }
+        Self { archives: ReplicaClient::new(id, Role::Archive, topology), queue: HeaderQueue::default() }
     }
 
     pub fn receive(&mut self, id: u64, looked: &Looked) {
         let news = matches!(looked, Looked::Headers(headers) if self.queue.extend(headers));
-        self.asker.answered_or_behind(id, news);
+        self.archives.on_response_or_rotate(id, news);
     }
 
     /// Keeps up with the ledger's tip, also when a rewrite moves it back, and looks for more.
-    pub fn advance(&mut self, tip: &Mark, io: &mut dyn Io) -> Time {
+    pub fn advance(&mut self, tip: &Watermarks, io: &mut dyn Io) -> Time {
         let now = io.now();
         self.queue.start_at(tip.anchored.next_batch());
-        if self.asker.is_free(now)
-            && self.asker.is_poll_due(now)
-            && let Some(lookup) = self.queue.wanted()
+        if self.archives.is_idle(now)
+            && self.archives.is_poll_due(now)
+            && let Some(lookup) = self.queue.next_request()
         {
-            ask(&mut self.asker, lookup, io);
+            ask(&mut self.archives, lookup, io);
         }
-        self.asker.wake(now)
+        self.archives.next_wake(now)
     }
 
     pub fn waiting(&mut self) -> &[Header] {
@@ -97,9 +98,9 @@ impl Anchors {
 
 /// The body stream, and what is on its way into it.
 #[derive(Debug)]
-pub(crate) struct Bodies {
-    asker: Asker,
-    pub stream: Stream,
+pub(crate) struct BodyFeed {
+    archives: ReplicaClient,
+    pub encoder: BodyEncoder,
     queue: HeaderQueue,
     transactions: VecDeque<Transaction>,
     /// The first transaction that has not been fetched.
@@ -107,11 +108,11 @@ pub(crate) struct Bodies {
     pub mismatches: u64,
 }
 
-impl Bodies {
+impl BodyFeed {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
         Self {
-            asker: Asker::new(id, Role::Archive, topology),
-            stream: Stream::new(Segment::default()),
+            archives: ReplicaClient::new(id, Role::Archive, topology),
+            encoder: BodyEncoder::new(CodecSegment::default()),
             queue: HeaderQueue::default(),
             transactions: VecDeque::new(),
             unfetched: Seq(1),
@@ -129,19 +130,24 @@ impl Bodies {
             }
             _ => false,
         };
-        self.asker.answered_or_behind(id, news);
+        self.archives.on_response_or_rotate(id, news);
     }
 
     /// Makes a frame's worth of the stream between the ledger's final mark and a little past its tip.
-    pub fn advance(&mut self, finalized: &Mark, tip: &Mark, io: &mut dyn Io) -> Time {
+    pub fn advance(&mut self, finalized: &Watermarks, tip: &Watermarks, io: &mut dyn Io) -> Time {
         let now = io.now();
-        if self.stream.done() < finalized.segment.after {
+        // A poster that has just started, or has fallen behind the other, skips the segments that are final.
+        if self.encoder.done() < finalized.segment.after {
+            tracing::info!(
+                after_batch = finalized.segment.after.batch.0,
+                "skipping to the segment that is being posted"
+            );
             self.restart(finalized.segment);
         }
-        self.stream.release(finalized.cursor.offset);
-        self.queue.start_at(self.stream.done().next_batch());
-        let wants_more = self.stream.ready() < tip.cursor.offset.saturating_add(LOOKAHEAD_BYTES);
-        let is_free = self.asker.is_free(now);
+        self.encoder.release(finalized.cursor.offset);
+        self.queue.start_at(self.encoder.done().next_batch());
+        let wants_more = self.encoder.ready() < tip.cursor.offset.saturating_add(LOOKAHEAD_BYTES);
+        let is_idle = self.archives.is_idle(now);
         if wants_more
             && !self.transactions.is_empty()
             && let Some(&header) = self.queue.headers.front()
@@ -149,28 +155,28 @@ impl Bodies {
             if let Err(mismatch) = self.feed(&header) {
                 tracing::error!(%mismatch, "reading the segment again from another archive");
                 self.mismatches += 1;
-                self.asker.shun(now);
+                self.archives.avoid_current(now);
                 self.restart(finalized.segment);
             }
             return now;
         }
-        if wants_more && is_free && self.asker.is_poll_due(now) {
-            let lookup = self.wanted();
-            ask(&mut self.asker, lookup, io);
+        if wants_more && is_idle && self.archives.is_poll_due(now) {
+            let lookup = self.next_request();
+            ask(&mut self.archives, lookup, io);
         }
-        self.asker.wake(now)
+        self.archives.next_wake(now)
     }
 
-    fn feed(&mut self, header: &Header) -> Result<(), Mismatch> {
+    fn feed(&mut self, header: &Header) -> Result<(), BodyMismatch> {
         while let Some(transaction) = self.transactions.pop_front() {
-            if self.stream.push(header, transaction)? {
+            if self.encoder.push(header, transaction)? {
                 break;
             }
         }
         Ok(())
     }
 
-    fn wanted(&self) -> Lookup {
+    fn next_request(&self) -> Lookup {
         let Some(last) = self.queue.headers.back() else {
             return Lookup::Headers { from: self.queue.next(), limit: HEADERS_MAX as u32 };
         };
@@ -179,10 +185,8 @@ impl Bodies {
         Lookup::History { from, limit, min_seq: from }
     }
 
-    fn restart(&mut self, segment: Segment) {
-        let segment_bytes_max = self.stream.segment_bytes_max;
-        self.stream = Stream::new(segment);
-        self.stream.segment_bytes_max = segment_bytes_max;
+    fn restart(&mut self, segment: CodecSegment) {
+        self.encoder.restart(segment);
         self.queue = HeaderQueue::default();
         self.transactions.clear();
         self.unfetched = segment.after.next_seq();

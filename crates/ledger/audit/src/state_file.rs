@@ -6,20 +6,20 @@
 use std::{fs, io, io::Write as _, path::Path};
 
 use keelhaul_clearing::{Packed, Shard, Write};
-use keelhaul_settlement::Boundary;
+use keelhaul_ledger_format::BatchEnd;
 use keelhaul_state::{Serial, State};
 
-use crate::{Error, auditor::Auditor, reader::Place};
+use crate::{Error, auditor::Auditor, reader::ReaderState};
 
 /// What follows the file's checksum.
-type Contents = (Place, Boundary, Packed<Write>);
+type Contents = (ReaderState, BatchEnd, Packed<Write>);
 
 /// The checksum is keyed by this, so a file of another version reads as damaged.
 const FORMAT: &str = "keelhaul audit state 1";
 
 pub(crate) fn store(auditor: &Auditor, path: &Path) -> Result<(), Error> {
     let writes = auditor.serial.state().writes().collect();
-    let contents: Contents = (auditor.reader.bookmark.clone(), auditor.verified, writes);
+    let contents: Contents = (auditor.reader.segment_start.clone(), auditor.verified, writes);
     let bytes = postcard::to_stdvec(&contents).expect("encoding into memory cannot fail");
     replace(path, &bytes)
         .map_err(|error| Error::Unchecked(format!("cannot write {}: {error}", path.display())))
@@ -37,12 +37,12 @@ fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
 pub(crate) fn load(path: &Path) -> Result<Auditor, Error> {
     let name = path.display();
     let bytes = fs::read(path).map_err(|error| Error::Unchecked(format!("cannot read {name}: {error}")))?;
-    let (bookmark, verified, writes) = bytes
+    let (segment_start, verified, writes) = bytes
         .split_first_chunk()
         .filter(|(checksum, contents)| **checksum == blake3::derive_key(FORMAT, contents))
         .and_then(|(_, contents)| postcard::from_bytes::<Contents>(contents).ok())
         .ok_or_else(|| Error::Unchecked(format!("{name} is damaged: remove it to audit from the start")))?;
     let mut state = State::genesis(Shard::WHOLE);
     state.apply_all(writes.iter());
-    Ok(Auditor::resume(bookmark, Serial::resume(state), verified))
+    Ok(Auditor::resume(segment_start, Serial::resume(state), verified))
 }

@@ -13,10 +13,10 @@ use keelhaul_clearing::{Packed, Transaction};
 use keelhaul_codec::{Decoder, Encoder};
 use keelhaul_protocol::{
     ledger::ENTRY_BYTES_MAX,
-    settle::{BatchNumber, Header},
+    settlement::{BatchNumber, Header},
 };
 
-use crate::{Boundary, Cursor, Frame, Segment};
+use crate::{BatchEnd, CodecSegment, Cursor, Frame};
 
 /// A frame is some milliseconds of work, and its few bytes of overhead vanish.
 const FRAME_TRANSACTIONS_MAX: usize = 1024;
@@ -34,7 +34,7 @@ const RATIO_WINDOW_BYTES: u64 = 2 * ENTRY_BYTES_MAX as u64;
 
 /// A batch cannot be posted. The stream is of no more use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Mismatch {
+pub enum BodyMismatch {
     /// The codec is at fault.
     #[error("batch {} does not decode to what was encoded", .0.0)]
     Codec(BatchNumber),
@@ -46,19 +46,19 @@ pub enum Mismatch {
 /// Where a batch's body ends.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BodyEnd {
-    pub boundary: Boundary,
-    pub segment: Segment,
+    pub boundary: BatchEnd,
+    pub segment: CodecSegment,
     pub offset: u64,
 }
 
 /// A window on the body stream, which grows at its end and is let go at its start.
 #[derive(Debug)]
-pub struct Stream {
+pub struct BodyEncoder {
     encoder: Encoder,
     checker: Decoder,
-    segment: Segment,
+    segment: CodecSegment,
     segment_bytes: u64,
-    pub(crate) segment_bytes_max: u64,
+    segment_bytes_max: u64,
     /// The transactions of the frame being gathered, and their canonical size.
     gathered: Vec<Transaction>,
     gathered_bytes: usize,
@@ -66,7 +66,7 @@ pub struct Stream {
     taken: u64,
     hasher: blake3::Hasher,
     /// The last batch that is complete, and where it ends.
-    done: Boundary,
+    done: BatchEnd,
     done_offset: u64,
     start: Cursor,
     end: Cursor,
@@ -77,9 +77,9 @@ pub struct Stream {
     recent_canonical_bytes: u64,
 }
 
-impl Stream {
+impl BodyEncoder {
     /// The stream from the start of a segment.
-    pub fn new(segment: Segment) -> Self {
+    pub fn new(segment: CodecSegment) -> Self {
         Self {
             encoder: Encoder::new(),
             checker: Decoder::new(),
@@ -101,8 +101,19 @@ impl Stream {
         }
     }
 
+    /// Ends segments at another canonical size. All the posters of one ledger must always use the same.
+    #[must_use]
+    pub fn with_segment_bytes(self, segment_bytes_max: u64) -> Self {
+        Self { segment_bytes_max, ..self }
+    }
+
+    /// Forgets everything but its settings, and starts again at the start of a segment.
+    pub fn restart(&mut self, segment: CodecSegment) {
+        *self = Self::new(segment).with_segment_bytes(self.segment_bytes_max);
+    }
+
     /// Takes the next transaction, which belongs to the batch with this header. Says if it ended a frame.
-    pub fn push(&mut self, header: &Header, transaction: Transaction) -> Result<bool, Mismatch> {
+    pub fn push(&mut self, header: &Header, transaction: Transaction) -> Result<bool, BodyMismatch> {
         assert_eq!(header.number, self.done.next_batch(), "batches enter the stream in order");
         self.gathered_bytes +=
             postcard::experimental::serialized_size(&transaction).expect("measuring cannot fail");
@@ -121,10 +132,10 @@ impl Stream {
         Ok(ends_frame)
     }
 
-    fn end_frame(&mut self, batch: BatchNumber) -> Result<(), Mismatch> {
+    fn end_frame(&mut self, batch: BatchNumber) -> Result<(), BodyMismatch> {
         let block = self.encoder.encode(&self.gathered);
         let decoded = self.checker.decode(&block).ok().filter(|decoded| *decoded == self.gathered);
-        let decoded: Packed<Transaction> = decoded.ok_or(Mismatch::Codec(batch))?.iter().collect();
+        let decoded: Packed<Transaction> = decoded.ok_or(BodyMismatch::Codec(batch))?.iter().collect();
         self.hasher.update(decoded.bytes());
         let written = self.bytes.len();
         Frame { opens_segment: self.end == self.segment.start, block: &block }.write(&mut self.bytes);
@@ -140,11 +151,13 @@ impl Stream {
         Ok(())
     }
 
-    fn end_batch(&mut self, header: &Header) -> Result<(), Mismatch> {
+    fn end_batch(&mut self, header: &Header) -> Result<(), BodyMismatch> {
         if std::mem::take(&mut self.hasher).finalize() != header.transactions_hash {
-            return Err(Mismatch::Hash(header.number));
+            return Err(BodyMismatch::Hash(header.number));
         }
-        (self.done, self.done_offset, self.taken) = (Boundary::after(header), self.end.offset, 0);
+        self.done = BatchEnd::after(header);
+        self.done_offset = self.end.offset;
+        self.taken = 0;
         self.body_ends.push_back(BodyEnd {
             boundary: self.done,
             segment: self.segment,
@@ -153,24 +166,25 @@ impl Stream {
         let batches = self.done.batch.0 - self.segment.after.batch.0;
         if self.segment_bytes >= self.segment_bytes_max || batches >= SEGMENT_BATCHES {
             (self.encoder, self.checker) = (Encoder::new(), Decoder::new());
-            (self.segment, self.segment_bytes) = (Segment { after: self.done, start: self.end }, 0);
+            self.segment = CodecSegment { after: self.done, start: self.end };
+            self.segment_bytes = 0;
         }
         Ok(())
     }
 
     /// The last batch that is complete.
-    pub(crate) fn done(&self) -> Boundary {
+    pub fn done(&self) -> BatchEnd {
         self.done
     }
 
     /// The offset up to which bytes may be posted.
-    pub(crate) fn ready(&self) -> u64 {
+    pub fn ready(&self) -> u64 {
         if self.end.offset - self.done_offset < HELD_BYTES_MAX { self.done_offset } else { self.end.offset }
     }
 
     /// The bytes from `cursor` on that may be posted once `batch` is anchored. `None` if the stream has not
     /// come as far as the cursor, or got there with other bytes.
-    pub(crate) fn following(&self, cursor: Cursor, batch: BatchNumber) -> Option<&[u8]> {
+    pub fn following(&self, cursor: Cursor, batch: BatchNumber) -> Option<&[u8]> {
         let index = |offset: u64| usize::try_from(offset.checked_sub(self.start.offset)?).ok();
         let before = self.bytes.get(..index(cursor.offset)?)?;
         let limit = if batch > self.done.batch {
@@ -188,7 +202,7 @@ impl Stream {
     }
 
     /// Lets go of what comes before an offset.
-    pub(crate) fn release(&mut self, offset: u64) {
+    pub fn release(&mut self, offset: u64) {
         let count = offset.min(self.end.offset).saturating_sub(self.start.offset) as usize;
         self.start = self.start.past(&self.bytes[..count]);
         self.bytes.drain(..count);
@@ -196,12 +210,12 @@ impl Stream {
     }
 
     /// How many canonical bytes a byte of the stream has lately stood for. Before any frame, it is 1.
-    pub(crate) fn compression_ratio(&self) -> f64 {
+    pub fn compression_ratio(&self) -> f64 {
         self.recent_canonical_bytes.max(1) as f64 / self.recent_frame_bytes.max(1) as f64
     }
 
     /// How many bytes the window holds.
-    pub(crate) fn window_bytes(&self) -> usize {
+    pub fn window_bytes(&self) -> usize {
         self.bytes.len()
     }
 }

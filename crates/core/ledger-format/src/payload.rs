@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Hash,
-    settle::{BatchNumber, Header},
+    settlement::{BatchNumber, Header},
 };
 use serde::{Deserialize, Serialize};
 
@@ -13,14 +13,14 @@ const MAGIC: &[u8] = b"KEEL\x02";
 
 /// The end of a batch. The default is the start of the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Boundary {
+pub struct BatchEnd {
     /// The batch.
     pub batch: BatchNumber,
     /// Its last transaction.
     pub seq: Seq,
 }
 
-impl Boundary {
+impl BatchEnd {
     /// Where a header's batch ends.
     pub fn after(header: &Header) -> Self {
         Self { batch: header.number, seq: header.last }
@@ -58,42 +58,42 @@ impl Cursor {
 
 /// Where the codec began afresh, so that the stream from there on can be made without what came before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Segment {
+pub struct CodecSegment {
     /// The last batch before it.
-    pub after: Boundary,
+    pub after: BatchEnd,
     /// Its first byte.
     pub start: Cursor,
 }
 
-/// How far settlement has come with an entry. The default is that of an empty ledger.
+/// How far the headers and the bodies have come with an entry. The default is that of an empty ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct Watermarks {
     /// The last batch whose header is on the ledger.
-    pub anchored: Boundary,
+    pub anchored: BatchEnd,
     /// That header's hash.
     pub header_hash: Hash,
     /// The last batch whose whole body is.
-    pub published: Boundary,
+    pub published: BatchEnd,
     /// The segment that holds that batch.
-    pub segment: Segment,
+    pub segment: CodecSegment,
     /// The end of the body stream.
     pub cursor: Cursor,
 }
 
 /// The venue's payload.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Entry {
+pub struct Payload {
     /// The headers that it anchors. Each follows from the one before.
     pub headers: Vec<Header>,
     /// Where things stand after it.
-    pub mark: Mark,
+    pub watermarks: Watermarks,
     /// The next bytes of the body stream.
     pub body: Bytes,
 }
 
 /// The payload is not an entry of this format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Unreadable {
+pub enum DecodeError {
     /// Its transactions were executed under other rules, so re-executing them here would give other roots.
     #[error("it is a Keelhaul entry of version {0}")]
     Version(u8),
@@ -134,16 +134,16 @@ impl Successor {
 }
 
 /// All that comes between the magic and the body.
-type Front = (Option<(Header, Vec<Successor>)>, Mark);
+type Front = (Option<(Header, Vec<Successor>)>, Watermarks);
 
-impl Entry {
+impl Payload {
     /// The payload for the ledger.
     ///
     /// # Panics
     /// If a header does not follow from the one before.
     pub fn encode(&self) -> Bytes {
         let successors = self.headers.windows(2).map(|pair| Successor::of(&pair[1], &pair[0])).collect();
-        let front: Front = (self.headers.first().map(|&first| (first, successors)), self.mark);
+        let front: Front = (self.headers.first().map(|&first| (first, successors)), self.watermarks);
         let mut payload =
             postcard::to_extend(&front, MAGIC.to_vec()).expect("encoding into memory cannot fail");
         payload.extend_from_slice(&self.body);
@@ -151,21 +151,21 @@ impl Entry {
     }
 
     /// Reads a payload, whatever it holds.
-    pub fn decode(payload: &Bytes) -> Result<Self, Unreadable> {
+    pub fn decode(payload: &Bytes) -> Result<Self, DecodeError> {
         let rest = payload.strip_prefix(MAGIC).ok_or(match payload[..] {
-            [b'K', b'E', b'E', b'L', version, ..] => Unreadable::Version(version),
-            _ => Unreadable::Foreign,
+            [b'K', b'E', b'E', b'L', version, ..] => DecodeError::Version(version),
+            _ => DecodeError::Foreign,
         })?;
-        let ((written, mark), body) =
-            postcard::take_from_bytes::<Front>(rest).map_err(|_| Unreadable::Foreign)?;
+        let ((written, watermarks), body) =
+            postcard::take_from_bytes::<Front>(rest).map_err(|_| DecodeError::Foreign)?;
         let mut headers = Vec::new();
         if let Some((mut header, successors)) = written {
             headers.push(header);
             for successor in successors {
-                header = successor.header(&header).ok_or(Unreadable::Foreign)?;
+                header = successor.header(&header).ok_or(DecodeError::Foreign)?;
                 headers.push(header);
             }
         }
-        Ok(Self { headers, mark, body: payload.slice_ref(body) })
+        Ok(Self { headers, watermarks, body: payload.slice_ref(body) })
     }
 }

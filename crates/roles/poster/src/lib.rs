@@ -1,0 +1,19 @@
+//! The poster, which carries batches to the base ledger exactly once, as a rollup's batch submitter does.
+//!
+//! A poster has no disk. It reads from the ledger how far posting has come, and goes on from there.
+//!
+//! | module | does |
+//! |---|---|
+//! | `ledger_watcher` | follows the ledger's newest entries, and the verdicts on challenges |
+//! | `fork_check` | checks that the headers there are this venue's own |
+//! | `feeds` | fetches headers and transactions from the archives, and compresses the transactions |
+//! | `schedule` | decides when in a slot to post |
+//! | `poster` | joins these, and tells the cluster how far settlement has come |
+
+mod feeds;
+mod fork_check;
+mod ledger_watcher;
+mod poster;
+mod schedule;
+
+pub use poster::Poster;

@@ -1,0 +1,253 @@
+//! The role that carries batches to the base ledger.
+//!
+//! Any number of posters may run at once, and none needs to know of another. An append names its parent,
+//! so of two for one height the ledger takes the first, and the loser reads the winner's watermarks and goes on
+//! from there. A crash, a lost reply and a rewrite all come to the same: the tip is not what was thought.
+
+use std::time::Duration;
+
+use keelhaul_ledger_format::{BodyEncoder, CodecSegment, compose};
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
+    archive::ArchiveMessage,
+    ledger::{Append, ENTRY_BYTES_MAX, LedgerMessage, Reply, Request},
+    log::{Command, LogMessage},
+    results::ResultMessage,
+    settlement::SettlementProgress,
+    timing::Periodic,
+};
+
+use crate::{
+    feeds::{BodyFeed, HeaderFeed},
+    fork_check::ForkChecker,
+    ledger_watcher::{LedgerView, LedgerWatcher},
+    schedule::{Action, SlotState, next_action},
+};
+
+/// How often `SettlementProgress` is repeated, and a halt proposed again.
+const ANNOUNCE_PERIOD: Duration = Duration::from_millis(400);
+const DIVERGED: &str =
+    "the base ledger holds other compressed bytes than this poster makes, so it posts headers only";
+
+/// Posts headers and bodies, reports how far they have come, and halts the venue on an upheld challenge.
+#[derive(Debug)]
+pub struct Poster {
+    topology: Topology,
+    ledger: ReplicaClient,
+    watcher: LedgerWatcher,
+    fork_checker: ForkChecker,
+    headers: HeaderFeed,
+    bodies: BodyFeed,
+    progress: Option<SettlementProgress>,
+    announce_timer: Periodic,
+    /// A resolver has seen the halt in the log.
+    is_halt_in_log: bool,
+    has_diverged: bool,
+    appends: u64,
+    appends_rejected: u64,
+}
+
+impl Poster {
+    /// A poster that knows nothing yet.
+    pub fn new(id: NodeId, topology: &Topology) -> Self {
+        Self {
+            topology: topology.clone(),
+            ledger: ReplicaClient::new(id, Role::Ledger, topology),
+            watcher: LedgerWatcher::default(),
+            fork_checker: ForkChecker::new(id, topology),
+            headers: HeaderFeed::new(id, topology),
+            bodies: BodyFeed::new(id, topology),
+            progress: None,
+            announce_timer: Periodic::new(ANNOUNCE_PERIOD),
+            is_halt_in_log: false,
+            has_diverged: false,
+            appends: 0,
+            appends_rejected: 0,
+        }
+    }
+
+    /// Ends segments at another canonical size. All the posters of one ledger must always use the same.
+    #[must_use]
+    pub fn with_segment_bytes(mut self, bytes: u64) -> Self {
+        self.bodies.encoder = BodyEncoder::new(CodecSegment::default()).with_segment_bytes(bytes);
+        self
+    }
+
+    /// Reads what is unread, or posts what is due, or looks at the head.
+    fn poll_ledger(&mut self, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        let mut wake = Time::MAX;
+        if self.ledger.is_idle(now) {
+            let poll_is_due = self.ledger.is_poll_due(now);
+            let request = match (self.watcher.next_request(), self.next_action(now)) {
+                (Some(unread), _) => poll_is_due.then_some(unread),
+                (None, Action::Post) => self.next_append().map(Request::Append),
+                (None, Action::Wait(early)) => {
+                    wake = now + early;
+                    None
+                }
+                (None, Action::Skip) => None,
+            };
+            if let Some(request) = request.or(poll_is_due.then_some(Request::Head)) {
+                self.ledger.send(io, |id| Message::Ledger(LedgerMessage::Request { id, request }));
+            }
+        }
+        wake.min(self.ledger.next_wake(now))
+    }
+
+    fn next_action(&mut self, now: Time) -> Action {
+        let Some(view) = &self.watcher.view else { return Action::Skip };
+        if self.watcher.upheld.is_some() || !self.fork_checker.is_safe_to_post(now) {
+            return Action::Skip;
+        }
+        let newest = self.headers.waiting().last().map_or(view.tip.anchored.batch, |header| header.number);
+        let encoder = &self.bodies.encoder;
+        let fills_entry = encoder.ready().saturating_sub(view.tip.cursor.offset) >= ENTRY_BYTES_MAX as u64;
+        next_action(SlotState {
+            slot: self.topology.slot,
+            slot_left: view.slot_end.saturating_sub(now),
+            // Past the slot's end the head is stale, and it is read again first.
+            slot_is_free: view.head.next_slot_is_free() && now <= view.slot_end + self.topology.slot / 12,
+            body_is_ready: fills_entry || encoder.done().batch >= newest,
+        })
+    }
+
+    fn next_append(&mut self) -> Option<Append> {
+        let LedgerView { head, tip, .. } = self.watcher.view.as_ref()?;
+        let payload = compose(tip, self.headers.waiting(), &self.bodies.encoder)?.encode();
+        Some(Append { height: head.tip().height.next(), parent: head.tip().hash, payload })
+    }
+
+    fn announce(&mut self, io: &mut dyn Io) {
+        // The stages of another history must not be shown as this one's, nor let the archives prune it.
+        let progress = match &self.watcher.view {
+            Some(view) if self.fork_checker.has_matched() => {
+                Some(progress(view, &self.bodies.encoder, self.topology.slot))
+            }
+            _ => None,
+        };
+        let is_due = self.announce_timer.due(io.now());
+        if is_due {
+            self.check_divergence();
+            // Only the leader takes a proposal, and it may be lost, so it is repeated until it shows in the log.
+            if !self.is_halt_in_log
+                && let Some(batch) = self.watcher.upheld
+            {
+                self.broadcast(Role::Sequencer, &Message::Log(LogMessage::Propose(Command::Halt(batch))), io);
+            }
+        }
+        // These two change all the time, and can wait for the timer.
+        let stages = |progress: &SettlementProgress| SettlementProgress {
+            revision: 0,
+            drain_bytes_per_second: 0,
+            ..progress.clone()
+        };
+        let has_changed = progress.as_ref().map(stages) != self.progress.as_ref().map(stages);
+        self.progress = progress;
+        if !is_due && !has_changed {
+            return;
+        }
+        if let Some(check) = self.fork_checker.result() {
+            self.broadcast(Role::Gateway, &Message::ForkCheck(check), io);
+        }
+        if let Some(message) = self.progress.clone().map(Message::Settlement) {
+            self.broadcast(Role::Gateway, &message, io);
+            self.broadcast(Role::Archive, &message, io);
+        }
+    }
+
+    /// Notices if the ledger's body stream is not the one that this poster makes, as after a change of codec.
+    fn check_divergence(&mut self) {
+        let Some(LedgerView { tip, .. }) = &self.watcher.view else { return };
+        let encoder = &self.bodies.encoder;
+        let has_diverged = encoder.ready() >= tip.cursor.offset
+            && encoder.following(tip.cursor, tip.anchored.batch).is_none();
+        if has_diverged && !self.has_diverged {
+            tracing::error!(offset = tip.cursor.offset, "{DIVERGED}");
+        }
+        self.has_diverged = has_diverged;
+    }
+
+    fn broadcast(&self, role: Role, message: &Message, io: &mut dyn Io) {
+        self.topology.of(role).for_each(|node| io.send(node, message.clone()));
+    }
+}
+
+fn progress(view: &LedgerView, encoder: &BodyEncoder, slot: Duration) -> SettlementProgress {
+    SettlementProgress {
+        revision: view.head.revision,
+        anchored: view.included.anchored.seq,
+        published: view.included.published.seq,
+        finalized: view.finalized.published.seq,
+        // A poster that restarts compresses the whole segment again, so archives keep it from its start.
+        released: view.finalized.segment.after.seq,
+        drain_bytes_per_second: (ENTRY_BYTES_MAX as f64 / slot.as_secs_f64() * encoder.compression_ratio())
+            .ceil() as u64,
+        rewrites: view.head.rewrites,
+    }
+}
+
+impl Node for Poster {
+    fn receive(&mut self, _from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            Message::Ledger(LedgerMessage::Response { id, response }) => {
+                self.appends += u64::from(matches!(response.reply, Reply::Accepted(_)));
+                self.appends_rejected += u64::from(matches!(response.reply, Reply::Rejected(_)));
+                let unread = self.watcher.next_request();
+                self.watcher.receive(response, io.now());
+                let has_more_to_read = self.watcher.next_request().is_some_and(|next| Some(next) != unread);
+                self.ledger.on_response(id, has_more_to_read);
+            }
+            Message::Archive(ArchiveMessage::Looked { id, looked }) => {
+                self.fork_checker.receive(id, &looked, io.now());
+                self.headers.receive(id, &looked);
+                self.bodies.receive(id, &looked);
+            }
+            Message::Results(ResultMessage::Progress(progress)) => {
+                self.is_halt_in_log |= progress.halted.is_some();
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let mut wake = Time::MAX;
+        if let Some(LedgerView { finalized, tip, .. }) = self.watcher.view.as_ref() {
+            wake = self.fork_checker.advance(tip, io).min(self.headers.advance(tip, io));
+            if self.fork_checker.has_matched() {
+                wake = wake.min(self.bodies.advance(finalized, tip, io));
+            }
+        }
+        self.announce(io);
+        Ok(wake.min(self.poll_ledger(io)).min(self.announce_timer.next()))
+    }
+
+    fn report(&self) -> Report {
+        let encoder = &self.bodies.encoder;
+        let objection = self.fork_checker.objection();
+        Report::healthy()
+            .not_ready_if(self.watcher.view.is_none(), "it has not yet heard from the base ledger")
+            .not_ready_if(objection.is_some(), objection.unwrap_or_default())
+            .not_ready_if(self.has_diverged, DIVERGED)
+            .counter("appends_total", "Entries that the base ledger accepted.", self.appends)
+            .counter("appends_rejected_total", "Offers that the base ledger rejected.", self.appends_rejected)
+            .counter(
+                "body_mismatches_total",
+                "Bodies that differed from their header.",
+                self.bodies.mismatches,
+            )
+            .gauge(
+                "encoded_seq",
+                "The last transaction that is compressed for posting.",
+                encoder.done().seq.0,
+            )
+            .gauge("stream_window_bytes", "Compressed bytes held in memory.", encoder.window_bytes())
+            .gauge("stream_diverged", "Whether the ledger holds other bytes than ours.", self.has_diverged)
+            .gauge(
+                "halted_batch",
+                "The batch whose challenge was upheld, or 0.",
+                self.watcher.upheld.map_or(0, |batch| batch.0),
+            )
+    }
+}
