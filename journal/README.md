@@ -14,6 +14,10 @@ One file for each key decision: the problem, how we knew, what we tried, the num
 | processes | [One thread for a role](the-runtime.md) · [Leaving no process behind](leaving-no-process-behind.md) · [Killing nodes from the console](killing-nodes-from-the-console.md) |
 | testing | [Simulating the cluster](simulating-the-cluster.md) · [Faults on real processes](faults-on-real-processes.md) · [Bugs that the tests found](bugs-found.md) |
 
+The records of version 0.1 are here too: [its measurements](first-measurements.md), and [its independent check](first-independent-check.md).
+An entry uses the words of its day. Older ones say *on duty* and *spare* for active and standby, *judge* for validator, *scout* for read predictor,
+*patience* for timeout, and *dear* for expensive.
+
 Designs that lost are kept, runnable, in [experiments/](../experiments/README.md).
 
 ## The main job

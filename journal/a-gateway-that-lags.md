@@ -47,4 +47,4 @@ That was measured only on one machine, with two gateways, alternately and three 
 ## What it costs
 
 A lag that goes with the load could move streams every 10 s, and each move sends what was in flight twice. Only the Rust client does this.
-It does nothing for a crowded leader or resolver, and [one later run of the close in four](../docs/performance.md#the-close-t1) still had 51 ms.
+It does nothing for a crowded leader or resolver, and [one later run of the close in four](first-measurements.md#the-close-t1) still had 51 ms.

@@ -56,7 +56,7 @@ In the same runs an executor took 211 to 225 ns for each of the cluster's transa
 
 ## The slow moment every two seconds
 
-On three machines, transfers at 80,000 a second had waits of about 100 ms every two seconds ([the runs](../benchmarks/results/tigerbeetle/earlier)
+On three machines, transfers at 80,000 a second had waits of about 100 ms every two seconds ([the runs](../benchmarks/results/first-version/tigerbeetle/earlier)
 are `three-machines-80k-*`). The same transfers on one machine, with the old program, showed no such rhythm.
 
 We first blamed the seal, which has that period. But in all three runs the moments fade within eight seconds, and trials at 128,000
@@ -67,5 +67,5 @@ Our best guess is the virtual machine. Ours hands freed memory back to its host 
 (`page_reporting_delay_ms`), and these runs took turns with TigerBeetle and its cache of 24 GiB. Freeing a few GiB here did not stall a
 probe, however.
 
-[The runs were then repeated](../docs/performance.md#against-tigerbeetle), and bore that out. On fresh machines there were no such moments. Straight after TigerBeetle
+[The runs were then repeated](first-measurements.md#against-tigerbeetle), and bore that out. On fresh machines there were no such moments. Straight after TigerBeetle
 was stopped they came, both times, and 35 s later they had gone.

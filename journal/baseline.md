@@ -1,9 +1,9 @@
 # The baseline
 
 The first commit at which the cluster and settlement both worked from start to finish is
-`690c31417b73eee51fbf0fdcb06101ef823e123d`, tagged `baseline`. Nothing had been tuned.
+`690c31417b73eee51fbf0fdcb06101ef823e123d`. Older pages call it "the baseline". Nothing had been tuned.
 
-Its first figures, on the reference cluster ([docs/performance.md](../docs/performance.md)), one run each, not checked against `replay`:
+Its first figures, on the reference cluster ([the first measurements](first-measurements.md)), one run each, not checked against `replay`:
 
 | workload | offered | confirmed | p50 | p99 | longest |
 |---|---|---|---|---|---|
@@ -14,4 +14,4 @@ Its first figures, on the reference cluster ([docs/performance.md](../docs/perfo
 
 So the design met the main target before any tuning, and the later work did not visibly improve that number: it is still 36 to 39 ms,
 though measured while the shared machines were noisier. What it bought was capacity, conflicts in groups, and behaviour under faults.
-The two are compared alternately, three runs each, in [benchmarks/results/one-machine.txt](../benchmarks/results/one-machine.txt).
+The two are compared alternately, three runs each, in [benchmarks/results/first-version/one-machine.txt](../benchmarks/results/first-version/one-machine.txt).

@@ -73,7 +73,7 @@ We expected a hot account now to cost less than a cold one, but on one machine t
 
 ## On the reference cluster
 
-At 1,000,000 a second of `plain` the thread is now 39 to 72% busy, and nothing is refused. `close` reaches 950,000 to 1,300,000. [Performance](../docs/performance.md) has the runs.
+At 1,000,000 a second of `plain` the thread is now 39 to 72% busy, and nothing is refused. `close` reaches 950,000 to 1,300,000. [Performance](first-measurements.md) has the runs.
 
 ## Not tried
 

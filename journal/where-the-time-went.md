@@ -1,6 +1,6 @@
 # Where the time went
 
-The bottleneck moved seven times. All figures are from the reference cluster ([docs/performance.md](../docs/performance.md)), from
+The bottleneck moved seven times. All figures are from the reference cluster ([the first measurements](first-measurements.md)), from
 single runs of 8 to 25 s of `keelhaul bench`, with `/v1/status` sampled each second and `perf` on the busiest node. The machines are
 shared, and a figure can move by a fifth from one minute to the next, so we went by what a node spent its time on, and not by the
 rate alone. The final figures are in docs/performance.md, on a seed that was not tuned on.

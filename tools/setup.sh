@@ -1,18 +1,27 @@
-# Sourced by ./run and ./test: installs whatever a build needs and this machine lacks.
+# Sourced by ./run, ./test and .ci/run: installs whatever they need and this machine lacks, and says so first.
 
 RUST_VERSION=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 export PATH="$PATH:$HOME/.cargo/bin"
 
 has() { command -v "$1" >/dev/null; }
 
+# announce WHAT: tells the user of an installation. At a terminal it leaves a moment to decline.
+announce() {
+    echo "Keelhaul is about to install $1." >&2
+    if [ -t 0 ]; then
+        echo "Press Ctrl-C within 5 seconds if you would rather do that yourself." >&2
+        sleep 5
+    fi
+}
+
 # install_package PACKAGE: installs a Debian package, or fails.
 install_package() {
     has apt-get || return
     local as_root=()
     [ "$(id -u)" = 0 ] || as_root=(sudo)
-    echo "Installing $1" >&2
+    announce "the system package $1, with ${as_root[*]:+sudo }apt-get"
     "${as_root[@]}" apt-get update -qq &&
-        "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "$1"
+        "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$1"
 }
 
 # need COMMAND PACKAGE: installs the package unless the command is there.
@@ -20,16 +29,42 @@ need() {
     has "$1" || install_package "$2" || { echo "Keelhaul needs $1. Install it, and try again." >&2; exit 1; }
 }
 
+# need_crate NAME VERSION: builds a program from its crate, unless it is there.
+need_crate() {
+    has "$1" && return
+    announce "$1 $2, with cargo install"
+    cargo install --quiet --locked "$1" --version "$2"
+}
+
+# need_python PACKAGE...: installs Python packages into an environment under target/, and puts it on the PATH.
+need_python() {
+    local environment=$PWD/target/python package
+    if [ ! -x "$environment/bin/pip" ]; then
+        python3 -c 'import ensurepip' 2> /dev/null || install_package python3-venv
+        python3 -m venv "$environment"
+    fi
+    for package in "$@"; do
+        "$environment/bin/pip" show --quiet "$package" 2> /dev/null && continue
+        announce "the Python package $package, into $environment"
+        "$environment/bin/pip" install --quiet "$package"
+    done
+    export PATH="$environment/bin:$PATH"
+}
+
 rust_is_recent() {
-    has cargo && printf '%s\n' "$RUST_VERSION" "$(cargo --version | cut -d ' ' -f 2)" | sort -V -C
+    # rustup would fetch the version in rust-toolchain.toml unasked, so it is told not to.
+    local version
+    has cargo && version=$(RUSTUP_AUTO_INSTALL=0 cargo --version 2> /dev/null) &&
+        printf '%s\n' "$RUST_VERSION" "$(cut -d ' ' -f 2 <<< "$version")" | sort -V -C
 }
 
 need cc build-essential
 if ! rust_is_recent; then
+    announce "Rust $RUST_VERSION, with rustup, under $HOME/.rustup and $HOME/.cargo"
     if ! has rustup; then
         need curl curl
         curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path --default-toolchain none
     fi
-    rustup toolchain install "$RUST_VERSION" --profile default
-    export PATH="$HOME/.cargo/bin:$PATH" RUSTUP_TOOLCHAIN=$RUST_VERSION
+    export PATH="$HOME/.cargo/bin:$PATH"
+    rustup toolchain install
 fi

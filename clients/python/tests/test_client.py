@@ -7,7 +7,6 @@ from threading import Event
 from unittest.mock import patch
 
 from cluster import FUNDS, PATIENCE_SECONDS, ClusterTest, Relay, until
-
 from keelhaul import Client, OutcomeUnknown, Refused, Result, Stream, tx
 
 

@@ -79,6 +79,14 @@ fn the_guides_for_operators_work_as_written() {
 }
 
 #[test]
+fn the_tutorial_leads_from_an_empty_venue_to_a_first_trade() {
+    let clone = fresh_clone();
+    let mut server = Terminal::open(clone.path());
+    server.run_until(&server_command("docs/tutorial.md"), "Keelhaul is up");
+    follow("docs/tutorial.md", clone.path());
+}
+
+#[test]
 fn the_guide_for_issuers_works_as_written() {
     follow("docs/writing-rules.md", fresh_clone().path());
 }
