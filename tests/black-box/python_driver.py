@@ -21,10 +21,12 @@ def submit(txs):
 for line in sys.stdin:
     told = {"Code": "ok"}
     try:
-        told["Results"] = [{"Seq": str(r.seq), "Status": r.status, "Amount": str(r.amount)} for r in submit(json.loads(line))]
+        results = submit(json.loads(line))
+        told["Results"] = [{"Seq": str(r.seq), "Status": r.status, "Amount": str(r.amount)} for r in results]
         balances = client.query([account])
         told["Seq"] = balances.seq
-        told["Holdings"] = [{"Asset": asset, "Amount": balances[account, asset]} for asset in range(100) if balances[account, asset]]
+        held = [asset for asset in range(100) if balances[account, asset]]
+        told["Holdings"] = [{"Asset": asset, "Amount": balances[account, asset]} for asset in held]
     except Refused as refusal:
         if "Results" not in told:
             told["Code"] = refusal.code

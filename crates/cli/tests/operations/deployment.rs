@@ -18,7 +18,7 @@ use crate::{
     until,
 };
 
-const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+pub const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// A command line, run in `dir`.
 fn keelhaul(dir: &Path, line: &str) -> Command {
@@ -32,7 +32,7 @@ fn succeed(mut command: Command) {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
-fn get(node: &NodeEntry, path: &str) -> std::io::Result<String> {
+pub fn get(node: &NodeEntry, path: &str) -> std::io::Result<String> {
     let (mut socket, mut answer) =
         (TcpStream::connect(node.url.trim_start_matches("http://"))?, String::new());
     write!(socket, "GET {path} HTTP/1.0\r\n\r\n")?;

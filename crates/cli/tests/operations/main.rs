@@ -9,6 +9,7 @@ mod common;
 mod deployment;
 mod equivalence;
 mod limits;
+mod monitoring;
 mod process;
 mod strangers;
 mod up;

@@ -59,6 +59,11 @@ const CODES: [(Code, &str, u16); 14] = [
 ];
 
 impl Code {
+    /// Every code.
+    pub fn all() -> impl Iterator<Item = Self> {
+        CODES.iter().map(|known| known.0)
+    }
+
     /// Its name on the wire.
     pub fn name(self) -> &'static str {
         CODES[self as usize].1

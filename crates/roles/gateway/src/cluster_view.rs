@@ -72,7 +72,7 @@ pub(crate) struct ClusterView {
     holdings: BTreeMap<NodeId, (Holding, Time)>,
     reports: BTreeMap<NodeId, (Report, Time)>,
     backlog_bytes: u64,
-    backlog_budget_bytes: u64,
+    pub backlog_budget_bytes: u64,
     pub is_backlog_full: bool,
 }
 

@@ -89,7 +89,8 @@ impl<Ticket> Gateway<Ticket> {
             requests: HedgedRequests::default(),
             keys: Keys::new(keys),
             replies: Vec::new(),
-            failures: BTreeMap::new(),
+            // Prometheus sees a counter grow only if it has seen it at 0.
+            failures: Code::all().map(|code| (code, 0)).collect(),
             confirmed: 0,
             waits: Histogram::default(),
             commits: Histogram::default(),
@@ -538,6 +539,11 @@ impl<Ticket> Node for Gateway<Ticket> {
                 self.duplicate_lookups.begun,
             )
             .gauge("keys_version", "The number of key changes that this gateway knows.", self.keys.version())
+            .gauge(
+                "backlog_budget_bytes",
+                "The backlog at which transactions are refused.",
+                self.cluster.backlog_budget_bytes,
+            )
             .histogram("wait_seconds", "Time from a transaction's arrival to its result.", &self.waits)
             .histogram("commit_seconds", "Time from proposing a bundle to its commit.", &self.commits);
         for (code, &count) in &self.failures {

@@ -13,6 +13,7 @@ use std::{
     num::NonZero,
     os::unix::fs::MetadataExt,
     path::Path,
+    sync::Arc,
     thread,
     time::Duration,
 };
@@ -22,6 +23,7 @@ use axum::Router;
 use keelhaul_protocol::{Fatal, Node, Role};
 use keelhaul_runtime::{Handle, Runtime, Sockets};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::{Config, files::patiently};
 use data_dir::DataDir;
@@ -36,6 +38,7 @@ const CONFIG_POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// Runs the node that a configuration file describes. It returns only if the node fails.
 pub fn run(config_path: &Path, data_dir: &Path) -> anyhow::Result<()> {
+    exit_on_signals()?;
     let config = Config::read(config_path)?;
     let files = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {
@@ -43,6 +46,14 @@ pub fn run(config_path: &Path, data_dir: &Path) -> anyhow::Result<()> {
     }
     let data = DataDir::claim(data_dir, &config)?;
     roles::start(&Process { config_path, config, data })
+}
+
+/// Process 1, which a node is in a container, ignores every signal that it has no handler for.
+fn exit_on_signals() -> std::io::Result<()> {
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, Arc::new(true.into()))?;
+    }
+    Ok(())
 }
 
 /// All that a role needs from its process.

@@ -1,0 +1,74 @@
+# Alerts for a Keelhaul venue. docs/alerts.md says what to do about each.
+# Scrape the gateways: each of them serves the metrics of every node, so the rules take the worst that any reports.
+groups:
+  - name: keelhaul
+    rules:
+      - alert: KeelhaulUnreachable
+        expr: absent(keelhaul_up)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No gateway can be scraped." }
+
+      - alert: KeelhaulNoLeader
+        expr: max by (role) (keelhaul_leader{role=~"sequencer|ledger"} * keelhaul_up) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "No {{ $labels.role }} leads." }
+
+      - alert: KeelhaulHalted
+        expr: max(keelhaul_halted_batch) > 0
+        labels: { severity: page }
+        annotations: { summary: "A challenge of batch {{ $value }} was upheld, and the venue has halted." }
+
+      - alert: KeelhaulRefusing
+        expr: >
+          sum by (code) (max by (node, code) (rate(keelhaul_errors_total{code=~"unavailable|outcome_unknown|overloaded|settlement_backlog"}[1m]))) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Brokers are getting {{ $labels.code }}." }
+
+      - alert: KeelhaulSlow
+        expr: histogram_quantile(0.99, sum by (le) (max by (node, le) (rate(keelhaul_wait_seconds_bucket[1m])))) > 0.1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The slowest 1% of transactions have used half of their 200 ms." }
+
+      - alert: KeelhaulNodeDown
+        expr: max by (node) (keelhaul_up) == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "No gateway hears from {{ $labels.node }}." }
+
+      - alert: KeelhaulNodeNotReady
+        expr: max by (node) (keelhaul_ready) == 0 and max by (node) (keelhaul_up) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} runs, but is not healthy." }
+
+      - alert: KeelhaulElections
+        expr: max(delta(keelhaul_term{role="sequencer"}[10m])) > 5
+        labels: { severity: ticket }
+        annotations: { summary: "The sequencers keep electing new leaders." }
+
+      - alert: KeelhaulSettlementStalled
+        expr: max(delta(keelhaul_final_height[5m])) == 0 and max(keelhaul_backlog_bytes) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Transactions wait for the base ledger, and no entry has become final for five minutes." }
+
+      - alert: KeelhaulBacklogFilling
+        expr: max(keelhaul_backlog_bytes) / min(keelhaul_backlog_budget_bytes) > 0.75
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The settlement backlog has used three quarters of its budget." }
+
+      - alert: KeelhaulDiskDamage
+        expr: max by (node) (increase(keelhaul_damaged_files_total[15m]) or increase(keelhaul_log_repairs_total[15m])) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} found damaged data on its disk." }
+
+      - alert: KeelhaulThreadSaturated
+        expr: max by (node) (rate(keelhaul_loop_busy_seconds_total[5m])) > 0.9
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} has no processor time to spare." }

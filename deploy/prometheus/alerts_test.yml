@@ -1,0 +1,144 @@
+# Each alert must be quiet while all is well, and fire once its cause has lasted: promtool test rules alerts_test.yml
+# In every case the trouble begins after ten minutes.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_up{node="sequencer-0",role="sequencer"}', values: 1x40 stale }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulUnreachable, exp_alerts: [] }
+      - eval_time: 12m
+        alertname: KeelhaulUnreachable
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No gateway can be scraped." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_leader{node="sequencer-0",role="sequencer"}', values: 1x80 }
+      - { series: 'keelhaul_up{node="sequencer-0",role="sequencer"}', values: 1x40 0x40 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulNoLeader, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: KeelhaulNoLeader
+        exp_alerts:
+          - exp_labels: { role: sequencer, severity: page }
+            exp_annotations: { summary: "No sequencer leads." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_halted_batch{node="poster-0"}', values: 0x40 12x40 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulHalted, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: KeelhaulHalted
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "A challenge of batch 12 was upheld, and the venue has halted." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_errors_total{node="gateway-0",code="unavailable"}', values: 0x40 0+9x40 }
+      - { series: 'keelhaul_errors_total{node="gateway-0",code="malformed"}', values: 0+9x80 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulRefusing, exp_alerts: [] }
+      - eval_time: 14m
+        alertname: KeelhaulRefusing
+        exp_alerts:
+          - exp_labels: { code: unavailable, severity: page }
+            exp_annotations: { summary: "Brokers are getting unavailable." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_wait_seconds_bucket{node="gateway-0",le="0.1"}', values: 0+100x40 4090+90x40 }
+      - { series: 'keelhaul_wait_seconds_bucket{node="gateway-0",le="0.2"}', values: 0+100x81 }
+      - { series: 'keelhaul_wait_seconds_bucket{node="gateway-0",le="+Inf"}', values: 0+100x81 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulSlow, exp_alerts: [] }
+      - eval_time: 14m
+        alertname: KeelhaulSlow
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "The slowest 1% of transactions have used half of their 200 ms." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_up{node="executor-7",instance="a"}', values: 0x80 }
+      - { series: 'keelhaul_up{node="executor-7",instance="b"}', values: 1x40 0x40 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulNodeDown, exp_alerts: [] }
+      - eval_time: 12m
+        alertname: KeelhaulNodeDown
+        exp_alerts:
+          - exp_labels: { node: executor-7, severity: ticket }
+            exp_annotations: { summary: "No gateway hears from executor-7." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_up{node="archive-1"}', values: 1x80 }
+      - { series: 'keelhaul_ready{node="archive-1"}', values: 1x40 0x40 }
+    alert_rule_test:
+      - { eval_time: 14m, alertname: KeelhaulNodeNotReady, exp_alerts: [] }
+      - eval_time: 16m
+        alertname: KeelhaulNodeNotReady
+        exp_alerts:
+          - exp_labels: { node: archive-1, severity: ticket }
+            exp_annotations: { summary: "archive-1 runs, but is not healthy." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_term{node="sequencer-0",role="sequencer"}', values: 3x40 4+1x40 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulElections, exp_alerts: [] }
+      - eval_time: 13m
+        alertname: KeelhaulElections
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "The sequencers keep electing new leaders." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_final_height{node="ledger-0"}', values: 0+1x40 40x40 }
+      - { series: 'keelhaul_backlog_bytes{node="archive-0"}', values: 900x80 }
+    alert_rule_test:
+      - { eval_time: 14m, alertname: KeelhaulSettlementStalled, exp_alerts: [] }
+      - eval_time: 17m
+        alertname: KeelhaulSettlementStalled
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Transactions wait for the base ledger, and no entry has become final for five minutes." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_backlog_bytes{node="archive-0"}', values: 70x40 80x40 }
+      - { series: 'keelhaul_backlog_budget_bytes{node="gateway-0"}', values: 100x80 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulBacklogFilling, exp_alerts: [] }
+      - eval_time: 16m
+        alertname: KeelhaulBacklogFilling
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "The settlement backlog has used three quarters of its budget." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_damaged_files_total{node="archive-2"}', values: 0x40 1x40 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulDiskDamage, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: KeelhaulDiskDamage
+        exp_alerts:
+          - exp_labels: { node: archive-2, severity: ticket }
+            exp_annotations: { summary: "archive-2 found damaged data on its disk." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_loop_busy_seconds_total{node="resolver-0"}', values: 0+3x40 135+15x80 }
+    alert_rule_test:
+      - { eval_time: 14m, alertname: KeelhaulThreadSaturated, exp_alerts: [] }
+      - eval_time: 27m
+        alertname: KeelhaulThreadSaturated
+        exp_alerts:
+          - exp_labels: { node: resolver-0, severity: ticket }
+            exp_annotations: { summary: "resolver-0 has no processor time to spare." }
