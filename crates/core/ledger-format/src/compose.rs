@@ -31,7 +31,7 @@ pub fn compose(tip: &Watermarks, waiting: &[Header], encoder: &BodyEncoder) -> O
     if !payload.body.is_empty()
         && let Some(end) = encoder.last_body_by(payload.watermarks.cursor.offset)
     {
-        assert!(end.boundary <= payload.watermarks.anchored, "no body goes before its header");
+        assert!(end.boundary.batch <= payload.watermarks.anchored.batch, "no body goes before its header");
         payload.watermarks.published = end.boundary;
         payload.watermarks.segment = end.segment;
     }
