@@ -16,7 +16,7 @@ machine before its replacement starts. Nothing is assumed of clocks or delays.
 
 A recovering replica joins when its own log, synced, reaches a target given by either proof below, and it has
 no damaged entry that is not known to be committed. It takes the highest term that it heard, and counts as
-having voted in it. The code is `crates/platform/replicated-log/src/recovery.rs`.
+having voted in it. The code is `crates/platform/replicated-log/src/recovery/target.rs`.
 
 **A marker.** On hearing of a new life, the leader appends an empty entry, and names it as the target once it
 is committed. So a majority M, without us, accepted an entry that was made after our crash.

@@ -1,6 +1,6 @@
 //! The log, which is the only truth, and the conversations with its sequencers.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use serde::{Deserialize, Serialize};
@@ -100,6 +100,38 @@ pub struct KeyChange {
     pub author: Hash,
     /// The venue's keys when the cluster was made. The log holds only the changes since then.
     pub initial_venue_keys: Vec<Hash>,
+}
+
+/// Why a replica of a log cannot help to commit. It is shown as the rest of a sentence about that replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outage {
+    /// What it lacks.
+    pub kind: OutageKind,
+    /// The peers that do not answer it.
+    pub waiting_for: Vec<NodeId>,
+}
+
+/// What a replica lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutageKind {
+    /// It has started, and must learn from a leader, or else from every peer, what it may have forgotten.
+    Recovering,
+    /// It is in touch with no leader.
+    NoLeader,
+}
+
+impl fmt::Display for Outage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self.kind {
+            OutageKind::Recovering => "has not caught up with its peers since it started",
+            OutageKind::NoLeader => "is in touch with no leader",
+        })?;
+        if !self.waiting_for.is_empty() {
+            let names: Vec<String> = self.waiting_for.iter().map(NodeId::to_string).collect();
+            write!(formatter, ", and waits for {}", names.join(", "))?;
+        }
+        Ok(())
+    }
 }
 
 /// To or from a sequencer.

@@ -60,7 +60,7 @@ fn log_settings() -> keelhaul_replicated_log::Settings {
     keelhaul_replicated_log::Settings {
         heartbeat_ms: 50,
         election_ms: 300,
-        recent_bytes_max: 16 << 20,
+        tail_cache_bytes_max: 16 << 20,
         ..Default::default()
     }
 }

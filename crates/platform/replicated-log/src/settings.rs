@@ -17,7 +17,7 @@ pub struct Settings {
     /// The size at which a file of the log is ended. Old entries are read a whole file at a time.
     pub segment_bytes: u64,
     /// How much of the end of the log stays in memory.
-    pub recent_bytes_max: usize,
+    pub tail_cache_bytes_max: usize,
     /// A leader refuses proposals while this much waits to be committed.
     pub uncommitted_bytes_max: usize,
     /// How often one file is read back in search of damage.
@@ -27,11 +27,11 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            heartbeat_ms: 20,
+            heartbeat_ms: 10,
             election_ms: 100,
             batch_gap_us: 2000,
             segment_bytes: 4 << 20,
-            recent_bytes_max: 64 << 20,
+            tail_cache_bytes_max: 64 << 20,
             uncommitted_bytes_max: 16 << 20,
             scrub_ms: 2000,
         }

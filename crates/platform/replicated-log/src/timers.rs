@@ -1,4 +1,4 @@
-//! When to act. Nothing here bears on safety.
+//! A replica's clock and timeouts. Nothing here bears on safety.
 //!
 //! The Raft library's own timers count ticks and draw unseeded random numbers, so it is never ticked.
 //! These run on *waking time*: a gap between two turns counts for two heartbeats at most. A replica that
@@ -8,38 +8,14 @@ use std::time::Duration;
 
 use keelhaul_protocol::Time;
 
-use crate::Settings;
+use crate::settings::Settings;
 
 /// Elections in quick succession that do not yet lengthen the timeouts.
-const STRAIN_FREE: u32 = 3;
-/// Each further one doubles them, this many times at most.
+const FREE_ELECTIONS: u32 = 3;
+/// Each further one doubles them, this many times at most, so that a starved cluster still elects a leader.
 const DOUBLINGS_MAX: u32 = 5;
-/// One election is forgiven after this many timeouts without another.
-const CALM_TIMEOUTS: u32 = 10;
-
-/// Something done at intervals of waking time, and at once the first time.
-#[derive(Debug, Default)]
-pub struct Every {
-    due: Duration,
-}
-
-impl Every {
-    pub fn is_due(&mut self, now: Duration, period: Duration) -> bool {
-        let due = now >= self.due;
-        if due {
-            self.due = now + period;
-        }
-        due
-    }
-
-    pub fn hasten(&mut self) {
-        self.due = Duration::ZERO;
-    }
-
-    pub fn due(&self) -> Duration {
-        self.due
-    }
-}
+/// One election is forgotten after this many timeouts without another.
+const STABLE_TIMEOUTS: u32 = 10;
 
 #[derive(Debug)]
 pub struct Timers {
@@ -48,8 +24,8 @@ pub struct Timers {
     clock: Time,
     now: Duration,
     term: u64,
-    strain: u32,
-    calm_since: Duration,
+    recent_elections: u32,
+    stable_since: Duration,
 }
 
 impl Timers {
@@ -60,8 +36,8 @@ impl Timers {
             clock: Time::ZERO,
             now: Duration::ZERO,
             term: 0,
-            strain: 0,
-            calm_since: Duration::ZERO,
+            recent_elections: 0,
+            stable_since: Duration::ZERO,
         }
     }
 
@@ -70,11 +46,11 @@ impl Timers {
         self.now += clock.saturating_sub(self.clock).min(2 * self.heartbeat);
         self.clock = clock;
         if std::mem::replace(&mut self.term, term) != term {
-            self.strain = (self.strain + 1).min(STRAIN_FREE + DOUBLINGS_MAX);
-            self.calm_since = self.now;
-        } else if self.now > self.calm_since + self.timeout() * CALM_TIMEOUTS {
-            self.strain = self.strain.saturating_sub(1);
-            self.calm_since = self.now;
+            self.recent_elections = (self.recent_elections + 1).min(FREE_ELECTIONS + DOUBLINGS_MAX);
+            self.stable_since = self.now;
+        } else if self.now > self.stable_since + self.timeout() * STABLE_TIMEOUTS {
+            self.recent_elections = self.recent_elections.saturating_sub(1);
+            self.stable_since = self.now;
         }
     }
 
@@ -90,16 +66,16 @@ impl Timers {
 
     /// The silence after which a leader, or a leader's majority, is given up.
     pub fn timeout(&self) -> Duration {
-        self.election * (1 << self.strain.saturating_sub(STRAIN_FREE))
+        self.election * (1 << self.recent_elections.saturating_sub(FREE_ELECTIONS))
     }
 
-    /// For how long after hearing its leader a replica helps no rival. It is shorter than the timeout,
+    /// For how long after hearing its leader a replica grants no pre-vote. It is shorter than the timeout,
     /// as replicas do not hear their last from a leader at the same moment.
-    pub fn loyalty(&self) -> Duration {
+    pub fn leader_stickiness(&self) -> Duration {
         self.timeout() * 2 / 3
     }
 
-    /// The gap between two replicas' turns to stand: enough for the first to have asked for votes.
+    /// The gap between two replicas' turns to campaign: enough for the first to have asked for votes.
     pub fn stagger(&self) -> Duration {
         self.timeout() / 7
     }

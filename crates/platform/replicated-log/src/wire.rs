@@ -3,8 +3,6 @@
 //! The Raft library's messages are copied field by field into our own, so no protobuf is ever parsed, and
 //! only the kinds that we use can reach it.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use keelhaul_protocol::{Message, Time};
 use raft::eraftpb::{self, MessageType};
@@ -12,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     log::{Entry, Position},
-    store::{self, Store},
+    raft_storage::{self, RaftStorage},
 };
 
 /// A replica's name in the Raft library: its node's index plus one.
@@ -20,50 +18,57 @@ pub type Peer = u64;
 
 /// A random name for one run of a replica, from a start to the next crash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Life(pub u64);
+pub struct Incarnation(pub u64);
+
+impl Incarnation {
+    /// As it travels in the context of a request for votes, and of the answers.
+    pub fn to_context(self) -> Bytes {
+        self.0.to_le_bytes().to_vec().into()
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Letter {
-    /// A message of Raft, and the slowest of the sender's last few fsyncs.
-    Raft(RaftMessage, Duration),
+pub enum PeerMessage {
+    /// A message of Raft itself.
+    Raft(RaftMessage),
     /// From the leader of this term: elect another without waiting.
     Resign(u64),
-    /// Asks for an echo of the sender's clock. It may complain that the leader of a term is slow.
-    Sound {
+    /// Asks for a pong with the sender's clock. It may complain that the leader of a term is slow.
+    Ping {
         sent: Time,
         complaint: Option<u64>,
     },
-    Echo(Time),
-    /// From a replica that is recovering: where do you stand?
-    Survey(Survey),
-    Standing(Survey, Standing),
+    Pong(Time),
+    /// From a replica that is recovering: what is the state of your log?
+    RecoveryRequest(RecoveryRequest),
+    LogState(RecoveryRequest, LogState),
     /// From a replica that is recovering: send what follows this index.
-    WantExcerpt(u64),
-    Excerpt(Excerpt),
+    FetchRange(u64),
+    LogRange(LogRange),
     /// From a replica with a hole.
-    WantEntry(Position),
-    Holding(Position, Holding),
+    FetchEntry(Position),
+    EntryCopy(Position, EntryCopy),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Survey {
-    pub life: Life,
+pub struct RecoveryRequest {
+    pub incarnation: Incarnation,
     pub round: u64,
 }
 
 /// What a replica has on its disk.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Standing {
-    pub life: Life,
+pub struct LogState {
+    pub incarnation: Incarnation,
     pub term: u64,
     pub last: Position,
-    /// From a leader: an entry that it made after the asker's life began, and has committed.
+    /// From a leader: an entry that it made after the asker's incarnation began, and has committed.
     pub marker: Option<Position>,
 }
 
 /// A stretch of a replica's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Excerpt {
+pub struct LogRange {
     pub pruned: Position,
     /// The entry before the first of these.
     pub previous: Position,
@@ -75,14 +80,14 @@ pub struct Excerpt {
 
 /// What a replica has of one entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Holding {
+pub enum EntryCopy {
     Intact(Bytes),
     Pruned,
     /// No sound copy, and no knowledge that it was committed.
     Nothing,
 }
 
-impl Letter {
+impl PeerMessage {
     pub fn encode(&self) -> Message {
         Message::Consensus(postcard::to_stdvec(self).expect("encoding into memory cannot fail").into())
     }
@@ -122,7 +127,7 @@ impl RaftMessage {
         Self {
             kind: KINDS.iter().position(|&kind| kind == message.msg_type).expect("Raft sends no other kind"),
             term: message.term,
-            position: message.snapshot.as_ref().map_or(position, store::position_of),
+            position: message.snapshot.as_ref().map_or(position, raft_storage::position_of),
             entries: message.entries.iter().map(Into::into).collect(),
             commit: message.commit,
             reject_hint: message.reject.then_some(message.reject_hint),
@@ -130,9 +135,9 @@ impl RaftMessage {
         }
     }
 
-    pub fn unpack(self, from: Peer, store: &Store) -> Option<eraftpb::Message> {
+    pub fn unpack(self, from: Peer, storage: &RaftStorage) -> Option<eraftpb::Message> {
         let msg_type = *KINDS.get(self.kind)?;
-        let snapshot = (msg_type == MessageType::MsgSnapshot).then(|| store.snapshot_at(self.position));
+        let snapshot = (msg_type == MessageType::MsgSnapshot).then(|| storage.snapshot_at(self.position));
         Some(eraftpb::Message {
             msg_type,
             from,

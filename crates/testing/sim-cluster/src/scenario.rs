@@ -63,7 +63,7 @@ impl Scenario {
             },
             sequencer: keelhaul_sequencer::Settings {
                 segment_bytes: pick(rng, &[2 << 10, 16 << 10, 4 << 20]),
-                recent_bytes_max: pick(rng, &[1 << 10, 64 << 10]),
+                tail_cache_bytes_max: pick(rng, &[1 << 10, 64 << 10]),
                 uncommitted_bytes_max: pick(rng, &[2 << 10, 16 << 20, 16 << 20]),
                 scrub_ms: 100,
                 ..Default::default()

@@ -1,15 +1,15 @@
 //! One replica's log on its disk.
 //!
-//! The log is a row of [`segment`] files and a [`head`]. Opening it reads the listing and the last file,
+//! The log is a series of [`segment`] files and its [`metadata`]. Opening it reads the listing and the last file,
 //! and memory holds two numbers for each other file, so neither depends much on the log's length.
 //! Every method that writes has synced by the time it returns.
 
-mod head;
-mod recent;
+mod metadata;
+mod mirrored;
 mod segment;
+mod tail_cache;
 #[cfg(test)]
 mod tests;
-mod twin;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -20,9 +20,9 @@ use bytes::Bytes;
 use keelhaul_disk::Disk;
 use serde::{Deserialize, Serialize};
 
-pub use self::recent::weight;
-use self::{head::Head, recent::Recent, segment::Segment};
-use crate::Settings;
+pub use self::tail_cache::weight;
+use self::{metadata::Metadata, segment::Segment, tail_cache::TailCache};
+use crate::settings::Settings;
 
 /// Old files kept in memory: one each for a few readers that are catching up.
 const LOADED_SEGMENTS_MAX: usize = 4;
@@ -48,7 +48,7 @@ pub struct Entry {
 pub struct Log {
     disk: Box<dyn Disk>,
     segment_bytes: u64,
-    head: Head,
+    metadata: Metadata,
     /// Each file's first index and term.
     segments: BTreeMap<u64, u64>,
     last_index: u64,
@@ -56,9 +56,9 @@ pub struct Log {
     /// Where the zeros after the last file's entries end, if there are any.
     zeros_end: u64,
     committed: u64,
-    recent: Recent,
+    tail_cache: TailCache,
     loaded: VecDeque<Segment>,
-    /// Entries found damaged and not yet mended.
+    /// Entries found damaged and not yet repaired.
     holes: BTreeSet<u64>,
     /// The first index of the file that was scrubbed last.
     scrubbed: u64,
@@ -66,42 +66,42 @@ pub struct Log {
 
 impl Log {
     pub fn open(mut disk: Box<dyn Disk>, settings: &Settings) -> io::Result<Self> {
-        let head = Head::load(&mut *disk)?;
+        let metadata = Metadata::load(&mut *disk)?;
         let names = disk.list()?;
         let firsts = names.iter().filter_map(|name| segment::first_of(name));
         let mut log = Self {
             disk,
             segment_bytes: settings.segment_bytes,
-            head,
+            metadata,
             segments: firsts.map(|first| (first.index, first.term)).collect(),
-            last_index: head.pruned.index,
+            last_index: metadata.pruned.index,
             last_segment_bytes: 0,
             zeros_end: 0,
-            committed: head.pruned.index,
-            recent: Recent::new(settings.recent_bytes_max),
+            committed: metadata.pruned.index,
+            tail_cache: TailCache::new(settings.tail_cache_bytes_max),
             loaded: VecDeque::new(),
             holes: BTreeSet::new(),
             scrubbed: 0,
         };
-        // Files that do not join up with the head are of no use. Recovery makes up for them.
-        let joined = log.segment_of(head.pruned.index + 1).is_some();
+        // Files that do not join up with the metadata are of no use. Recovery makes up for them.
+        let joined = log.segment_of(metadata.pruned.index + 1).is_some();
         log.cut(if joined { u64::MAX } else { 0 })?;
         Ok(log)
     }
 
     /// The saved term and vote.
-    pub fn ballot(&self) -> (u64, u64) {
-        (self.head.term.max(self.last().term), self.head.vote)
+    pub fn hard_state(&self) -> (u64, u64) {
+        (self.metadata.term.max(self.last().term), self.metadata.vote)
     }
 
-    pub fn save_ballot(&mut self, term: u64, vote: u64) -> io::Result<()> {
-        (self.head.term, self.head.vote) = (term, vote);
-        self.head.save(&mut *self.disk)
+    pub fn save_hard_state(&mut self, term: u64, vote: u64) -> io::Result<()> {
+        (self.metadata.term, self.metadata.vote) = (term, vote);
+        self.metadata.save(&mut *self.disk)
     }
 
     /// The last entry that is gone.
     pub fn pruned(&self) -> Position {
-        self.head.pruned
+        self.metadata.pruned
     }
 
     pub fn last(&self) -> Position {
@@ -114,8 +114,8 @@ impl Log {
     }
 
     pub fn position(&self, index: u64) -> Option<Position> {
-        if index <= self.head.pruned.index {
-            return (index == self.head.pruned.index).then_some(self.head.pruned);
+        if index <= self.metadata.pruned.index {
+            return (index == self.metadata.pruned.index).then_some(self.metadata.pruned);
         }
         let first = self.segment_of(index).filter(|_| index <= self.last_index)?;
         Some(Position { term: first.term, index })
@@ -129,14 +129,14 @@ impl Log {
         self.segments.len()
     }
 
-    pub fn is_recent(&self, index: u64) -> bool {
-        self.recent.before_last(self.last_index.saturating_sub(index)).is_some()
+    pub fn is_cached(&self, index: u64) -> bool {
+        self.tail_cache.before_last(self.last_index.saturating_sub(index)).is_some()
     }
 
     /// Entries from `first` to `last`. It stops at a hole, after `bytes_max`, or before a second file.
     pub fn read(&mut self, first: u64, last: u64, bytes_max: usize) -> io::Result<Vec<Entry>> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        if first <= self.head.pruned.index || first > self.last_index {
+        if first <= self.metadata.pruned.index || first > self.last_index {
             return Ok(entries);
         }
         if self.payload(first).is_none() && !self.holes.contains(&first) {
@@ -170,20 +170,20 @@ impl Log {
     /// Drops this entry and all after it.
     pub fn truncate(&mut self, index: u64) -> io::Result<()> {
         assert!(index > self.committed, "a committed entry is never dropped");
-        self.recent.drop_last(self.last_index + 1 - index);
+        self.tail_cache.drop_last(self.last_index + 1 - index);
         self.cut(index)
     }
 
     /// Forgets committed entries up to here. A restart may bring back those whose file is still in use.
     pub fn prune(&mut self, index: u64) -> io::Result<()> {
         let Some(position) = self.position(index) else { return Ok(()) };
-        self.head.pruned = position;
+        self.metadata.pruned = position;
         self.holes.retain(|&hole| hole > index);
         let Some(needed) = self.segment_of(index + 1) else { return Ok(()) };
         let kept = self.segments.split_off(&needed.index);
         let unused = std::mem::replace(&mut self.segments, kept);
         if !unused.is_empty() {
-            self.head.save(&mut *self.disk)?;
+            self.metadata.save(&mut *self.disk)?;
         }
         unused
             .into_iter()
@@ -192,14 +192,14 @@ impl Log {
 
     /// Gives up the whole log, to go on after an entry that a peer has pruned.
     pub fn restart_after(&mut self, pruned: Position) -> io::Result<()> {
-        self.recent.drop_last(u64::MAX);
+        self.tail_cache.drop_last(u64::MAX);
         self.cut(0)?;
-        (self.head.pruned, self.last_index, self.committed) = (pruned, pruned.index, pruned.index);
-        self.head.save(&mut *self.disk)
+        (self.metadata.pruned, self.last_index, self.committed) = (pruned, pruned.index, pruned.index);
+        self.metadata.save(&mut *self.disk)
     }
 
     /// Fills a hole with a peer's copy of the entry.
-    pub fn mend(&mut self, entry: &Entry) -> io::Result<()> {
+    pub fn repair(&mut self, entry: &Entry) -> io::Result<()> {
         let index = entry.position.index;
         if self.position(index) != Some(entry.position) || !self.holes.remove(&index) {
             return Ok(());
@@ -212,11 +212,11 @@ impl Log {
         self.load(index)
     }
 
-    /// Checks the next file, and after the last writes the head afresh.
+    /// Checks the next file, and after the last writes the metadata afresh.
     pub fn scrub(&mut self) -> io::Result<()> {
         let Some((&index, &term)) = self.segments.range(self.scrubbed + 1..).next() else {
             self.scrubbed = 0;
-            return self.head.save(&mut *self.disk);
+            return self.metadata.save(&mut *self.disk);
         };
         self.scrubbed = index;
         self.inspect(Position { term, index }).map(drop)
@@ -228,7 +228,7 @@ impl Log {
 
     fn payload(&self, index: u64) -> Option<Bytes> {
         let loaded = || self.loaded.iter().find_map(|segment| segment.slot(index)?.payload.as_ref());
-        self.recent.before_last(self.last_index - index).or_else(loaded).cloned()
+        self.tail_cache.before_last(self.last_index - index).or_else(loaded).cloned()
     }
 
     fn load(&mut self, index: u64) -> io::Result<()> {
@@ -240,7 +240,7 @@ impl Log {
         Ok(())
     }
 
-    /// Reads a file, notes its holes, and renews its worn headers and its zeros.
+    /// Reads a file, notes its holes, and renews its damaged headers and its zeros.
     fn inspect(&mut self, first: Position) -> io::Result<Segment> {
         let mut segment = Segment::read(&mut *self.disk, first)?;
         let end =
@@ -249,13 +249,14 @@ impl Log {
             segment.clear_tail(&mut *self.disk)?;
         }
         segment.slots.truncate(end.saturating_sub(first.index) as usize);
-        // Beyond a lost header nothing can be found, so what is missing there is mended one by one.
-        let start = first.index.max(self.head.pruned.index + 1);
+        // Beyond a lost header nothing can be found, so what is missing there is repaired one by one.
+        let start = first.index.max(self.metadata.pruned.index + 1);
         if segment.end_index() < start && start < end {
             return self.replace_segment(Position { index: start, ..first });
         }
         for index in start..end.min(segment.end_index() + 1) {
-            match segment.slot(index).and_then(|slot| Some((slot.payload.as_ref()?, slot.worn))) {
+            match segment.slot(index).and_then(|slot| Some((slot.payload.as_ref()?, slot.has_damaged_header)))
+            {
                 Some((payload, true)) => segment.rewrite(&mut *self.disk, index, payload)?,
                 Some((_, false)) => {}
                 None => drop(self.holes.insert(index)),
@@ -269,7 +270,7 @@ impl Log {
         self.disk.write(&segment::name(first), 0, &[])?;
         self.disk.sync(&segment::name(first))?;
         self.segments.insert(first.index, first.term);
-        // If this is the last file, its length is not known until it is mended. Append to another.
+        // If this is the last file, its length is not known until it is repaired. Append to another.
         self.last_segment_bytes = u64::MAX;
         self.prune(first.index - 1)?;
         self.inspect(first)
@@ -288,7 +289,7 @@ impl Log {
         let mut bytes = Vec::with_capacity(run.iter().map(|entry| segment::size(&entry.payload)).sum());
         for entry in run {
             segment::append(&mut bytes, entry.position.index, committed, &entry.payload);
-            self.recent.push(entry.payload.clone());
+            self.tail_cache.push(entry.payload.clone());
         }
         let (name, offset) = (segment::name(first), self.last_segment_bytes);
         let end = offset + bytes.len() as u64;
@@ -309,7 +310,7 @@ impl Log {
         while let Some(first) = self.segment_of(u64::MAX) {
             if first.index < end {
                 let segment = Segment::read(&mut *self.disk, first)?;
-                if segment.end_index() > first.index.max(self.head.pruned.index) {
+                if segment.end_index() > first.index.max(self.metadata.pruned.index) {
                     last = Some(segment);
                     break;
                 }
@@ -318,9 +319,10 @@ impl Log {
             self.disk.remove(&segment::name(first))?;
         }
         // This sync makes the removals durable, before anything is written in their place.
-        self.head.save(&mut *self.disk)?;
+        self.metadata.save(&mut *self.disk)?;
         self.loaded.clear();
-        let end = last.as_ref().map_or(self.head.pruned.index + 1, |segment| segment.end_index().min(end));
+        let end =
+            last.as_ref().map_or(self.metadata.pruned.index + 1, |segment| segment.end_index().min(end));
         self.last_index = end - 1;
         self.holes.retain(|&hole| hole < end);
         let Some(segment) = last else { return Ok(()) };

@@ -1,7 +1,7 @@
 //! One file of the log: consecutive entries of one term.
 //!
 //! The file's name gives its first index and its term, so the folder's listing is the log's whole index.
-//! Each entry is a [`twin`] header and then its payload. A damaged payload thus leaves a *hole* of known
+//! Each entry is a [`mirrored`] header and then its payload. A damaged payload thus leaves a *hole* of known
 //! place and size, and the entries after it can still be read. The last entry may be followed by zeros.
 
 use std::io;
@@ -9,9 +9,9 @@ use std::io;
 use bytes::Bytes;
 use keelhaul_disk::Disk;
 
-use super::{Position, twin};
+use super::{Position, mirrored};
 
-const HEADER_BYTES: usize = twin::size(4);
+const HEADER_BYTES: usize = mirrored::size(4);
 
 /// The name of the file that starts with this entry.
 pub fn name(first: Position) -> String {
@@ -32,7 +32,7 @@ pub fn size(payload: &[u8]) -> usize {
 /// Appends an entry, noting how much of the log is known to be committed.
 pub fn append(buffer: &mut Vec<u8>, index: u64, committed: u64, payload: &[u8]) {
     let checksum = crc32fast::hash(payload).into();
-    twin::append(buffer, &[index, committed.min(index), payload.len() as u64, checksum]);
+    mirrored::append(buffer, &[index, committed.min(index), payload.len() as u64, checksum]);
     buffer.extend_from_slice(payload);
 }
 
@@ -45,7 +45,7 @@ pub struct Slot {
     /// `None` for a hole.
     pub payload: Option<Bytes>,
     /// Whether one copy of its header is damaged.
-    pub worn: bool,
+    pub has_damaged_header: bool,
 }
 
 /// A file, read and checked as far as its headers lead.
@@ -64,7 +64,7 @@ impl Segment {
         let bytes = Bytes::from(disk.read(&name(first), 0, usize::MAX)?);
         let (mut slots, mut offset) = (Vec::new(), 0);
         while let Some(([index, committed, length, checksum], sound)) =
-            bytes.get(offset..).and_then(twin::parse)
+            bytes.get(offset..).and_then(mirrored::parse)
             && index == first.index + slots.len() as u64
         {
             let start = offset + HEADER_BYTES;
@@ -72,7 +72,7 @@ impl Segment {
             let intact =
                 bytes.get(start..end).filter(|payload| u64::from(crc32fast::hash(payload)) == checksum);
             let payload = intact.map(|payload| bytes.slice_ref(payload));
-            slots.push(Slot { offset: offset as u64, committed, payload, worn: !sound });
+            slots.push(Slot { offset: offset as u64, committed, payload, has_damaged_header: !sound });
             offset = end;
         }
         let tail = bytes.get(offset..).unwrap_or_default();

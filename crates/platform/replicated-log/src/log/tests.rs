@@ -78,7 +78,7 @@ fn entries_beyond_a_lost_header_are_not_taken_for_stray_bytes() {
     log.scrub().unwrap();
     assert_eq!(log.holes(), &BTreeSet::from([2]));
 
-    log.mend(&entry(2, b'a')).unwrap();
+    log.repair(&entry(2, b'a')).unwrap();
     let mut log = open(&disk);
     (1..=SYNCED).for_each(|index| assert_holds(&mut log, index, b'a'));
 }

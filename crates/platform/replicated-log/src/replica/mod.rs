@@ -1,62 +1,55 @@
 //! One copy of the log: the Raft library, and all that surrounds it.
 //!
-//! [`Replica::receive`] only changes memory and queues letters. [`Replica::advance`] then writes all that
+//! [`Replica::receive`] only changes memory and queues messages. [`Replica::advance`] then writes all that
 //! the burst brought with one fsync, and sends what was waiting for it.
 
-mod election;
-mod persist;
-mod proposals;
-mod recover;
-mod repair;
-mod sounding;
 #[cfg(test)]
 mod tests;
 
-use std::cell::{Ref, RefMut};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use keelhaul_disk::Disk;
-use keelhaul_protocol::{Fatal, Io, NodeId, Report, Time, Topology, log::LogIndex};
-use raft::{Raft, StateRole};
-
-use self::{
-    election::Election, persist::Outbox, proposals::Proposals, recover::Witness, repair::Repair,
-    sounding::Sounding,
+use keelhaul_protocol::{
+    Fatal, Io, NodeId, Report, Time, Topology,
+    log::{LogIndex, Outage, OutageKind},
+    timing::FAILOVER_MAX,
 };
+
 use crate::{
-    Settings,
-    log::Log,
-    recovery::Recovery,
-    store::Store,
-    timers::Timers,
-    wire::{Letter, Life, Peer},
+    election::Election,
+    log::weight,
+    member::{Member, peer_of},
+    persistence::{self, Durable, Persistence},
+    proposals::Proposals,
+    recovery::{Recovery, server::RecoveryServer},
+    repair::{self, LogEnd, Repair},
+    settings::Settings,
+    slow_leader::SlowLeaderDetector,
+    wire::{Incarnation, Peer, PeerMessage},
 };
-
-/// The entries in one message, unless a single one is larger. Copying this much takes well under 1 ms.
-const MESSAGE_BYTES_MAX: usize = 512 << 10;
-/// Appends on their way to one follower. At one batch every 2 ms, it covers the time of an election.
-const APPENDS_IN_FLIGHT_MAX: usize = 64;
 
 /// One copy of a replicated log. Its peers are the other nodes of its role.
 ///
 /// Its owner passes on every `Message::Consensus`, and calls [`advance`](Self::advance) after every burst
 /// of messages or proposals and by the time that it names.
 pub struct Replica {
-    id: NodeId,
-    peers: Vec<Peer>,
-    settings: Settings,
-    raft: Raft<Store>,
+    member: Member,
     /// Drawn in the first turn.
-    life: Option<Life>,
+    incarnation: Option<Incarnation>,
     /// Present from every start until this replica has caught up.
     recovery: Option<Recovery>,
-    timers: Timers,
+    recovery_server: RecoveryServer,
     election: Election,
-    sounding: Sounding,
-    outbox: Outbox,
-    witness: Witness,
+    slow_leader: SlowLeaderDetector,
+    persistence: Persistence,
     repair: Repair,
     proposals: Proposals,
+    /// When each peer last answered a ping or a recovery request, which shows that its link works both ways.
+    answered_at: BTreeMap<Peer, Duration>,
+    /// When this replica last had a leader, or else joined.
+    had_leader_at: Duration,
+    logged_outage: Option<Outage>,
 }
 
 impl Replica {
@@ -67,115 +60,142 @@ impl Replica {
         settings: Settings,
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
-        let voters: Vec<Peer> = topology.of(id.role).map(peer_of).collect();
-        if !topology.nodes.contains(&id) {
-            return Err(Fatal::other(format!("{id} is not in the cluster's configuration")));
-        }
-        let config = raft::Config {
-            id: peer_of(id),
-            pre_vote: true,
-            max_size_per_msg: MESSAGE_BYTES_MAX as u64,
-            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
-            // Followers learn of a commit with the next append or heartbeat, which halves the messages.
-            skip_bcast_commit: true,
-            ..raft::Config::default()
-        };
-        let store = Store::new(Log::open(disk, &settings)?, voters.clone());
-        let silence = slog::Logger::root(slog::Discard, slog::o!());
+        let member = Member::open(id, topology, &settings, disk)?;
         Ok(Self {
-            id,
-            peers: voters.into_iter().filter(|&peer| peer != config.id).collect(),
-            settings,
-            raft: Raft::new(&config, store, &silence).map_err(Fatal::other)?,
-            life: None,
+            incarnation: None,
             recovery: Some(Recovery::default()),
-            timers: Timers::new(&settings),
-            election: Election::default(),
-            sounding: Sounding::default(),
-            outbox: Outbox::default(),
-            witness: Witness::default(),
-            repair: Repair::default(),
-            proposals: Proposals::default(),
+            recovery_server: RecoveryServer::default(),
+            election: Election::new(&member, topology),
+            slow_leader: SlowLeaderDetector::new(&member),
+            persistence: Persistence::default(),
+            repair: Repair::new(&settings),
+            proposals: Proposals::new(&settings),
+            answered_at: BTreeMap::new(),
+            had_leader_at: Duration::ZERO,
+            logged_outage: None,
+            member,
         })
     }
 
     /// Takes in the contents of a `Message::Consensus`.
     pub fn receive(&mut self, from: NodeId, message: &[u8], io: &mut dyn Io) -> Result<(), Fatal> {
-        let known = from.role == self.id.role && self.peers.contains(&peer_of(from));
-        let Some(letter) = Letter::decode(message).filter(|_| known) else { return Ok(()) };
-        let (from, life) = (peer_of(from), self.begin_turn(io));
-        match letter {
+        if from.role != self.member.id.role || !self.member.peers.contains(&peer_of(from)) {
+            return Ok(());
+        }
+        let Some(message) = PeerMessage::decode(message) else { return Ok(()) };
+        let from = peer_of(from);
+        let incarnation = self.begin_turn(io);
+        let member = &mut self.member;
+        match (message, &mut self.recovery) {
             // Recover before voting: until then Raft hears nothing, so it neither votes nor acknowledges.
-            Letter::Raft(..) | Letter::Resign(_) | Letter::Sound { .. } if self.recovery.is_some() => {}
-            Letter::Raft(message, sync_time) => {
-                if let Some(message) = message.unpack(from, self.raft.store()) {
-                    self.step(message, sync_time, life);
+            (PeerMessage::Raft(_) | PeerMessage::Resign(_) | PeerMessage::Ping { .. }, Some(_)) => {}
+            (PeerMessage::Raft(message), None) => {
+                if let Some(message) = message.unpack(from, member.raft.store()) {
+                    self.election.step(member, message, incarnation);
                 }
             }
-            Letter::Resign(term) => self.hear_resignation(term),
-            Letter::Sound { sent, complaint } => self.hear_sound(from, sent, complaint, io),
-            Letter::Echo(sent) => self.hear_echo(from, io.now().saturating_sub(sent)),
-            Letter::Survey(survey) => self.hear_survey(from, survey),
-            Letter::Standing(survey, standing) if survey.life == life => {
-                self.hear_standing(from, survey.round, standing);
+            (PeerMessage::Resign(term), None) => self.election.on_resignation(member, term),
+            (PeerMessage::Ping { sent, complaint }, None) => {
+                self.slow_leader.on_ping(member, from, sent, complaint)
             }
-            Letter::Standing(..) => {}
-            Letter::WantExcerpt(after) => self.want_excerpt(from, after),
-            Letter::Excerpt(excerpt) => self.copy_excerpt(from, excerpt),
-            Letter::WantEntry(position) => self.show_holding(from, position, io)?,
-            Letter::Holding(position, holding) => self.hear_holding(from, position, holding)?,
+            (PeerMessage::Pong(sent), _) => {
+                self.answered_at.insert(from, member.now());
+                self.slow_leader.on_pong(member, from, io.now().saturating_sub(sent));
+            }
+            (PeerMessage::RecoveryRequest(request), _) => {
+                self.recovery_server.on_request(member, &mut self.proposals, from, request);
+            }
+            (PeerMessage::FetchRange(after), _) => self.recovery_server.on_fetch(from, after),
+            (PeerMessage::LogState(request, state), Some(recovery)) if request.incarnation == incarnation => {
+                self.answered_at.insert(from, member.now());
+                recovery.on_log_state(member, from, request.round, state);
+            }
+            (PeerMessage::LogRange(range), Some(recovery)) => recovery.on_log_range(member, from, range),
+            // These answer a recovery that is over.
+            (PeerMessage::LogState(..) | PeerMessage::LogRange(_), _) => {}
+            (PeerMessage::FetchEntry(position), _) => repair::serve_entry(member, from, position, io)?,
+            (PeerMessage::EntryCopy(position, copy), _) => {
+                self.repair.on_copy(member, from, position, copy)?
+            }
         }
         Ok(())
     }
 
     /// Writes, syncs and sends all that is due, and says when to be called again.
     pub fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        let life = self.begin_turn(io);
-        self.append_batch();
-        let durable = self.persist(io)?;
-        self.send_held(&durable, life, io);
-        self.answer_recovering_peers(&durable, life, io)?;
-        self.repair(&durable, io)?;
-        let due =
-            if self.recovery.is_some() { self.recover(&durable, io) } else { self.keep_time(&durable, io) };
-        self.raft.store().end_turn()?;
-        Ok(if self.has_unsaved_work() {
-            io.now()
-        } else {
-            self.timers.clock_at(due.min(self.proposals.due()))
-        })
+        let incarnation = self.begin_turn(io);
+        let member = &mut self.member;
+        self.proposals.append_batch(member);
+        let durable = self.persistence.persist(member, io)?;
+        self.persistence.send_held(&durable, member, incarnation, io);
+        self.recovery_server.answer(&durable, member, incarnation, io)?;
+        if self.repair.advance(&durable, member, io)? == LogEnd::Truncated {
+            self.recovery = Some(Recovery::default());
+            self.incarnation = None;
+        }
+        let due = self.run_timers(&durable, io);
+        self.log_outage();
+        self.member.raft.store().end_turn()?;
+        if persistence::has_pending_work(&self.member) {
+            return Ok(io.now());
+        }
+        Ok(self.member.timers.clock_at(due.min(self.proposals.due())))
+    }
+
+    /// Appends an entry, unless this replica does not lead or too much is waiting. The entry is lost if
+    /// another is committed at its index, so believe only [`read`](Self::read).
+    pub fn propose(&mut self, payload: Bytes) -> Option<LogIndex> {
+        self.proposals.propose(&self.member, payload).map(LogIndex)
     }
 
     /// The last entry that is known to be committed and is on this disk.
     pub fn committed(&self) -> LogIndex {
-        LogIndex(self.raft.raft_log.committed.min(self.raft.raft_log.persisted))
+        LogIndex(self.member.committed())
     }
 
     /// Committed entries from `first` on: about `bytes_max` of them, but at least one if it can. There
     /// are none if `first` is pruned, or is damaged and being repaired. Consensus's own entries are empty.
     pub fn read(&mut self, first: LogIndex, bytes_max: usize) -> Result<Vec<Bytes>, Fatal> {
-        let entries = self.log_mut().read(first.0, self.committed().0, bytes_max)?;
+        let entries = self.member.log_mut().read(first.0, self.member.committed(), bytes_max)?;
         Ok(entries.into_iter().map(|entry| entry.payload).collect())
+    }
+
+    /// As [`read`](Self::read), for what this leader has proposed in its term. These entries may never be committed,
+    /// but if this replica commits their indexes in the same term, they are what it commits.
+    pub fn read_proposed(&self, first: LogIndex, bytes_max: usize) -> Vec<Bytes> {
+        let mut bytes = 0;
+        let fits = |payload: &&Bytes| {
+            let has_room = bytes < bytes_max;
+            bytes += weight(payload);
+            has_room && self.member.is_leader()
+        };
+        self.proposals.payloads_from(first.0).take_while(fits).cloned().collect()
     }
 
     /// The last entry that is gone.
     pub fn pruned(&self) -> LogIndex {
-        LogIndex(self.log().pruned().index)
+        LogIndex(self.member.log().pruned().index)
     }
 
     /// Gives up committed entries up to here. A peer that lacks them will skip them.
     pub fn prune(&mut self, through: LogIndex) -> Result<(), Fatal> {
-        self.log_mut().prune(through.min(self.committed()).0)
+        self.member.log_mut().prune(through.min(self.committed()).0)
+    }
+
+    /// The latest term that this replica knows of.
+    pub fn term(&self) -> u64 {
+        self.member.raft.term
     }
 
     /// The term, if this replica leads and has committed an entry of its own, and so all earlier ones.
     pub fn leading(&self) -> Option<u64> {
-        (self.is_leader() && self.raft.commit_to_current_term()).then_some(self.raft.term)
+        (self.member.is_leader() && self.member.raft.commit_to_current_term()).then_some(self.term())
     }
 
     /// Who is believed to lead.
     pub fn leader(&self) -> Option<NodeId> {
-        (self.raft.leader_id != raft::INVALID_ID).then(|| self.node_of(self.raft.leader_id))
+        let leader = self.member.raft.leader_id;
+        (leader != raft::INVALID_ID).then(|| self.member.node_of(leader))
     }
 
     /// Whether it has caught up since it started, and takes part.
@@ -183,13 +203,28 @@ impl Replica {
         self.recovery.is_none()
     }
 
+    /// What keeps this replica from helping to commit, if anything does for longer than an election takes.
+    pub fn outage(&self) -> Option<Outage> {
+        let kind = if self.recovery.is_some() {
+            OutageKind::Recovering
+        } else if self.member.now() >= self.had_leader_at + FAILOVER_MAX / 2 {
+            OutageKind::NoLeader
+        } else {
+            return None;
+        };
+        let silent = self.member.peers.iter().filter(|&&peer| !self.has_answered(peer));
+        Some(Outage { kind, waiting_for: silent.map(|&peer| self.member.node_of(peer)).collect() })
+    }
+
     /// Its state and metrics.
     pub fn report(&self) -> Report {
-        let log = self.log();
+        let log = self.member.log();
+        let outage = self.outage();
         Report::healthy()
-            .not_ready_if(!self.is_ready(), "it has not caught up with its peers")
+            .not_ready_if(outage.is_some(), outage.map(|outage| format!("it {outage}")).unwrap_or_default())
+            .not_ready_if(!log.holes().is_empty(), "it has damaged entries that no peer has repaired yet")
             .leading(self.leading().is_some())
-            .gauge("term", "The Raft term, which grows with each election.", self.raft.term)
+            .gauge("term", "The Raft term, which grows with each election.", self.term())
             .gauge("log_last_index", "The last entry in this replica's log.", log.last().index)
             .gauge("log_committed_index", "The last entry known to be committed.", self.committed().0)
             .gauge("log_pruned_index", "The last entry that was pruned.", log.pruned().index)
@@ -199,46 +234,80 @@ impl Replica {
                 "Entries that failed their checksum and await repair.",
                 log.holes().len(),
             )
-            .counter("log_repairs_total", "Damaged entries repaired from a peer.", self.repair.mended)
-            .counter("log_syncs_total", "Syncs of the log to disk.", self.outbox.syncs)
-            .counter("log_sync_seconds_total", "Time spent syncing the log.", self.outbox.sync_time_total)
-            .gauge("election_timeout_seconds", "How long a leader may now be silent.", self.timers.timeout())
+            .counter("log_repairs_total", "Damaged entries repaired from a peer.", self.repair.repaired_count)
+            .histogram(
+                "log_sync_seconds",
+                "Time to write and sync the log once.",
+                &self.persistence.sync_times,
+            )
+            .histogram(
+                "leader_silence_seconds",
+                "Gaps between the leader's messages.",
+                &self.election.leader_silences,
+            )
+            .gauge(
+                "election_timeout_seconds",
+                "How long a leader may now be silent.",
+                self.member.timers.timeout(),
+            )
     }
 
-    fn begin_turn(&mut self, io: &mut dyn Io) -> Life {
-        self.timers.observe(io.now(), self.raft.term);
-        *self.life.get_or_insert_with(|| Life(io.random()))
+    fn begin_turn(&mut self, io: &mut dyn Io) -> Incarnation {
+        self.member.timers.observe(io.now(), self.member.raft.term);
+        *self.incarnation.get_or_insert_with(|| Incarnation(io.random()))
     }
 
-    fn is_leader(&self) -> bool {
-        self.raft.state == StateRole::Leader
+    /// Goes on with recovery, or with Raft's timers once that is over. Returns the waking time when they are next due.
+    fn run_timers(&mut self, durable: &Durable, io: &mut dyn Io) -> Duration {
+        let incarnation = self.begin_turn(io);
+        if let Some(recovery) = &mut self.recovery {
+            if !recovery.is_complete(durable, &self.member) {
+                return recovery.advance(&self.member, incarnation, io);
+            }
+            self.join();
+            return self.member.now();
+        }
+        // A follower that hears its leader, but is not heard, is of no use to it.
+        if self.member.is_leader() || self.has_answered(self.member.raft.leader_id) {
+            self.had_leader_at = self.member.now();
+        }
+        let ping_at = self.slow_leader.advance(durable, &self.member, io);
+        let is_found_slow = self.slow_leader.is_found_slow(&self.member);
+        self.election.advance(&mut self.member, is_found_slow, io).min(ping_at)
     }
 
-    fn majority(&self) -> usize {
-        self.peers.len().div_ceil(2) + 1
+    fn join(&mut self) {
+        tracing::info!(
+            term = self.term(),
+            last = self.member.log().last().index,
+            "caught up, and voting again"
+        );
+        self.recovery = None;
+        // An earlier incarnation may have voted in this term, so this one counts as having done so.
+        self.member.raft.vote = self.member.raft.id;
+        self.had_leader_at = self.member.now();
+        self.election.campaign_after(&self.member, self.member.timers.timeout());
     }
 
-    fn log(&self) -> Ref<'_, Log> {
-        self.raft.store().log.borrow()
+    /// Whether a peer has answered within the last few pings.
+    fn has_answered(&self, peer: Peer) -> bool {
+        self.answered_at
+            .get(&peer)
+            .is_some_and(|&at| self.member.now() < at + self.member.timers.timeout() * 5)
     }
 
-    fn log_mut(&self) -> RefMut<'_, Log> {
-        self.raft.store().log.borrow_mut()
+    fn log_outage(&mut self) {
+        // Every start begins with a moment in which no peer has answered yet.
+        if self.member.now() < FAILOVER_MAX {
+            return;
+        }
+        let outage = self.outage();
+        if outage != self.logged_outage {
+            match &outage {
+                Some(outage) => tracing::warn!("this replica {outage}"),
+                None => tracing::info!("this replica takes part again"),
+            }
+            self.logged_outage = outage;
+        }
     }
-
-    fn node_of(&self, peer: Peer) -> NodeId {
-        NodeId { role: self.id.role, index: (peer - 1) as u16 }
-    }
-
-    fn send(&self, to: Peer, letter: &Letter, io: &mut dyn Io) {
-        io.send(self.node_of(to), letter.encode());
-    }
-
-    fn broadcast(&self, letter: &Letter, io: &mut dyn Io) {
-        self.peers.iter().for_each(|&peer| self.send(peer, letter, io));
-    }
-}
-
-fn peer_of(node: NodeId) -> Peer {
-    Peer::from(node.index) + 1
 }

@@ -1,4 +1,4 @@
-//! Corners that chance hardly ever reaches, played letter by letter to one replica of three.
+//! Corners that chance hardly ever reaches, played message by message to one replica of three.
 
 use std::time::Duration;
 
@@ -10,35 +10,35 @@ use super::Replica;
 use crate::{
     Settings,
     log::{Entry, Log, Position},
-    wire::{Holding, Letter, Life, RaftMessage, Standing, Survey},
+    wire::{EntryCopy, Incarnation, LogState, PeerMessage, RaftMessage, RecoveryRequest},
 };
 
-const LIFE: Life = Life(77);
+const INCARNATION: Incarnation = Incarnation(77);
 
 #[derive(Default)]
-struct Mailbox {
+struct FakeIo {
     now: Time,
-    sent: Vec<Letter>,
+    sent: Vec<PeerMessage>,
 }
 
-impl Io for Mailbox {
+impl Io for FakeIo {
     fn now(&self) -> Time {
         self.now
     }
 
     fn send(&mut self, _: NodeId, message: Message) {
         let Message::Consensus(bytes) = message else { return };
-        self.sent.extend(Letter::decode(&bytes));
+        self.sent.extend(PeerMessage::decode(&bytes));
     }
 
     fn random(&mut self) -> u64 {
-        LIFE.0
+        INCARNATION.0
     }
 }
 
 struct Script {
     replica: Replica,
-    mailbox: Mailbox,
+    io: FakeIo,
     round: u64,
 }
 
@@ -48,32 +48,43 @@ impl Script {
         let topology = Topology { nodes, shards: 1, slot: Duration::ZERO, ..Topology::default() };
         let replica =
             Replica::open(topology.nodes[0], &topology, Settings::default(), Box::new(disk)).unwrap();
-        Self { replica, mailbox: Mailbox::default(), round: 0 }
+        Self { replica, io: FakeIo::default(), round: 0 }
     }
 
-    fn tell(&mut self, from: u64, letter: &Letter) {
-        let Message::Consensus(bytes) = letter.encode() else { unreachable!() };
-        self.replica.receive(self.replica.node_of(from), &bytes, &mut self.mailbox).unwrap();
+    fn tell(&mut self, from: u64, message: &PeerMessage) {
+        let Message::Consensus(bytes) = message.encode() else { unreachable!() };
+        self.replica.receive(self.replica.member.node_of(from), &bytes, &mut self.io).unwrap();
         self.turn();
         self.turn();
     }
 
     fn turn(&mut self) {
-        self.mailbox.now += Duration::from_millis(1);
-        self.replica.advance(&mut self.mailbox).unwrap();
+        self.io.now += Duration::from_millis(1);
+        self.replica.advance(&mut self.io).unwrap();
     }
 
-    fn tell_raft(&mut self, from: u64, msg_type: MessageType, term: u64, life: Life) {
-        let context = life.0.to_le_bytes().to_vec().into();
+    fn tell_raft(&mut self, from: u64, msg_type: MessageType, term: u64, incarnation: Incarnation) {
+        let context = incarnation.to_context();
         let message = eraftpb::Message { msg_type, term, context, ..eraftpb::Message::default() };
-        self.tell(from, &Letter::Raft(RaftMessage::pack(&message), Duration::ZERO));
+        self.tell(from, &PeerMessage::Raft(RaftMessage::pack(&message)));
     }
 
     /// Both peers answer one round, with empty logs in term 5.
-    fn answer_round(&mut self, lives: [u64; 2]) {
-        for (peer, life) in (2..).zip(lives) {
-            let standing = Standing { life: Life(life), term: 5, last: Position::default(), marker: None };
-            self.tell(peer, &Letter::Standing(Survey { life: LIFE, round: self.round }, standing));
+    fn answer_round(&mut self, incarnations: [u64; 2]) {
+        for (peer, incarnation) in (2..).zip(incarnations) {
+            let state = LogState {
+                incarnation: Incarnation(incarnation),
+                term: 5,
+                last: Position::default(),
+                marker: None,
+            };
+            self.tell(
+                peer,
+                &PeerMessage::LogState(
+                    RecoveryRequest { incarnation: INCARNATION, round: self.round },
+                    state,
+                ),
+            );
         }
         self.round += 1;
     }
@@ -85,16 +96,16 @@ impl Script {
         script
     }
 
-    fn wait_until_it_stands(&mut self) {
+    fn wait_until_it_campaigns(&mut self) {
         while !self.sent(|message| message.msg_type == MessageType::MsgRequestPreVote) {
             self.turn();
         }
     }
 
     fn sent(&self, wanted: impl Fn(&eraftpb::Message) -> bool) -> bool {
-        self.mailbox.sent.iter().any(|letter| match letter {
-            Letter::Raft(message, _) => {
-                wanted(&message.clone().unpack(1, self.replica.raft.store()).unwrap())
+        self.io.sent.iter().any(|message| match message {
+            PeerMessage::Raft(message) => {
+                wanted(&message.clone().unpack(1, self.replica.member.raft.store()).unwrap())
             }
             _ => false,
         })
@@ -112,30 +123,30 @@ fn a_census_during_which_a_peer_restarted_is_taken_again() {
 }
 
 #[test]
-fn no_vote_is_given_in_a_term_in_which_an_earlier_life_may_have_voted() {
+fn no_vote_is_given_in_a_term_in_which_an_earlier_incarnation_may_have_voted() {
     let mut script = Script::after_census(SimulatedDisk::new());
     let vote = |message: &eraftpb::Message| {
         message.msg_type == MessageType::MsgRequestVoteResponse && !message.reject
     };
-    script.tell_raft(2, MessageType::MsgRequestVote, 5, Life(1));
+    script.tell_raft(2, MessageType::MsgRequestVote, 5, Incarnation(1));
     assert!(!script.sent(vote));
-    script.tell_raft(2, MessageType::MsgRequestVote, 6, Life(1));
+    script.tell_raft(2, MessageType::MsgRequestVote, 6, Incarnation(1));
     assert!(script.sent(vote));
 }
 
 #[test]
-fn a_vote_for_an_earlier_life_is_not_counted() {
+fn a_vote_for_an_earlier_incarnation_is_not_counted() {
     let mut script = Script::after_census(SimulatedDisk::new());
-    script.wait_until_it_stands();
-    script.tell_raft(2, MessageType::MsgRequestPreVoteResponse, 6, LIFE);
-    script.tell_raft(2, MessageType::MsgRequestVoteResponse, 6, Life(76));
-    assert!(!script.replica.is_leader());
-    script.tell_raft(2, MessageType::MsgRequestVoteResponse, 6, LIFE);
-    assert!(script.replica.is_leader());
+    script.wait_until_it_campaigns();
+    script.tell_raft(2, MessageType::MsgRequestPreVoteResponse, 6, INCARNATION);
+    script.tell_raft(2, MessageType::MsgRequestVoteResponse, 6, Incarnation(76));
+    assert!(!script.replica.member.is_leader());
+    script.tell_raft(2, MessageType::MsgRequestVoteResponse, 6, INCARNATION);
+    assert!(script.replica.member.is_leader());
 }
 
 #[test]
-fn a_replica_with_a_torn_entry_joins_only_once_that_is_mended() {
+fn a_replica_with_a_torn_entry_joins_only_once_that_is_repaired() {
     let (mut disk, position) = (SimulatedDisk::new(), Position { term: 1, index: 1 });
     let entry = Entry { position, payload: "payload".into() };
     Log::open(Box::new(disk.clone()), &Settings::default())
@@ -147,17 +158,17 @@ fn a_replica_with_a_torn_entry_joins_only_once_that_is_mended() {
     disk.truncate(&name, length - 1).unwrap();
 
     let mut script = Script::after_census(disk);
-    script.tell(2, &Letter::Holding(position, Holding::Nothing));
+    script.tell(2, &PeerMessage::EntryCopy(position, EntryCopy::Nothing));
     assert!(!script.replica.is_ready());
-    script.tell(3, &Letter::Holding(position, Holding::Intact(entry.payload)));
+    script.tell(3, &PeerMessage::EntryCopy(position, EntryCopy::Intact(entry.payload)));
     assert!(script.replica.is_ready());
 }
 
 #[test]
-fn of_two_that_stand_at_once_the_lower_goes_on() {
+fn of_two_that_campaign_at_once_the_lower_goes_on() {
     let mut script = Script::after_census(SimulatedDisk::new());
-    script.wait_until_it_stands();
-    script.tell_raft(2, MessageType::MsgRequestPreVote, 6, Life(1));
-    script.tell_raft(2, MessageType::MsgRequestPreVoteResponse, 6, LIFE);
+    script.wait_until_it_campaigns();
+    script.tell_raft(2, MessageType::MsgRequestPreVote, 6, Incarnation(1));
+    script.tell_raft(2, MessageType::MsgRequestPreVoteResponse, 6, INCARNATION);
     assert!(script.sent(|message| message.msg_type == MessageType::MsgRequestVote));
 }

@@ -45,7 +45,7 @@ impl Cluster {
     pub fn start(&mut self, index: usize) {
         let settings = Settings {
             segment_bytes: 4096,
-            recent_bytes_max: 4096,
+            tail_cache_bytes_max: 4096,
             uncommitted_bytes_max: 16384,
             scrub_ms: 50,
             ..Settings::default()

@@ -13,13 +13,13 @@ pub fn weight(payload: &[u8]) -> usize {
 }
 
 #[derive(Debug)]
-pub struct Recent {
+pub struct TailCache {
     payloads: VecDeque<Bytes>,
     bytes: usize,
     bytes_max: usize,
 }
 
-impl Recent {
+impl TailCache {
     pub fn new(bytes_max: usize) -> Self {
         Self { payloads: VecDeque::new(), bytes: 0, bytes_max }
     }

@@ -6,12 +6,12 @@ use std::io;
 
 use keelhaul_disk::Disk;
 
-use super::{Position, twin};
+use super::{Position, mirrored};
 
 const FILES: [&str; 2] = ["head-0", "head-1"];
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Head {
+pub struct Metadata {
     generation: u64,
     pub term: u64,
     pub vote: u64,
@@ -19,13 +19,13 @@ pub struct Head {
     pub pruned: Position,
 }
 
-impl Head {
+impl Metadata {
     /// The newest sound save, or a blank.
     pub fn load(disk: &mut dyn Disk) -> io::Result<Self> {
         let mut newest = Self::default();
         for name in disk.list()?.iter().filter(|name| FILES.contains(&name.as_str())) {
             if let Some(([generation, term, vote, pruned_term, index], _)) =
-                twin::parse(&disk.read(name, 0, usize::MAX)?)
+                mirrored::parse(&disk.read(name, 0, usize::MAX)?)
                 && generation > newest.generation
             {
                 newest = Self { generation, term, vote, pruned: Position { term: pruned_term, index } };
@@ -37,7 +37,7 @@ impl Head {
     pub fn save(&mut self, disk: &mut dyn Disk) -> io::Result<()> {
         self.generation += 1;
         let (name, mut bytes) = (FILES[(self.generation % 2) as usize], Vec::new());
-        twin::append(
+        mirrored::append(
             &mut bytes,
             &[self.generation, self.term, self.vote, self.pruned.term, self.pruned.index],
         );

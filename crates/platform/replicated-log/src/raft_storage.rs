@@ -9,7 +9,7 @@ use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 
 use crate::log::{Entry, Log, Position};
 
-pub struct Store {
+pub struct RaftStorage {
     pub log: RefCell<Log>,
     voters: Vec<u64>,
     /// Whether old entries were read in this turn. Left alone, the library would read a follower's whole
@@ -19,7 +19,7 @@ pub struct Store {
     failure: Cell<Option<io::Error>>,
 }
 
-impl Store {
+impl RaftStorage {
     pub fn new(log: Log, voters: Vec<u64>) -> Self {
         Self { log: RefCell::new(log), voters, read_old_entries: Cell::new(false), failure: Cell::new(None) }
     }
@@ -40,10 +40,10 @@ impl Store {
     }
 }
 
-impl raft::Storage for Store {
+impl raft::Storage for RaftStorage {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let (log, mut state) = (self.log.borrow(), RaftState::default());
-        (state.hard_state.term, state.hard_state.vote) = log.ballot();
+        (state.hard_state.term, state.hard_state.vote) = log.hard_state();
         state.hard_state.commit = log.committed();
         state.conf_state.voters.clone_from(&self.voters);
         Ok(state)
@@ -57,7 +57,7 @@ impl raft::Storage for Store {
         _: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         let mut log = self.log.borrow_mut();
-        if log.is_recent(low) || !self.read_old_entries.replace(true) {
+        if log.is_cached(low) || !self.read_old_entries.replace(true) {
             match log.read(low, high - 1, max_size.into().map_or(usize::MAX, |size| size as usize)) {
                 Ok(entries) if entries.is_empty() => {}
                 Ok(entries) => return Ok(entries.into_iter().map(Into::into).collect()),

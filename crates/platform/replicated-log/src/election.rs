@@ -1,0 +1,248 @@
+//! Changing leaders quickly, and only for a reason.
+//!
+//! Followers take turns to campaign, so that votes are not split: those in the preferred site first, and within a
+//! site the one after the lost leader. Each first asks for pre-votes, which a replica that still hears its leader
+//! ignores, so a replica that returns from a partition disturbs nobody. A leader that should no longer lead resigns
+//! and says so, which spares its followers the wait for their timeout.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_protocol::{
+    Histogram, Io, Site, Topology,
+    timing::{Backoff, Periodic},
+};
+use raft::{
+    StateRole,
+    eraftpb::{Message, MessageType},
+};
+
+use crate::{
+    member::{Member, peer_of},
+    wire::{Incarnation, Peer, PeerMessage},
+};
+
+/// A leader hands over to a preferred site once a follower there has kept up for this long. By then the rest of a
+/// site that was lost has caught up too.
+const HANDOVER_DELAY_MIN: Duration = Duration::from_secs(5);
+/// The delay doubles with each handover, so that a site that cannot keep the lead is seldom given it.
+const HANDOVER_DELAY_MAX: Duration = Duration::from_secs(300);
+
+/// Why a leader gives up its term.
+#[derive(Clone, Copy, Debug)]
+enum Resignation {
+    /// It can commit nothing, but its followers may still hear it, and would then never elect another.
+    QuorumIsSilent,
+    QuorumFindsItSlow,
+    PreferredSiteIsReady,
+}
+
+/// What a leader knows of one follower.
+#[derive(Clone, Copy, Debug)]
+struct Follower {
+    heard_at: Duration,
+    /// Since when it has answered without a gap of an election timeout.
+    steady_since: Duration,
+}
+
+#[derive(Debug)]
+pub struct Election {
+    /// Where every member runs, this one too.
+    sites: BTreeMap<Peer, Site>,
+    last_leader: Peer,
+    /// The last term whose leader resigned. Its appends may still be on their way.
+    resigned_term: u64,
+    /// Until then, this replica has heard its leader too lately to grant a pre-vote.
+    refuse_pre_votes_until: Duration,
+    campaign_at: Duration,
+    heartbeat: Periodic,
+    followers: BTreeMap<Peer, Follower>,
+    handover_delay: Backoff,
+    leader_heard_at: Duration,
+    /// Shows an operator how much room the election timeout leaves.
+    pub leader_silences: Histogram,
+}
+
+impl Election {
+    pub fn new(member: &Member, topology: &Topology) -> Self {
+        Self {
+            sites: topology.of(member.id.role).map(|node| (peer_of(node), topology.site_of(node))).collect(),
+            last_leader: raft::INVALID_ID,
+            resigned_term: 0,
+            refuse_pre_votes_until: Duration::ZERO,
+            campaign_at: Duration::ZERO,
+            heartbeat: Periodic::new(member.timers.heartbeat),
+            followers: BTreeMap::new(),
+            handover_delay: Backoff::new(HANDOVER_DELAY_MIN, HANDOVER_DELAY_MAX),
+            leader_heard_at: Duration::ZERO,
+            leader_silences: Histogram::default(),
+        }
+    }
+
+    /// Hands a peer's message to Raft, and sets the timers by what it did.
+    pub fn step(&mut self, member: &mut Member, message: Message, incarnation: Incarnation) {
+        let Message { msg_type: kind, from, term, .. } = message;
+        let context = message.context.clone();
+        let is_ignored = match kind {
+            MessageType::MsgRequestPreVote => {
+                member.is_leader() || member.now() < self.refuse_pre_votes_until
+            }
+            // A vote for an earlier incarnation was a judgement of another log.
+            MessageType::MsgRequestVoteResponse => context != incarnation.to_context(),
+            _ => false,
+        };
+        let queued_before = member.raft.msgs.len();
+        let state_before = member.raft.state;
+        if is_ignored || member.raft.step(message).is_err() {
+            return;
+        }
+        let answer = member.raft.msgs.get_mut(queued_before);
+        let is_granted = answer.as_ref().is_some_and(|answer| !answer.reject);
+        match kind {
+            MessageType::MsgRequestVote => {
+                // The answer names the incarnation that asked.
+                answer.into_iter().for_each(|answer| answer.context = context.clone());
+                if is_granted {
+                    self.campaign_after(member, member.timers.timeout());
+                }
+            }
+            MessageType::MsgRequestPreVote if is_granted => self.yield_to(member, from),
+            // Stragglers from a term that is over must not put off the next election.
+            _ if term != member.raft.term || term == self.resigned_term => {}
+            MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot => {
+                self.on_leader_heard(member, from);
+            }
+            MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
+                self.on_follower_heard(member, from);
+            }
+            _ => {}
+        }
+        if member.raft.state != state_before {
+            self.on_state_change(member, state_before);
+        }
+    }
+
+    pub fn on_resignation(&mut self, member: &Member, term: u64) {
+        if term == member.raft.term && !member.is_leader() {
+            self.resigned_term = term;
+            self.refuse_pre_votes_until = Duration::ZERO;
+            self.campaign_after(member, Duration::ZERO);
+        }
+    }
+
+    /// Campaigns, resigns or sends heartbeats, as is due. Returns the waking time at which to be called again.
+    pub fn advance(&mut self, member: &mut Member, is_found_slow: bool, io: &mut dyn Io) -> Duration {
+        let now = member.now();
+        if !member.is_leader() && now >= self.campaign_at {
+            if member.raft.leader_id != raft::INVALID_ID && member.raft.term != self.resigned_term {
+                let leader = member.node_of(member.raft.leader_id);
+                tracing::info!(%leader, term = member.raft.term, "the leader is silent; asking for pre-votes");
+            }
+            self.campaign_after(member, member.timers.timeout() / 2);
+            member.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
+        }
+        if member.is_leader()
+            && let Some(cause) = self.cause_to_resign(member, is_found_slow)
+        {
+            self.resign(member, cause, io);
+        }
+        if !member.is_leader() {
+            return self.campaign_at;
+        }
+        if self.heartbeat.due(now) {
+            member.raft.bcast_heartbeat();
+        }
+        self.heartbeat.next()
+    }
+
+    /// Plans to campaign after this wait, and after those whose turn is earlier.
+    pub fn campaign_after(&mut self, member: &Member, wait: Duration) {
+        // The lost leader comes last even in the preferred site, as it is the least likely to be well.
+        let turn = |peer: Peer| {
+            (peer == self.last_leader, self.sites[&peer], peer.wrapping_sub(self.last_leader + 1))
+        };
+        let earlier = member.peers.iter().filter(|&&peer| turn(peer) < turn(member.raft.id)).count();
+        self.campaign_at = member.now() + wait + member.timers.stagger() * earlier as u32;
+    }
+
+    fn on_leader_heard(&mut self, member: &Member, leader: Peer) {
+        let silence = member.now() - std::mem::replace(&mut self.leader_heard_at, member.now());
+        if self.last_leader == leader {
+            self.leader_silences.observe(1, silence);
+        } else {
+            tracing::info!(leader = %member.node_of(leader), term = member.raft.term, "following a new leader");
+        }
+        self.last_leader = leader;
+        self.refuse_pre_votes_until = member.now() + member.timers.leader_stickiness();
+        self.campaign_after(member, member.timers.timeout());
+    }
+
+    fn on_follower_heard(&mut self, member: &Member, from: Peer) {
+        let now = member.now();
+        let Some(follower) = self.followers.get_mut(&from) else { return };
+        if now >= follower.heard_at + member.timers.timeout() {
+            follower.steady_since = now;
+        }
+        follower.heard_at = now;
+    }
+
+    /// Gives a rival that has our pre-vote the time to win. Of two that campaign at once, the one in the preferred
+    /// site goes on, or else the lower.
+    fn yield_to(&mut self, member: &mut Member, rival: Peer) {
+        let priority = |peer: Peer| (self.sites[&peer], peer);
+        if member.raft.state == StateRole::PreCandidate && priority(rival) < priority(member.raft.id) {
+            member.step_down(member.raft.term);
+        }
+        let planned = self.campaign_at;
+        self.campaign_after(member, member.timers.timeout() / 2);
+        self.campaign_at = self.campaign_at.max(planned);
+    }
+
+    fn on_state_change(&mut self, member: &Member, before: StateRole) {
+        if member.is_leader() {
+            tracing::info!(term = member.raft.term, "elected leader");
+            // Every follower gets a full timeout in which to answer.
+            let fresh = Follower { heard_at: member.now(), steady_since: member.now() };
+            self.followers = member.peers.iter().map(|&peer| (peer, fresh)).collect();
+            self.last_leader = member.raft.id;
+            return;
+        }
+        if before == StateRole::Leader {
+            tracing::warn!(term = member.raft.term, "no longer the leader, as a peer is in a later term");
+        }
+        if before == StateRole::Leader || member.raft.state == StateRole::Candidate {
+            self.campaign_after(member, member.timers.timeout());
+        }
+    }
+
+    fn cause_to_resign(&self, member: &Member, is_found_slow: bool) -> Option<Resignation> {
+        let now = member.now();
+        let mut heard =
+            self.followers.iter().filter(|(_, follower)| now < follower.heard_at + member.timers.timeout());
+        let can_take_over = |(&peer, follower): (&Peer, &Follower)| {
+            self.sites[&peer] < self.sites[&member.raft.id]
+                && now >= follower.steady_since + self.handover_delay.delay()
+                && member
+                    .raft
+                    .prs()
+                    .get(peer)
+                    .is_some_and(|sent| sent.matched >= member.raft.raft_log.committed)
+        };
+        if heard.clone().count() + 1 < member.quorum() {
+            Some(Resignation::QuorumIsSilent)
+        } else if is_found_slow {
+            Some(Resignation::QuorumFindsItSlow)
+        } else {
+            heard.any(can_take_over).then_some(Resignation::PreferredSiteIsReady)
+        }
+    }
+
+    fn resign(&mut self, member: &mut Member, cause: Resignation, io: &mut dyn Io) {
+        tracing::warn!(term = member.raft.term, ?cause, "resigning as leader");
+        if matches!(cause, Resignation::PreferredSiteIsReady) {
+            self.handover_delay.fail();
+        }
+        member.broadcast(&PeerMessage::Resign(member.raft.term), io);
+        member.step_down(member.raft.term);
+        self.campaign_after(member, member.timers.timeout());
+    }
+}

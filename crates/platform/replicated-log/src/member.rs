@@ -1,0 +1,112 @@
+//! What all parts of a replica share: its Raft state machine, its clock, and the way to its peers.
+
+use std::{
+    cell::{Ref, RefMut},
+    time::Duration,
+};
+
+use keelhaul_disk::Disk;
+use keelhaul_protocol::{Fatal, Io, NodeId, Topology};
+use raft::{INVALID_ID, Raft, StateRole};
+
+use crate::{
+    log::Log,
+    raft_storage::RaftStorage,
+    settings::Settings,
+    timers::Timers,
+    wire::{Peer, PeerMessage},
+};
+
+/// The entries in one message, unless a single one is larger. Copying this much takes well under 1 ms.
+pub const MESSAGE_BYTES_MAX: usize = 512 << 10;
+/// Appends on their way to one follower. At one batch every 2 ms, it covers the time of an election.
+const APPENDS_IN_FLIGHT_MAX: usize = 64;
+
+/// One member of a Raft group.
+pub struct Member {
+    pub id: NodeId,
+    /// The other members.
+    pub peers: Vec<Peer>,
+    pub raft: Raft<RaftStorage>,
+    pub timers: Timers,
+}
+
+impl Member {
+    pub fn open(
+        id: NodeId,
+        topology: &Topology,
+        settings: &Settings,
+        disk: Box<dyn Disk>,
+    ) -> Result<Self, Fatal> {
+        if !topology.nodes.contains(&id) {
+            return Err(Fatal::other(format!("{id} is not in the cluster's configuration")));
+        }
+        let voters: Vec<Peer> = topology.of(id.role).map(peer_of).collect();
+        let config = raft::Config {
+            id: peer_of(id),
+            pre_vote: true,
+            max_size_per_msg: MESSAGE_BYTES_MAX as u64,
+            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+            // Followers learn of a commit with the next append or heartbeat, which halves the messages.
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let storage = RaftStorage::new(Log::open(disk, settings)?, voters.clone());
+        let no_logger = slog::Logger::root(slog::Discard, slog::o!());
+        Ok(Self {
+            id,
+            peers: voters.into_iter().filter(|&peer| peer != config.id).collect(),
+            raft: Raft::new(&config, storage, &no_logger).map_err(Fatal::other)?,
+            timers: Timers::new(settings),
+        })
+    }
+
+    /// The waking time, on which all of a replica's timers run.
+    pub fn now(&self) -> Duration {
+        self.timers.now()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    /// How many members, this one included, make a quorum.
+    pub fn quorum(&self) -> usize {
+        self.peers.len().div_ceil(2) + 1
+    }
+
+    /// The last entry that is known to be committed and is on this disk.
+    pub fn committed(&self) -> u64 {
+        self.raft.raft_log.committed.min(self.raft.raft_log.persisted)
+    }
+
+    /// Becomes a follower with no leader, in this term or a later one.
+    pub fn step_down(&mut self, term: u64) {
+        assert!(term >= self.raft.term, "terms only grow");
+        self.raft.become_follower(term, INVALID_ID);
+    }
+
+    pub fn log(&self) -> Ref<'_, Log> {
+        self.raft.store().log.borrow()
+    }
+
+    pub fn log_mut(&self) -> RefMut<'_, Log> {
+        self.raft.store().log.borrow_mut()
+    }
+
+    pub fn node_of(&self, peer: Peer) -> NodeId {
+        NodeId { role: self.id.role, index: (peer - 1) as u16 }
+    }
+
+    pub fn send(&self, to: Peer, message: &PeerMessage, io: &mut dyn Io) {
+        io.send(self.node_of(to), message.encode());
+    }
+
+    pub fn broadcast(&self, message: &PeerMessage, io: &mut dyn Io) {
+        self.peers.iter().for_each(|&peer| self.send(peer, message, io));
+    }
+}
+
+pub fn peer_of(node: NodeId) -> Peer {
+    Peer::from(node.index) + 1
+}

@@ -1,0 +1,129 @@
+//! Fsync before answering.
+//!
+//! A leader's appends promise nothing, so they leave first and travel while it syncs. Votes and
+//! acknowledgements are promises. Sending one takes a [`Durable`], which only [`Persistence::persist`] makes.
+
+use std::collections::BTreeMap;
+
+use keelhaul_protocol::{Fatal, Histogram, Io};
+use raft::eraftpb::{Message, MessageType};
+
+use crate::{
+    log::Entry,
+    member::Member,
+    raft_storage,
+    wire::{Incarnation, PeerMessage, RaftMessage},
+};
+
+/// Proof that all which Raft had accepted when this turn began is on the disk.
+pub struct Durable(());
+
+#[derive(Debug, Default)]
+pub struct Persistence {
+    /// Messages that wait for the fsync of this turn.
+    held: Vec<Message>,
+    pub sync_times: Histogram,
+}
+
+impl Persistence {
+    /// Sends what may go early, then makes the term, the vote and all new entries durable.
+    pub fn persist(&mut self, member: &mut Member, io: &mut dyn Io) -> Result<Durable, Fatal> {
+        self.send_early(member, io);
+        if has_unsaved_state(member) {
+            io.flush();
+            let began = io.now();
+            save(member)?;
+            self.sync_times.observe(1, io.now().saturating_sub(began));
+        }
+        assert!(!has_unsaved_state(member), "nothing is promised before it is saved");
+        // The library reads whatever is not applied before it campaigns. We apply nothing.
+        member.raft.commit_apply(member.committed());
+        Ok(Durable(()))
+    }
+
+    /// Sends the votes and acknowledgements that waited for the disk.
+    pub fn send_held(&mut self, _: &Durable, member: &Member, incarnation: Incarnation, io: &mut dyn Io) {
+        for mut message in std::mem::take(&mut self.held) {
+            if message.msg_type == MessageType::MsgRequestVote {
+                message.context = incarnation.to_context();
+            }
+            send(member, &message, io);
+        }
+    }
+
+    fn send_early(&mut self, member: &mut Member, io: &mut dyn Io) {
+        // Followers that keep up are all sent the same append, which is encoded once.
+        let mut encoded = BTreeMap::new();
+        for message in std::mem::take(&mut member.raft.msgs) {
+            match message.msg_type {
+                MessageType::MsgAppend => {
+                    let identity = (message.term, message.index, message.entries.len(), message.commit);
+                    let encode = || PeerMessage::Raft(RaftMessage::pack(&message)).encode();
+                    io.send(
+                        member.node_of(message.to),
+                        encoded.entry(identity).or_insert_with(encode).clone(),
+                    );
+                }
+                MessageType::MsgHeartbeat => send(member, &message, io),
+                MessageType::MsgSnapshot => {
+                    send(member, &message, io);
+                    // Expect no report on it. If it is lost, the next probe leads to another.
+                    if let Some(progress) = member.raft.mut_prs().get_mut(message.to) {
+                        progress.become_probe();
+                    }
+                }
+                _ => self.hold(message),
+            }
+        }
+    }
+
+    /// Holds a message. An acknowledgement replaces the one before it, if that says less.
+    fn hold(&mut self, message: Message) {
+        let acknowledges = |other: &Message| {
+            other.msg_type == MessageType::MsgAppendResponse
+                && !other.reject
+                && (other.to, other.term) == (message.to, message.term)
+        };
+        if acknowledges(&message) {
+            self.held.retain(|earlier| !acknowledges(earlier) || earlier.index > message.index);
+        }
+        self.held.push(message);
+    }
+}
+
+/// Whether Raft has anything to save or to send, for which another turn is due at once.
+pub fn has_pending_work(member: &Member) -> bool {
+    !member.raft.msgs.is_empty() || has_unsaved_state(member)
+}
+
+fn has_unsaved_state(member: &Member) -> bool {
+    let unstable = &member.raft.raft_log.unstable;
+    !unstable.entries.is_empty() || unstable.snapshot.is_some() || has_unsaved_hard_state(member)
+}
+
+fn has_unsaved_hard_state(member: &Member) -> bool {
+    member.log().hard_state() != (member.raft.term, member.raft.vote)
+}
+
+fn save(member: &mut Member) -> Result<(), Fatal> {
+    if has_unsaved_hard_state(member) {
+        member.log_mut().save_hard_state(member.raft.term, member.raft.vote)?;
+    }
+    if let Some(pruned) = member.raft.snap().map(raft_storage::position_of) {
+        tracing::info!(index = pruned.index, "skipping entries that the peers have pruned");
+        member.log_mut().restart_after(pruned)?;
+        member.raft.raft_log.stable_snap(pruned.index);
+        member.raft.on_persist_snap(pruned.index);
+    }
+    let entries: Vec<Entry> = member.raft.raft_log.unstable_entries().iter().map(Into::into).collect();
+    if let Some(last) = entries.last().map(|entry| entry.position) {
+        member.log_mut().append(&entries, member.raft.raft_log.committed)?;
+        member.raft.raft_log.stable_entries(last.index, last.term);
+        member.raft.on_persist_entries(last.index, last.term);
+    }
+    Ok(())
+}
+
+fn send(member: &Member, message: &Message, io: &mut dyn Io) {
+    member.send(message.to, &PeerMessage::Raft(RaftMessage::pack(message)), io);
+}

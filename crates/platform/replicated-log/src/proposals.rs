@@ -1,0 +1,86 @@
+//! A leader's entries, from their proposal to their commit.
+//!
+//! Proposals enter Raft in batches (group commit). A batch costs every replica an fsync, and the leader two messages
+//! for each follower, whatever its size. So batches keep a least distance, but a lone proposal does not wait.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use keelhaul_protocol::timing::Periodic;
+use raft::eraftpb::Entry;
+
+use crate::{log::weight, member::Member, settings::Settings};
+
+/// Emptied whenever leadership is lost.
+#[derive(Debug)]
+pub struct Proposals {
+    /// The next batch.
+    queued: Vec<Entry>,
+    batch: Periodic,
+    /// The index and payload of each proposal that is not known to be committed.
+    uncommitted: VecDeque<(u64, Bytes)>,
+    uncommitted_bytes: usize,
+    uncommitted_bytes_max: usize,
+}
+
+impl Proposals {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            queued: Vec::new(),
+            batch: Periodic::new(Duration::from_micros(settings.batch_gap_us)),
+            uncommitted: VecDeque::new(),
+            uncommitted_bytes: 0,
+            uncommitted_bytes_max: settings.uncommitted_bytes_max,
+        }
+    }
+
+    /// The waking time at which the next batch may go, if one is waiting.
+    pub fn due(&self) -> Duration {
+        if self.queued.is_empty() { Duration::MAX } else { self.batch.next() }
+    }
+
+    /// Queues an entry and says which index it will have, unless this replica does not lead or too much is waiting.
+    pub fn propose(&mut self, member: &Member, payload: Bytes) -> Option<u64> {
+        let committed = member.committed();
+        while let Some((_, payload)) = self.uncommitted.pop_front_if(|(index, _)| *index <= committed) {
+            self.uncommitted_bytes -= weight(&payload);
+        }
+        let has_room = self.uncommitted_bytes < self.uncommitted_bytes_max;
+        (has_room && member.is_leader()).then(|| self.enqueue(member, payload))
+    }
+
+    /// Queues an entry however much is waiting, and says which index it will have.
+    pub fn enqueue(&mut self, member: &Member, data: Bytes) -> u64 {
+        assert!(member.is_leader(), "only a leader gives out indexes");
+        let index = member.raft.raft_log.last_index() + self.queued.len() as u64 + 1;
+        self.uncommitted_bytes += weight(&data);
+        self.uncommitted.push_back((index, data.clone()));
+        self.queued.push(Entry { data, ..Entry::default() });
+        index
+    }
+
+    /// The payloads of this leader's proposals from index `first` on. There are none if it no longer holds that one.
+    pub fn payloads_from(&self, first: u64) -> impl Iterator<Item = &Bytes> {
+        let start = self.uncommitted.binary_search_by_key(&first, |(index, _)| *index);
+        self.uncommitted.range(start.unwrap_or(self.uncommitted.len())..).map(|(_, payload)| payload)
+    }
+
+    /// Hands what is queued to Raft, if its time has come.
+    pub fn append_batch(&mut self, member: &mut Member) {
+        if !member.is_leader() {
+            self.queued.clear();
+            self.uncommitted.clear();
+            self.uncommitted_bytes = 0;
+        } else if !self.queued.is_empty() && self.batch.due(member.now()) {
+            let is_appended = member.raft.append_entry(&mut std::mem::take(&mut self.queued));
+            assert!(is_appended, "the library was given no limit of its own");
+            let promised = self.uncommitted.back().map(|(index, _)| *index);
+            assert_eq!(
+                Some(member.raft.raft_log.last_index()),
+                promised,
+                "entries get the indexes that were given out"
+            );
+            member.raft.bcast_append();
+        }
+    }
+}

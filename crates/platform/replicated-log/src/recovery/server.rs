@@ -1,0 +1,78 @@
+//! Answering peers that are recovering. An answer describes the disk, so it waits for this turn's fsync.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use keelhaul_protocol::{Fatal, Io};
+
+use crate::{
+    log::Position,
+    member::{MESSAGE_BYTES_MAX, Member},
+    persistence::Durable,
+    proposals::Proposals,
+    wire::{Incarnation, LogRange, LogState, Peer, PeerMessage, RecoveryRequest},
+};
+
+#[derive(Debug, Default)]
+pub struct RecoveryServer {
+    requests: BTreeMap<Peer, RecoveryRequest>,
+    /// After which index each peer wants entries.
+    fetches: BTreeMap<Peer, u64>,
+    /// The entry that this replica made, as leader, on first hearing of a peer's incarnation.
+    markers: BTreeMap<Peer, (Incarnation, Position)>,
+}
+
+impl RecoveryServer {
+    pub fn on_request(
+        &mut self,
+        member: &Member,
+        proposals: &mut Proposals,
+        from: Peer,
+        request: RecoveryRequest,
+    ) {
+        self.requests.insert(from, request);
+        if member.is_leader() && self.marker(member, from, request.incarnation).is_none() {
+            let marker = Position { term: member.raft.term, index: proposals.enqueue(member, Bytes::new()) };
+            self.markers.insert(from, (request.incarnation, marker));
+        }
+    }
+
+    pub fn on_fetch(&mut self, from: Peer, after: u64) {
+        self.fetches.insert(from, after);
+    }
+
+    pub fn answer(
+        &mut self,
+        _: &Durable,
+        member: &Member,
+        incarnation: Incarnation,
+        io: &mut dyn Io,
+    ) -> Result<(), Fatal> {
+        let last = member.log().last();
+        let committed = member.committed();
+        for (peer, request) in std::mem::take(&mut self.requests) {
+            let marker =
+                self.marker(member, peer, request.incarnation).filter(|marker| marker.index <= committed);
+            let state = LogState { incarnation, term: member.raft.term, last, marker };
+            member.send(peer, &PeerMessage::LogState(request, state), io);
+        }
+        for (peer, after) in std::mem::take(&mut self.fetches) {
+            let mut log = member.log_mut();
+            let pruned = log.pruned();
+            let Some(previous) = log.position(after.clamp(pruned.index, last.index)) else { continue };
+            let entries = log.read(previous.index + 1, last.index, MESSAGE_BYTES_MAX)?;
+            member.send(
+                peer,
+                &PeerMessage::LogRange(LogRange { pruned, previous, entries, last, committed }),
+                io,
+            );
+        }
+        Ok(())
+    }
+
+    /// A marker of an earlier term may have been overwritten, and so proves nothing.
+    fn marker(&self, member: &Member, peer: Peer, incarnation: Incarnation) -> Option<Position> {
+        let &(marked, marker) = self.markers.get(&peer)?;
+        (marked == incarnation && marker.term == member.raft.term).then_some(marker)
+    }
+}

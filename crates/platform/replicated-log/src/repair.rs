@@ -1,0 +1,140 @@
+//! Filling holes from peers. A *hole* is an entry that failed its checksum.
+//!
+//! A damaged entry keeps its place, and any peer's entry of the same position replaces it. Nobody can
+//! tell a torn write from a flipped bit in a committed entry by looking, so the log is cut at a hole only
+//! when every peer has said that it has no such entry.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use keelhaul_protocol::{Fatal, Io, timing::Periodic};
+
+use crate::{
+    log::{Entry, Position},
+    member::Member,
+    persistence::Durable,
+    settings::Settings,
+    wire::{EntryCopy, Peer, PeerMessage},
+};
+
+#[derive(Debug)]
+pub struct Repair {
+    /// The hole being asked about.
+    wanted: Option<Position>,
+    /// The peers that have nothing for it.
+    lacking: BTreeSet<Peer>,
+    ask_at: Duration,
+    scrub: Periodic,
+    pub repaired_count: u64,
+}
+
+/// What a turn of repair did to the log.
+#[derive(PartialEq, Eq)]
+#[must_use]
+pub enum LogEnd {
+    Kept,
+    /// Entries were dropped that this replica may have acknowledged, so it must recover as after a restart.
+    Truncated,
+}
+
+impl Repair {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            wanted: None,
+            lacking: BTreeSet::new(),
+            ask_at: Duration::ZERO,
+            scrub: Periodic::new(Duration::from_millis(settings.scrub_ms)),
+            repaired_count: 0,
+        }
+    }
+
+    /// Looks for damage, and asks about one hole.
+    pub fn advance(&mut self, _: &Durable, member: &mut Member, io: &mut dyn Io) -> Result<LogEnd, Fatal> {
+        let now = member.now();
+        if self.scrub.due(now) {
+            io.flush();
+            member.log_mut().scrub()?;
+        }
+        let wanted = most_urgent_hole(member);
+        if wanted != self.wanted {
+            if let Some(hole) = wanted {
+                tracing::warn!(index = hole.index, "an entry is damaged; asking peers for it");
+            }
+            self.wanted = wanted;
+            self.lacking.clear();
+            self.ask_at = now;
+        }
+        let Some(hole) = wanted else { return Ok(LogEnd::Kept) };
+        if self.lacking.len() == member.peers.len() && hole.index > member.raft.raft_log.committed {
+            truncate_at(member, hole)?;
+            return Ok(LogEnd::Truncated);
+        }
+        if now >= self.ask_at {
+            self.ask_at = now + member.timers.timeout();
+            member.broadcast(&PeerMessage::FetchEntry(hole), io);
+        }
+        Ok(LogEnd::Kept)
+    }
+
+    pub fn on_copy(
+        &mut self,
+        member: &Member,
+        from: Peer,
+        position: Position,
+        copy: EntryCopy,
+    ) -> Result<(), Fatal> {
+        if self.wanted != Some(position) {
+            return Ok(());
+        }
+        match copy {
+            EntryCopy::Intact(payload) => {
+                tracing::info!(index = position.index, from = %member.node_of(from), "repaired an entry");
+                self.wanted = None;
+                self.repaired_count += 1;
+                member.log_mut().repair(&Entry { position, payload })?;
+            }
+            // What one replica may prune, all may.
+            EntryCopy::Pruned if position.index <= member.committed() => {
+                member.log_mut().prune(position.index)?
+            }
+            EntryCopy::Pruned | EntryCopy::Nothing => drop(self.lacking.insert(from)),
+        }
+        Ok(())
+    }
+}
+
+/// Tells a peer what this replica has of one entry.
+pub fn serve_entry(member: &Member, to: Peer, wanted: Position, io: &mut dyn Io) -> Result<(), Fatal> {
+    let mut log = member.log_mut();
+    let copy = if wanted.index <= log.pruned().index {
+        EntryCopy::Pruned
+    } else if log.position(wanted.index) != Some(wanted) {
+        EntryCopy::Nothing
+    } else if let Some(entry) = log.read(wanted.index, wanted.index, 0)?.pop() {
+        EntryCopy::Intact(entry.payload)
+    } else if wanted.index > member.committed() {
+        EntryCopy::Nothing
+    } else {
+        // It is committed, and damaged here too. To say `Nothing` could lead the peer to drop it.
+        return Ok(());
+    };
+    member.send(to, &PeerMessage::EntryCopy(wanted, copy), io);
+    Ok(())
+}
+
+/// Holes that are not known to be committed come first, as they keep a replica from joining.
+fn most_urgent_hole(member: &Member) -> Option<Position> {
+    let log = member.log();
+    let hole = log.holes().range(member.committed() + 1..).next().or(log.holes().first())?;
+    log.position(*hole)
+}
+
+/// Cuts the log at an entry that exists nowhere.
+fn truncate_at(member: &mut Member, hole: Position) -> Result<(), Fatal> {
+    tracing::warn!(index = hole.index, "no peer has the damaged entry; dropping it");
+    member.log_mut().truncate(hole.index)?;
+    let last = member.log().last().index;
+    member.raft.raft_log.persisted = last;
+    member.raft.raft_log.unstable.offset = last + 1;
+    member.step_down(member.raft.term);
+    Ok(())
+}
