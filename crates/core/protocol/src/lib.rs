@@ -8,6 +8,7 @@ pub mod archive;
 pub mod ledger;
 pub mod log;
 mod node;
+mod permissions;
 mod replica_client;
 mod report;
 pub mod results;

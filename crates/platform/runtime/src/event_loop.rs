@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology};
+use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology, timing::LogLimiter};
 
 use crate::{
     config::{ClusterView, Identity},
@@ -42,6 +42,8 @@ pub struct Runtime<N> {
     idle: Duration,
     longest_turn: Duration,
     messages_received: u64,
+    messages_denied: u64,
+    denial_log: LogLimiter,
 }
 
 /// What the node sees as its [`Io`].
@@ -109,6 +111,8 @@ impl<N: Node> Runtime<N> {
             idle: Duration::ZERO,
             longest_turn: Duration::ZERO,
             messages_received: 0,
+            messages_denied: 0,
+            denial_log: LogLimiter::default(),
         };
         Ok((runtime, handle))
     }
@@ -159,10 +163,23 @@ impl<N: Node> Runtime<N> {
         let count = self.io.arrivals.len();
         for _ in 0..count {
             let (from, message) = self.io.arrivals.pop_front().expect("they were counted");
-            node.receive(from, message, &mut self.io)?;
+            if message.is_permitted(from, self.io.id.role) {
+                node.receive(from, message, &mut self.io)?;
+            } else {
+                self.deny(from, &message);
+            }
         }
         self.messages_received += count as u64;
         Ok(count)
+    }
+
+    /// No honest node sends what its role may not, so this is a sign of a stolen certificate.
+    fn deny(&mut self, from: NodeId, message: &Message) {
+        self.messages_denied += 1;
+        if let Some(suppressed) = self.denial_log.admit(self.io.now()) {
+            let kind = message.kind();
+            tracing::error!(%from, kind, suppressed, "dropped a message that the sender's role may not send");
+        }
     }
 
     fn run_tasks(&mut self, node: &mut N) -> usize {
@@ -214,6 +231,11 @@ impl<N: Node> Runtime<N> {
                 "messages_dropped_total",
                 "Messages dropped, as a peer was down or slow.",
                 traffic.messages_dropped,
+            )
+            .counter(
+                "messages_denied_total",
+                "Messages dropped, as the sender's role may not send them.",
+                self.messages_denied,
             )
             .counter("sent_bytes_total", "Bytes sent to other nodes.", traffic.bytes_sent)
             .counter("received_bytes_total", "Bytes received from other nodes.", traffic.bytes_received)

@@ -9,13 +9,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology};
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    log::{Command, LogMessage},
+    settlement::BatchNumber,
+};
 use keelhaul_runtime::{ClusterView, Cut, Faults, Handle, Identity, Runtime, Sockets, Tls};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 
-const ANN: NodeId = NodeId { role: Role::Executor, index: 0 };
-const BEN: NodeId = NodeId { role: Role::Executor, index: 1 };
-const CAT: NodeId = NodeId { role: Role::Executor, index: 2 };
+const ANN: NodeId = NodeId { role: Role::Sequencer, index: 0 };
+const BEN: NodeId = NodeId { role: Role::Sequencer, index: 1 };
+const CAT: NodeId = NodeId { role: Role::Sequencer, index: 2 };
 const TIMEOUT: Duration = Duration::from_secs(60);
 const RESEND_PERIOD: Duration = Duration::from_millis(20);
 
@@ -27,7 +31,7 @@ impl Node for Listener {
         match message {
             Message::Consensus(bytes) if bytes == "fail" => return Err(Fatal::other("told to fail")),
             Message::Consensus(bytes) => _ = self.0.send((from, bytes.into())),
-            _ => {}
+            _ => return Err(Fatal::other("a message that is not permitted got through")),
         }
         Ok(())
     }
@@ -181,6 +185,18 @@ fn messages_of_every_size_arrive_whole_and_in_order() {
         for payload in payloads {
             assert!(heard.find(|(_, bytes)| bytes != b"hello") == Some((ANN, payload)));
         }
+    }
+}
+
+#[test]
+fn a_message_that_the_senders_role_may_not_send_never_reaches_the_node() {
+    for network in Network::plain() {
+        let (ann, ben) = (network.start(ANN), network.start(BEN));
+        ann.reach(BEN, &ben, "hello");
+        let halt = LogMessage::Propose(Command::Halt(BatchNumber(1)));
+        ann.handle.cast(|_, io| io.send(BEN, halt.into())).unwrap();
+        ann.reach(BEN, &ben, "still there?");
+        assert_eq!(ben.metric("messages_denied_total"), 1);
     }
 }
 

@@ -67,7 +67,8 @@ pub(crate) fn run(seed: u64) -> Outcome {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
-        let (scenario, mut world) = (Scenario::draw(&mut rng), World::new(rng.random()));
+        let (scenario, mut world) =
+            (Scenario::draw(&mut rng), World::new(rng.random()).checking_permissions());
         Self {
             clients: Clients::new(SeededRng::from_rng(&mut rng), scenario.traffic(seed)),
             nemesis: Nemesis::new(SeededRng::from_rng(&mut rng)),

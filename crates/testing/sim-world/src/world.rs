@@ -72,6 +72,7 @@ pub struct World {
     events: BTreeMap<(Time, u64), Event>,
     events_made: u64,
     failures: Vec<(NodeId, Fatal)>,
+    checks_permissions: bool,
 }
 
 impl World {
@@ -85,7 +86,15 @@ impl World {
             events: BTreeMap::new(),
             events_made: 0,
             failures: Vec::new(),
+            checks_permissions: false,
         }
+    }
+
+    /// Makes it a failure to send a message that the runtime would drop as not permitted. A test of one role leaves
+    /// this off, as its stand-ins each play several others.
+    #[must_use]
+    pub fn checking_permissions(self) -> Self {
+        Self { checks_permissions: true, ..self }
     }
 
     /// The time since the world began.
@@ -176,6 +185,11 @@ impl World {
     pub fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
         let size_bytes = postcard::experimental::serialized_size(&message).expect("a message can be encoded");
         assert!(size_bytes <= MESSAGE_BYTES_MAX, "{from} sent {to} a message of {size_bytes} bytes");
+        assert!(
+            !self.checks_permissions || message.is_permitted(from, to.role),
+            "{from} sent {to} {}, which the protocol's table of permissions does not list",
+            message.kind()
+        );
         for delay in self.network.delays(from, to, &message, &mut self.rng) {
             self.schedule(self.now + delay, Event::Deliver { from, to, message: Box::new(message.clone()) });
         }

@@ -1,0 +1,185 @@
+//! Which role may send which message to which other.
+//!
+//! A node's certificate proves only its name. This table bounds what a stolen one is worth: an executor cannot
+//! propose an entry, nor a gateway pose as a sequencer. The runtime drops whatever the table does not list before
+//! any role sees it, and the simulation fails if an honest node sends such a thing.
+//!
+//! No match here may have a wildcard for a message, so that a new one does not compile until it has been entered.
+//! docs/security.md says what each role can still do within its rows.
+
+use std::fmt;
+
+use crate::{
+    Message, NodeId,
+    Role::{self, Archive, Executor, Gateway, Ledger, Poster, Referee, Resolver, Sequencer},
+    archive::ArchiveMessage,
+    ledger::LedgerMessage,
+    log::{Command, LogMessage},
+    results::ResultMessage,
+    speculation::SpeculationMessage,
+};
+
+/// The sender and the receiver of a message.
+#[derive(Clone, Copy)]
+struct Link {
+    from: NodeId,
+    to: Role,
+}
+
+impl Link {
+    /// Whether it leads from one of `senders` to one of `receivers`.
+    fn is(self, senders: &[Role], receivers: &[Role]) -> bool {
+        senders.contains(&self.from.role) && receivers.contains(&self.to)
+    }
+}
+
+impl Message {
+    /// Whether the node `from` may send this to a node of the role `to`.
+    pub fn is_permitted(&self, from: NodeId, to: Role) -> bool {
+        let link = Link { from, to };
+        match self {
+            Self::Consensus(_) => link.is(&[Sequencer], &[Sequencer]) || link.is(&[Ledger], &[Ledger]),
+            Self::Log(message) => permits_log(message, link),
+            Self::Results(message) => permits_results(message, link),
+            Self::Speculation(message) => permits_speculation(message, link),
+            Self::Archive(message) => permits_archive(message, link),
+            Self::Ledger(message) => permits_ledger(message, link),
+            Self::Settlement(_) => link.is(&[Poster], &[Gateway, Archive]),
+            Self::ForkCheck(_) => link.is(&[Poster], &[Gateway]),
+            Self::Report(_) => link.is(&Role::ALL, &[Gateway]),
+        }
+    }
+
+    /// The names of its variants, as in `Log::Propose::Halt`, for a log line. It shows none of the contents.
+    pub fn kind(&self) -> String {
+        /// Takes names and brackets, and stops the formatter at the first thing that is neither.
+        struct Names(String);
+
+        impl fmt::Write for Names {
+            fn write_str(&mut self, text: &str) -> fmt::Result {
+                let is_name = text.starts_with(char::is_uppercase) && text.chars().all(char::is_alphabetic);
+                if is_name {
+                    self.0.push_str(if self.0.is_empty() { "" } else { "::" });
+                    self.0.push_str(text);
+                }
+                if is_name || text == "(" { Ok(()) } else { Err(fmt::Error) }
+            }
+        }
+
+        let mut names = Names(String::new());
+        // The error only says that the names have ended.
+        _ = fmt::write(&mut names, format_args!("{self:?}"));
+        names.0
+    }
+}
+
+fn permits_log(message: &LogMessage, link: Link) -> bool {
+    match message {
+        LogMessage::Propose(command) => link.to == Sequencer && may_propose(command, link.from),
+        LogMessage::Repropose(bundles) => {
+            link.is(&[Gateway], &[Sequencer])
+                && bundles.iter().all(|bundle| bundle.channel.gateway == link.from)
+        }
+        LogMessage::Committed { .. } => link.is(&[Sequencer], &[Gateway]),
+        LogMessage::Leading { .. } => link.is(&[Sequencer], &[Gateway, Resolver, Archive, Poster]),
+        LogMessage::Follow { .. } => link.is(&[Resolver], &[Sequencer]),
+        LogMessage::Entries { .. } | LogMessage::Pruned(_) => link.is(&[Sequencer], &[Resolver]),
+        LogMessage::Release(_) => link.is(&[Archive], &[Sequencer]),
+        LogMessage::Echo(_) => link.is(&[Gateway], &[Sequencer]) || link.is(&[Sequencer], &[Gateway]),
+        LogMessage::RoundTrip(_) => link.is(&[Gateway], &[Gateway]),
+    }
+}
+
+fn may_propose(command: &Command, from: NodeId) -> bool {
+    match command {
+        // A gateway that wrote into another's channel could take the numbers of that one's bundles.
+        Command::Bundle(bundle) => from.role == Gateway && bundle.channel.gateway == from,
+        Command::Halt(_) => from.role == Poster,
+        // Only a leader makes these, and it sends no message to do so.
+        Command::Nothing | Command::Seal => false,
+    }
+}
+
+fn permits_results(message: &ResultMessage, link: Link) -> bool {
+    match message {
+        ResultMessage::Results(_) | ResultMessage::ReadResult { .. } => link.is(&[Resolver], &[Gateway]),
+        ResultMessage::Resend { channel, .. } => {
+            link.is(&[Gateway], &[Resolver]) && channel.gateway == link.from
+        }
+        ResultMessage::Read { .. } => link.is(&[Gateway], &[Resolver]),
+        ResultMessage::Progress(_) => link.is(&[Resolver], &[Gateway, Poster]),
+    }
+}
+
+fn permits_speculation(message: &SpeculationMessage, link: Link) -> bool {
+    match message {
+        SpeculationMessage::Chunk(_) | SpeculationMessage::Adopt(_) => link.is(&[Resolver], &[Executor]),
+        SpeculationMessage::Traces(_) | SpeculationMessage::ExecutorStatus(_) => {
+            link.is(&[Executor], &[Resolver])
+        }
+        SpeculationMessage::Fetch { .. } => link.is(&[Executor], &[Executor, Resolver]),
+        SpeculationMessage::Fetched { .. } => link.is(&[Executor, Resolver], &[Executor]),
+        SpeculationMessage::Heartbeat(_) => link.is(&[Resolver], &[Resolver]),
+    }
+}
+
+fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
+    match message {
+        ArchiveMessage::WantBlocks { .. } | ArchiveMessage::Blocks(_) => {
+            link.is(&[Resolver, Archive], &[Resolver, Archive])
+        }
+        ArchiveMessage::Offer => link.is(&[Resolver], &[Archive]),
+        ArchiveMessage::WantCheckpoint { .. } => link.is(&[Gateway, Resolver, Executor], &[Archive]),
+        ArchiveMessage::Checkpoint(..) => link.is(&[Archive], &[Gateway, Resolver, Executor]),
+        ArchiveMessage::WantDeltas { .. } => link.is(&[Gateway, Executor], &[Archive]),
+        ArchiveMessage::Deltas { .. } => link.is(&[Archive], &[Gateway, Executor]),
+        ArchiveMessage::Roots(_) => link.is(&[Executor], &[Archive]),
+        ArchiveMessage::WantRoots(_) => link.is(&[Archive], &[Executor]),
+        ArchiveMessage::WantProof { .. } => link.is(&[Gateway], &[Executor]),
+        ArchiveMessage::Proof { .. } => link.is(&[Executor], &[Gateway]),
+        ArchiveMessage::Lookup { .. } => link.is(&[Gateway, Archive, Poster], &[Archive]),
+        ArchiveMessage::Looked { .. } => link.is(&[Archive], &[Gateway, Archive, Poster]),
+        ArchiveMessage::Holding(_) => link.is(&[Archive], &[Gateway, Resolver, Archive]),
+        ArchiveMessage::WantRecords { .. }
+        | ArchiveMessage::Records { .. }
+        | ArchiveMessage::WantManifest { .. }
+        | ArchiveMessage::Manifest { .. } => link.is(&[Archive], &[Archive]),
+    }
+}
+
+fn permits_ledger(message: &LedgerMessage, link: Link) -> bool {
+    match message {
+        LedgerMessage::Request { .. } => link.is(&[Poster, Referee], &[Ledger]),
+        LedgerMessage::Response { .. } => link.is(&[Ledger], &[Poster, Referee, Ledger]),
+        LedgerMessage::Forward { .. }
+        | LedgerMessage::ConfirmLeader { .. }
+        | LedgerMessage::LeaderConfirmed { .. } => link.is(&[Ledger], &[Ledger]),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{log::LogIndex, settlement::BatchNumber};
+
+    fn senders(message: impl Into<Message>, to: Role) -> Vec<Role> {
+        let message = message.into();
+        Role::ALL.into_iter().filter(|&role| message.is_permitted(NodeId { role, index: 0 }, to)).collect()
+    }
+
+    #[test]
+    fn only_a_sequencer_feeds_entries_and_only_a_poster_asks_for_a_halt() {
+        assert_eq!(
+            senders(LogMessage::Entries { first: LogIndex(1), commands: vec![] }, Resolver),
+            [Sequencer]
+        );
+        assert_eq!(senders(LogMessage::Propose(Command::Halt(BatchNumber(1))), Sequencer), [Poster]);
+        assert_eq!(senders(LogMessage::Propose(Command::Seal), Sequencer), []);
+    }
+
+    #[test]
+    fn the_kind_of_a_message_shows_none_of_its_contents() {
+        assert_eq!(Message::Log(LogMessage::Release(LogIndex(7))).kind(), "Log::Release::LogIndex");
+        assert_eq!(Message::Consensus("Secret".into()).kind(), "Consensus");
+    }
+}
