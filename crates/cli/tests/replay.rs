@@ -11,15 +11,15 @@ const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors"
 fn replay(vector: &str, into: &Path) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
     command.current_dir(into).arg("replay").arg(format!("{VECTORS}/{vector}.jsonl"));
-    command.args(["--results", "results", "--balances", "balances"]).output().unwrap()
+    command.args(["--results", "results", "--balances", "balances", "--legs", "legs"]).output().unwrap()
 }
 
 #[test]
-fn it_writes_results_and_balances_and_prints_the_root() {
+fn it_writes_results_balances_and_legs_and_prints_the_root() {
     let directory = tempfile::tempdir().unwrap();
     let root = String::from_utf8(replay("basic", directory.path()).stdout).unwrap();
     assert_eq!(root, "bbcddd9266526d69c4b1e181e86197b5bc969199612c1e68ebfda9c4af16896c\n");
-    for kind in ["results", "balances"] {
+    for kind in ["results", "balances", "legs"] {
         let expected = read_to_string(format!("{VECTORS}/basic.{kind}")).unwrap();
         assert_eq!(read_to_string(directory.path().join(kind)).unwrap(), expected);
     }

@@ -3,7 +3,7 @@
 use std::{fs::File, io::BufReader, path::PathBuf};
 
 use anyhow::Context;
-use keelhaul_clearing::{Seq, Transaction, files};
+use keelhaul_clearing::{Outcome, Seq, Transaction, files};
 use keelhaul_state::Serial;
 
 use crate::output::{BUFFER_BYTES, Output};
@@ -22,6 +22,9 @@ pub struct Args {
     /// Write the final balances here
     #[arg(long, value_name = "OUT")]
     balances: Option<PathBuf>,
+    /// Write every leg here: what moved, from whom to whom, and why
+    #[arg(long, value_name = "OUT")]
+    legs: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -30,19 +33,25 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut transactions = files::read_transactions(BufReader::with_capacity(BUFFER_BYTES, file));
     let mut results = args.results.as_deref().map(Output::replace).transpose()?;
     let balances = args.balances.as_deref().map(Output::replace).transpose()?;
+    let mut legs = args.legs.as_deref().map(Output::replace).transpose()?;
 
     let mut serial = Serial::new();
-    let mut numbers = (1..).map(Seq);
+    let mut numbers = 1..;
     loop {
         let chunk: Result<Vec<Transaction>, _> = transactions.by_ref().take(CHUNK_TRANSACTIONS).collect();
-        let outcomes = serial.execute_all(&chunk.with_context(|| name.to_string())?);
-        if outcomes.is_empty() {
+        let chunk = chunk.with_context(|| name.to_string())?;
+        if chunk.is_empty() {
             break;
         }
+        let outcomes = match &mut legs {
+            Some(legs) => execute_with_legs(&mut serial, &chunk, Seq(numbers.start), legs)?,
+            None => serial.execute_all(&chunk),
+        };
         if let Some(results) = &mut results {
-            let numbered = outcomes.into_iter().zip(&mut numbers);
+            let numbered = outcomes.into_iter().zip(numbers.clone().map(Seq));
             results.write_all(numbered, |out, (outcome, seq)| files::write_result(out, seq, outcome))?;
         }
+        numbers.start += chunk.len() as u64;
     }
     if let Some(mut balances) = balances {
         let lines = serial.state().balances();
@@ -52,6 +61,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         balances.finish()?;
     }
     results.map_or(Ok(()), Output::finish)?;
+    legs.map_or(Ok(()), Output::finish)?;
     say!("{}", hex::encode(serial.root()));
     Ok(())
+}
+
+fn execute_with_legs(
+    serial: &mut Serial,
+    transactions: &[Transaction],
+    first: Seq,
+    output: &mut Output,
+) -> anyhow::Result<Vec<Outcome>> {
+    let mut legs = Vec::new();
+    let execute =
+        |(seq, transaction)| serial.execute_with_legs(transaction, |leg| legs.push((Seq(seq), leg)));
+    let outcomes = (first.0..).zip(transactions).map(execute).collect();
+    output.write_all(legs.into_iter(), |out, (seq, leg)| files::write_leg(out, seq, leg))?;
+    Ok(outcomes)
 }

@@ -1,10 +1,10 @@
-//! The three file formats: transactions, results and balances. Each has one item a line.
+//! The four file formats: transactions, results, balances and legs. Each has one item a line.
 //!
 //! The writers make many small writes, so give them a buffered writer.
 
 use std::io::{self, BufRead, Read, Write};
 
-use crate::{AccountId, Amount, AssetId, Malformed, Outcome, Seq, Status, Transaction, json};
+use crate::{AccountId, Amount, AssetId, Malformed, Outcome, Seq, SettledLeg, Status, Transaction, json};
 
 /// Far above the longest transaction, a rule of 64 KiB, even if each character of it is escaped.
 const LINE_BYTES_MAX: u64 = 16 << 20;
@@ -76,6 +76,20 @@ pub fn write_balance(
     amount: Amount,
 ) -> io::Result<()> {
     write_columns(out, account.0.into(), itoa::Buffer::new().format(asset.0), amount)
+}
+
+/// Writes one line of a legs file.
+pub fn write_leg(out: &mut impl Write, seq: Seq, leg: SettledLeg) -> io::Result<()> {
+    let mut digits = [itoa::Buffer::new(); 5];
+    let [seq_digits, from, to, asset, amount] = &mut digits;
+    let from = leg.from.map_or("-", |account| from.format(account.0));
+    let to = leg.to.map_or("-", |account| to.format(account.0));
+    for column in [seq_digits.format(seq.0), leg.kind.name(), from, to, asset.format(leg.asset.0)] {
+        out.write_all(column.as_bytes())?;
+        out.write_all(b" ")?;
+    }
+    out.write_all(amount.format(leg.amount.0).as_bytes())?;
+    out.write_all(b"\n")
 }
 
 fn write_columns(out: &mut impl Write, first: u64, second: &str, amount: Amount) -> io::Result<()> {

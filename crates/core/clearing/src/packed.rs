@@ -112,6 +112,11 @@ impl<T: Serialize> Packer<T> {
         self.count += 1;
     }
 
+    /// How many items were pushed.
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
     /// The size of what was pushed.
     pub fn size_bytes(&self) -> usize {
         self.bytes.len()

@@ -128,7 +128,49 @@ impl Status {
     }
 }
 
+/// One check of an operation.
+#[inline]
+pub(crate) fn ensure(holds: bool, otherwise: Status) -> Result<(), Status> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+impl Operation {
+    /// Its `op` in JSON.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Move(movement) => movement.name(),
+            Self::Atomic(_) => "atomic",
+            Self::SetAuthority { .. } => "set_authority",
+            Self::OpenAccounts { .. } => "open_accounts",
+            Self::ListAsset { .. } => "list_asset",
+            Self::Issue { .. } => "issue",
+            Self::Retire { .. } => "retire",
+            Self::SetPrice { .. } => "set_price",
+            Self::SetDate { .. } => "set_date",
+            Self::SetFrozen { .. } => "set_frozen",
+            Self::InstallRule { .. } => "install_rule",
+            Self::SetRule { .. } => "set_rule",
+            Self::SetDateLimit { .. } => "set_date_limit",
+        }
+    }
+}
+
 impl Transaction {
+    /// The accounts that it names, as ranges: the first, and how many.
+    pub fn named_accounts(&self) -> impl Iterator<Item = (AccountId, u32)> {
+        let named = match self.operation {
+            Operation::OpenAccounts { first, count, .. } | Operation::Issue { first, count, .. } => {
+                Some((first, count))
+            }
+            Operation::SetAuthority { account, .. }
+            | Operation::Retire { account, .. }
+            | Operation::SetFrozen { account, .. } => Some((account, 1)),
+            Operation::ListAsset { ref listing, .. } => listing.security.map(|security| (security.issuer, 1)),
+            _ => None,
+        };
+        self.movements().iter().flat_map(Movement::accounts).map(|account| (account, 1)).chain(named)
+    }
+
     /// The movements that it makes: one, a group's, or none.
     pub fn movements(&self) -> &[Movement] {
         match &self.operation {
@@ -152,6 +194,17 @@ impl Operation {
 }
 
 impl Movement {
+    /// Its `op` in JSON.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Transfer { .. } => "transfer",
+            Self::Sweep { .. } => "sweep",
+            Self::Trade { .. } => "trade",
+            Self::Subscribe { .. } => "subscribe",
+            Self::Redeem { .. } => "redeem",
+        }
+    }
+
     /// The asset that it names.
     pub fn asset(&self) -> AssetId {
         let (Self::Transfer { asset, .. }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash, Shard,
+    history::Particulars,
     log::{Command, LogIndex, StreamId},
     settlement::{BatchNumber, Header},
 };
@@ -22,6 +23,8 @@ pub struct Block {
     pub command: Command,
     /// One for each transaction that was sequenced.
     pub outcomes: Packed<Outcome>,
+    /// What else is needed to show them.
+    pub particulars: Particulars,
     /// What those changed, in all. A balance's values on the way are mostly left out, so apply the list whole.
     pub writes: Packed<Write>,
 }

@@ -5,6 +5,7 @@
 //! reordered, so whoever needs an answer asks again.
 
 pub mod archive;
+pub mod history;
 pub mod ledger;
 pub mod log;
 mod node;
@@ -15,6 +16,7 @@ pub mod results;
 pub mod settlement;
 pub mod speculation;
 pub mod text;
+mod timestamp;
 mod topology;
 
 use serde::{Deserialize, Serialize};
@@ -24,6 +26,7 @@ pub use keelhaul_timing::{self as timing, Time};
 pub use node::{Fatal, Io, Node};
 pub use replica_client::ReplicaClient;
 pub use report::{Histogram, Metric, Quantity, Report, Value};
+pub use timestamp::Timestamp;
 pub use topology::{NodeId, Role, Shard, Site, Topology};
 
 /// The largest encoded [`Message`] that a link carries. Whatever can grow beyond it must travel in pages.

@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, NodeId, Time, settlement::BatchNumber};
+use crate::{Hash, NodeId, Time, Timestamp, settlement::BatchNumber};
 
 /// An entry's place in the log, from 1. As a position, the state after that many entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,6 +53,8 @@ pub struct Bundle {
     pub number: u64,
     /// The requests, in order.
     pub requests: Vec<Request>,
+    /// The leader's clock when it appended the bundle. What the gateway puts here does not count.
+    pub time: Timestamp,
 }
 
 /// One of a broker's streams.

@@ -1,6 +1,6 @@
 //! The boundary between a role's logic and the world.
 
-use crate::{Message, NodeId, Report, Time, Topology};
+use crate::{Message, NodeId, Report, Time, Timestamp, Topology};
 
 /// A failure that a node cannot work around, such as a failed fsync. The process stops.
 pub type Fatal = std::io::Error;
@@ -9,6 +9,10 @@ pub type Fatal = std::io::Error;
 pub trait Io {
     /// The time now. It moves during a call, so long work can watch it.
     fn now(&self) -> Time;
+    /// The time of day. It may jump, and differ between nodes. Where there is none, the node's own time stands in.
+    fn wall_clock(&self) -> Timestamp {
+        Timestamp(self.now().as_millis() as u64)
+    }
     /// Sends without waiting. The message is dropped if its link is down or full.
     fn send(&mut self, to: NodeId, message: Message);
     /// Starts on their way all messages sent so far. Call it before blocking, as on an fsync.

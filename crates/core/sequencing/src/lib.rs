@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Hash,
+    Hash, Timestamp,
     archive::Position,
     log::{Bundle, Command, KeyChange, LogIndex, Request, StreamId},
     results::Disposition,
@@ -66,6 +66,8 @@ pub struct Registry {
     position: Position,
     /// The last transaction of the last batch.
     sealed: Seq,
+    /// When the last bundle was sequenced.
+    time: Timestamp,
     halted: Option<BatchNumber>,
     channels: Channels,
     streams: Streams,
@@ -102,6 +104,8 @@ impl Registry {
         if !self.channels.accept(bundle.channel, bundle.number, index) {
             return Admitted::Nothing;
         }
+        // A new leader's clock may be behind the last one's, and any clock may be set back.
+        self.time = self.time.max(bundle.time);
         Admitted::Bundle(bundle.requests.iter().map(|request| self.admit_request(request)).collect())
     }
 
@@ -160,6 +164,11 @@ impl Registry {
     /// How much of the log it has taken in.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// When the last bundle that counted was sequenced. It never decreases.
+    pub fn time(&self) -> Timestamp {
+        self.time
     }
 
     /// The number that a stream expects next.

@@ -16,7 +16,8 @@ fn apply<const N: usize>(changes: [(u8, u8, Option<BrokerId>); N]) -> Vec<Dispos
     };
     let channel =
         Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
-    let bundle = Bundle { channel, number: 0, requests: changes.map(request).into() };
+    let bundle =
+        Bundle { channel, number: 0, requests: changes.map(request).into(), time: Default::default() };
     match Registry::default().admit(LogIndex(1), &Command::Bundle(bundle)) {
         Admitted::Bundle(dispositions) => dispositions,
         other => panic!("a new channel's first bundle gave {other:?}"),

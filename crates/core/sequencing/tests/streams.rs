@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction};
 use keelhaul_protocol::{
-    NodeId, Role,
+    NodeId, Role, Timestamp,
     log::{Bundle, Channel, Command, Request, StreamId},
     results::Disposition::{self, Halted, OutOfOrder, Repeat, Sequenced, StreamEnded},
     settlement::BatchNumber,
@@ -34,7 +34,8 @@ fn submit_on(registry: &mut Registry, broker: u16, name: &str, first: u64, count
     let transaction = Transaction { by: BrokerId(broker), operation: Operation::SetDate { date: Date(1) } };
     let stream = Some((StreamId { broker: BrokerId(broker), name: name.into() }, first));
     let requests = vec![Request::Submit { stream, transactions: vec![transaction; count].iter().collect() }];
-    match admit(registry, &Command::Bundle(Bundle { channel, number: 0, requests })) {
+    match admit(registry, &Command::Bundle(Bundle { channel, number: 0, requests, time: Default::default() }))
+    {
         Admitted::Bundle(dispositions) => dispositions[0],
         other => panic!("a new channel's first bundle gave {other:?}"),
     }
@@ -109,4 +110,20 @@ fn a_broker_opens_only_so_many_streams_even_after_a_checkpoint() {
         matches!(submit_on(&mut registry, 2, "one more", 1, 1), Sequenced { .. }),
         "others are not affected"
     );
+}
+
+#[test]
+fn time_stands_still_while_the_leaders_clock_is_behind() {
+    let mut registry = Registry::default();
+    let channel =
+        Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: Default::default() };
+    // The third bundle is a repeat, and does not count.
+    for (number, clock, expected) in [(0, 500, 500), (1, 300, 500), (1, 900, 500), (2, 700, 700)] {
+        admit(
+            &mut registry,
+            &Command::Bundle(Bundle { channel, number, requests: Vec::new(), time: Timestamp(clock) }),
+        );
+        registry = through_a_checkpoint(&registry);
+        assert_eq!(registry.time(), Timestamp(expected));
+    }
 }

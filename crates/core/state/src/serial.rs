@@ -1,6 +1,9 @@
 //! One transaction at a time on one thread: the definition of the right answer.
 
-use keelhaul_clearing::{AccountId, AssetId, Outcome, Shard, Transaction, execute};
+use keelhaul_clearing::{
+    AccountId, AssetId, Detail, Outcome, SettledLeg, Shard, Transaction, View, execute_in_detail,
+    for_each_leg,
+};
 use keelhaul_rule_engine::Runner;
 
 use crate::{BalanceProof, Commitment, Hash, PREFETCH_BATCH, Recording, State, state_root};
@@ -34,7 +37,24 @@ impl Serial {
 
     /// Runs the next transaction, which must have passed [`Transaction::check`].
     pub fn execute(&mut self, transaction: &Transaction) -> Outcome {
-        execute(transaction, &mut Recording::new(&mut self.state, &mut self.commitment), &mut self.runner)
+        self.execute_in_detail(transaction).0
+    }
+
+    /// As [`Self::execute`], and also gives the transaction's detail.
+    pub fn execute_in_detail(&mut self, transaction: &Transaction) -> (Outcome, Option<Detail>) {
+        execute_in_detail(
+            transaction,
+            &mut Recording::new(&mut self.state, &mut self.commitment),
+            &mut self.runner,
+        )
+    }
+
+    /// As [`Self::execute`], and also gives `visit` each of the transaction's legs.
+    pub fn execute_with_legs(&mut self, transaction: &Transaction, visit: impl FnMut(SettledLeg)) -> Outcome {
+        let (outcome, detail) = self.execute_in_detail(transaction);
+        let terms = |asset| Some(self.state.asset(asset)?.listing.security.as_ref()?.terms());
+        for_each_leg(transaction, outcome, detail.as_ref(), terms, visit);
+        outcome
     }
 
     /// Runs the next transactions. This is quicker than one by one, as it fetches their accounts ahead.

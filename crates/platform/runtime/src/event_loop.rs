@@ -6,7 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology, timing::LogLimiter};
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology, timing::LogLimiter,
+};
 
 use crate::{
     config::{ClusterView, Identity},
@@ -57,6 +59,10 @@ struct NodeIo {
 impl Io for NodeIo {
     fn now(&self) -> Time {
         self.started.elapsed()
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
     }
 
     fn send(&mut self, to: NodeId, message: Message) {

@@ -83,7 +83,7 @@ struct Log {
 impl Log {
     fn block(&mut self, command: Command, outcomes: Packed<Outcome>, writes: Packed<Write>) -> Block {
         self.length += 1;
-        Block { index: LogIndex(self.length), command, outcomes, writes }
+        Block { index: LogIndex(self.length), command, outcomes, particulars: Default::default(), writes }
     }
 
     fn set_up(&mut self) -> Block {
@@ -111,7 +111,8 @@ impl Log {
         let transactions = std::iter::repeat_n(&transaction, count as usize).collect();
         let channel = Channel { gateway: ARCHIVE, nonce: 0, opened: LogIndex(0) };
         let requests = vec![Request::Submit { stream, transactions }];
-        let command = Command::Bundle(Bundle { channel, number: self.bundles, requests });
+        let command =
+            Command::Bundle(Bundle { channel, number: self.bundles, requests, time: Default::default() });
         self.streams[broker] += u64::from(count);
         self.bundles += 1;
         let outcomes = std::iter::repeat_n(Outcome { status: Status::Ok, amount }, count as usize);

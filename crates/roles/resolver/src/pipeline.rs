@@ -5,9 +5,12 @@
 
 use std::collections::VecDeque;
 
-use keelhaul_clearing::{Outcome, Packed, Packer, Seq, Transaction, Write, execute};
+use keelhaul_clearing::{
+    Date, Detail, Outcome, Packed, Packer, Seq, Transaction, View, Write, execute_in_detail,
+};
 use keelhaul_protocol::{
     archive::Block,
+    history::Particulars,
     log::{Command, LogIndex},
     results::BundleResult,
 };
@@ -16,6 +19,9 @@ use keelhaul_state::{PREFETCH_BATCH, Recording, State, WriteCoalescer};
 
 use super::validator::Validator;
 
+/// A block's outcomes, details and writes.
+type Made = (Packed<Outcome>, Packed<(u32, Detail)>, Packed<Write>);
+
 struct Entry {
     index: LogIndex,
     command: Command,
@@ -23,7 +29,7 @@ struct Entry {
     /// The last sequence number given out, this entry's included.
     last: Seq,
     /// What another resolver made of it.
-    made: Option<(Packed<Outcome>, Packed<Write>)>,
+    made: Option<Made>,
 }
 
 pub(crate) struct Pipeline {
@@ -39,13 +45,18 @@ pub(crate) struct Pipeline {
     prefetched: Seq,
     /// What has come of the front entry so far, if it is begun.
     outcomes: Packer<Outcome>,
+    details: Packer<(u32, Detail)>,
     writes: WriteCoalescer,
+    /// The business date before the front entry.
+    date: Date,
 }
 
 impl Pipeline {
     pub fn new(state: State, registry: Registry) -> Self {
         let position = registry.position();
         Self {
+            date: state.date(),
+            details: Packer::default(),
             state,
             registry,
             entries: VecDeque::new(),
@@ -95,7 +106,7 @@ impl Pipeline {
         self.push(block.index, block.command);
         let place = block.index.0.checked_sub(self.finished.next().0);
         if let Some(entry) = place.and_then(|place| self.entries.get_mut(place as usize)) {
-            entry.made = Some((block.outcomes, block.writes));
+            entry.made = Some((block.outcomes, block.particulars.details, block.writes));
         }
     }
 
@@ -136,7 +147,11 @@ impl Pipeline {
             self.executed.0 += 1;
             validator.begin(self.executed, &transaction);
             let mut view = Recording::new(&mut self.state, &mut self.writes);
-            self.outcomes.push(&execute(&transaction, &mut view, validator));
+            let (outcome, detail) = execute_in_detail(&transaction, &mut view, validator);
+            if let Some(detail) = detail {
+                self.details.push(&(self.outcomes.count(), detail));
+            }
+            self.outcomes.push(&outcome);
             validator.end(&transaction);
         }
         true
@@ -145,18 +160,20 @@ impl Pipeline {
     /// Finishes the front entry, if it is all executed or its block is at hand.
     pub fn finish(&mut self) -> Option<(Block, Option<BundleResult>)> {
         let front = self.entries.front_mut()?;
-        let (outcomes, writes) = if front.last == self.executed {
-            (self.outcomes.take_copy(), self.writes.take())
+        let (outcomes, details, writes) = if front.last == self.executed {
+            (self.outcomes.take_copy(), self.details.take_copy(), self.writes.take())
         } else {
-            let (outcomes, writes) = front.made.take()?;
+            let (outcomes, details, writes) = front.made.take()?;
             // Whatever was executed here already is the beginning of the block.
             let left = outcomes.len() - self.outcomes.take().len();
             assert_eq!(self.executed.0 + left as u64, front.last.0, "a block fits its entry");
             self.state.apply_all(writes.iter().skip(self.writes.abandon()));
             self.transactions.drain(..left.min(self.transactions.len()));
             self.executed = front.last;
-            (outcomes, writes)
+            self.details.take();
+            (outcomes, details, writes)
         };
+        let particulars = Particulars { date: std::mem::replace(&mut self.date, self.state.date()), details };
         let Entry { index, command, admitted, last, .. } = self.entries.pop_front()?;
         (self.finished, self.unpacked) = (index, self.unpacked.max(index));
         let answer = match (&command, admitted) {
@@ -166,6 +183,6 @@ impl Pipeline {
             }
             _ => None,
         };
-        Some((Block { index, command, outcomes, writes }, answer))
+        Some((Block { index, command, outcomes, particulars, writes }, answer))
     }
 }

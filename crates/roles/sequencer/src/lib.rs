@@ -51,9 +51,13 @@ impl Sequencer {
         })
     }
 
-    fn propose(&mut self, command: &Command, now: Time) {
-        self.notice_leadership(now);
-        if self.leadership.as_mut().is_some_and(|leadership| leadership.propose(command, &mut self.replica)) {
+    fn propose(&mut self, mut command: Command, io: &dyn Io) {
+        self.notice_leadership(io.now());
+        if let Command::Bundle(bundle) = &mut command {
+            bundle.time = io.wall_clock();
+        }
+        if self.leadership.as_mut().is_some_and(|leadership| leadership.propose(&command, &mut self.replica))
+        {
             self.proposals_taken += 1;
         } else {
             self.proposals_ignored += 1;
@@ -92,9 +96,9 @@ impl Node for Sequencer {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Consensus(bytes) => self.replica.receive(from, &bytes, io)?,
-            Message::Log(LogMessage::Propose(command)) => self.propose(&command, io.now()),
+            Message::Log(LogMessage::Propose(command)) => self.propose(command, io),
             Message::Log(LogMessage::Repropose(bundles)) => {
-                bundles.into_iter().for_each(|bundle| self.propose(&Command::Bundle(bundle), io.now()));
+                bundles.into_iter().for_each(|bundle| self.propose(Command::Bundle(bundle), io));
             }
             Message::Log(LogMessage::Follow { have, limit, rewind })
                 if self.topology.nodes.contains(&from) =>

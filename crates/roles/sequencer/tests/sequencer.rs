@@ -84,7 +84,7 @@ impl Scene {
 }
 
 fn bundle(number: u64) -> Command {
-    Command::Bundle(Bundle { channel: CHANNEL, number, requests: Vec::new() })
+    Command::Bundle(Bundle { channel: CHANNEL, number, requests: Vec::new(), time: Default::default() })
 }
 
 fn commands(heard: Vec<(NodeId, LogMessage)>) -> Vec<Command> {
@@ -106,6 +106,13 @@ fn confirmed_bundles_outlive_their_leader_and_each_busy_period_ends_in_one_seal(
     let mut log = commands(scene.follow(second, 0, u64::MAX, false));
     log.retain(|command| *command != Command::Nothing);
     log.dedup_by(|next, one| *next == Command::Seal && *one == Command::Seal);
+    let mut times = Vec::new();
+    for command in &mut log {
+        if let Command::Bundle(bundle) = command {
+            times.push(std::mem::take(&mut bundle.time).0);
+        }
+    }
+    assert!(0 < times[0] && times[0] < times[1], "the leader stamped {times:?}");
     assert_eq!(log, [Command::Seal, bundle(0), Command::Seal, bundle(1), Command::Seal]);
     assert_eq!(commands(scene.wait(3 * BATCH_PERIOD_MS)), [], "an idle log grew");
 }
@@ -129,7 +136,8 @@ fn a_follower_is_pushed_its_window_once_until_it_rewinds_or_lapses() {
     assert_eq!(commands(scene.follow(leader, 1, 4, true)).len(), 3);
 
     scene.follow(leader, 4, u64::MAX, false);
-    assert!(commands(scene.tell(GATEWAY, &LogMessage::Propose(bundle(5)))).contains(&bundle(5)));
+    let pushed = commands(scene.tell(GATEWAY, &LogMessage::Propose(bundle(5))));
+    assert!(pushed.iter().any(|command| matches!(command, Command::Bundle(Bundle { number: 5, .. }))));
     scene.wait(500);
     assert_eq!(commands(scene.tell(GATEWAY, &LogMessage::Propose(bundle(6)))), []);
 }

@@ -1,9 +1,8 @@
 //! The operations that have no legs: the venue's, and `set_authority`.
 
-use super::ensure;
 use crate::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Listing, Operation, RuleId, Status,
-    View, Write,
+    View, Write, pricing, transaction::ensure,
 };
 
 pub(super) fn administer(operation: &Operation, by: BrokerId, view: &mut impl View) -> Result<(), Status> {
@@ -73,8 +72,7 @@ fn issue(
 ) -> Result<(), Status> {
     let mut record = listed(view, asset)?;
     ensure(first.range(count).all(|account| view.account(account).is_some()), Status::UnknownAccount)?;
-    record.supply =
-        super::pricing::narrow(u128::from(record.supply.0) + u128::from(count) * u128::from(amount.0))?;
+    record.supply = pricing::narrow(u128::from(record.supply.0) + u128::from(count) * u128::from(amount.0))?;
     view.write(Write::Asset { asset, record });
     view.write(Write::Credit { first, count, asset, amount });
     Ok(())

@@ -8,30 +8,45 @@ mod administration;
 mod authorities;
 mod imports;
 mod movement;
-mod pricing;
 
 pub use imports::answer;
 
-use crate::{Amount, BrokerId, Leg, Movement, Operation, Outcome, Rules, Status, Transaction, View};
+use crate::{Amount, BrokerId, Detail, Leg, Movement, Operation, Outcome, Rules, Status, Transaction, View};
 use authorities::count_against_limits;
 use movement::Plan;
 
 /// Runs one transaction, which must have passed [`Transaction::check`].
+#[inline]
 pub fn execute<V: View>(transaction: &Transaction, view: &mut V, rules: &mut impl Rules<V>) -> Outcome {
+    execute_in_detail(transaction, view, rules).0
+}
+
+/// As [`execute`], and also gives what [`for_each_leg`](crate::for_each_leg) needs beyond the outcome.
+pub fn execute_in_detail<V: View>(
+    transaction: &Transaction,
+    view: &mut V,
+    rules: &mut impl Rules<V>,
+) -> (Outcome, Option<Detail>) {
     let by = transaction.by;
-    let result = match &transaction.operation {
-        Operation::Move(movement) => settle(movement, by, view, rules).map(|plan| {
-            if plan.is_limited {
-                count_against_limits(movement, plan.amount, by, view, &mut Vec::new());
+    let ok = |amount| Outcome { status: Status::Ok, amount };
+    let failed = |status| Outcome { status, amount: Amount(0) };
+    match &transaction.operation {
+        Operation::Move(movement) => match settle(movement, by, view, rules) {
+            Ok(plan) => {
+                if plan.is_limited {
+                    count_against_limits(movement, plan.amount, by, view, &mut Vec::new());
+                }
+                (ok(plan.amount), (plan.charge.0 > 0).then_some(Detail::Charge(plan.charge)))
             }
-            plan.amount
-        }),
-        Operation::Atomic(movements) => settle_group(movements, by, view, rules).map(|()| Amount(0)),
-        operation => administration::administer(operation, by, view).map(|()| Amount(0)),
-    };
-    match result {
-        Ok(amount) => Outcome { status: Status::Ok, amount },
-        Err(status) => Outcome { status, amount: Amount(0) },
+            Err(status) => (failed(status), None),
+        },
+        Operation::Atomic(movements) => match settle_group(movements, by, view, rules) {
+            Ok(members) => (ok(Amount(0)), Some(Detail::Members(members))),
+            Err((member, status)) => (failed(status), Some(Detail::FailedMember(member))),
+        },
+        operation => {
+            (administration::administer(operation, by, view).map_or_else(failed, |()| ok(Amount(0))), None)
+        }
     }
 }
 
@@ -53,33 +68,31 @@ fn settle<V: View>(
     Ok(plan)
 }
 
+/// Gives each member's amount and charge, or else which member failed, and why.
 fn settle_group<V: View>(
     movements: &[Movement],
     by: BrokerId,
     view: &mut V,
     rules: &mut impl Rules<V>,
-) -> Result<(), Status> {
+) -> Result<Vec<(Amount, Amount)>, (u8, Status)> {
+    let mut members = Vec::with_capacity(movements.len());
     let mut applied = Vec::with_capacity(movements.len() * Plan::LEGS_MAX);
     let mut earlier_authorities = Vec::new();
     for movement in movements {
-        let plan = settle(movement, by, view, rules).inspect_err(|_| {
+        let plan = settle(movement, by, view, rules).map_err(|status| {
             undo(&applied, view);
             earlier_authorities.drain(..).rev().for_each(|write| view.write(write));
+            (members.len() as u8, status)
         })?;
+        members.push((plan.amount, plan.charge));
         applied.extend_from_slice(plan.legs());
         if plan.is_limited {
             count_against_limits(movement, plan.amount, by, view, &mut earlier_authorities);
         }
     }
-    Ok(())
+    Ok(members)
 }
 
 fn undo(applied: &[Leg], view: &mut impl View) {
     applied.iter().rev().for_each(|&leg| view.undo_leg(leg));
-}
-
-/// One check.
-#[inline]
-fn ensure(holds: bool, otherwise: Status) -> Result<(), Status> {
-    if holds { Ok(()) } else { Err(otherwise) }
 }

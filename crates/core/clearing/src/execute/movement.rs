@@ -2,14 +2,19 @@
 
 use keelhaul_rules::{Arguments, Verdict};
 
-use super::{authorities::Bounds, ensure, pricing};
+use super::authorities::Bounds;
 use crate::{
     AccountId, Amount, Asset, AssetId, BrokerId, Leg, Movement, Price, RuleId, Rules, Security, Status, View,
+    legs::{charge_leg, lay_out},
+    pricing,
+    transaction::ensure,
 };
 
 /// The legs that a movement will try, and its `amount` if they all go through.
 pub(super) struct Plan {
     pub amount: Amount,
+    /// What its asset's rule charges.
+    pub charge: Amount,
     /// Whether it is a trade that counts against the limit of an authority.
     pub is_limited: bool,
     legs: [Leg; Self::LEGS_MAX],
@@ -23,15 +28,14 @@ impl Plan {
     #[inline]
     fn new(amount: Amount) -> Self {
         let unused = Leg { from: AccountId(0), to: AccountId(0), asset: AssetId(0), amount: Amount(0) };
-        Self { amount, is_limited: false, legs: [unused; Self::LEGS_MAX], leg_count: 0 }
+        Self { amount, charge: Amount(0), is_limited: false, legs: [unused; Self::LEGS_MAX], leg_count: 0 }
     }
 
     /// Adds a leg. One of nothing can neither fail nor change anything, and is left out.
     #[inline]
-    fn leg(mut self, from: AccountId, to: AccountId, asset: AssetId, amount: Amount) -> Self {
-        self.legs[self.leg_count] = Leg { from, to, asset, amount };
-        self.leg_count += usize::from(amount.0 > 0);
-        self
+    fn push(&mut self, leg: Leg) {
+        self.legs[self.leg_count] = leg;
+        self.leg_count += usize::from(leg.amount.0 > 0);
     }
 
     #[inline]
@@ -59,13 +63,15 @@ pub(super) fn plan<V: View>(
     ensure(right_kind, Status::WrongKind)?;
     let bounds = check_accounts(movement, by, view)?;
 
-    let plan = own_legs(movement, security, bounds, view)?;
+    let mut plan = own_legs(movement, security, bounds, view)?;
     match security {
         Some(security) if record.rule != RuleId::NONE && !plan.legs().is_empty() => {
-            let (arguments, payer) = rule_call(movement, &plan, record, security.price);
+            let arguments = rule_call(movement, &plan, record, security.price);
             match rules.verdict(record.rule, &arguments, view) {
                 Verdict::Charge(charge) if charge <= record.charge_max.0 => {
-                    Ok(plan.leg(payer, security.issuer, security.cash, Amount(charge)))
+                    plan.charge = Amount(charge);
+                    plan.push(charge_leg(movement, security.terms(), plan.charge));
+                    Ok(plan)
                 }
                 Verdict::Denied => Err(Status::RuleDenied),
                 Verdict::Charge(_) | Verdict::Failed => Err(Status::RuleFailed),
@@ -111,43 +117,36 @@ fn own_legs(
     view: &impl View,
 ) -> Result<Plan, Status> {
     let terms = || security.expect("step 1 checked the asset's kind");
-    Ok(match *movement {
-        Movement::Transfer { from, to, asset, amount } => Plan::new(amount).leg(from, to, asset, amount),
-        Movement::Sweep { from, to, asset, keep } => {
-            let excess = Amount(view.balance(from, asset).0.saturating_sub(keep.0));
-            Plan::new(excess).leg(from, to, asset, excess)
+    let mut is_limited = false;
+    let amount = match *movement {
+        Movement::Transfer { amount, .. } => amount,
+        Movement::Sweep { from, asset, keep, .. } => {
+            Amount(view.balance(from, asset).0.saturating_sub(keep.0))
         }
-        Movement::Trade { buyer, seller, asset, quantity, price } => {
-            let payment = pricing::trade(terms(), quantity, price, bounds.band_bps, view.date())?;
-            ensure(bounds.headroom.is_none_or(|headroom| payment.due <= headroom), Status::OverLimit)?;
-            Plan { is_limited: bounds.headroom.is_some(), ..Plan::new(payment.due) }
-                .leg(seller, buyer, asset, quantity)
-                .leg(buyer, seller, terms().cash, payment.due)
-                .leg(seller, AccountId::FEES, terms().cash, payment.fee)
+        Movement::Trade { quantity, price, .. } => {
+            let due = pricing::trade(terms(), quantity, price, bounds.band_bps, view.date())?;
+            ensure(bounds.headroom.is_none_or(|headroom| due <= headroom), Status::OverLimit)?;
+            is_limited = bounds.headroom.is_some();
+            due
         }
-        Movement::Subscribe { account, asset, cash_amount } => {
-            let Security { cash, issuer, price, .. } = *terms();
-            let units = pricing::subscription(cash_amount, price)?;
-            Plan::new(units).leg(account, issuer, cash, cash_amount).leg(issuer, account, asset, units)
-        }
-        Movement::Redeem { account, asset, units } => {
-            let Security { cash, issuer, price, .. } = *terms();
-            let paid = pricing::redemption(units, price)?;
-            Plan::new(paid).leg(account, issuer, asset, units).leg(issuer, account, cash, paid)
-        }
-    })
+        Movement::Subscribe { cash_amount, .. } => pricing::subscription(cash_amount, terms().price)?,
+        Movement::Redeem { units, .. } => pricing::redemption(units, terms().price)?,
+    };
+    let mut plan = Plan { is_limited, ..Plan::new(amount) };
+    lay_out(movement, security.map(Security::terms), amount, |_, leg| plan.push(leg));
+    Ok(plan)
 }
 
-/// What the asset's rule is told, and who pays its charge.
+/// What the asset's rule is told.
 #[inline]
-fn rule_call(movement: &Movement, plan: &Plan, record: &Asset, mark: Price) -> (Arguments, AccountId) {
-    let (op, delivery, price, payer) = match *movement {
-        Movement::Transfer { from, .. } | Movement::Sweep { from, .. } => (1, plan.legs[0], mark, from),
-        Movement::Trade { seller, price, .. } => (2, plan.legs[0], price, seller),
-        Movement::Subscribe { account, .. } => (3, plan.legs[1], mark, account),
-        Movement::Redeem { account, .. } => (4, plan.legs[0], mark, account),
+fn rule_call(movement: &Movement, plan: &Plan, record: &Asset, mark: Price) -> Arguments {
+    let (op, delivery, price) = match *movement {
+        Movement::Transfer { .. } | Movement::Sweep { .. } => (1, plan.legs[0], mark),
+        Movement::Trade { price, .. } => (2, plan.legs[0], price),
+        Movement::Subscribe { .. } => (3, plan.legs[1], mark),
+        Movement::Redeem { .. } => (4, plan.legs[0], mark),
     };
-    let arguments = Arguments {
+    Arguments {
         op,
         from: delivery.from.0.into(),
         to: delivery.to.0.into(),
@@ -156,6 +155,5 @@ fn rule_call(movement: &Movement, plan: &Plan, record: &Asset, mark: Price) -> (
         price: price.0.cast_signed(),
         param: record.param.0.cast_signed(),
         cost_max: record.cost_max,
-    };
-    (arguments, payer)
+    }
 }

@@ -28,9 +28,9 @@ impl Writer<'_> {
         let stated = Some(by);
         match *operation {
             Operation::Move(ref movement) => self.movement(movement, stated),
-            Operation::Atomic(ref movements) => self.open("atomic", stated).members(movements),
+            Operation::Atomic(ref movements) => self.open(operation.name(), stated).members(movements),
             Operation::SetAuthority { account, broker, allowed, band_bps, limit } => {
-                self.open("set_authority", stated).number(Field::Account, account.0);
+                self.open(operation.name(), stated).number(Field::Account, account.0);
                 self.number(Field::Broker, broker.0).flag(Field::Allowed, allowed);
                 self.number(Field::BandBps, band_bps);
                 match limit {
@@ -39,37 +39,43 @@ impl Writer<'_> {
                 }
             }
             Operation::OpenAccounts { first, count, broker, class } => {
-                self.open("open_accounts", stated).number(Field::First, first.0).number(Field::Count, count);
+                self.open(operation.name(), stated).number(Field::First, first.0).number(Field::Count, count);
                 self.number(Field::Broker, broker.0).number(Field::Class, class)
             }
             Operation::ListAsset { asset, ref listing } => {
-                self.open("list_asset", stated).number(Field::Asset, asset.0).listing(listing)
+                self.open(operation.name(), stated).number(Field::Asset, asset.0).listing(listing)
             }
             Operation::Issue { asset, first, count, amount } => {
-                self.open("issue", stated).number(Field::Asset, asset.0).number(Field::First, first.0);
+                self.open(operation.name(), stated)
+                    .number(Field::Asset, asset.0)
+                    .number(Field::First, first.0);
                 self.number(Field::Count, count).amount(Field::Amount, amount.0)
             }
             Operation::Retire { asset, account, amount } => {
-                self.open("retire", stated).number(Field::Asset, asset.0);
+                self.open(operation.name(), stated).number(Field::Asset, asset.0);
                 self.number(Field::Account, account.0).amount(Field::Amount, amount.0)
             }
-            Operation::SetPrice { asset, price } => {
-                self.open("set_price", stated).number(Field::Asset, asset.0).amount(Field::Price, price.0)
+            Operation::SetPrice { asset, price } => self
+                .open(operation.name(), stated)
+                .number(Field::Asset, asset.0)
+                .amount(Field::Price, price.0),
+            Operation::SetDate { date } => {
+                self.open(operation.name(), stated).text(Field::Date, &date.to_string())
             }
-            Operation::SetDate { date } => self.open("set_date", stated).text(Field::Date, &date.to_string()),
-            Operation::SetFrozen { account, frozen } => {
-                self.open("set_frozen", stated).number(Field::Account, account.0).flag(Field::Frozen, frozen)
-            }
+            Operation::SetFrozen { account, frozen } => self
+                .open(operation.name(), stated)
+                .number(Field::Account, account.0)
+                .flag(Field::Frozen, frozen),
             Operation::InstallRule { rule, ref module } => {
-                self.open("install_rule", stated).number(Field::Rule, rule.0);
+                self.open(operation.name(), stated).number(Field::Rule, rule.0);
                 self.text(Field::Wasm, &BASE64_STANDARD.encode(&module.0))
             }
             Operation::SetRule { asset, rule, param, cost_max, charge_max } => {
-                self.open("set_rule", stated).number(Field::Asset, asset.0);
+                self.open(operation.name(), stated).number(Field::Asset, asset.0);
                 self.number(Field::Rule, rule.0).amount(Field::Param, param.0);
                 self.number(Field::CostMax, cost_max).amount(Field::ChargeMax, charge_max.0)
             }
-            Operation::SetDateLimit { days } => self.open("set_date_limit", stated).number(Field::Days, days),
+            Operation::SetDateLimit { days } => self.open(operation.name(), stated).number(Field::Days, days),
         }
         .raw("}");
     }
@@ -77,25 +83,25 @@ impl Writer<'_> {
     fn movement(&mut self, movement: &Movement, by: Option<BrokerId>) -> &mut Self {
         match *movement {
             Movement::Transfer { from, to, asset, amount } => {
-                self.open("transfer", by).number(Field::From, from.0).number(Field::To, to.0);
+                self.open(movement.name(), by).number(Field::From, from.0).number(Field::To, to.0);
                 self.number(Field::Asset, asset.0).amount(Field::Amount, amount.0)
             }
             Movement::Sweep { from, to, asset, keep } => {
-                self.open("sweep", by).number(Field::From, from.0).number(Field::To, to.0);
+                self.open(movement.name(), by).number(Field::From, from.0).number(Field::To, to.0);
                 self.number(Field::Asset, asset.0).amount(Field::Keep, keep.0)
             }
             Movement::Trade { buyer, seller, asset, quantity, price } => {
-                self.open("trade", by).number(Field::Buyer, buyer.0).number(Field::Seller, seller.0);
+                self.open(movement.name(), by).number(Field::Buyer, buyer.0).number(Field::Seller, seller.0);
                 self.number(Field::Asset, asset.0)
                     .amount(Field::Quantity, quantity.0)
                     .amount(Field::Price, price.0)
             }
             Movement::Subscribe { account, asset, cash_amount } => {
-                self.open("subscribe", by).number(Field::Account, account.0);
+                self.open(movement.name(), by).number(Field::Account, account.0);
                 self.number(Field::Asset, asset.0).amount(Field::CashAmount, cash_amount.0)
             }
             Movement::Redeem { account, asset, units } => {
-                self.open("redeem", by).number(Field::Account, account.0);
+                self.open(movement.name(), by).number(Field::Account, account.0);
                 self.number(Field::Asset, asset.0).amount(Field::Units, units.0)
             }
         }

@@ -39,6 +39,24 @@ fn every_vector_gives_its_results_its_balances_and_its_root() {
 }
 
 #[test]
+fn every_vector_gives_its_legs() {
+    for name in ["basic", "limits", "stress-charge", "terms"] {
+        let (mut serial, mut written) = (Serial::new(), Vec::new());
+        let transactions = read(&format!("tests/vectors/{name}.jsonl"));
+        for (seq, transaction) in (1..).map(Seq).zip(files::read_transactions(transactions.as_bytes())) {
+            serial.execute_with_legs(&transaction.unwrap(), |leg| {
+                files::write_leg(&mut written, seq, leg).unwrap()
+            });
+        }
+        assert_eq!(
+            String::from_utf8(written).unwrap(),
+            read(&format!("tests/vectors/{name}.legs")),
+            "{name}"
+        );
+    }
+}
+
+#[test]
 fn genesis_has_its_documented_root() {
     assert_documented("genesis", genesis_root());
 }

@@ -94,7 +94,13 @@ fn giving_up_does_not_hide_a_failed_sync() -> io::Result<()> {
     let (outcomes, writes) = Default::default();
     store.append(
         &mut files,
-        vec![Block { index: LogIndex(1), command: Command::Seal, outcomes, writes }],
+        vec![Block {
+            index: LogIndex(1),
+            command: Command::Seal,
+            outcomes,
+            particulars: Default::default(),
+            writes,
+        }],
         Time::ZERO,
     )?;
     while store.durable == LogIndex(0) {

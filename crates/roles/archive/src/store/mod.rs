@@ -173,7 +173,7 @@ impl Store {
     }
 
     /// Adds a block to the tail, and says whether the segment ends with it.
-    fn take(&mut self, Block { index, command, outcomes, writes }: Block) -> bool {
+    fn take(&mut self, Block { index, command, outcomes, particulars, writes }: Block) -> bool {
         let before = self.position();
         let admitted = self.registry.admit(index, &command);
         let end = self.position();
@@ -181,7 +181,7 @@ impl Store {
         let dispositions =
             if let Admitted::Bundle(dispositions) = &admitted { &dispositions[..] } else { &[] };
         let sequenced = dispositions.iter().map(|one| matches!(one, Disposition::Sequenced { .. })).collect();
-        let entry = Entry { end, command, sequenced, outcomes };
+        let entry = Entry { end, time: self.registry.time(), command, sequenced, outcomes, particulars };
         let sealed = end.batch > before.batch;
         let (change, bytes_before) = (Change { end, sealed, writes }, self.tail.segment.block_bytes());
         self.tail.push(&entry, &change);
@@ -249,5 +249,11 @@ impl Store {
 /// Puts a block together again.
 pub(crate) fn join(entry: Entry, change: Change) -> Block {
     assert_eq!(entry.end, change.end, "the history and the writes keep in step");
-    Block { index: entry.end.index, command: entry.command, outcomes: entry.outcomes, writes: change.writes }
+    Block {
+        index: entry.end.index,
+        command: entry.command,
+        outcomes: entry.outcomes,
+        particulars: entry.particulars,
+        writes: change.writes,
+    }
 }

@@ -9,8 +9,9 @@ use std::{collections::BTreeMap, io};
 
 use keelhaul_clearing::{Outcome, Packed, Seq, Transaction, Write};
 use keelhaul_protocol::{
-    Time,
+    Time, Timestamp,
     archive::{ArchiveFile, Position},
+    history::Particulars,
     log::{Command, LogIndex, Request, StreamId},
 };
 use keelhaul_sequencing::StreamKey;
@@ -34,10 +35,13 @@ const BUCKETS: usize = 64;
 pub(crate) struct Entry {
     /// The log's position after it.
     pub end: Position,
+    /// When it was sequenced.
+    pub time: Timestamp,
     pub command: Command,
     /// For each request, whether its transactions got sequence numbers. Empty if the bundle did not count.
     pub sequenced: Vec<bool>,
     pub outcomes: Packed<Outcome>,
+    pub particulars: Particulars,
 }
 
 /// A request whose transactions got sequence numbers.

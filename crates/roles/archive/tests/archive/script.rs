@@ -80,7 +80,7 @@ impl Script {
                 script.seal(ShardRoots { batch, shard: Shard::WHOLE, partitions, catalog });
             }
             script.positions.push(registry.position());
-            script.blocks.push(Block { index, command, outcomes, writes });
+            script.blocks.push(Block { index, command, outcomes, particulars: Default::default(), writes });
         }
         script
     }
@@ -106,7 +106,7 @@ impl Script {
         });
         let requests = requests.chain(openings);
         let channel = Channel { gateway: node(Role::Gateway, 0), nonce: 1, opened: LogIndex(0) };
-        Command::Bundle(Bundle { channel, number, requests: requests.collect() })
+        Command::Bundle(Bundle { channel, number, requests: requests.collect(), time: Default::default() })
     }
 
     fn record(&mut self, command: &Command, admitted: &Admitted) -> Packed<Outcome> {

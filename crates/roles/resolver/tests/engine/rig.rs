@@ -75,7 +75,7 @@ impl Node for Feeder {
             && let Some(transactions) = self.bundles.get(self.sent as usize).cloned()
         {
             let requests = vec![Request::Submit { stream: None, transactions }];
-            let bundle = Bundle { channel: CHANNEL, number: self.sent, requests };
+            let bundle = Bundle { channel: CHANNEL, number: self.sent, requests, time: Default::default() };
             self.tell(Role::Sequencer, LogMessage::Propose(Command::Bundle(bundle)), io);
             self.sent += 1;
         }

@@ -1,28 +1,19 @@
 //! The arithmetic of prices, fees and accrued interest. It is exact, and every division rounds down.
 
-use super::ensure;
-use crate::{Amount, Date, Price, Security, Status, units::WHOLE_BPS};
+use crate::{Amount, Date, Price, Security, Status, transaction::ensure, units::WHOLE_BPS};
 
 /// A price is for this many units.
 const LOT_UNITS: u64 = 1_000_000;
 
-/// The cash side of a trade.
-pub(super) struct Payment {
-    /// From the buyer to the seller.
-    pub due: Amount,
-    /// From the seller to the venue.
-    pub fee: Amount,
-}
-
-/// A trade's own checks, and its payment.
+/// A trade's own checks, and what the buyer owes the seller.
 #[inline]
-pub(super) fn trade(
+pub(crate) fn trade(
     security: &Security,
     quantity: Amount,
     price: Price,
     authorities_band_bps: u16,
     date: Date,
-) -> Result<Payment, Status> {
+) -> Result<Amount, Status> {
     let whole_bps = u64::from(WHOLE_BPS);
     let mut accrued = 0;
     if let Some(coupon) = &security.coupon {
@@ -39,23 +30,30 @@ pub(super) fn trade(
     let value = narrow(scale(quantity.0, price.0, LOT_UNITS))?;
     let due = narrow(u128::from(value.0) + accrued)?;
     ensure(value.0 > 0, Status::TooSmall)?;
-    Ok(Payment { due, fee: narrow(scale(value.0, security.fee_bps.into(), whole_bps))? })
+    Ok(due)
+}
+
+/// What the seller owes the venue for a trade that passed its checks. It is at most the trade's value.
+#[inline]
+pub(crate) fn fee(quantity: Amount, price: Price, fee_bps: u16) -> Amount {
+    let value = scale(quantity.0, price.0, LOT_UNITS) as u64;
+    Amount(scale(value, fee_bps.into(), WHOLE_BPS.into()) as u64)
 }
 
 /// The units that a subscription buys.
 #[inline]
-pub(super) fn subscription(cash: Amount, mark: Price) -> Result<Amount, Status> {
+pub(crate) fn subscription(cash: Amount, mark: Price) -> Result<Amount, Status> {
     payable(scale(cash.0, LOT_UNITS, mark.0))
 }
 
 /// The cash that a redemption pays.
 #[inline]
-pub(super) fn redemption(units: Amount, mark: Price) -> Result<Amount, Status> {
+pub(crate) fn redemption(units: Amount, mark: Price) -> Result<Amount, Status> {
     payable(scale(units.0, mark.0, LOT_UNITS))
 }
 
 #[inline]
-pub(super) fn narrow(exact: u128) -> Result<Amount, Status> {
+pub(crate) fn narrow(exact: u128) -> Result<Amount, Status> {
     ensure(exact <= Amount::MAX.0.into(), Status::Overflow)?;
     Ok(Amount(exact as u64))
 }

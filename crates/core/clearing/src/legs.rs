@@ -1,0 +1,203 @@
+//! The legs of a transaction: what moved, from whom to whom, and why.
+//!
+//! [`lay_out`] is the one place that says which legs an operation has. Execution calls it to learn what to try,
+//! and [`for_each_leg`] calls it again afterwards, to say what happened. So legs are never stored or sent between
+//! nodes. They follow from the transaction, its outcome, the [`Terms`] of its assets, which never change, and now
+//! and then a [`Detail`].
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Amount, AssetId, Leg, Movement, Operation, Outcome, Security, Status, Transaction, pricing,
+};
+
+/// Why a leg moved what it did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LegKind {
+    /// It moves the asset that the transaction names, even if that is cash.
+    Delivery,
+    /// It pays for a trade, a subscription or a redemption.
+    Cash,
+    /// The venue's fee on a trade.
+    Fee,
+    /// What the asset's rule charged.
+    Charge,
+    /// The venue created the amount.
+    Issue,
+    /// The venue destroyed the amount.
+    Retire,
+}
+
+impl LegKind {
+    /// Every kind, in the order of their encodings.
+    pub const ALL: [Self; 6] =
+        [Self::Delivery, Self::Cash, Self::Fee, Self::Charge, Self::Issue, Self::Retire];
+
+    /// Its name in files and answers.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Delivery => "delivery",
+            Self::Cash => "cash",
+            Self::Fee => "fee",
+            Self::Charge => "charge",
+            Self::Issue => "issue",
+            Self::Retire => "retire",
+        }
+    }
+
+    /// The kind of that name.
+    pub fn from_name(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|kind| kind.name() == name)
+    }
+}
+
+/// A leg that took effect. Its amount is above 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettledLeg {
+    /// Why it moved.
+    pub kind: LegKind,
+    /// Who gave. Nobody gives what is issued.
+    pub from: Option<AccountId>,
+    /// Who received. Nobody receives what is retired.
+    pub to: Option<AccountId>,
+    /// In what.
+    pub asset: AssetId,
+    /// How much.
+    pub amount: Amount,
+}
+
+impl SettledLeg {
+    /// The accounts that it touches.
+    pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
+        self.from.into_iter().chain(self.to)
+    }
+}
+
+/// What legs depend on of a bond or a fund. It is fixed when the asset is listed, so any later state has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// What it is paid for in.
+    pub cash: AssetId,
+    /// Who receives charges, and stands behind subscriptions and redemptions.
+    pub issuer: AccountId,
+    /// The venue's fee on a trade's value.
+    pub fee_bps: u16,
+}
+
+impl Security {
+    /// The part of it that legs depend on.
+    #[inline]
+    pub fn terms(&self) -> Terms {
+        Terms { cash: self.cash, issuer: self.issuer, fee_bps: self.fee_bps }
+    }
+}
+
+/// What only execution knows of a transaction, beyond its outcome. Most transactions have none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detail {
+    /// A movement settled, and its asset's rule charged this much, which is above 0.
+    Charge(Amount),
+    /// A group settled: each member's `amount`, and what it was charged.
+    Members(Vec<(Amount, Amount)>),
+    /// A group failed at this member, counted from 0.
+    FailedMember(u8),
+}
+
+/// Gives `leg` each leg of a movement whose result is `amount`, in order, but for the rule's charge.
+/// Some may be of nothing.
+///
+/// # Panics
+/// If the operation takes only bonds or funds, and there are no `terms`.
+#[inline]
+pub(crate) fn lay_out(
+    movement: &Movement,
+    terms: Option<Terms>,
+    amount: Amount,
+    mut leg: impl FnMut(LegKind, Leg),
+) {
+    let terms = || terms.expect("only a bond or a fund is traded, subscribed to or redeemed");
+    match *movement {
+        Movement::Transfer { from, to, asset, .. } | Movement::Sweep { from, to, asset, .. } => {
+            leg(LegKind::Delivery, Leg { from, to, asset, amount });
+        }
+        Movement::Trade { buyer, seller, asset, quantity, price } => {
+            let Terms { cash, fee_bps, .. } = terms();
+            let fee = pricing::fee(quantity, price, fee_bps);
+            leg(LegKind::Delivery, Leg { from: seller, to: buyer, asset, amount: quantity });
+            leg(LegKind::Cash, Leg { from: buyer, to: seller, asset: cash, amount });
+            leg(LegKind::Fee, Leg { from: seller, to: AccountId::FEES, asset: cash, amount: fee });
+        }
+        Movement::Subscribe { account, asset, cash_amount } => {
+            let Terms { cash, issuer, .. } = terms();
+            leg(LegKind::Cash, Leg { from: account, to: issuer, asset: cash, amount: cash_amount });
+            leg(LegKind::Delivery, Leg { from: issuer, to: account, asset, amount });
+        }
+        Movement::Redeem { account, asset, units } => {
+            let Terms { cash, issuer, .. } = terms();
+            leg(LegKind::Delivery, Leg { from: account, to: issuer, asset, amount: units });
+            leg(LegKind::Cash, Leg { from: issuer, to: account, asset: cash, amount });
+        }
+    }
+}
+
+/// The last leg of a movement, which pays its asset's rule.
+#[inline]
+pub(crate) fn charge_leg(movement: &Movement, terms: Terms, charge: Amount) -> Leg {
+    let (Movement::Transfer { from: payer, .. }
+    | Movement::Sweep { from: payer, .. }
+    | Movement::Trade { seller: payer, .. }
+    | Movement::Subscribe { account: payer, .. }
+    | Movement::Redeem { account: payer, .. }) = *movement;
+    Leg { from: payer, to: terms.issuer, asset: terms.cash, amount: charge }
+}
+
+/// Gives `visit` each leg of an executed transaction, in the order in which they ran.
+///
+/// # Panics
+/// If `detail` is not what execution gave, or `terms` does not know a bond or a fund that moved.
+pub fn for_each_leg(
+    transaction: &Transaction,
+    outcome: Outcome,
+    detail: Option<&Detail>,
+    terms: impl Fn(AssetId) -> Option<Terms>,
+    mut visit: impl FnMut(SettledLeg),
+) {
+    if outcome.status != Status::Ok {
+        return;
+    }
+    let mut settle = |movement: &Movement, amount, charge: Amount| {
+        let mut leg = |kind, Leg { from, to, asset, amount }| {
+            if amount.0 > 0 {
+                visit(SettledLeg { kind, from: Some(from), to: Some(to), asset, amount });
+            }
+        };
+        let terms = terms(movement.asset());
+        lay_out(movement, terms, amount, &mut leg);
+        if charge.0 > 0 {
+            let terms = terms.expect("only a bond or a fund has a rule");
+            leg(LegKind::Charge, charge_leg(movement, terms, charge));
+        }
+    };
+    match (&transaction.operation, detail) {
+        (Operation::Move(movement), None) => settle(movement, outcome.amount, Amount(0)),
+        (Operation::Move(movement), Some(&Detail::Charge(charge))) => {
+            settle(movement, outcome.amount, charge)
+        }
+        (Operation::Atomic(movements), Some(Detail::Members(members))) => {
+            assert_eq!(movements.len(), members.len(), "a group that settled has a result for each member");
+            for (movement, &(amount, charge)) in movements.iter().zip(members) {
+                settle(movement, amount, charge);
+            }
+        }
+        (&Operation::Issue { asset, first, count, amount }, None) => {
+            for account in first.range(count) {
+                visit(SettledLeg { kind: LegKind::Issue, from: None, to: Some(account), asset, amount });
+            }
+        }
+        (&Operation::Retire { asset, account, amount }, None) => {
+            visit(SettledLeg { kind: LegKind::Retire, from: Some(account), to: None, asset, amount });
+        }
+        (Operation::Atomic(_), _) | (_, Some(_)) => panic!("a transaction comes with its own detail"),
+        (_, None) => {}
+    }
+}

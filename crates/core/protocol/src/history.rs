@@ -1,0 +1,196 @@
+//! The past, as brokers see it: executed transactions with their time and their references, and statements.
+
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Operation, Outcome, Packed, Seq, SettledLeg,
+    Status, Terms, Transaction, for_each_leg,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Timestamp, log::StreamId};
+
+/// What a block must carry, beyond its outcomes, for its entries to be shown without executing them again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Particulars {
+    /// The business date before the block's first transaction.
+    pub date: Date,
+    /// For the few transactions that have a detail, in order: the place in the block, from 0, and the detail.
+    pub details: Packed<(u32, Detail)>,
+}
+
+/// Consecutive transactions that were sequenced at one time, with all that is known of them. Never empty.
+///
+/// Its lists stay packed, so that an archive can pass it on without decoding a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExecutedBundle {
+    /// The first one's sequence number.
+    pub first: Seq,
+    /// When they were sequenced.
+    pub time: Timestamp,
+    /// For each request: how many of the transactions it brought, and its stream with the first one's number.
+    pub requests: Packed<(u32, Option<(StreamId, u64)>)>,
+    /// The transactions.
+    pub transactions: Packed<Transaction>,
+    /// One for each.
+    pub outcomes: Packed<Outcome>,
+    /// The rest.
+    pub particulars: Particulars,
+}
+
+/// A submitter's own name for a transaction. It is encoded as a stream and a number are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reference<'a> {
+    /// The broker whose stream it is.
+    pub broker: BrokerId,
+    /// The stream's name.
+    pub stream: &'a str,
+    /// The transaction's number in it.
+    pub number: u64,
+}
+
+/// One executed transaction, as the log shows it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry<'a> {
+    /// Its place in the sequence.
+    pub seq: Seq,
+    /// When it was sequenced.
+    pub time: Timestamp,
+    /// The business date after it.
+    pub date: Date,
+    /// What was asked.
+    pub transaction: Transaction,
+    /// What came of it.
+    pub outcome: Outcome,
+    /// What else execution found.
+    pub detail: Option<Detail>,
+    /// The submitter's reference, if it gave one.
+    pub reference: Option<Reference<'a>>,
+}
+
+impl Entry<'_> {
+    /// Gives `visit` each of its legs. `terms` must know the assets that it moved.
+    pub fn for_each_leg(&self, terms: impl Fn(AssetId) -> Option<Terms>, visit: impl FnMut(SettledLeg)) {
+        for_each_leg(&self.transaction, self.outcome, self.detail.as_ref(), terms, visit);
+    }
+
+    /// For a group that failed, which of its members did.
+    pub fn failed_member(&self) -> Option<u8> {
+        if let Some(Detail::FailedMember(member)) = self.detail { Some(member) } else { None }
+    }
+
+    /// The bond or fund that it listed, if any.
+    pub fn listed(&self) -> Option<(AssetId, Terms)> {
+        match &self.transaction.operation {
+            Operation::ListAsset { asset, listing } if self.outcome.status == Status::Ok => {
+                Some((*asset, listing.security.as_ref()?.terms()))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl ExecutedBundle {
+    /// The last one's sequence number.
+    pub fn last(&self) -> Seq {
+        Seq(self.first.0 + self.outcomes.len() as u64 - 1)
+    }
+
+    /// About how much memory it takes.
+    pub fn size_bytes(&self) -> usize {
+        let details = self.particulars.details.bytes();
+        let lists = [self.requests.bytes(), self.transactions.bytes(), self.outcomes.bytes(), details];
+        size_of::<Self>() + lists.iter().map(|list| list.len()).sum::<usize>()
+    }
+
+    /// Each request: its first sequence number, how many transactions it has, and the first one's reference.
+    pub fn requests(&self) -> impl Iterator<Item = (Seq, u32, Option<Reference<'_>>)> {
+        let mut rest = &self.requests.bytes()[..];
+        let mut next = self.first;
+        (0..self.requests.len()).map(move |_| {
+            let ((count, reference), tail): ((u32, Option<Reference>), _) =
+                postcard::take_from_bytes(rest).expect("a packed list holds whole items");
+            rest = tail;
+            let first = next;
+            next.0 += u64::from(count);
+            (first, count, reference)
+        })
+    }
+
+    /// The transaction that has a reference, if it is one of these.
+    pub fn find(&self, wanted: Reference) -> Option<Seq> {
+        self.requests().find_map(|(first, count, reference)| {
+            let reference =
+                reference.filter(|it| (it.broker, it.stream) == (wanted.broker, wanted.stream))?;
+            let place = wanted.number.checked_sub(reference.number)?;
+            (place < count.into()).then(|| Seq(first.0 + place))
+        })
+    }
+
+    /// Decodes the entries.
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let references = self.requests().flat_map(|(_, count, first)| {
+            (0..u64::from(count))
+                .map(move |place| first.map(|it| Reference { number: it.number + place, ..it }))
+        });
+        let mut details = self.particulars.details.iter().peekable();
+        let mut date = self.particulars.date;
+        let parts = self.transactions.iter().zip(self.outcomes.iter()).zip(references);
+        (0..).zip(parts).map(move |(place, ((transaction, outcome), reference))| {
+            if let (&Operation::SetDate { date: new }, Status::Ok) = (&transaction.operation, outcome.status)
+            {
+                date = new;
+            }
+            let detail = details.next_if(|&(of, _)| of == place).map(|(_, detail)| detail);
+            let seq = Seq(self.first.0 + u64::from(place));
+            Entry { seq, time: self.time, date, transaction, outcome, detail, reference }
+        })
+    }
+}
+
+/// Asks for a page of an account's statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementQuery {
+    /// The account.
+    pub account: AccountId,
+    /// The first transaction to cover, from 1.
+    pub from: Seq,
+    /// The last. It must have been executed.
+    pub to: Seq,
+    /// Narrows the range to this business day.
+    pub date: Option<Date>,
+    /// The most lines, unless the first transaction alone has more.
+    pub limit: u32,
+}
+
+/// One side of a leg, as the account on that side sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    /// The transaction.
+    pub seq: Seq,
+    /// When it was sequenced.
+    pub time: Timestamp,
+    /// The leg's kind.
+    pub kind: LegKind,
+    /// What moved.
+    pub asset: AssetId,
+    /// How much the account received. It is negative if the account gave.
+    pub amount: i64,
+    /// The other side. An issue and a retirement have none.
+    pub counterparty: Option<AccountId>,
+}
+
+/// A page of an account's statement. `opening` plus `lines` is `closing`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// The first transaction that it covers.
+    pub from: Seq,
+    /// The last. It is the one before `from` if it covers none.
+    pub to: Seq,
+    /// The balances above 0 before `from`, in order of asset.
+    pub opening: Vec<(AssetId, Amount)>,
+    /// What changed them.
+    pub lines: Vec<Line>,
+    /// The same after `to`.
+    pub closing: Vec<(AssetId, Amount)>,
+    /// Whether it stops before the end of what was asked for.
+    pub has_more: bool,
+}
