@@ -33,7 +33,7 @@ pub fn run() {
     println!("microseconds a call     cost   unmetered  own fuel  new instance  Keelhaul  interpreted");
     for (name, module, param) in cases {
         let arguments =
-            Arguments { op: 2, from: 1, to: 3, asset: 2, quantity: 600_000, price: 1_000_000, param };
+            Arguments { op: 2, from: 1, to: 3, asset: 2, quantity: 600_000, price: 1_000_000, param, cost_max: 10_000_000 };
         let mut host = |question: HostCall| Some(answer(question.import()));
         let mut runner = Runner::new();
         assert!(runner.compile(1, &module));
@@ -84,7 +84,7 @@ fn wasmtime_us(module: &Module, arguments: &Arguments, way: Way) -> wasmtime::Re
         let check = linked.instantiate(&mut store)?.get_typed_func::<_, i64>(&mut store, "check")?;
         Ok::<_, wasmtime::Error>((store, check))
     };
-    let Arguments { op, from, to, asset, quantity, price, param } = *arguments;
+    let Arguments { op, from, to, asset, quantity, price, param, .. } = *arguments;
     let (mut store, mut check) = instantiate()?;
     Ok(best_us(|| {
         if way == Way::NewInstance {

@@ -71,7 +71,7 @@ pub struct Gateway<Ticket = u64> {
 }
 
 impl<Ticket> Gateway<Ticket> {
-    /// A gateway that knows the cluster's first keys by their [`key_hash`].
+    /// A gateway that knows the cluster's first keys by their hash.
     pub fn new(
         id: NodeId,
         topology: &Topology,
