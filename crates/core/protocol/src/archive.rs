@@ -129,6 +129,8 @@ pub struct Holding {
     pub rooted: BatchNumber,
     /// The size of the transactions that are not yet published, in their canonical encoding.
     pub backlog_bytes: u64,
+    /// Whether it is keeping up with the log.
+    pub is_current: bool,
 }
 
 /// A file that has the same bytes on every archive that holds it, so that any copy can mend any other.
@@ -176,7 +178,7 @@ pub enum ArchiveMessage {
     Lookup { id: u64, lookup: Lookup },
     /// Its answer.
     Looked { id: u64, looked: Looked },
-    /// To gateways, resolvers and the other archives, every 100 ms.
+    /// To gateways, resolvers and the other archives, every 100 ms, and less often to executors.
     Holding(Holding),
     /// Between archives: asks for a file's intact records from an offset on.
     WantRecords { file: ArchiveFile, offset: u64 },

@@ -148,13 +148,15 @@ pub enum LogMessage {
         /// Its number.
         number: u64,
     },
-    /// From a leader that a majority still follows, to gateways, resolvers and posters: at once on
+    /// From a leader that a majority still follows, to gateways, resolvers, archives and posters: at once on
     /// election, then every 25 ms.
     Leading {
         /// Its Raft term.
         term: u64,
         /// The last committed entry.
         committed: LogIndex,
+        /// The last entry that it has pruned.
+        pruned: LogIndex,
     },
     /// From a resolver, to any sequencer: push me committed entries. It lapses unless repeated in 500 ms.
     Follow {

@@ -139,7 +139,7 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::Proof { .. } => link.is(&[Executor], &[Gateway]),
         ArchiveMessage::Lookup { .. } => link.is(&[Gateway, Archive, Poster], &[Archive]),
         ArchiveMessage::Looked { .. } => link.is(&[Archive], &[Gateway, Archive, Poster]),
-        ArchiveMessage::Holding(_) => link.is(&[Archive], &[Gateway, Resolver, Archive]),
+        ArchiveMessage::Holding(_) => link.is(&[Archive], &[Gateway, Resolver, Executor, Archive]),
         ArchiveMessage::WantRecords { .. }
         | ArchiveMessage::Records { .. }
         | ArchiveMessage::WantManifest { .. }

@@ -77,6 +77,8 @@ pub struct ExecutorStatus {
     pub shard: Shard,
     /// The last transaction whose writes it has, once it has loaded a checkpoint.
     pub head: Option<Seq>,
+    /// Whether the archives have stopped feeding it, so that it makes no more roots for its shard.
+    pub is_stalled: bool,
 }
 
 /// One resolver's sign of life, for another.

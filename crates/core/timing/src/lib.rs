@@ -4,11 +4,13 @@
 //! timeout elsewhere is defined here, where it is derived from the other or checked against it at compile time.
 
 mod backoff;
+mod catch_up;
 mod moving_average;
 mod periodic;
 mod timeouts;
 
 pub use backoff::Backoff;
+pub use catch_up::CatchUp;
 pub use moving_average::MovingAverage;
 pub use periodic::{LogLimiter, Periodic};
 pub use timeouts::*;

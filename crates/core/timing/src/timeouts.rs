@@ -61,6 +61,17 @@ pub const ARCHIVE_HEARTBEAT_PERIOD: Duration = millis(100);
 /// What an archive said that it holds is believed for ten of its heartbeats.
 pub const ARCHIVE_TIMEOUT: Duration = ARCHIVE_HEARTBEAT_PERIOD.saturating_mul(10);
 
+/// Executors are many, and need an archive's heartbeat only to judge their own health, so they get fewer.
+pub const ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS: Duration = ARCHIVE_HEARTBEAT_PERIOD.saturating_mul(4);
+
+/// A node is healthy only while it has all that there was this long ago.
+pub const HEALTHY_LAG_MAX: Duration = Duration::from_secs(4);
+// Neither a failover nor a few lost heartbeats make a node unhealthy.
+assert_ascending!(
+    FAILOVER_MAX.saturating_add(ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS.saturating_mul(4)),
+    HEALTHY_LAG_MAX
+);
+
 /// A resolver renews its subscription to the log this often.
 pub const LOG_SUBSCRIPTION_PERIOD: Duration = millis(100);
 /// A sequencer forgets a subscriber after five missed renewals.

@@ -11,6 +11,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
     ledger::{self, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response},
     settlement::BatchNumber,
+    timing::CatchUp,
 };
 
 use crate::auditor::Auditor;
@@ -21,6 +22,7 @@ const TRANSACTIONS_PER_SLICE: usize = 128;
 /// Decides every challenge on the notice board by re-execution.
 pub struct Referee {
     ledger: ReplicaClient,
+    ledger_contact: CatchUp<()>,
     head: Option<Head>,
     notes_read: u64,
     /// The batches with a challenge and no verdict, and those with a verdict. The board bounds both.
@@ -37,6 +39,7 @@ impl Referee {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
         Self {
             ledger: ReplicaClient::new(id, Role::Ledger, topology),
+            ledger_contact: CatchUp::default(),
             head: None,
             notes_read: 0,
             open: BTreeSet::new(),
@@ -146,8 +149,9 @@ impl Referee {
 }
 
 impl Node for Referee {
-    fn receive(&mut self, _from: NodeId, message: Message, _io: &mut dyn Io) -> Result<(), Fatal> {
+    fn receive(&mut self, _from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         if let Message::Ledger(LedgerMessage::Response { id, response }) = message {
+            self.ledger_contact.hear((), io.now());
             let brought_news = self.learn(response);
             self.ledger.on_response(id, brought_news);
         }
@@ -157,6 +161,7 @@ impl Node for Referee {
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let is_executing = self.execute();
         let now = io.now();
+        self.ledger_contact.review(now, |()| true);
         if self.ledger.is_idle(now) && self.ledger.is_poll_due(now) {
             let request = self.next_request(is_executing);
             self.ledger.send(io, |id| Message::Ledger(LedgerMessage::Request { id, request }));
@@ -166,7 +171,7 @@ impl Node for Referee {
 
     fn report(&self) -> Report {
         Report::healthy()
-            .not_ready_if(self.head.is_none(), "it has not yet heard from the base ledger")
+            .not_ready_if(!self.ledger_contact.is_current(), "the base ledger does not answer it")
             .gauge("challenges_open", "Challenges that wait for a verdict.", self.open.len())
             .counter("verdicts_total", "Challenges decided.", self.decided.len())
             .counter("challenges_upheld_total", "Challenges that showed a wrong state root.", self.upheld)

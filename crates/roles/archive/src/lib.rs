@@ -31,8 +31,9 @@ use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Holding, Looked},
-    log::LogMessage,
+    log::{LogIndex, LogMessage},
     settlement::SettlementProgress,
+    timing::{ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS, CatchUp, Periodic},
 };
 pub use settings::Settings;
 
@@ -54,8 +55,6 @@ use crate::{
 const HOLDING_PERIOD: Duration = Duration::from_millis(100);
 /// How often it prunes, and tells the sequencers what they may.
 const RELEASE_PERIOD: Duration = Duration::from_secs(1);
-/// It counts as caught up while no peer is more batches ahead than this.
-const READY_LAG_BATCHES: u64 = 2;
 
 /// The archive role.
 pub struct Archive {
@@ -72,6 +71,9 @@ pub struct Archive {
     repair: Repair,
     /// The latest that any poster has reported in this life.
     settled: Option<SettlementProgress>,
+    /// Whether all that the sequencers' leader has committed is durable here.
+    catch_up: CatchUp<LogIndex>,
+    executors_heartbeat: Periodic,
     holding_due: Time,
     release_due: Time,
     checkpoint_count: u64,
@@ -97,6 +99,8 @@ impl Archive {
             compactor: Compactor::new(),
             repair,
             settled: None,
+            catch_up: CatchUp::default(),
+            executors_heartbeat: Periodic::new(ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS),
             holding_due: Time::ZERO,
             release_due: Time::ZERO,
             checkpoint_count: 0,
@@ -110,6 +114,7 @@ impl Archive {
             durable: self.store.durable,
             rooted: self.store.batches.rooted(),
             backlog_bytes: self.store.batches.backlog_bytes(),
+            is_current: self.catch_up.is_current(),
         }
     }
 
@@ -180,6 +185,18 @@ impl Archive {
     fn keep_house(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = io.now();
         let writing_due = self.store.write_behind(&mut self.files, now)?;
+        let has_changed = self.catch_up.review(now, |&committed| self.store.durable >= committed);
+        if has_changed {
+            let is_current = self.catch_up.is_current();
+            tracing::info!(
+                is_current,
+                durable = self.store.durable.0,
+                "whether it keeps up with the log has changed"
+            );
+        }
+        if self.executors_heartbeat.due(now) || has_changed {
+            self.tell(&[Role::Executor], &ArchiveMessage::Holding(self.holding()), io);
+        }
         if now >= self.holding_due {
             self.holding_due = now + HOLDING_PERIOD;
             self.peers.forget_silent(now);
@@ -234,6 +251,10 @@ impl Node for Archive {
         match message {
             Message::Archive(message) => self.converse(from, message, io),
             Message::Settlement(settled) => self.hear_settled(settled),
+            Message::Log(LogMessage::Leading { committed, .. }) => {
+                self.catch_up.hear(committed, io.now());
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
@@ -261,11 +282,19 @@ impl Node for Archive {
 
     fn report(&self) -> Report {
         let (holding, checkpoint) = (self.holding(), &self.store.checkpoints.newest);
-        let behind = self.peers.any(|peer| peer.stored.batch.0 > holding.stored.batch.0 + READY_LAG_BATCHES);
+        let is_current = self.catch_up.is_current();
         let history_bytes: u64 = self.store.segments().map(|segment| segment.history().end).sum();
         Report::healthy()
-            .not_ready_if(behind, "it is behind another archive")
-            .not_ready_if(self.repair.is_transferring(), "it is copying another archive's files")
+            .not_ready_if(self.repair.is_transferring(), "it is copying another archive's checkpoint")
+            .not_ready_if(!is_current && self.catch_up.is_behind(), "it is catching up with the log")
+            .not_ready_if(
+                !is_current,
+                "it hears no leader of the sequencers, so it cannot tell what it lacks",
+            )
+            .not_ready_if(
+                self.repair.files_lacking() > 0,
+                "it is repairing files that are missing or damaged",
+            )
             .gauge("stored_index", "The last entry of the log that is stored.", holding.stored.index.0)
             .gauge("stored_seq", "The last transaction that is stored.", holding.stored.seq.0)
             .gauge("durable_index", "The last entry of the log that is synced to disk.", holding.durable.0)

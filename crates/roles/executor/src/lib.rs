@@ -16,10 +16,11 @@ use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Shard, Time, Topology,
-    archive::ArchiveMessage,
+    archive::{ArchiveMessage, Position},
     speculation::{ExecutorStatus, SpeculationMessage},
     timing,
     timing::Periodic,
+    timing::{CatchUp, HEALTHY_LAG_MAX},
 };
 use keelhaul_rule_engine::Runner;
 
@@ -46,6 +47,8 @@ pub struct Executor {
     resolvers: Vec<NodeId>,
     shard_follower: ShardFollower,
     root_publisher: RootPublisher,
+    /// Whether it has followed and hashed its shard as far as the archives have come.
+    catch_up: CatchUp<Position>,
     jobs: VecDeque<Job>,
     context: JobContext,
     status: Periodic,
@@ -63,6 +66,7 @@ impl Executor {
                 Rotation::new(topology, Role::Archive, id.index.into()),
             ),
             root_publisher: RootPublisher::default(),
+            catch_up: CatchUp::default(),
             jobs: VecDeque::new(),
             context: JobContext {
                 runner: Runner::new(),
@@ -79,6 +83,7 @@ impl Executor {
         tracing::info!(shard = shard.index, "loading a shard afresh");
         self.shard_follower.reload(shard);
         self.root_publisher = RootPublisher::default();
+        self.catch_up = CatchUp::default();
     }
 
     fn on_speculation(&mut self, from: NodeId, message: SpeculationMessage, io: &mut dyn Io) {
@@ -106,7 +111,13 @@ impl Executor {
 
     fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) {
         match message {
-            ArchiveMessage::Checkpoint(shard, page) => self.shard_follower.on_page(from, shard, &page),
+            ArchiveMessage::Checkpoint(shard, page) => {
+                self.shard_follower.on_page(from, shard, &page, io.now())
+            }
+            // An archive that is itself behind does not know where the head is.
+            ArchiveMessage::Holding(holding) if holding.is_current => {
+                self.catch_up.hear(holding.stored, io.now())
+            }
             ArchiveMessage::Deltas { shard, after, deltas } => {
                 self.shard_follower.on_deltas(from, shard, after, &deltas, io.now());
             }
@@ -122,6 +133,21 @@ impl Executor {
                 self.root_publisher.want_proof(from, id, (account, asset));
             }
             _ => {}
+        }
+    }
+
+    fn review_catch_up(&mut self, now: Time) {
+        let (held, hashed) = (self.shard_follower.loaded(), self.root_publisher.last_batch());
+        let has_reached = |goal: &Position| {
+            held.is_some_and(|held| held.head().index >= goal.index) && hashed >= goal.batch
+        };
+        if self.catch_up.review(now, has_reached) {
+            let is_current = self.catch_up.is_current();
+            tracing::info!(
+                is_current,
+                hashed = hashed.0,
+                "whether it keeps up with the archives has changed"
+            );
         }
     }
 
@@ -176,11 +202,15 @@ impl Node for Executor {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = io.now();
+        self.review_catch_up(now);
         if self.status.due(now) {
+            let is_stalled =
+                !self.catch_up.is_current() && now > self.shard_follower.fed_at + HEALTHY_LAG_MAX;
             let head = self.shard_follower.loaded().map(|held| held.head().seq);
             let status = SpeculationMessage::ExecutorStatus(ExecutorStatus {
                 shard: self.shard_follower.shard(),
                 head,
+                is_stalled,
             });
             self.resolvers.iter().for_each(|&resolver| io.send(resolver, status.clone().into()));
         }
@@ -193,8 +223,11 @@ impl Node for Executor {
 
     fn report(&self) -> Report {
         let (counts, held) = (&self.context.counts, self.shard_follower.loaded());
+        let is_current = self.catch_up.is_current();
         Report::healthy()
             .not_ready_if(held.is_none(), "it is loading its shard from an archive")
+            .not_ready_if(!is_current && self.catch_up.is_behind(), "it is behind the archives")
+            .not_ready_if(!is_current, "it hears no archive that keeps up with the log")
             .gauge("shard", "The shard of the state that it holds.", self.shard_follower.shard().index)
             .gauge(
                 "head_seq",

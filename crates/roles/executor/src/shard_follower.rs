@@ -26,6 +26,8 @@ pub(crate) struct ShardFollower {
     shard: VersionedShard,
     ask_at: Time,
     asked: bool,
+    /// When a page or a delta last came.
+    pub fed_at: Time,
 }
 
 impl ShardFollower {
@@ -37,12 +39,17 @@ impl ShardFollower {
             shard: VersionedShard::new(shard, Default::default()),
             ask_at: Time::ZERO,
             asked: false,
+            fed_at: Time::ZERO,
         }
     }
 
     /// Drops the state, and loads `shard` afresh.
     pub fn reload(&mut self, shard: Shard) {
-        *self = Self { preferred: self.preferred, ..Self::new(shard, self.archives.clone()) };
+        *self = Self {
+            preferred: self.preferred,
+            fed_at: self.fed_at,
+            ..Self::new(shard, self.archives.clone())
+        };
     }
 
     pub fn shard(&self) -> Shard {
@@ -62,10 +69,11 @@ impl ShardFollower {
         self.loader.is_none().then_some(&mut self.shard)
     }
 
-    pub fn on_page(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage) {
+    pub fn on_page(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage, now: Time) {
         if !self.loader.as_mut().is_some_and(|loader| loader.accepts(from, shard, page)) {
             return;
         }
+        self.fed_at = now;
         if page.page == 0 {
             self.shard = VersionedShard::new(shard, page.position);
         }
@@ -89,6 +97,7 @@ impl ShardFollower {
         let bytes: usize = deltas.iter().map(|delta| delta.writes.bytes().len()).sum();
         self.ask_at = if bytes > BEHIND_BYTES { now } else { now + DELTA_PERIOD };
         self.asked = false;
+        self.fed_at = now;
     }
 
     /// Goes back to the usual archive, which may have returned.

@@ -481,7 +481,7 @@ impl<Ticket> Node for Gateway<Ticket> {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         let now = io.now();
         match message {
-            Message::Log(LogMessage::Leading { term, committed }) => {
+            Message::Log(LogMessage::Leading { term, committed, .. }) => {
                 let is_new = self.cluster.on_leader(from, term, committed, now);
                 if is_new {
                     self.proposer.follow(from, io);

@@ -14,6 +14,7 @@ use keelhaul_protocol::{
     log::{Command, LogMessage},
     results::ResultMessage,
     settlement::SettlementProgress,
+    timing::CatchUp,
     timing::Periodic,
 };
 
@@ -43,6 +44,9 @@ pub struct Poster {
     /// A resolver has seen the halt in the log.
     is_halt_in_log: bool,
     has_diverged: bool,
+    /// Whether it has compressed as much as is posted, so that it could post the next bytes.
+    catch_up: CatchUp<u64>,
+    archive_contact: CatchUp<()>,
     appends: u64,
     appends_rejected: u64,
 }
@@ -61,6 +65,8 @@ impl Poster {
             announce_timer: Periodic::new(ANNOUNCE_PERIOD),
             is_halt_in_log: false,
             has_diverged: false,
+            catch_up: CatchUp::default(),
+            archive_contact: CatchUp::default(),
             appends: 0,
             appends_rejected: 0,
         }
@@ -195,11 +201,15 @@ impl Node for Poster {
                 self.appends_rejected += u64::from(matches!(response.reply, Reply::Rejected(_)));
                 let unread = self.watcher.next_request();
                 self.watcher.receive(response, io.now());
+                if let Some(view) = &self.watcher.view {
+                    self.catch_up.hear(view.tip.cursor.offset, io.now());
+                }
                 let has_more_to_read = self.watcher.next_request().is_some_and(|next| Some(next) != unread);
                 self.ledger.on_response(id, has_more_to_read);
             }
             Message::Archive(ArchiveMessage::Looked { id, looked }) => {
                 self.fork_checker.receive(id, &looked, io.now());
+                self.archive_contact.hear((), io.now());
                 self.headers.receive(id, &looked);
                 self.bodies.receive(id, &looked);
             }
@@ -219,6 +229,8 @@ impl Node for Poster {
                 wake = wake.min(self.bodies.advance(finalized, tip, io));
             }
         }
+        self.catch_up.review(io.now(), |&posted| self.bodies.encoder.ready() >= posted);
+        self.archive_contact.review(io.now(), |()| true);
         self.announce(io);
         Ok(wake.min(self.poll_ledger(io)).min(self.announce_timer.next()))
     }
@@ -230,6 +242,12 @@ impl Node for Poster {
             .not_ready_if(self.watcher.view.is_none(), "it has not yet heard from the base ledger")
             .not_ready_if(objection.is_some(), objection.unwrap_or_default())
             .not_ready_if(self.has_diverged, DIVERGED)
+            .not_ready_if(!self.archive_contact.is_current(), "no archive answers it")
+            .not_ready_if(
+                !self.catch_up.is_current() && self.catch_up.is_behind(),
+                "it is compressing again what is already posted",
+            )
+            .not_ready_if(!self.catch_up.is_current(), "the base ledger does not answer it")
             .counter("appends_total", "Entries that the base ledger accepted.", self.appends)
             .counter("appends_rejected_total", "Offers that the base ledger rejected.", self.appends_rejected)
             .counter(

@@ -20,6 +20,7 @@
 //! | `dispatch` | which transactions go to which executor, and what is done when one is late |
 //! | `read predictor` | what rules are likely to read, while they keep conflicting |
 
+mod archive_watch;
 mod block_buffer;
 mod dispatch;
 mod failover;
@@ -38,12 +39,14 @@ use keelhaul_protocol::{
     log::{LogIndex, LogMessage},
     results::ResultMessage,
     speculation::{Cell, Key, SpeculationMessage},
+    timing::CatchUp,
 };
 use keelhaul_sequencing::Registry;
 use keelhaul_state::{PREFETCH_BATCH, State};
 
 pub use self::settings::{Reads, Reruns, Settings};
 use self::{
+    archive_watch::ArchiveWatch,
     block_buffer::BlockBuffer,
     dispatch::Dispatcher,
     failover::{Failover, LAG_MAX, Own},
@@ -62,6 +65,9 @@ pub struct Resolver {
     topology: Topology,
     settings: Settings,
     readiness: Readiness,
+    /// Whether it has finished what the sequencers' leader has committed.
+    catch_up: CatchUp<LogIndex>,
+    archive_watch: ArchiveWatch,
     rhythm: Rhythm,
     follower: LogFollower,
     block_fetcher: BlockFetcher,
@@ -81,7 +87,9 @@ impl Resolver {
             id,
             topology: topology.clone(),
             settings,
-            readiness: Readiness::Loading(Box::new(StateLoader::new(archives))),
+            readiness: Readiness::Loading(Box::new(StateLoader::new(archives, Time::ZERO))),
+            catch_up: CatchUp::default(),
+            archive_watch: ArchiveWatch::new(id, topology),
             rhythm: Rhythm::new(),
             follower: LogFollower::new(Rotation::new(topology, Role::Sequencer, 0)),
             block_fetcher: BlockFetcher::default(),
@@ -94,30 +102,48 @@ impl Resolver {
         }
     }
 
-    /// Drops the state, to load it again from `archive`.
-    fn reload(&mut self, archive: NodeId) {
-        tracing::warn!(%archive, finished = self.pipeline.finished().0, "loading the state afresh");
+    /// Begins to load another state from `archive`. The present one is kept until that has come.
+    fn reload(&mut self, archive: NodeId, cause: &str, now: Time) {
+        tracing::warn!(%archive, cause, finished = self.pipeline.finished().0, "loading the state afresh");
         let mut archives = Rotation::new(&self.topology, Role::Archive, 0);
         archives.choose(archive);
-        self.readiness = Readiness::Loading(Box::new(StateLoader::new(archives)));
+        self.readiness = Readiness::Loading(Box::new(StateLoader::new(archives, now)));
         self.failover.stand_down();
         self.dispatcher.forget();
         self.validator.forget();
     }
 
-    fn on_page(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage) {
+    fn on_page(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage, now: Time) {
         let Readiness::Loading(loader) = &mut self.readiness else { return };
-        if let Some((state, registry)) = loader.on_page(from, shard, page) {
+        if let Some((state, registry)) = loader.on_page(from, shard, page, now) {
+            let is_continued =
+                |(archive, holding)| archive == from && self.archive_watch.log_continues_from(&holding, now);
+            if page.position.index < self.pipeline.finished()
+                && !self.block_fetcher.archives(now).any(is_continued)
+            {
+                return self.keep_state("the log does not continue from that archive's checkpoint");
+            }
             tracing::info!(seq = page.position.seq.0, "loaded a checkpoint");
+            self.catch_up = CatchUp::default();
             self.pipeline = Pipeline::new(state, registry);
             self.block_buffer = BlockBuffer::new(page.position.index);
             self.readiness = Readiness::CatchingUp(None);
         }
     }
 
+    /// Gives a reload up, and goes on with the state that it had.
+    fn keep_state(&mut self, cause: &str) {
+        tracing::warn!(cause, finished = self.pipeline.finished().0, "keeping the state after all");
+        self.readiness = Readiness::CatchingUp(None);
+    }
+
     fn on_log(&mut self, from: NodeId, message: LogMessage, now: Time) {
         match message {
-            LogMessage::Leading { term, committed } => self.follower.on_leading(from, term, committed, now),
+            LogMessage::Leading { term, committed, pruned } => {
+                self.follower.on_leading(from, term, committed, now);
+                self.catch_up.hear(committed, now);
+                self.archive_watch.hear_pruned(pruned, now);
+            }
             LogMessage::Entries { first, commands } if self.is_loaded() => {
                 self.follower.on_entries(first, commands, &mut self.pipeline, now);
             }
@@ -128,14 +154,14 @@ impl Resolver {
     fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, now: Time) {
         match message {
             ArchiveMessage::Holding(holding) => self.block_fetcher.on_holding(from, holding, now),
-            ArchiveMessage::Checkpoint(shard, page) => self.on_page(from, shard, &page),
+            ArchiveMessage::Checkpoint(shard, page) => self.on_page(from, shard, &page, now),
             _ if !self.is_loaded() => {}
             ArchiveMessage::WantBlocks { after } => self.block_buffer.want(from, after),
             ArchiveMessage::Blocks(blocks) if blocks.is_empty() => {
                 let gone =
                     from.role == Role::Archive && self.block_fetcher.is_waiting_on(from, &self.pipeline);
                 if gone {
-                    self.reload(from);
+                    self.reload(from, "the blocks that it lacks are covered by a later checkpoint", now);
                 }
             }
             ArchiveMessage::Blocks(blocks) => {
@@ -221,6 +247,12 @@ impl Node for Resolver {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         Ok(match &mut self.readiness {
+            Readiness::Loading(loader)
+                if loader.has_stalled(io.now()) && self.pipeline.finished() > LogIndex(0) =>
+            {
+                self.keep_state("no archive sends its checkpoint");
+                io.now()
+            }
             Readiness::Loading(loader) => loader.poll(io),
             _ => self.turn(io),
         })
@@ -231,6 +263,14 @@ impl Node for Resolver {
         let report = Report::healthy()
             .not_ready_if(!self.is_loaded(), "it is loading the state from an archive")
             .not_ready_if(!self.is_current(), "it is catching up with the log")
+            .not_ready_if(
+                !self.catch_up.is_current(),
+                "it is behind the log, or hears no leader of the sequencers",
+            )
+            .not_ready_if(
+                self.archive_watch.holds_last_copy(),
+                "it hears no archive that has the state: do not restart it",
+            )
             .leading(self.failover.term().is_some())
             .gauge("sequenced_seq", "The last transaction seen committed.", self.pipeline.sequenced().0)
             .gauge("executed_seq", "The last transaction that has its result.", self.pipeline.executed().0)

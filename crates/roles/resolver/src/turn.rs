@@ -22,8 +22,6 @@ const PROGRESS_PERIOD: Duration = Duration::from_millis(50);
 const OFFER_PERIOD: Duration = Duration::from_millis(100);
 /// A resolver is current once it reaches within this time what was the end of the log.
 const CATCH_UP_LAP: Duration = Duration::from_millis(500);
-/// How long every archive may lack what the block buffer no longer has, before the resolver goes back for them.
-const STRANDED_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) enum Readiness {
     Loading(Box<StateLoader>),
@@ -36,18 +34,14 @@ pub(crate) struct Rhythm {
     beat: Periodic,
     progress: Periodic,
     offer: Periodic,
-    /// How far the archives had come when they were last seen to be able to go on.
-    archives_moved: (LogIndex, Time),
 }
 
 impl Rhythm {
     pub fn new() -> Self {
-        let archives_moved = (LogIndex(0), Time::ZERO);
         Self {
             beat: Periodic::new(BEAT_PERIOD),
             progress: Periodic::new(PROGRESS_PERIOD),
             offer: Periodic::new(OFFER_PERIOD),
-            archives_moved,
         }
     }
 }
@@ -151,7 +145,14 @@ impl Resolver {
         if self.rhythm.offer.due(now) {
             self.offer_blocks(io);
         }
-        self.rescue_archives(now);
+        if self.catch_up.review(now, |&committed| self.pipeline.finished() >= committed) {
+            let is_current = self.catch_up.is_current();
+            tracing::info!(is_current, "whether it keeps up with the log has changed");
+        }
+        let archives: Vec<_> = self.block_fetcher.archives(now).collect();
+        if let Some(archive) = self.archive_watch.review(&archives, self.block_buffer.after(), now) {
+            self.reload(archive, "the archives lack blocks that only executing again can make", now);
+        }
     }
 
     /// Spares the resolver on duty three copies of every block.
@@ -183,24 +184,6 @@ impl Resolver {
                 let end = stored.chain(lead).chain(self.follower.committed(now)).max();
                 *lap = end.map(|end| (end.max(self.pipeline.taken()), now));
             }
-        }
-    }
-
-    /// If the archives have lost blocks that are no longer on the block buffer, only executing again can remake them.
-    fn rescue_archives(&mut self, now: Time) {
-        let heard = self.block_fetcher.archives(now).count();
-        let furthest =
-            self.block_fetcher.archives(now).map(|(archive, holding)| (holding.stored.index, archive)).max();
-        let Some((stored, archive)) = furthest else { return };
-        let (last, since) = self.rhythm.archives_moved;
-        if stored != last
-            || stored >= self.block_buffer.after()
-            || heard <= self.topology.of(Role::Archive).count() / 2
-        {
-            self.rhythm.archives_moved = (stored, now);
-        } else if now > since + STRANDED_PATIENCE {
-            self.rhythm.archives_moved = (stored, now);
-            self.reload(archive);
         }
     }
 }

@@ -25,7 +25,7 @@ pub struct Leadership {
 
 impl Leadership {
     pub fn new(term: u64, now: Time, topology: &Topology) -> Self {
-        let roles = [Role::Gateway, Role::Resolver, Role::Poster];
+        let roles = [Role::Gateway, Role::Resolver, Role::Archive, Role::Poster];
         Self {
             term,
             listeners: roles.into_iter().flat_map(|role| topology.of(role)).collect(),
@@ -62,11 +62,11 @@ impl Leadership {
 
     /// Announces this leader, and confirms the bundles that are committed. A leader never drops its own
     /// entries, so within one term an index still names the bundle that was put there.
-    pub fn publish(&mut self, committed: LogIndex, io: &mut dyn Io) {
+    pub fn publish(&mut self, committed: LogIndex, pruned: LogIndex, io: &mut dyn Io) {
         if io.now() >= self.announce_at {
             self.announce_at = io.now() + ANNOUNCEMENT_PERIOD;
             for &listener in &self.listeners {
-                io.send(listener, Message::Log(LogMessage::Leading { term: self.term, committed }));
+                io.send(listener, Message::Log(LogMessage::Leading { term: self.term, committed, pruned }));
             }
         }
         while let Some((_, channel, number)) = self.waiting.pop_front_if(|waiting| waiting.0 <= committed) {

@@ -86,7 +86,7 @@ impl Sequencer {
     fn publish(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         self.notice_leadership(io.now());
         if let Some(leadership) = &mut self.leadership {
-            leadership.publish(self.replica.committed(), io);
+            leadership.publish(self.replica.committed(), self.replica.pruned(), io);
         }
         if self.replica.is_ready() { self.feed.push(&mut self.replica, io) } else { Ok(()) }
     }

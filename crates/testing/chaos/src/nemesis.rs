@@ -172,9 +172,7 @@ impl<'a> Nemesis<'a> {
     fn await_health(&mut self, load: &Load, start: Instant) -> anyhow::Result<()> {
         self.await_nodes()?;
         let since = start.elapsed();
-        self.await_that("service has not come back, or an archive lacks files", |_| {
-            load.recorder().is_healthy(since)
-        })
+        self.await_that("service has not come back", |_| load.recorder().is_healthy(since))
     }
 
     fn await_nodes(&mut self) -> anyhow::Result<()> {

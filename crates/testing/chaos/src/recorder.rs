@@ -6,7 +6,7 @@ use std::{
 };
 
 use keelhaul_clearing::{Outcome, Seq};
-use keelhaul_client::rpc::{NodeStatus, StatusReply};
+use keelhaul_client::rpc::StatusReply;
 use keelhaul_history_checker::{Exchange, Observation, Question, Record, Submit};
 use keelhaul_protocol::{NodeId, Time};
 
@@ -90,17 +90,11 @@ impl Recorder {
         nodes.filter(|node| node.leader).filter_map(|node| node.name.parse().ok()).collect()
     }
 
-    /// Whether all submits up to a time have their answers, a later submit and read have succeeded, and no
-    /// archive has files to repair.
+    /// Whether all submits up to a time have their answers, and a later submit, read and status have succeeded.
     pub fn is_healthy(&self, since: Time) -> bool {
-        let is_whole =
-            |node: &NodeStatus| node.metrics.get("files_lacking").is_none_or(|&count| count == 0.0);
         self.submits_in_flight.first().is_none_or(|&(sent, _)| sent > since)
             && self.written_at.min(self.read_at) > since
-            && self
-                .status
-                .as_ref()
-                .is_some_and(|(at, status)| *at > since && status.nodes.iter().all(is_whole))
+            && self.status.as_ref().is_some_and(|(at, _)| *at > since)
     }
 
     /// The record, and the gateway of each of its reads.

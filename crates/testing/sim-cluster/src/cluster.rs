@@ -87,14 +87,9 @@ impl Cluster {
         self.world.report(id).unwrap_or_default()
     }
 
-    /// The nodes that are down, not ready, or mending.
+    /// The nodes that are down, or would fail their health check.
     pub fn unhealthy(&self) -> Vec<NodeId> {
-        let is_healthy = |report: Report| {
-            let flaws = ["files_lacking", "log_damaged_entries", "stream_diverged"];
-            let mut shown = flaws.iter().filter(|&flaw| report.metrics.iter().any(|it| it.name == *flaw));
-            report.is_ready() && shown.all(|flaw| report.metric(flaw) == 0)
-        };
-        self.nodes().into_iter().filter(|&id| !is_healthy(self.report(id))).collect()
+        self.nodes().into_iter().filter(|&id| !self.report(id).is_ready()).collect()
     }
 
     pub fn start(&mut self, id: NodeId) {

@@ -68,8 +68,8 @@ pub(crate) struct Phase {
 /// The disks that may lack something that they had synced.
 #[derive(Default)]
 pub(crate) struct UntrustedDisks {
-    /// When each has done its forgetting, and for an archive the entry that it must then reach.
-    forgetful: BTreeMap<NodeId, (Time, Option<u64>)>,
+    /// When each has done its forgetting.
+    forgetful: BTreeMap<NodeId, Time>,
     /// Nothing tells when a flipped bit has been found, so these stay suspect.
     flipped: BTreeSet<NodeId>,
 }
@@ -86,30 +86,17 @@ impl UntrustedDisks {
         match action {
             Action::Wipe(id) | Action::Restore(id) => {
                 let forgetting = self.forgetful.entry(id).or_default();
-                *forgetting = (forgetting.0.max(ends), None);
+                *forgetting = ends.max(*forgetting);
             }
             Action::FlipBit(id) => _ = self.flipped.insert(id),
             _ => {}
         }
     }
 
+    /// A disk is trusted again as soon as its node is healthy, which is all that an operator has to go by.
     fn review(&mut self, cluster: &Cluster) {
-        let stored = |id| cluster.report(id).metric("stored_index");
-        self.forgetful.retain(|&id, (forgotten_at, goal)| {
-            let report = cluster.report(id);
-            if cluster.world.now() <= *forgotten_at || !report.is_ready() {
-                return true;
-            }
-            if id.role != Role::Archive {
-                return false;
-            }
-            // An archive that hears no peer thinks itself ready.
-            let archives = cluster.of(Role::Archive);
-            if archives.iter().all(|&archive| cluster.world.is_up(archive)) {
-                *goal = goal.or(archives.into_iter().map(stored).max());
-            }
-            report.metric("files_lacking") > 0
-                || goal.is_none_or(|goal| report.metric("durable_index") < goal)
+        self.forgetful.retain(|&id, forgotten_at| {
+            cluster.world.now() <= *forgotten_at || !cluster.report(id).is_ready()
         });
     }
 }

@@ -10,6 +10,7 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, Position, ShardRoots},
     log::{LogIndex, LogMessage},
     settlement::SettlementProgress,
+    timing::LEADER_ANNOUNCEMENT_PERIOD,
 };
 use keelhaul_sim_world::World;
 
@@ -17,7 +18,7 @@ use crate::script::Script;
 
 pub const ARCHIVES: [u16; 3] = [0, 1, 2];
 pub const SHARDS: u16 = 3;
-/// Asks the questions, and hears what sequencers hear.
+/// Asks the questions, and plays the sequencers' leader.
 pub const PROBE: NodeId = node(Role::Sequencer, 0);
 const TICK: Duration = Duration::from_millis(5);
 
@@ -92,6 +93,7 @@ impl Node for StandIn {
 
 #[derive(Default)]
 pub struct Probe {
+    stage: Rc<Stage>,
     pub answers: Vec<ArchiveMessage>,
     pub released: BTreeMap<NodeId, LogIndex>,
 }
@@ -107,7 +109,10 @@ impl Node for Probe {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        Ok(io.now() + Duration::from_secs(60))
+        let committed = LogIndex(self.stage.committed.get() as u64);
+        let leading = Message::Log(LogMessage::Leading { term: 1, committed, pruned: LogIndex(0) });
+        ARCHIVES.into_iter().for_each(|index| io.send(archive(index), leading.clone()));
+        Ok(io.now() + LEADER_ANNOUNCEMENT_PERIOD)
     }
 
     fn report(&self) -> Report {
@@ -160,7 +165,7 @@ impl Rig {
                 let disk = Box::new(self.disks[usize::from(id.index)].clone());
                 self.world.start(id, Archive::new(id, &self.topology, self.settings, disk).unwrap());
             }
-            Role::Sequencer => self.world.start(id, Probe::default()),
+            Role::Sequencer => self.world.start(id, Probe { stage: self.stage.clone(), ..Probe::default() }),
             _ => {
                 let (script, stage) = (self.script.clone(), self.stage.clone());
                 let hashed = self.position().batch.0 as usize;

@@ -176,9 +176,14 @@ impl Node for Part {
             }
         }
         let (message, period_ms) = match (self.id.role, model.leader) {
-            (Role::Sequencer, Some((term, index))) if index == self.id.index => {
-                (Message::Log(LogMessage::Leading { term, committed: model.registry.position().index }), 25)
-            }
+            (Role::Sequencer, Some((term, index))) if index == self.id.index => (
+                Message::Log(LogMessage::Leading {
+                    term,
+                    committed: model.registry.position().index,
+                    pruned: Default::default(),
+                }),
+                25,
+            ),
             (Role::Resolver, _) => (Message::Results(ResultMessage::Progress(model.progress())), 50),
             (Role::Archive, _) => {
                 let holding = Holding { backlog_bytes: model.backlog_bytes, ..Holding::default() };

@@ -39,7 +39,7 @@ pub(crate) struct ExecutorPool {
     /// The best head at the last two samples, older first.
     best_heads: [Seq; 2],
     sample: Periodic,
-    /// When each shard last had a live copy.
+    /// When each shard last had a live copy that the archives feed.
     held_at: Vec<Time>,
 }
 
@@ -72,10 +72,16 @@ impl ExecutorPool {
         self.copies.iter_mut().for_each(Vec::clear);
         for (&id, member) in alive().filter(|(_, member)| member.status.shard.count == self.shards) {
             let shard = usize::from(member.status.shard.index);
-            self.held_at[shard] = now;
+            if !member.status.is_stalled {
+                self.held_at[shard] = now;
+            }
             if member.status.head >= Some(self.best_heads[0].min(best)) {
                 self.copies[shard].push(id);
             }
+        }
+        // When all are stalled the archives are at fault, and no shard would gain from changing hands.
+        if alive().next().is_some() && alive().all(|(_, member)| member.status.is_stalled) {
+            self.held_at.fill(now);
         }
     }
 
@@ -83,8 +89,13 @@ impl ExecutorPool {
     pub fn rehome_orphans(&mut self, io: &mut dyn Io) {
         let now = io.now();
         let Some(orphan) = self.held_at.iter().position(|&held| now > held + ORPHAN_PATIENCE) else { return };
-        let richest = self.copies.iter_mut().max_by_key(|copies| copies.len());
-        if let Some(spare) = richest.filter(|copies| copies.len() > 1).and_then(Vec::pop) {
+        let fed = |copies: &Vec<NodeId>| {
+            copies.iter().copied().filter(|id| !self.members[id].status.is_stalled).collect::<Vec<_>>()
+        };
+        let richest = self.copies.iter().map(fed).max_by_key(Vec::len).unwrap_or_default();
+        if let [_, .., spare] = richest[..] {
+            tracing::warn!(shard = orphan, executor = %spare, "a shard has no working copy, so it changes hands");
+            self.copies.iter_mut().for_each(|copies| copies.retain(|&id| id != spare));
             io.send(
                 spare,
                 SpeculationMessage::Adopt(Shard { index: orphan as u16, count: self.shards }).into(),

@@ -1,6 +1,7 @@
 //! The parallel engine against the serial one.
 
 mod failover;
+mod health;
 mod pressure;
 mod reruns;
 mod rig;
@@ -8,10 +9,7 @@ mod rig;
 use std::time::Duration;
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Status, Transaction};
-use keelhaul_protocol::{
-    Role,
-    log::{LogIndex, LogMessage},
-};
+use keelhaul_protocol::Role;
 use keelhaul_sim_world::NetworkConditions;
 use keelhaul_workload::{Params, Workload, conflict};
 
@@ -186,14 +184,7 @@ fn a_resolver_that_is_left_alone_behind_the_pruned_log_catches_up_from_the_archi
     all.for_each(|id| rig.world.cut(id, absent));
     rig.send(workload.traffic().take(2000), 20);
     rig.check();
-    for (archive, report) in rig.reports(Role::Archive).collect::<Vec<_>>() {
-        let release = LogMessage::Release(LogIndex(report.metric("stored_index") - 1));
-        (0..3)
-            .for_each(|index| rig.world.send(archive, node(Role::Sequencer, index), release.clone().into()));
-    }
-    rig.wait_for("pruning", |rig| {
-        rig.reports(Role::Sequencer).all(|(_, it)| it.metric("log_pruned_index") > 0)
-    });
+    rig.prune_log();
     rig.world.kill(other);
     rig.world.heal();
     rig.send(workload.traffic().take(100), 20);

@@ -204,6 +204,31 @@ impl Rig {
         outcomes
     }
 
+    /// Has the sequencers prune nearly all that a majority of the archives holds, as if it were final.
+    pub fn prune_log(&mut self) {
+        for (archive, report) in self.reports(Role::Archive).collect::<Vec<_>>() {
+            let release = LogMessage::Release(LogIndex(report.metric("stored_index").saturating_sub(1)));
+            (0..3).for_each(|index| {
+                self.world.send(archive, node(Role::Sequencer, index), release.clone().into())
+            });
+        }
+        self.wait_for("pruning", |rig| {
+            rig.reports(Role::Sequencer).all(|(_, report)| report.metric("log_pruned_index") > 0)
+        });
+    }
+
+    pub fn is_ready(&self, id: NodeId) -> bool {
+        self.world.report(id).is_some_and(|report| report.is_ready())
+    }
+
+    /// Cuts a node off, both ways, from every node of some roles.
+    pub fn cut_off(&mut self, id: NodeId, roles: &[Role]) {
+        for other in self.topology.nodes.iter().copied().filter(|other| roles.contains(&other.role)) {
+            self.world.cut(id, other);
+            self.world.cut(other, id);
+        }
+    }
+
     pub fn reports(&self, role: Role) -> impl Iterator<Item = (NodeId, Report)> {
         self.topology.of(role).filter_map(|id| Some((id, self.world.report(id)?)))
     }

@@ -1,0 +1,95 @@
+//! A node is healthy only when the next of its role may be touched, and no node drops what only it has.
+
+use std::time::Duration;
+
+use keelhaul_protocol::Role;
+use keelhaul_workload::{Params, Workload};
+
+use crate::{
+    rig::{Rig, node},
+    venue,
+};
+
+/// Longer than any node waits before it gives up on another.
+const LONG: Duration = Duration::from_secs(20);
+
+/// A venue whose state can no longer be made from the log.
+fn pruned_venue(seed: u64) -> (Rig, Workload) {
+    let (mut rig, workload) = venue(Params::named("plain", 2000, seed), 4);
+    rig.send(workload.traffic().take(2000), 20);
+    rig.check();
+    rig.prune_log();
+    (rig, workload)
+}
+
+#[test]
+fn archives_that_are_emptied_in_turn_as_soon_as_each_is_healthy_lose_nothing() {
+    let (mut rig, workload) = pruned_venue(1);
+    for id in (0..3).map(|index| node(Role::Archive, index)) {
+        rig.start(id);
+        rig.wait_for("the new archive", |rig| rig.is_ready(id));
+    }
+    (0..2).for_each(|index| rig.start(node(Role::Resolver, index)));
+    rig.send(workload.traffic().take(100), 20);
+    rig.check();
+}
+
+#[test]
+fn a_node_that_is_cut_off_is_not_healthy_until_it_has_caught_up_again() {
+    for role in [Role::Sequencer, Role::Resolver, Role::Executor, Role::Archive] {
+        let (mut rig, workload) = pruned_venue(2);
+        let id = node(role, 1);
+        rig.wait_for("health", |rig| rig.is_ready(id));
+        rig.cut_off(id, &Role::ALL);
+        rig.send(workload.traffic().take(100), 20);
+        rig.world.run_for(LONG);
+        assert!(!rig.is_ready(id), "{id} is healthy");
+        rig.world.heal();
+        rig.wait_for("health", |rig| rig.is_ready(id));
+    }
+}
+
+#[test]
+fn resolvers_keep_their_state_while_the_only_archive_that_has_it_is_away() {
+    let (mut rig, workload) = venue(Params::named("plain", 2000, 3), 4);
+    let [stale, empty, paused] = [0, 1, 2].map(|index| node(Role::Archive, index));
+    rig.cut_off(stale, &Role::ALL);
+    rig.send(workload.traffic().take(2000), 20);
+    rig.check();
+    rig.world.run_for(Duration::from_secs(2));
+    rig.prune_log();
+    rig.world.set_paused(paused, true);
+    rig.start(empty);
+    rig.world.heal();
+    rig.world.run_for(LONG);
+    rig.send(workload.traffic().take(100), 20);
+    rig.wait_for_answers();
+    for id in [stale, empty, node(Role::Resolver, 0), node(Role::Resolver, 1)] {
+        assert!(!rig.is_ready(id), "{id} is healthy, though a restart could now lose the state");
+    }
+    rig.world.set_paused(paused, false);
+    rig.check();
+}
+
+#[test]
+fn a_shard_whose_executors_are_cut_from_the_archives_is_taken_over() {
+    let (mut rig, workload) = venue(Params::named("plain", 2000, 4), 4);
+    let copies = [1, 3].map(|index| node(Role::Executor, index));
+    copies.into_iter().for_each(|id| rig.cut_off(id, &[Role::Archive]));
+    rig.send(workload.traffic().take(100), 20);
+    rig.check();
+    assert!(!copies.into_iter().any(|id| rig.is_ready(id)));
+}
+
+#[test]
+fn no_shard_changes_hands_because_every_archive_was_away() {
+    let (mut rig, workload) = venue(Params::named("plain", 2000, 5), 4);
+    (0..3).for_each(|index| rig.cut_off(node(Role::Archive, index), &Role::ALL));
+    rig.world.run_for(LONG);
+    rig.world.heal();
+    rig.send(workload.traffic().take(100), 20);
+    rig.check();
+    rig.world.run_for(LONG);
+    let shards: Vec<_> = rig.reports(Role::Executor).map(|(_, report)| report.metric("shard")).collect();
+    assert_eq!(shards, [0, 1, 0, 1]);
+}
