@@ -68,6 +68,7 @@ const bar = (name, share, text) =>
 
 export function showReruns(span) {
   const counted = (metric) => span.roleGrowth("resolver", metric);
+  // Both resolvers execute every transaction, so their sums overstate the traffic and the re-runs alike.
   const transactions = counted("transactions_total");
   const reruns = Math.max(counted("executions_total") - transactions, 0);
   const causes = Object.entries(CAUSES).map(([cause, name]) => [name, counted(`reruns_${cause}_total`)]);

@@ -103,7 +103,7 @@ Neither gave a wrong answer. [Simulating the cluster](simulating-the-cluster.md)
 
 ## In the resolvers' duty
 
-None gave a wrong answer. The tests are in `crates/roles/resolver/src/failover/mod.rs` and `crates/roles/resolver/tests/engine/failover.rs`.
+None gave a wrong answer. The standby has since [gone](two-active-resolvers.md), and these with it.
 
 - **Giving way to a laggard.** Both resolvers were killed for 12 s, at 40,000 a second. One was back and serving when the other
   finished loading, took its own pause for the first one's silence, and went on duty 300,000 transactions behind. The first gave

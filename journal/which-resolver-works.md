@@ -1,8 +1,9 @@
 # Which resolver works
 
 Two resolvers reach the same results, so which one is on duty is only a question of time. A takeover throws away the chunks in flight.
-So the spare should take over when it would do better, and at no other time. The rules are in
-[duty.rs](../crates/roles/resolver/src/failover/mod.rs) and [merit.rs](../crates/roles/resolver/src/failover/merit.rs).
+So the spare should take over when it would do better, and at no other time.
+
+This entry describes commit `84378d3`. It has since given way to [two active resolvers](two-active-resolvers.md).
 
 | the one on duty is | when | the rule came from |
 |---|---|---|

@@ -75,14 +75,27 @@ func (o *operator) slow(p *process) {
 	})
 }
 
-// expectRelieved waits until another node leads, or a gateway tells its clients to go elsewhere.
+// expectRelieved waits until another node leads, or a gateway tells its clients to go elsewhere. No resolver leads the other, so
+// there it waits until the other is seen to execute transactions itself, and not to copy them from the slow one.
 func (o *operator) expectRelieved(claim string, p *process) {
+	executedByOthers := func() (total uint64) {
+		for _, n := range o.Nodes {
+			if n.Role == "resolver" && n.Name != p.Name {
+				total += n.metric("transactions_total")
+			}
+		}
+		return total
+	}
+	before := executedByOthers()
 	o.observe(claim, eventually(serviceLimit, func() bool {
 		if gateway := slices.Index(o.Gateways, p.URL); gateway >= 0 {
 			session := o.open(gateway, 0, "Session", patience, number(2, 1))
 			defer session.end("ok", "")
 			pong := session.receive()
 			return pong.field(2) != nil && pong.number(2) == 0
+		}
+		if p.Role == "resolver" {
+			return executedByOthers() > before
 		}
 		leaders := o.leaders(p.Role)
 		return len(leaders) > 0 && !slices.Contains(leaders, p.Name)

@@ -154,8 +154,6 @@ pub enum ArchiveMessage {
     WantBlocks { after: LogIndex },
     /// Consecutive blocks. None at all means that the sender no longer has those asked for.
     Blocks(Vec<Block>),
-    /// From a resolver that stands by and keeps up: ask me for blocks, as I have more time than the other.
-    Offer,
     /// Asks for a page of the checkpoint at `index`, or with `None` for page 0 of the newest.
     /// An archive that has taken none answers with one empty page at the log's start.
     WantCheckpoint { shard: Shard, index: Option<LogIndex>, page: u32 },

@@ -114,9 +114,9 @@ fn permits_results(message: &ResultMessage, link: Link) -> bool {
 fn permits_speculation(message: &SpeculationMessage, link: Link) -> bool {
     match message {
         SpeculationMessage::Chunk(_) | SpeculationMessage::Adopt(_) => link.is(&[Resolver], &[Executor]),
-        SpeculationMessage::Traces(_) | SpeculationMessage::ExecutorStatus(_) => {
-            link.is(&[Executor], &[Resolver])
-        }
+        SpeculationMessage::Claim(_)
+        | SpeculationMessage::Traces(_)
+        | SpeculationMessage::ExecutorStatus(_) => link.is(&[Executor], &[Resolver]),
         SpeculationMessage::Fetch { .. } => link.is(&[Executor], &[Executor, Resolver]),
         SpeculationMessage::Fetched { .. } => link.is(&[Executor, Resolver], &[Executor]),
         SpeculationMessage::Heartbeat(_) => link.is(&[Resolver], &[Resolver]),
@@ -128,7 +128,6 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::WantBlocks { .. } | ArchiveMessage::Blocks(_) => {
             link.is(&[Resolver, Archive], &[Resolver, Archive])
         }
-        ArchiveMessage::Offer => link.is(&[Resolver], &[Archive]),
         ArchiveMessage::WantCheckpoint { .. } => link.is(&[Gateway, Resolver, Executor], &[Archive]),
         ArchiveMessage::Checkpoint(..) => link.is(&[Archive], &[Gateway, Resolver, Executor]),
         ArchiveMessage::WantDeltas { .. } => link.is(&[Gateway, Executor], &[Archive]),

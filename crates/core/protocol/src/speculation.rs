@@ -3,8 +3,6 @@
 //! Nothing here can make a result wrong. A [`Trace`] is a fact about a rule, true whatever state it was
 //! found on, and the resolver uses it only where the exact state gives the same answers.
 
-use std::time::Duration;
-
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, RuleId, Seq, Transaction};
 use keelhaul_rules::{Arguments, HostCall, Verdict};
 use serde::{Deserialize, Serialize};
@@ -32,18 +30,37 @@ pub struct Trace {
     pub cost: u64,
 }
 
+/// What the resolvers need to know of a chunk in order to wait for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkHeader {
+    /// The resolver that sent it.
+    pub resolver: NodeId,
+    /// That resolver's number for it.
+    pub number: u64,
+    /// Its first transaction.
+    pub first: Seq,
+    /// Its last. Those in between that it leaves out are too cheap to be worth sending.
+    pub last: Seq,
+    /// How many transactions it has.
+    pub count: u32,
+    /// What their rules are expected to cost, in instructions.
+    pub cost: u64,
+    /// Whether its resolver means to send the next chunk too.
+    pub is_leading: bool,
+    /// Whether its transactions were sent before, with predictions that have since changed.
+    pub is_repair: bool,
+}
+
 /// Transactions for one executor to run ahead of their turn.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {
-    /// The first one's number.
-    pub first: Seq,
-    /// 0, or the repair's number if these were sent before. With `first` it names the chunk.
-    pub repair: u32,
+    /// Which chunk it is.
+    pub header: ChunkHeader,
     /// The transactions, in order. Among and before them are the latest changes of prices, dates and
     /// rules, which the executor's own state may not show yet.
     pub transactions: Packed<(Seq, Transaction)>,
     /// What the resolver expects keys to hold just before a transaction, in order. These need no fetch.
-    /// Values that are merely enclosed bear a number from before the chunk, and its own legs then change them.
+    /// Values that are merely the present ones bear a number from before the chunk.
     pub predictions: Packed<(Seq, Key, Cell)>,
     /// Whom to read each shard from, or one node that holds them all.
     pub sources: Vec<NodeId>,
@@ -52,10 +69,8 @@ pub struct Chunk {
 /// An executor's answer to a [`Chunk`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Traces {
-    /// The chunk's [`first`](Chunk::first).
-    pub first: Seq,
-    /// The chunk's [`repair`](Chunk::repair).
-    pub repair: u32,
+    /// Which chunk they are of.
+    pub header: ChunkHeader,
     /// The traces, in order.
     pub traces: Packed<Trace>,
     /// How long they took to make.
@@ -81,25 +96,15 @@ pub struct ExecutorStatus {
     pub is_stalled: bool,
 }
 
-/// One resolver's sign of life, for another.
+/// How far one resolver has come, for another that may want its blocks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// Its term, if it is on duty. It grows with each takeover, and the lower gives way.
-    pub term: Option<u64>,
-    /// The last entry that it took in.
-    pub taken: LogIndex,
     /// The last entry that it finished.
     pub finished: LogIndex,
     /// The last transaction that it executed.
     pub executed: Seq,
     /// It can hand over the blocks after this one.
-    pub shelved_after: LogIndex,
-    /// How many executors it can hear.
-    pub executors: u16,
-    /// For how long, in all, it has had work but no core.
-    pub absence: Duration,
-    /// How long after taking in an entry it last heard that the receiver had that too.
-    pub your_lateness: Option<Duration>,
+    pub buffered_after: LogIndex,
 }
 
 /// Between resolvers and executors.
@@ -108,7 +113,9 @@ pub struct Heartbeat {
 pub enum SpeculationMessage {
     /// Work for an executor.
     Chunk(Chunk),
-    /// What came of it.
+    /// From an executor to the other resolvers: it has taken this chunk, so they need not send it.
+    Claim(ChunkHeader),
+    /// What came of a chunk, for every resolver.
     Traces(Traces),
     /// Asks for the newest values that transaction `before` may see.
     Fetch { id: u64, before: Seq, keys: Packed<Key> },

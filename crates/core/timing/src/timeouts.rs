@@ -51,6 +51,11 @@ pub const RESOLVER_PROGRESS_PERIOD: Duration = millis(50);
 /// A gateway stops counting on a resolver after three missed reports of progress.
 pub const RESOLVER_TIMEOUT: Duration = missed(3, RESOLVER_PROGRESS_PERIOD);
 
+/// A resolver tells the other this often how far it has come.
+pub const RESOLVER_HEARTBEAT_PERIOD: Duration = millis(15);
+/// A resolver stops counting on the other's blocks after three missed heartbeats.
+pub const RESOLVER_PEER_TIMEOUT: Duration = missed(3, RESOLVER_HEARTBEAT_PERIOD);
+
 /// An executor tells the resolvers this often which shard it holds.
 pub const EXECUTOR_HEARTBEAT_PERIOD: Duration = millis(100);
 /// A resolver sends no more work to an executor after four missed heartbeats.

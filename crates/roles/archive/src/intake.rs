@@ -23,8 +23,6 @@ const ROOTS_PATIENCE: Duration = Duration::from_millis(500);
 pub(crate) struct Intake {
     /// Picks the resolver. It moves on only when one fails to deliver.
     resolver_turn: usize,
-    /// The resolver that has time to spare, and until when its offer stands.
-    offer: Option<(NodeId, Time)>,
     peer_turn: usize,
     blocks_due: Time,
     /// The batch that waits for its root.
@@ -37,24 +35,6 @@ impl Intake {
     /// Archives start on different resolvers.
     pub fn new(id: NodeId) -> Self {
         Self { resolver_turn: id.index.into(), ..Self::default() }
-    }
-
-    pub fn note_offer(&mut self, resolver: NodeId, now: Time) {
-        self.offer = Some((resolver, now + BLOCKS_PATIENCE));
-    }
-
-    /// Whom to ask next, now that `last` has delivered. A resolver that stops offering may have fallen
-    /// behind, and is left even though it still delivers.
-    fn source_after(
-        &mut self,
-        last: NodeId,
-        mut resolvers: impl Iterator<Item = NodeId>,
-        now: Time,
-    ) -> NodeId {
-        match self.offer.take_if(|&mut (_, until)| now >= until) {
-            Some((lapsed, _)) if lapsed == last => resolvers.find(|&other| other != last).unwrap_or(last),
-            _ => self.offer.map_or(last, |(resolver, _)| resolver),
-        }
     }
 }
 
@@ -76,10 +56,7 @@ impl Archive {
         // The next blocks travel while these are stored.
         let after = last.index;
         self.intake.blocks_due = io.now() + BLOCKS_PATIENCE;
-        if from.role == Role::Resolver {
-            let source = self.intake.source_after(from, self.topology.of(Role::Resolver), io.now());
-            send(io, source, ArchiveMessage::WantBlocks { after });
-        } else if self.peers.that(|peer| peer.stored.index > after).contains(&from) {
+        if from.role == Role::Resolver || self.peers.that(|peer| peer.stored.index > after).contains(&from) {
             send(io, from, ArchiveMessage::WantBlocks { after });
         } else {
             self.ask_resolver_for_blocks(after, io);
@@ -142,15 +119,4 @@ impl Archive {
             self.tell(&[Role::Executor], &ArchiveMessage::WantRoots(batch), io);
         }
     }
-}
-
-#[test]
-fn an_archive_follows_an_offer_only_while_it_stands() {
-    let [on_duty, spare] = [0, 1].map(|index| NodeId { role: Role::Resolver, index });
-    let mut intake = Intake::default();
-    intake.note_offer(spare, Time::ZERO);
-    let mut next = |last, now| intake.source_after(last, [on_duty, spare].into_iter(), now);
-    assert_eq!(next(on_duty, Time::ZERO), spare);
-    assert_eq!(next(spare, BLOCKS_PATIENCE), on_duty);
-    assert_eq!(next(on_duty, BLOCKS_PATIENCE), on_duty);
 }

@@ -137,7 +137,6 @@ impl Archive {
     fn converse(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             ArchiveMessage::Blocks(blocks) => self.receive_blocks(from, blocks, io)?,
-            ArchiveMessage::Offer => self.intake.note_offer(from, io.now()),
             ArchiveMessage::Roots(roots) => self.store.batches.hear(roots),
             ArchiveMessage::Looked { looked: Looked::Headers(headers), .. } => {
                 self.store.batches.adopt(&mut self.files, &headers)?;

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use keelhaul_clearing::{Packed, RuleId, Seq, Transaction, execute};
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
-    speculation::{Cell, Chunk, Key, SpeculationMessage, Trace, Traces},
+    speculation::{Cell, Chunk, ChunkHeader, Key, SpeculationMessage, Trace, Traces},
 };
 use keelhaul_rule_engine::Runner;
 use rustc_hash::FxHashSet;
@@ -44,9 +44,9 @@ pub(crate) struct Counts {
 }
 
 pub(crate) struct Job {
-    resolver: NodeId,
-    pub first: Seq,
-    repair: u32,
+    pub header: ChunkHeader,
+    /// The resolvers that get the traces.
+    audience: Vec<NodeId>,
     predictions: Vec<(Seq, Key, Cell)>,
     sources: Vec<NodeId>,
     expires: Time,
@@ -67,19 +67,18 @@ pub(crate) struct Job {
 
 impl Job {
     pub fn start(
-        resolver: NodeId,
         chunk: Chunk,
+        audience: Vec<NodeId>,
         held: &VersionedShard,
         context: &mut JobContext,
         io: &mut dyn Io,
     ) -> Self {
         let mut job = Self {
-            resolver,
-            first: chunk.first,
-            repair: chunk.repair,
+            header: chunk.header,
+            audience,
             predictions: chunk.predictions.iter().collect(),
             // The resolver holds every shard, so it can stand in for them all.
-            sources: if chunk.sources.is_empty() { vec![resolver] } else { chunk.sources },
+            sources: if chunk.sources.is_empty() { vec![chunk.header.resolver] } else { chunk.sources },
             expires: io.now() + JOB_TIMEOUT,
             todo: Vec::new(),
             again: chunk.transactions.iter().collect(),
@@ -112,7 +111,7 @@ impl Job {
         let mut remote: BTreeMap<NodeId, Vec<Key>> = BTreeMap::new();
         for key in self.wanted.drain() {
             if held.shard().contains(key.0) {
-                self.known.insert(key, held.read(key, self.first));
+                self.known.insert(key, held.read(key, self.header.first));
                 context.counts.local_reads += 1;
             } else {
                 let shard = Shard::of(key.0, self.sources.len() as u16);
@@ -124,7 +123,10 @@ impl Job {
             let (id, keys): (_, Packed<Key>) = (context.next_fetch, keys.iter().collect());
             context.next_fetch = id.wrapping_add(1);
             context.counts.fetches += 1;
-            io.send(source, SpeculationMessage::Fetch { id, before: self.first, keys: keys.clone() }.into());
+            io.send(
+                source,
+                SpeculationMessage::Fetch { id, before: self.header.first, keys: keys.clone() }.into(),
+            );
             self.fetches.insert(id, keys);
         }
         self.hedge_at = io.now() + FETCH_TIMEOUT;
@@ -142,8 +144,8 @@ impl Job {
         if !self.is_runnable() && now >= self.hedge_at {
             for (&id, keys) in &self.fetches {
                 io.send(
-                    self.resolver,
-                    SpeculationMessage::Fetch { id, before: self.first, keys: keys.clone() }.into(),
+                    self.header.resolver,
+                    SpeculationMessage::Fetch { id, before: self.header.first, keys: keys.clone() }.into(),
                 );
                 counts.fetches_hedged += 1;
             }
@@ -186,9 +188,10 @@ impl Job {
         }
         self.traces.sort_by_key(|trace| trace.seq);
         let (traces, busy_us) = (self.traces.iter().collect(), self.busy.as_micros() as u32);
-        let (first, repair, repeated) = (self.first, self.repair, self.repeated);
-        let done = SpeculationMessage::Traces(Traces { first, repair, traces, busy_us, repeated });
-        io.send(self.resolver, done.into());
+        let done = Traces { header: self.header, traces, busy_us, repeated: self.repeated };
+        for &resolver in &self.audience {
+            io.send(resolver, SpeculationMessage::Traces(done.clone()).into());
+        }
         true
     }
 

@@ -93,7 +93,13 @@ impl Executor {
                 if self.jobs.len() == JOBS_MAX {
                     self.jobs.pop_front();
                 }
-                self.jobs.push_back(Job::start(from, chunk, held, &mut self.context, io));
+                // What the shard already reflects comes from a resolver that was away, and is no news to another.
+                let is_old = chunk.header.last <= held.head().seq;
+                let audience = if is_old { vec![from] } else { self.resolvers.clone() };
+                for &other in audience.iter().filter(|&&resolver| resolver != from) {
+                    io.send(other, SpeculationMessage::Claim(chunk.header).into());
+                }
+                self.jobs.push_back(Job::start(chunk, audience, held, &mut self.context, io));
             }
             (SpeculationMessage::Fetch { id, before, keys }, Some(held)) => {
                 let cells = keys.iter().map(|key| held.read(key, before)).collect();
@@ -157,11 +163,13 @@ impl Executor {
         let Some(held) = self.shard_follower.loaded() else { return Time::MAX };
         let runnable = (0..self.jobs.len()).filter(|&place| self.jobs[place].is_runnable());
         // What the shard already reflects comes from a resolver that was away, and must not hold up the other.
-        let urgency = |job: &Job| (job.first <= held.head().seq, job.first);
+        let urgency = |job: &Job| (job.header.first <= held.head().seq, job.header.first);
         if let Some(next) = runnable.min_by_key(|&place| urgency(&self.jobs[place])) {
             io.flush();
             if self.jobs[next].run(SPECULATION_SLICE, held, &mut self.context, io) {
                 self.jobs.remove(next);
+                // The traces must not wait for the hashing that may follow.
+                io.flush();
             }
         }
         self.jobs.iter_mut().map(|job| job.hedge(&mut self.context.counts, io)).min().unwrap_or(Time::MAX)

@@ -7,7 +7,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::{
     archive::{CheckpointPage, Position},
-    speculation::Chunk,
+    speculation::{Chunk, ChunkHeader},
 };
 use keelhaul_state::{Recording, State, WriteCoalescer};
 use keelhaul_workload::{Params, Workload};
@@ -68,13 +68,17 @@ fn load(executor: &mut Executor, shard: Shard, writes: Packed<Write>, io: &mut T
 fn chunk(first: u64, operations: &[Operation]) -> Chunk {
     let by_venue = |operation: &Operation| Transaction { by: BrokerId::VENUE, operation: operation.clone() };
     let transactions = (first..).map(Seq).zip(operations.iter().map(by_venue)).collect();
-    Chunk {
+    let header = ChunkHeader {
+        resolver: RESOLVER,
+        number: first,
         first: Seq(first),
-        repair: 0,
-        transactions,
-        predictions: Packed::default(),
-        sources: vec![EXECUTOR],
-    }
+        last: Seq(first + 1),
+        count: 2,
+        cost: 0,
+        is_leading: true,
+        is_repair: false,
+    };
+    Chunk { header, transactions, predictions: Packed::default(), sources: vec![EXECUTOR] }
 }
 
 /// The writes that set up a small venue, which has rule 1 installed.

@@ -123,7 +123,7 @@ impl ClusterView {
         self.on_resolver(now);
         let sequenced = progress.sequenced.max(self.progress.sequenced);
         let executed = progress.executed.max(self.progress.executed);
-        // Only the resolver on duty knows the hottest accounts, and it need not be the last one heard.
+        // A resolver that has only copied blocks so far knows no hot accounts, and must not erase the other's.
         let hottest = if progress.hottest.is_empty() { &self.progress } else { &progress }.hottest.clone();
         if progress.index >= self.progress.index {
             if let (None, Some(batch)) = (self.progress.halted, progress.halted) {

@@ -21,8 +21,6 @@ use super::pipeline::Pipeline;
 const KEPT_BYTES: usize = 8 << 20;
 const READS_WAITING_MAX: usize = 16_384;
 const READ_LIFE: Duration = Duration::from_secs(5);
-/// Under load, answers this close together share a message.
-const ANSWER_GAP: Duration = Duration::from_millis(1);
 
 pub(crate) struct PendingRead {
     pub gateway: NodeId,
@@ -38,7 +36,6 @@ struct Outbox {
     answers: VecDeque<BundleResult>,
     bytes: usize,
     unsent: usize,
-    not_before: Time,
 }
 
 #[derive(Default)]
@@ -81,21 +78,14 @@ impl GatewayService {
         self.served_at = None;
     }
 
-    /// Sends what is ready, and says when more will be.
-    pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
-        let now = io.now();
-        self.serve_reads(pipeline, now, io);
-        let mut next = Time::MAX;
+    /// Sends what is ready. The results of one turn share a message, so messages grow with the load.
+    pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) {
         for (&gateway, outbox) in self.outboxes.iter_mut().filter(|(_, outbox)| outbox.unsent > 0) {
-            if now < outbox.not_before {
-                next = next.min(outbox.not_before);
-                continue;
-            }
             let answers = outbox.answers.range(outbox.answers.len() - outbox.unsent..).cloned().collect();
             io.send(gateway, ResultMessage::Results(answers).into());
-            (outbox.unsent, outbox.not_before) = (0, now + ANSWER_GAP);
+            outbox.unsent = 0;
         }
-        next
+        self.serve_reads(pipeline, io.now(), io);
     }
 
     fn serve_reads(&mut self, pipeline: &Pipeline, now: Time, io: &mut dyn Io) {

@@ -1,15 +1,13 @@
-//! Where a resolver's work comes from: entries from the sequencers, and ready-made blocks from the resolver
-//! on duty or from an archive.
+//! Following the log.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use keelhaul_protocol::{
     Io, NodeId, Time,
-    archive::{ArchiveMessage, Holding},
     log::{Command, LogIndex, LogMessage},
 };
 
-use super::{failover::Lead, pipeline::Pipeline};
+use super::pipeline::Pipeline;
 use keelhaul_speculation::Rotation;
 
 const FOLLOW_PERIOD: Duration = Duration::from_millis(100);
@@ -23,7 +21,6 @@ const ENTRY_PATIENCE: Duration = Duration::from_millis(50);
 /// Other sequencers learn of a commit later than the leader, so it is soon tried again.
 const DETOUR: Duration = Duration::from_secs(2);
 const REWIND_GAP: Duration = Duration::from_millis(10);
-const BLOCK_PATIENCE: Duration = Duration::from_millis(100);
 /// What a node said of itself is believed for this long.
 const NEWS_LIFE: Duration = Duration::from_secs(1);
 
@@ -117,60 +114,5 @@ impl LogFollower {
             io.send(self.sequencers.current(), LogMessage::Follow { have, limit, rewind }.into());
             self.granted = (limit, now);
         }
-    }
-}
-
-/// Fetches blocks, so as not to execute what has been executed before.
-#[derive(Default)]
-pub(crate) struct BlockFetcher {
-    archives: BTreeMap<NodeId, (Holding, Time)>,
-    /// Whom it last asked, for what, and when.
-    asked: Option<(NodeId, LogIndex, Time)>,
-    /// A source that let it down, to be passed over for a while.
-    silent: Option<(NodeId, Time)>,
-}
-
-impl BlockFetcher {
-    pub fn on_holding(&mut self, archive: NodeId, holding: Holding, now: Time) {
-        self.archives.insert(archive, (holding, now));
-    }
-
-    /// The archives that were heard lately.
-    pub fn archives(&self, now: Time) -> impl Iterator<Item = (NodeId, Holding)> + '_ {
-        let fresh = self.archives.iter().filter(move |(_, (_, heard))| now < *heard + NEWS_LIFE);
-        fresh.map(|(&archive, &(holding, _))| (archive, holding))
-    }
-
-    /// Whether a reply from this node is about what the pipeline lacks now.
-    pub fn is_waiting_on(&self, node: NodeId, pipeline: &Pipeline) -> bool {
-        self.asked.is_some_and(|(asked, after, _)| asked == node && after >= pipeline.finished())
-    }
-
-    /// Asks for the next blocks if anyone has them. True if it is an archive that is ahead.
-    pub fn poll(&mut self, lead: Option<Lead>, pipeline: &Pipeline, io: &mut dyn Io) -> bool {
-        let (now, after) = (io.now(), pipeline.made_through());
-        let passed_over = |source| self.silent.is_some_and(|(silent, until)| silent == source && now < until);
-        let ahead =
-            self.archives(now).filter(|&(archive, held)| held.stored.index > after && !passed_over(archive));
-        let archive = ahead
-            .map(|(archive, _)| archive)
-            .min_by_key(|&archive| self.asked.is_none_or(|it| it.0 != archive));
-        let lead = lead.filter(|lead| lead.beat.shelved_after <= after).map(|lead| lead.node);
-        let lead = lead.filter(|&lead| archive.is_none() || !passed_over(lead));
-        let Some(source) = lead.or(archive) else { return false };
-        let repeated = self.asked.filter(|&(node, wanted, _)| (node, wanted) == (source, after));
-        match repeated {
-            Some((_, _, asked)) if now < asked + BLOCK_PATIENCE => {}
-            Some(_) if archive.is_some() => {
-                (self.silent, self.asked) = (Some((source, now + BLOCK_PATIENCE * 2)), None);
-            }
-            // Blocks are applied as fast as they can be, and no more than one reply waits.
-            _ if after.0 > pipeline.finished().0 + FOLLOW_WINDOW => {}
-            _ => {
-                io.send(source, ArchiveMessage::WantBlocks { after }.into());
-                self.asked = Some((source, after, now));
-            }
-        }
-        lead.is_none()
     }
 }

@@ -1,29 +1,29 @@
 //! The resolver: the one place where transactions meet in sequence order.
 //!
-//! Of a cluster's resolvers, one is *on duty* and executes the log. Another, the *spare*, stands by: it applies
-//! the blocks that the first has made, and so is ready to take over. Start reading at `turn`, which is one round
-//! of the loop. An entry of the log passes through these modules:
+//! A cluster has two, and both are active: each executes every entry and answers every gateway, and the first answer
+//! counts. So nothing has to notice when one fails. They share the executors' traces, so a rule still runs only once.
+//! Start reading at `turn`, which is one round of the loop. An entry of the log passes through these modules:
 //!
 //! | module | does |
 //! |---|---|
-//! | `intake` | gets entries from the sequencers, and blocks that are already made |
-//! | `pipeline` | queues them, and executes or applies each on the exact state |
+//! | `intake` | gets entries from the sequencers |
+//! | `pipeline` | queues them, and executes each on the exact state |
 //! | `validator` | gives each rule's verdict: from a trace if that still holds, or else by running the rule |
 //! | `gateway_service` | sends gateways their results, and answers their reads |
-//! | `block buffer` | keeps finished blocks for the archives and the spare |
+//! | `block_buffer` | keeps finished blocks for the archives and the other resolver |
 //!
 //! The others only decide who does which work, and can change no result:
 //!
 //! | module | decides |
 //! |---|---|
-//! | `failover` | which resolver is on duty |
 //! | `dispatch` | which transactions go to which executor, and what is done when one is late |
-//! | `read predictor` | what rules are likely to read, while they keep conflicting |
+//! | `read_predictor` | what rules are likely to read, while they keep conflicting |
+//! | `block_fetcher` | when to catch up by applying another node's blocks in place of executing |
 
 mod archive_watch;
 mod block_buffer;
+mod block_fetcher;
 mod dispatch;
-mod failover;
 mod gateway_service;
 mod intake;
 mod pipeline;
@@ -48,10 +48,10 @@ pub use self::settings::{Reads, Reruns, Settings};
 use self::{
     archive_watch::ArchiveWatch,
     block_buffer::BlockBuffer,
+    block_fetcher::BlockFetcher,
     dispatch::Dispatcher,
-    failover::{Failover, LAG_MAX, Own},
     gateway_service::{GatewayService, PendingRead},
-    intake::{BlockFetcher, LogFollower},
+    intake::LogFollower,
     pipeline::Pipeline,
     state_loader::StateLoader,
     turn::{Readiness, Rhythm},
@@ -71,7 +71,6 @@ pub struct Resolver {
     rhythm: Rhythm,
     follower: LogFollower,
     block_fetcher: BlockFetcher,
-    failover: Failover,
     pipeline: Pipeline,
     dispatcher: Dispatcher,
     validator: Validator,
@@ -93,9 +92,8 @@ impl Resolver {
             rhythm: Rhythm::new(),
             follower: LogFollower::new(Rotation::new(topology, Role::Sequencer, 0)),
             block_fetcher: BlockFetcher::default(),
-            failover: Failover::new(id),
             pipeline: Pipeline::new(State::genesis(Shard::WHOLE), Registry::default()),
-            dispatcher: Dispatcher::new(id, topology.shards, settings),
+            dispatcher: Dispatcher::new(id, topology, settings),
             validator: Validator::new(),
             gateway_service: GatewayService::default(),
             block_buffer: BlockBuffer::new(LogIndex(0)),
@@ -108,7 +106,6 @@ impl Resolver {
         let mut archives = Rotation::new(&self.topology, Role::Archive, 0);
         archives.choose(archive);
         self.readiness = Readiness::Loading(Box::new(StateLoader::new(archives, now)));
-        self.failover.stand_down();
         self.dispatcher.forget();
         self.validator.forget();
     }
@@ -165,35 +162,31 @@ impl Resolver {
                 }
             }
             ArchiveMessage::Blocks(blocks) => {
-                blocks.into_iter().for_each(|block| self.pipeline.push_block(block))
+                self.block_fetcher.on_blocks();
+                blocks.into_iter().for_each(|block| self.pipeline.push_block(block));
             }
             _ => {}
         }
     }
 
-    fn on_speculate(&mut self, from: NodeId, message: SpeculationMessage, io: &mut dyn Io) {
+    fn on_speculation(&mut self, from: NodeId, message: SpeculationMessage, io: &mut dyn Io) {
         let now = io.now();
         match message {
             SpeculationMessage::ExecutorStatus(status) => {
-                self.dispatcher.executor_pool.hear(from, status, now)
+                self.dispatcher.executor_pool().on_status(from, status, now)
             }
-            SpeculationMessage::Traces(traces) => self.dispatcher.on_traces(from, traces, now),
-            SpeculationMessage::Fetch { id, keys, .. } if self.is_loaded() => {
+            SpeculationMessage::Heartbeat(heartbeat) => self.block_fetcher.on_heartbeat(from, heartbeat, now),
+            _ if !self.is_loaded() => {}
+            SpeculationMessage::Claim(header) => {
+                self.dispatcher.on_claim(from, header, self.pipeline.executed(), now)
+            }
+            SpeculationMessage::Traces(traces) => {
+                self.dispatcher.on_traces(from, &traces, self.pipeline.executed(), now)
+            }
+            SpeculationMessage::Fetch { id, keys, .. } => {
                 let keys: Vec<_> = keys.iter().collect();
-                let cells = cells(&self.pipeline.state, &keys).map(|(_, cell)| cell).collect();
+                let cells = read_cells(&self.pipeline.state, &keys).map(|(_, cell)| cell).collect();
                 io.send(from, SpeculationMessage::Fetched { id, cells }.into());
-            }
-            SpeculationMessage::Heartbeat(beat) => {
-                let (taken, finished) = (self.pipeline.taken(), self.pipeline.finished());
-                if beat.term.is_none() && beat.finished.0 + LAG_MAX >= finished.0 {
-                    self.dispatcher.pressure.hear_spare(from, now);
-                }
-                self.failover.hear(
-                    from,
-                    beat,
-                    Own { taken, finished, executed: self.pipeline.executed() },
-                    now,
-                );
             }
             _ => {}
         }
@@ -226,7 +219,7 @@ impl Resolver {
 }
 
 /// What some keys hold.
-fn cells<'a>(state: &'a State, keys: &'a [Key]) -> impl Iterator<Item = (Key, Cell)> {
+fn read_cells<'a>(state: &'a State, keys: &'a [Key]) -> impl Iterator<Item = (Key, Cell)> {
     keys.chunks(PREFETCH_BATCH).flat_map(move |batch| {
         state.prefetch_balances(batch.iter().copied());
         batch.iter().map(move |&key| (key, keelhaul_speculation::read_cell(state, key)))
@@ -238,7 +231,7 @@ impl Node for Resolver {
         match message {
             Message::Log(message) => self.on_log(from, message, io.now()),
             Message::Archive(message) => self.on_archive(from, message, io.now()),
-            Message::Speculation(message) => self.on_speculate(from, message, io),
+            Message::Speculation(message) => self.on_speculation(from, message, io),
             Message::Results(message) => self.on_gateway(from, message, io),
             _ => {}
         }
@@ -258,6 +251,11 @@ impl Node for Resolver {
         })
     }
 
+    fn reconfigure(&mut self, topology: &Topology) {
+        self.dispatcher.executor_pool().reconfigure(topology);
+        self.topology = topology.clone();
+    }
+
     fn report(&self) -> Report {
         let executions = self.validator.executions() + self.dispatcher.speculated_again();
         let report = Report::healthy()
@@ -271,15 +269,9 @@ impl Node for Resolver {
                 self.archive_watch.holds_last_copy(),
                 "it hears no archive that has the state: do not restart it",
             )
-            .leading(self.failover.term().is_some())
             .gauge("sequenced_seq", "The last transaction seen committed.", self.pipeline.sequenced().0)
             .gauge("executed_seq", "The last transaction that has its result.", self.pipeline.executed().0)
             .gauge("shelf_bytes", "Size of the blocks held for the archives.", self.block_buffer.bytes())
-            .counter(
-                "takeovers_total",
-                "Times that this resolver became the active one.",
-                self.failover.takeovers(),
-            )
             .counter("executions_total", "Executions of transactions, repeats included.", executions);
         self.dispatcher.report(self.validator.report(report))
     }

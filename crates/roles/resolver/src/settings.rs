@@ -1,4 +1,4 @@
-//! What can be tuned. None of it can change a result.
+//! What can be tuned. While the executors work as they should, none of it can change a result.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +18,8 @@ pub enum Reruns {
 pub enum Reads {
     /// It fetches them from the shards.
     Fetched,
-    /// The resolver encloses them.
-    Enclosed,
-    /// The resolver encloses them, but leaves them to the spare resolver while it is short of time itself.
-    Adaptive,
+    /// The resolver sends them with the chunk.
+    Inlined,
 }
 
 /// How work is divided. Costs are in a rule's instructions, of which a core runs some 4,000 a microsecond.
@@ -34,6 +32,12 @@ pub struct Settings {
     pub chunk_cost_min: u64,
     /// Its size when they are all busy.
     pub chunk_cost_max: u64,
+    /// How much later than usual a chunk may be before it is sent to another executor, in microseconds.
+    pub hedge_slack_us: u64,
+    /// Whether an entry's chunks go out while it is still being replicated.
+    pub early_dispatch: bool,
+    /// Whether each chunk runs on two executors, and a verdict is believed only if both give it.
+    pub cross_check: bool,
     /// Who reads for a chunk.
     pub reads: Reads,
     /// What is done about conflicts.
@@ -46,9 +50,12 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             speculation_cost_min: 2_000,
-            chunk_cost_min: 10_000_000,
+            chunk_cost_min: 5_000_000,
             chunk_cost_max: 90_000_000,
-            reads: Reads::Adaptive,
+            hedge_slack_us: 3_000,
+            early_dispatch: true,
+            cross_check: false,
+            reads: Reads::Inlined,
             reruns: Reruns::Parallel,
             shelf_bytes: 32 << 20,
         }

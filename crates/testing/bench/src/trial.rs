@@ -125,15 +125,17 @@ fn show(logs: &[Arc<Log>], progress: &ProgressBar) {
 
 /// The resolvers' own count. It includes any other traffic, and leaves out a resolver that is gone.
 fn executions_per_transaction(before: &StatusReply, after: &StatusReply) -> Option<f64> {
-    let growth = |metric: &str| -> f64 {
+    let growth = |node: &NodeStatus, metric: &str| {
         let value = |node: &NodeStatus| node.metrics.get(metric).copied().unwrap_or(0.0);
-        let growth = |node: &NodeStatus| {
-            let earlier = before.nodes.iter().find(|earlier| earlier.name == node.name).map_or(0.0, value);
-            // A node that restarted counts from 0 again.
-            if value(node) < earlier { value(node) } else { value(node) - earlier }
-        };
-        after.nodes.iter().filter(|node| node.role == "resolver").map(growth).sum()
+        let earlier = before.nodes.iter().find(|earlier| earlier.name == node.name).map_or(0.0, value);
+        // A node that restarted counts from 0 again.
+        if value(node) < earlier { value(node) } else { value(node) - earlier }
     };
-    let transactions = growth("transactions_total");
-    (transactions > 0.0).then(|| growth("executions_total") / transactions)
+    let resolvers = || after.nodes.iter().filter(|node| node.role == "resolver");
+    // Every resolver applies every transaction's legs, which is replication. What counts is the work that had to
+    // be done again, wherever that was.
+    let transactions = resolvers().map(|node| growth(node, "transactions_total")).fold(0.0, f64::max);
+    let again: f64 =
+        resolvers().map(|node| growth(node, "executions_total") - growth(node, "transactions_total")).sum();
+    (transactions > 0.0).then(|| 1.0 + again / transactions)
 }

@@ -37,7 +37,7 @@ const COVERAGE_METRICS: [(Role, &str, &str); 16] = [
     (Role::Gateway, "duplicate_lookups_total", "results recalled"),
     (Role::Sequencer, "log_repairs_total", "log entries repaired"),
     (Role::Sequencer, "log_pruned_index", "log entries pruned"),
-    (Role::Resolver, "takeovers_total", "resolver takeovers"),
+    (Role::Resolver, "peer_chunks_total", "chunks shared between resolvers"),
     (Role::Resolver, "traces_upheld_total", "traces upheld"),
     (Role::Resolver, "reruns_balance_total", "traces that failed validation"),
     (Role::Resolver, "chunks_hedged_total", "chunks hedged"),

@@ -1,197 +1,275 @@
-//! What a resolver knows of the executors: who is alive, current, quick and free.
+//! What a resolver knows of the executors: which are alive, current, near, quick and free.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
-    Io, NodeId, Shard, Time,
+    Io, NodeId, Shard, Time, Topology,
     speculation::{ExecutorStatus, SpeculationMessage},
-    timing::Periodic,
+    timing::{self, MovingAverage, Periodic},
 };
 
-/// Three missed reports.
-const SILENCE_MAX: Duration = Duration::from_millis(350);
+use super::flights::Attempt;
+
 /// An executor is left out while it is further behind than the best was this long ago, or twice that.
 const LAG_PERIOD: Duration = Duration::from_secs(1);
 /// Long enough for an executor to be restarted before another gives up its shard.
-const ORPHAN_PATIENCE: Duration = Duration::from_secs(3);
-/// One to run, and one to fetch for in the meantime.
+const ORPHAN_TIMEOUT: Duration = Duration::from_secs(3);
+/// One to run, and one on its way in the meantime.
 const CHUNKS_PER_EXECUTOR: u32 = 2;
 /// Instructions a microsecond, until measured.
 const FIRST_SPEED: f64 = 3000.0;
+/// Two round trips, for a chunk and its fetch, until measured.
+const FIRST_LATENESS: Duration = Duration::from_millis(4);
+/// No chunk is given longer than this beyond its work, however late chunks have been.
+const LATENESS_MAX: Duration = Duration::from_millis(150);
+
+/// What a chunk is sent for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency {
+    Ordinary,
+    /// A hedge or a repair, which an executor takes even if it has its fill of chunks.
+    Urgent,
+}
 
 struct Member {
     status: ExecutorStatus,
-    heard: Time,
-    speed: f64,
+    heard_at: Time,
+    is_remote: bool,
+    /// In instructions a microsecond. Machines differ by a factor of two.
+    speed: MovingAverage,
     chunks: u32,
     /// When it should be done with the chunks that it has.
     free_at: Time,
-    /// It let a chunk go overdue, and gets no more until it has been heard from after this.
-    benched_until: Time,
+    /// It let a chunk go overdue, and gets no more until it is heard from.
+    is_suspended: bool,
+}
+
+impl Member {
+    fn time_for(&self, cost: u64) -> Duration {
+        Duration::from_micros((cost as f64 / self.speed.get().unwrap_or(FIRST_SPEED).max(100.0)) as u64)
+    }
 }
 
 pub(crate) struct ExecutorPool {
-    shards: u16,
+    id: NodeId,
+    topology: Topology,
     members: BTreeMap<NodeId, Member>,
     /// Those fit for work, by shard.
     copies: Vec<Vec<NodeId>>,
     /// The best head at the last two samples, older first.
     best_heads: [Seq; 2],
     sample: Periodic,
-    /// When each shard last had a live copy that the archives feed.
-    held_at: Vec<Time>,
+    /// For each shard, for how many reviews it has lacked a copy that another shard could have spared.
+    orphaned_reviews: Vec<u32>,
+    /// How many seconds later than their work alone chunks come back: from this site, and from others.
+    lateness: [MovingAverage; 2],
+    booked: u32,
 }
 
 impl ExecutorPool {
-    pub fn new(shards: u16) -> Self {
+    pub fn new(id: NodeId, topology: &Topology) -> Self {
+        let mut lateness = MovingAverage::new(1.0 / 32.0);
+        lateness.add(FIRST_LATENESS.as_secs_f64());
         Self {
-            shards,
+            id,
+            topology: topology.clone(),
             members: BTreeMap::new(),
-            copies: vec![Vec::new(); shards.into()],
+            copies: vec![Vec::new(); topology.shards.into()],
             best_heads: [Seq(0); 2],
             sample: Periodic::new(LAG_PERIOD),
-            held_at: vec![Time::ZERO; shards.into()],
+            orphaned_reviews: vec![0; topology.shards.into()],
+            lateness: [lateness; 2],
+            booked: 0,
         }
     }
 
-    pub fn hear(&mut self, executor: NodeId, status: ExecutorStatus, now: Time) {
-        let (free_at, benched_until) = (Time::ZERO, Time::ZERO);
-        let new = Member { status, heard: now, speed: FIRST_SPEED, chunks: 0, free_at, benched_until };
-        let member = self.members.entry(executor).or_insert(new);
-        (member.status, member.heard) = (status, now);
+    pub fn reconfigure(&mut self, topology: &Topology) {
+        self.topology = topology.clone();
+        for (&executor, member) in &mut self.members {
+            member.is_remote = !topology.is_same_site(self.id, executor);
+        }
     }
 
-    /// Works out again who is fit for work.
-    pub fn review(&mut self, now: Time) {
-        let alive = || self.members.iter().filter(|(_, member)| member.is_heard(now));
+    pub fn on_status(&mut self, executor: NodeId, status: ExecutorStatus, now: Time) {
+        let member = self.members.entry(executor).or_insert_with(|| Member {
+            status,
+            heard_at: now,
+            is_remote: !self.topology.is_same_site(self.id, executor),
+            speed: MovingAverage::new(1.0 / 8.0),
+            chunks: 0,
+            free_at: Time::ZERO,
+            is_suspended: false,
+        });
+        member.status = status;
+        self.hear(executor, now);
+    }
+
+    /// Notes a sign of life.
+    pub(super) fn hear(&mut self, executor: NodeId, now: Time) {
+        if let Some(member) = self.members.get_mut(&executor) {
+            member.heard_at = now;
+            member.is_suspended = false;
+        }
+    }
+
+    /// Works out again which executors are fit for work. It is called once for each of the resolver's heartbeats.
+    pub fn review(&mut self, io: &mut dyn Io) {
+        let now = io.now();
+        let alive =
+            || self.members.iter().filter(|(_, member)| now < member.heard_at + timing::EXECUTOR_TIMEOUT);
         let best = alive().filter_map(|(_, member)| member.status.head).max().unwrap_or_default();
         if self.sample.due(now) {
             self.best_heads = [self.best_heads[1], best];
         }
         self.copies.iter_mut().for_each(Vec::clear);
-        for (&id, member) in alive().filter(|(_, member)| member.status.shard.count == self.shards) {
+        self.orphaned_reviews.iter_mut().for_each(|reviews| *reviews += 1);
+        for (&id, member) in alive().filter(|(_, member)| member.status.shard.count == self.topology.shards) {
             let shard = usize::from(member.status.shard.index);
             if !member.status.is_stalled {
-                self.held_at[shard] = now;
+                self.orphaned_reviews[shard] = 0;
             }
             if member.status.head >= Some(self.best_heads[0].min(best)) {
                 self.copies[shard].push(id);
             }
         }
-        // When all are stalled the archives are at fault, and no shard would gain from changing hands.
-        if alive().next().is_some() && alive().all(|(_, member)| member.status.is_stalled) {
-            self.held_at.fill(now);
-        }
+        self.reassign_orphan(io);
     }
 
-    /// Has a shard that lost all its copies taken over from the shard with the most.
-    pub fn rehome_orphans(&mut self, io: &mut dyn Io) {
-        let now = io.now();
-        let Some(orphan) = self.held_at.iter().position(|&held| now > held + ORPHAN_PATIENCE) else { return };
+    /// Has a shard that lost all its copies taken over by an executor of the shard with the most.
+    ///
+    /// The wait is counted in reviews, and only while there is an executor to spare. Otherwise a resolver that came
+    /// back from a pause or a partition would move the first executors that it heard to the shards of the rest.
+    fn reassign_orphan(&mut self, io: &mut dyn Io) {
+        // One that the archives do not feed is no use to its own shard, and would be none to another.
         let fed = |copies: &Vec<NodeId>| {
             copies.iter().copied().filter(|id| !self.members[id].status.is_stalled).collect::<Vec<_>>()
         };
-        let richest = self.copies.iter().map(fed).max_by_key(Vec::len).unwrap_or_default();
-        if let [_, .., spare] = richest[..] {
-            tracing::warn!(shard = orphan, executor = %spare, "a shard has no working copy, so it changes hands");
-            self.copies.iter_mut().for_each(|copies| copies.retain(|&id| id != spare));
-            io.send(
-                spare,
-                SpeculationMessage::Adopt(Shard { index: orphan as u16, count: self.shards }).into(),
-            );
-            self.held_at[orphan] = now;
-            self.members.remove(&spare);
+        let [_, .., executor] = self.copies.iter().map(fed).max_by_key(Vec::len).unwrap_or_default()[..]
+        else {
+            return self.orphaned_reviews.fill(0);
+        };
+        let is_orphan = |&reviews: &u32| timing::RESOLVER_HEARTBEAT_PERIOD * reviews > ORPHAN_TIMEOUT;
+        if let Some(orphan) = self.orphaned_reviews.iter().position(is_orphan) {
+            tracing::warn!(shard = orphan, %executor, "a shard has no working copy, so it changes hands");
+            let shard = Shard { index: orphan as u16, count: self.topology.shards };
+            io.send(executor, SpeculationMessage::Adopt(shard).into());
+            self.orphaned_reviews[orphan] = 0;
+            // Its own shard must not count on it in the next review, or it could give away its last copy.
+            self.members
+                .entry(executor)
+                .and_modify(|member| member.status = ExecutorStatus { shard, head: None, is_stalled: false });
         }
     }
 
-    /// How many executors can be heard, fit for work or not.
-    pub fn heard(&self, now: Time) -> usize {
-        self.members.values().filter(|member| member.is_heard(now)).count()
-    }
-
-    pub fn usable(&self) -> usize {
+    pub(super) fn usable(&self) -> usize {
         self.copies.iter().map(Vec::len).sum()
     }
 
-    /// The executor with room that would finish `cost` soonest. Of the idle, the one idle longest is taken,
-    /// so that all take part and all their speeds are known.
-    pub fn pick(&self, cost: u64, now: Time) -> Option<NodeId> {
-        self.pick_below(CHUNKS_PER_EXECUTOR, cost, now)
+    /// How many chunks the executors have, from either resolver.
+    pub(super) fn booked(&self) -> u32 {
+        self.booked
     }
 
-    /// The same for a hedge or a repair, which an executor takes even if it has its fill of chunks.
-    pub fn pick_urgently(&self, cost: u64, now: Time) -> Option<NodeId> {
-        self.pick_below(CHUNKS_PER_EXECUTOR + 1, cost, now)
-    }
-
-    fn pick_below(&self, chunks_max: u32, cost: u64, now: Time) -> Option<NodeId> {
+    /// The executor with room that would finish `cost` soonest.
+    pub(super) fn pick(
+        &self,
+        cost: u64,
+        urgency: Urgency,
+        is_excluded: impl Fn(NodeId) -> bool,
+        now: Time,
+    ) -> Option<NodeId> {
+        let chunks_max = CHUNKS_PER_EXECUTOR + u32::from(urgency == Urgency::Urgent);
         let fit = self.copies.iter().flatten().map(|id| (*id, &self.members[id]));
-        fit.filter(|(_, member)| member.chunks < chunks_max && member.heard >= member.benched_until)
-            .min_by_key(|(_, member)| match member.chunks {
-                0 => (false, member.free_at),
-                _ => (true, member.free_at.max(now) + member.time_for(cost)),
-            })
+        let with_room = fit
+            .filter(|&(id, member)| member.chunks < chunks_max && !member.is_suspended && !is_excluded(id));
+        let rank = |member: &Member| match (member.chunks, urgency) {
+            // The idle take turns, so that each has the rules compiled before the load rises.
+            (0, Urgency::Ordinary) => member.free_at,
+            // Whatever stopped one executor may have stopped its neighbours, so take one that was just heard.
+            (0, Urgency::Urgent) => now.saturating_sub(member.heard_at),
+            _ => member.free_at.max(now) + member.time_for(cost),
+        };
+        // Work goes to another site only when this one has no room.
+        with_room
+            .min_by_key(|(_, member)| (member.is_remote, member.chunks > 0, rank(member)))
             .map(|(id, _)| id)
     }
 
-    /// Books a chunk, and says when its work should be done.
-    pub fn book(&mut self, executor: NodeId, cost: u64, now: Time) -> Time {
-        let member = self.members.get_mut(&executor).expect("it was picked");
+    /// Books a chunk. Gives the attempt, and the time by which it would usually be over.
+    pub(super) fn book(
+        &mut self,
+        executor: NodeId,
+        cost: u64,
+        is_own: bool,
+        now: Time,
+    ) -> Option<(Attempt, Time)> {
+        let member = self.members.get_mut(&executor)?;
         let start = if member.chunks == 0 { now } else { member.free_at.max(now) };
+        let expected = start + member.time_for(cost);
         member.chunks += 1;
-        member.free_at = start + member.time_for(cost);
-        member.free_at
+        member.free_at = expected;
+        self.booked += 1;
+        // Costs are only estimates, and the executor has a shard to hash as well, so both parts get some slack.
+        let usual = expected + (expected - now) / 2 + self.lateness(self.members[&executor].is_remote) * 2;
+        Some((Attempt { executor, expected, is_own }, usual))
     }
 
-    /// Notes that a chunk came back, with its cost and time if it was this executor that ran it.
-    pub fn returned(&mut self, executor: NodeId, work: Option<(u64, Duration)>) {
-        let Some(member) = self.members.get_mut(&executor) else { return };
-        member.chunks = member.chunks.saturating_sub(1);
-        if let Some((cost, busy)) = work {
-            let speed = cost.max(1) as f64 / busy.as_micros().max(1) as f64;
-            member.speed += (speed.min(member.speed * 2.0) - member.speed) / 8.0;
+    /// Frees the room that an attempt took, however it ended.
+    pub(super) fn release(&mut self, attempt: Attempt) {
+        self.member(attempt).chunks -= 1;
+        self.booked -= 1;
+    }
+
+    /// Notes that a chunk of this cost came back, after its executor had been `busy` with it.
+    pub(super) fn on_returned(&mut self, attempt: Attempt, cost: u64, busy: Duration, now: Time) {
+        let speed = &mut self.member(attempt).speed;
+        // A chunk whose transactions all failed before their rules says nothing of the machine.
+        let most = speed.get().unwrap_or(FIRST_SPEED) * 2.0;
+        speed.add((cost.max(1) as f64 / busy.as_micros().max(1) as f64).min(most));
+        self.finish(attempt, now);
+    }
+
+    /// Notes that a chunk did not come back in time.
+    pub(super) fn on_overdue(&mut self, attempt: Attempt, now: Time) {
+        self.member(attempt).is_suspended = true;
+        self.finish(attempt, now);
+    }
+
+    fn finish(&mut self, attempt: Attempt, now: Time) {
+        // Another resolver's chunk was booked only once it had arrived, so its round trip is not known here.
+        if attempt.is_own {
+            let site = usize::from(self.member(attempt).is_remote);
+            self.lateness[site].add(now.saturating_sub(attempt.expected).min(LATENESS_MAX).as_secs_f64());
         }
+        self.release(attempt);
     }
 
-    /// Notes that a chunk did not.
-    pub fn failed(&mut self, executor: NodeId, now: Time) {
-        if let Some(member) = self.members.get_mut(&executor) {
-            member.chunks = member.chunks.saturating_sub(1);
-            member.benched_until = now;
-        }
+    fn member(&mut self, attempt: Attempt) -> &mut Member {
+        self.members.get_mut(&attempt.executor).expect("only members are booked, and none is removed")
     }
 
-    /// Puts an executor back to work, as its overdue chunk came after all.
-    pub fn pardon(&mut self, executor: NodeId) {
-        if let Some(member) = self.members.get_mut(&executor) {
-            member.benched_until = Time::ZERO;
-        }
+    /// How much later than their work alone chunks usually come back.
+    pub(super) fn lateness(&self, is_remote: bool) -> Duration {
+        Duration::from_secs_f64(self.lateness[usize::from(is_remote)].get().unwrap_or(0.0))
     }
 
-    pub fn forget_chunks(&mut self) {
-        self.members.values_mut().for_each(|member| member.chunks = 0);
-    }
-
-    /// Whom `executor` should read each shard from. It is the same copy every time, to keep links few and warm.
-    pub fn sources(&self, executor: NodeId, fallback: NodeId) -> Vec<NodeId> {
-        let rank = usize::from(executor.index / self.shards);
-        let source =
-            |copies: &Vec<NodeId>| copies.get(rank % copies.len().max(1)).copied().unwrap_or(fallback);
+    /// Whom `executor` should read each shard from: a copy in its own site if there is one. It is the same copy
+    /// every time, to keep links few and warm.
+    pub(super) fn sources(&self, executor: NodeId) -> Vec<NodeId> {
+        let rank = usize::from(executor.index / self.topology.shards);
+        let source = |copies: &Vec<NodeId>| {
+            let in_turn = copies.iter().cycle().skip(rank % copies.len().max(1)).take(copies.len());
+            in_turn
+                .copied()
+                .min_by_key(|&copy| !self.topology.is_same_site(executor, copy))
+                .unwrap_or(self.id)
+        };
         self.copies.iter().map(source).collect()
     }
 
-    pub fn head(&self, executor: NodeId) -> Seq {
+    /// The last transaction whose writes an executor has.
+    pub(super) fn head(&self, executor: NodeId) -> Seq {
         self.members[&executor].status.head.unwrap_or_default()
-    }
-}
-
-impl Member {
-    fn is_heard(&self, now: Time) -> bool {
-        now < self.heard + SILENCE_MAX
-    }
-
-    fn time_for(&self, cost: u64) -> Duration {
-        Duration::from_micros((cost as f64 / self.speed.max(100.0)) as u64)
     }
 }

@@ -1,30 +1,45 @@
-//! Cutting the log into chunks, sending them out, and gathering their traces in order.
+//! Cutting the log into chunks, sending them to executors, and gathering their traces in order.
 //!
-//! Speculation is only ever an offer of help. A chunk that is out is a `flight`. If it is overdue it is *hedged*,
-//! which is to send it to a second executor. If that is overdue too, the resolver *abandons* it and runs its
-//! rules itself. So no executor can hold up the log for long. journal/dispatching-chunks.md has the reasons.
+//! Speculation is only ever an offer of help. A chunk that is overdue is *hedged*, which is to send it to another
+//! executor. If that is overdue too, the resolver *abandons* it and runs its rules itself. So no executor can hold
+//! up the log for long. journal/dispatching-chunks.md has the reasons.
 //!
-//! The `executor_pool` says which executor gets a chunk, and the `pressure` who reads the balances for it. The `speculation_policy`
-//! says when to use the read predictor, and when to speculate on a sample only. A `repair` is a chunk that is sent again
-//! because the read predictor's predictions for it have changed.
+//! Both resolvers keep track of every chunk in `flights`, and the `lead` says which of them sends it. The
+//! `executor_pool` says to whom. The `speculation_policy` says when to predict reads, and when to speculate on a
+//! sample only. A *repair* is a chunk that is sent again because the predictions for it have changed.
 
+mod chunk_builder;
+mod counters;
+mod cross_check;
 mod executor_pool;
-mod flight;
-mod pressure;
-mod repair;
+mod flights;
+mod lead;
+mod open_chunk;
+mod sender;
 mod speculation_policy;
+mod upcoming;
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
-use keelhaul_clearing::{BrokerId, Operation, Packed, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
 use keelhaul_protocol::{
-    Io, NodeId, Report, Time,
-    speculation::{Trace, Traces},
+    Io, NodeId, Report, Time, Topology,
+    log::{Command, LogIndex},
+    speculation::{ChunkHeader, Traces},
+    timing::LogLimiter,
 };
 
-use self::{executor_pool::ExecutorPool, pressure::Pressure, speculation_policy::SpeculationPolicy};
-use super::{
-    Settings,
+use self::{
+    executor_pool::{ExecutorPool, Urgency},
+    flights::{Flight, Flights, clip},
+    lead::Lead,
+    open_chunk::OpenChunk,
+    sender::Sender,
+    speculation_policy::SpeculationPolicy,
+    upcoming::Upcoming,
+};
+use crate::{
+    Reruns, Settings,
     pipeline::Pipeline,
     read_predictor::{self, ReadPredictor},
     validator::Validator,
@@ -34,246 +49,411 @@ use super::{
 const CUT_SLICE: usize = 4096;
 /// How far cutting may run ahead of executing.
 const LOOKAHEAD_MAX: u64 = 200_000;
-/// What speculating on a transaction costs besides its rule, in instructions.
-const TRANSACTION_COST: u64 = 5_000;
-/// A chunk that is not full waits this long after the last, for more to join it.
-const CHUNK_GAP: Duration = Duration::from_millis(1);
-/// Changes to the catalog that are remembered for executors that have not seen them.
-const NEWS_MAX: usize = 4096;
+/// A resolver that is far behind keeps no more of the other's chunks than this. It will get their blocks instead.
+const FLIGHTS_MAX: usize = 4096;
 
-/// A chunk that is being cut, or is out.
-#[derive(Default)]
-struct Cut {
-    first: Seq,
-    last: Seq,
-    /// 0 unless it is a repair.
-    repair: u32,
-    seqs: Vec<Seq>,
-    cost: u64,
-}
-
-struct Flight {
-    cut: Cut,
-    state: FlightState,
-    hedged: bool,
-}
-
-enum FlightState {
-    Out { executor: NodeId, expected: Time, overdue: Time },
-    Back(Packed<Trace>),
-}
-
-pub(super) struct Dispatcher {
+pub(crate) struct Dispatcher {
     id: NodeId,
     settings: Settings,
-    pub executor_pool: ExecutorPool,
-    pub pressure: Pressure,
+    sender: Sender,
+    lead: Lead,
     /// The last transaction that was looked at.
     cursor: Seq,
-    open: Cut,
-    /// The last transaction of the last chunk, repairs aside.
-    sent: Seq,
-    sent_at: Time,
-    /// In the order of their first transactions.
-    flights: VecDeque<Flight>,
-    /// How many of them are not back.
-    out: usize,
-    /// The latest changes of prices, dates and rules.
-    news: VecDeque<(Seq, Transaction)>,
-    /// A running mean of how much later than their work alone chunks come back.
-    lateness: Duration,
-    speculation_policy: SpeculationPolicy,
-    /// There is one while predicting pays.
-    read_predictor: Option<ReadPredictor>,
-    counts: Counts,
-}
-
-#[derive(Default)]
-struct Counts {
-    chunks: u64,
-    hedged: u64,
-    abandoned: u64,
-    speculated: u64,
-    speculated_again: u64,
-    enclosed: u64,
-    repairs: u64,
-    repaired: u64,
+    /// The last transaction whose traces the validator has been given.
+    released: Seq,
+    open: OpenChunk,
+    flights: Flights,
+    policy: SpeculationPolicy,
+    contradiction_log: LogLimiter,
 }
 
 impl Dispatcher {
-    pub fn new(id: NodeId, shards: u16, settings: Settings) -> Self {
+    pub fn new(id: NodeId, topology: &Topology, settings: Settings) -> Self {
         Self {
             id,
             settings,
-            executor_pool: ExecutorPool::new(shards),
-            pressure: Pressure::default(),
+            sender: Sender::new(id, topology, settings),
+            lead: Lead::new(id),
             cursor: Seq(0),
-            open: Cut::default(),
-            sent: Seq(0),
-            sent_at: Time::ZERO,
-            flights: VecDeque::new(),
-            out: 0,
-            news: VecDeque::new(),
-            lateness: Duration::ZERO,
-            speculation_policy: SpeculationPolicy::default(),
-            read_predictor: None,
-            counts: Counts::default(),
+            released: Seq(0),
+            open: OpenChunk::default(),
+            flights: Flights::default(),
+            policy: SpeculationPolicy::default(),
+            contradiction_log: LogLimiter::default(),
         }
+    }
+
+    pub fn executor_pool(&mut self) -> &mut ExecutorPool {
+        &mut self.sender.pool
     }
 
     /// Forgets every chunk, and will go on from whatever is executed by then.
     pub fn forget(&mut self) {
-        (self.cursor, self.open, self.out) = (Seq(0), Cut::default(), 0);
-        (self.sent, self.read_predictor) = (Seq(0), None);
-        self.flights.clear();
-        self.news.clear();
-        self.executor_pool.forget_chunks();
+        self.released = Seq(0);
+        self.forget_after(Seq(0));
+        self.sender.uncommitted = Default::default();
+    }
+
+    /// Forgets the chunks that reach beyond `seq`, so that their transactions are cut again.
+    fn forget_after(&mut self, seq: Seq) {
+        let mut rewind_to = self.open.range().map_or(seq, |open| seq.min(Seq(open.start().0 - 1)));
+        self.flights.retain(|flight| {
+            let is_kept = flight.header.last <= seq;
+            if !is_kept {
+                rewind_to = rewind_to.min(Seq(flight.first.0 - 1));
+                self.sender.release(flight);
+            }
+            is_kept
+        });
+        self.cursor = self.cursor.min(rewind_to).max(self.released);
+        self.open = OpenChunk::default();
+        self.lead.forget_after(self.cursor);
+        self.sender.catalog_changes.forget_after(self.cursor);
+        self.sender.read_predictor = None;
     }
 
     /// Hands the validator the traces that are next, and says through which transaction it may now execute.
-    pub fn release(&mut self, executed: Seq, validator: &mut Validator) -> Seq {
-        while let Some(flight) = self.flights.front() {
-            match &flight.state {
-                FlightState::Back(traces) if flight.cut.repair > 0 => validator.file(traces),
-                FlightState::Back(traces) if flight.cut.first.0 <= executed.0 + 1 => validator.admit(traces),
-                _ => return Seq(flight.cut.first.0 - 1),
+    pub fn release(&mut self, pipeline: &Pipeline, validator: &mut Validator) -> Seq {
+        let (next, sequenced) = (Seq(pipeline.executed().0 + 1), pipeline.sequenced());
+        let cut = self.open.range().map_or(self.cursor, |open| Seq(open.start().0 - 1));
+        while let Some(flight) = self.flights.front_mut() {
+            match &flight.traces {
+                // A block has overtaken it.
+                _ if flight.header.last < next => self.sender.release(flight),
+                Some(traces) if flight.header.is_repair => validator.file(traces),
+                Some(traces) if flight.first <= next && flight.header.last <= sequenced => {
+                    validator.admit(traces);
+                    self.released = flight.header.last;
+                }
+                // The rest of it is not committed, and its numbers may still prove wrong.
+                Some(traces) if flight.first <= next.min(sequenced) => {
+                    validator.admit(&clip(traces, flight.first..=sequenced));
+                    self.released = sequenced;
+                    flight.first = Seq(sequenced.0 + 1);
+                    flight.traces = Some(clip(traces, flight.range()));
+                    continue;
+                }
+                _ => return cut.min(Seq(flight.first.0 - 1)),
             }
             self.flights.pop_front();
         }
-        if self.open.seqs.is_empty() { self.cursor } else { Seq(self.open.first.0 - 1) }
+        cut
     }
 
-    /// Hedges, cuts and sends what it can, and says when there may be more to do.
-    pub fn poll(&mut self, pipeline: &mut Pipeline, validator: &mut Validator, io: &mut dyn Io) -> Time {
-        // Blocks from another resolver may have overtaken what is out.
-        let unreleased = self.flights.front().map(|flight| &flight.cut).or(Some(&self.open));
-        if unreleased.is_some_and(|cut| !cut.seqs.is_empty() && cut.first <= pipeline.executed()) {
-            self.forget();
-            validator.forget();
+    /// Takes in the entries that the leader has appended and not yet committed.
+    pub fn look_ahead<'a>(
+        &mut self,
+        entries: impl Iterator<Item = (LogIndex, &'a Command)>,
+        pipeline: &Pipeline,
+        now: Time,
+    ) {
+        if let Err(sound) = self.sender.uncommitted.confirm(pipeline, now) {
+            self.sender.counters.wrong_guesses += 1;
+            self.forget_after(sound);
         }
-        self.cursor = self.cursor.max(pipeline.executed());
-        validator.cost_estimator.catch_up(pipeline.executed());
-        let now = io.now();
-        let hedge_at = self.hedge(pipeline, validator, io);
+        if self.settings.early_dispatch {
+            self.sender.uncommitted.extend(entries, pipeline, now);
+        }
+    }
+
+    /// Hedges, cuts and sends what it can, and says when there may be more to do. Nothing is sent for the
+    /// transactions through `made_elsewhere`, since their blocks are on the way.
+    pub fn poll(
+        &mut self,
+        made_elsewhere: Seq,
+        pipeline: &mut Pipeline,
+        validator: &mut Validator,
+        io: &mut dyn Io,
+    ) -> Time {
+        let (now, executed) = (io.now(), pipeline.executed());
+        // Blocks from another node may have overtaken the cutting.
+        self.cursor = self.cursor.max(executed);
+        if self.open.range().is_some_and(|open| *open.start() <= executed) {
+            self.open.retain(|seq| seq > executed);
+        }
+        // What was looked at while it was uncommitted must now be read from the pipeline.
+        if self.cursor.min(pipeline.sequenced()) > executed {
+            pipeline.transaction(self.cursor.min(pipeline.sequenced()));
+        }
+        validator.cost_estimator.catch_up(executed);
         self.review_policy(validator, now);
+        let mut wake = self.hedge(made_elsewhere, pipeline, validator, io);
         let mut budget = CUT_SLICE;
         loop {
-            let full = self.cut(pipeline, validator, &mut budget);
-            if !self.read_predictor(pipeline, validator, io) || (budget == 0 && !full) {
+            let is_full = self.cut(pipeline, validator, &mut budget);
+            if !self.predict(pipeline, validator, io) || (budget == 0 && !is_full) {
                 return now;
             }
-            if self.open.seqs.is_empty() {
-                return hedge_at;
-            }
-            if !full && now < self.sent_at + CHUNK_GAP {
-                return hedge_at.min(self.sent_at + CHUNK_GAP);
-            }
-            match self.executor_pool.pick(self.open.cost, now) {
-                Some(executor) => {
-                    let cut = std::mem::take(&mut self.open);
-                    let state = self.send(executor, &cut, pipeline, validator, io);
-                    self.counts.speculated += cut.seqs.len() as u64;
-                    self.sent = cut.last;
-                    self.flights.push_back(Flight { cut, state, hedged: false });
-                    self.out += 1;
-                }
-                // Nobody will come free, so the resolver does the work itself.
-                None if self.out == 0 && self.open.first.0 == pipeline.executed().0 + 1 => {
-                    self.open = Cut::default();
+            let Some(range) = self.open.range().filter(|range| *range.end() > made_elsewhere) else {
+                return wake;
+            };
+            let Some(executors) = self.sender.pick(self.open.cost, Urgency::Ordinary, None, now) else {
+                self.open.deferred_since = None;
+                // No executor will come free, so the resolver does the work itself.
+                if self.sender.pool.booked() == 0 && range.start().0 == executed.0 + 1 {
+                    self.open = OpenChunk::default();
                     return now;
                 }
-                None => return hedge_at,
+                return wake;
+            };
+            let due = *self.open.deferred_since.get_or_insert(now) + self.lead.deferral();
+            if now < due {
+                return wake.min(due);
             }
+            self.sender.counters.leads_taken += u64::from(self.lead.on_send(*range.end(), now));
+            let mut flight = self.sender.launch(std::mem::take(&mut self.open), self.lead.is_held(), false);
+            self.sender.send(&mut flight, &executors, pipeline, validator, io);
+            wake = wake.min(flight.deadline);
+            self.flights.insert(flight);
         }
     }
 
-    /// Small chunks are done soonest, and large ones cost the fewest messages, so they grow with the load.
+    /// Small chunks are done soonest, and large ones cost the fewest messages, so they grow once no executor is idle.
     fn chunk_cost(&self) -> u64 {
         let (least, most) = (self.settings.chunk_cost_min, self.settings.chunk_cost_max);
-        let usable = self.executor_pool.usable().max(1) as u64;
-        least + most.saturating_sub(least) * (self.out as u64).min(usable * 2) / (usable * 2)
+        let usable = self.sender.pool.usable().max(1) as u64;
+        let queued = u64::from(self.sender.pool.booked()).saturating_sub(usable / 2).min(usable);
+        least + most.saturating_sub(least) * queued / usable
     }
 
-    /// Adds to the open chunk, and says whether it is full.
+    /// Adds to the open chunk, and says whether it can take no more.
     fn cut(&mut self, pipeline: &mut Pipeline, validator: &mut Validator, budget: &mut usize) -> bool {
         let full_cost = self.chunk_cost();
-        let lookahead = if self.read_predictor.is_some() { read_predictor::RANGE_MAX } else { LOOKAHEAD_MAX };
-        while self.open.cost < full_cost && *budget > 0 && self.cursor.0 < pipeline.executed().0 + lookahead {
+        // The predictor works from the exact state, and knows only committed transactions.
+        let end = match self.sender.read_predictor {
+            Some(_) => pipeline.sequenced().min(Seq(pipeline.executed().0 + read_predictor::RANGE_MAX)),
+            None => self.sender.uncommitted.last().min(Seq(pipeline.executed().0 + LOOKAHEAD_MAX)),
+        };
+        let mut covered =
+            self.flights.next_covered(self.open.range().map_or(Seq(self.cursor.0 + 1), |it| *it.start()));
+        while self.open.cost < full_cost && *budget > 0 && self.cursor < end {
             let seq = Seq(self.cursor.0 + 1);
-            if pipeline.transaction(seq).is_none() {
-                break;
+            // A chunk stops short of one that the other resolver has sent.
+            if !self.open.seqs.is_empty() && covered.as_ref().is_some_and(|range| *range.start() <= seq) {
+                return true;
             }
-            (self.cursor, *budget) = (seq, *budget - 1);
-            let transaction = pipeline.unpacked(seq);
-            match validator.cost_estimator.cost(transaction, &pipeline.state) {
-                Some(cost)
-                    if cost >= self.settings.speculation_cost_min
-                        && self.speculation_policy.speculates_on(seq) =>
-                {
-                    self.open.seqs.push(seq);
-                    (self.open.first, self.open.last) = (self.open.seqs[0], seq);
-                    self.open.cost += cost + TRANSACTION_COST;
+            if covered.as_ref().is_some_and(|range| seq > *range.end()) {
+                covered = self.flights.next_covered(seq);
+            }
+            let is_covered =
+                seq <= self.released || covered.as_ref().is_some_and(|range| range.contains(&seq));
+            if seq <= pipeline.sequenced() {
+                pipeline.transaction(seq);
+            }
+            self.cursor = seq;
+            *budget -= 1;
+            let transaction = Upcoming { pipeline, uncommitted: &self.sender.uncommitted }.get(seq);
+            if changes_catalog(transaction) {
+                if let Operation::SetRule { asset, rule, .. } = transaction.operation {
+                    validator.cost_estimator.expect_rule(seq, asset, rule);
                 }
-                _ => self.note_news(seq, transaction, validator),
+                self.sender.catalog_changes.push(seq, transaction);
+            } else if !is_covered
+                && let Some(cost) = self.worth_sending(seq, transaction, pipeline, validator)
+            {
+                self.open.push(seq, cost);
             }
         }
         self.open.cost >= full_cost
     }
 
-    /// A new price is in the log before anyone executes it, so speculation can be shown it.
-    fn note_news(&mut self, seq: Seq, transaction: &Transaction, validator: &mut Validator) {
-        match transaction.operation {
-            _ if transaction.by != BrokerId::VENUE => return,
-            Operation::SetRule { asset, rule, .. } => validator.cost_estimator.expect_rule(seq, asset, rule),
-            Operation::SetPrice { .. } | Operation::SetDate { .. } => {}
-            _ => return,
-        }
-        if self.news.len() == NEWS_MAX {
-            self.news.pop_front();
-        }
-        self.news.push_back((seq, transaction.clone()));
+    /// What a transaction's rules are expected to cost, if they should run on an executor.
+    fn worth_sending(
+        &self,
+        seq: Seq,
+        transaction: &Transaction,
+        pipeline: &Pipeline,
+        validator: &Validator,
+    ) -> Option<u64> {
+        let cost = validator.cost_estimator.cost(transaction, &pipeline.state)?;
+        (cost >= self.settings.speculation_cost_min && self.policy.speculates_on(seq)).then_some(cost)
     }
 
-    /// Where the flight of this name is, or belongs.
-    fn place(&self, first: Seq, repair: u32) -> Result<usize, usize> {
-        self.flights.binary_search_by_key(&(first, repair), |flight| (flight.cut.first, flight.cut.repair))
+    /// Deals with overdue chunks, and says when the next will be.
+    fn hedge(
+        &mut self,
+        made_elsewhere: Seq,
+        pipeline: &Pipeline,
+        validator: &Validator,
+        io: &mut dyn Io,
+    ) -> Time {
+        let (now, mut next) = (io.now(), Time::MAX);
+        let mut flights = std::mem::take(&mut self.flights);
+        for flight in flights.iter_mut().filter(|flight| flight.traces.is_none()) {
+            // The other resolver may have claimed transactions that have not come here, and perhaps never will.
+            if now >= flight.deadline
+                && flight.header.resolver != self.id
+                && flight.range().contains(&self.cursor)
+            {
+                flight.header.last = self.cursor;
+            }
+            let is_needed = made_elsewhere.max(pipeline.executed()) < flight.header.last
+                && flight.header.last <= self.cursor;
+            if now >= flight.deadline && is_needed {
+                let upcoming = Upcoming { pipeline, uncommitted: &self.sender.uncommitted };
+                if flight.header.resolver != self.id && !flight.header.is_repair {
+                    let range = (flight.first.0..=flight.header.last.0)
+                        .map(Seq)
+                        .filter(|&seq| seq > pipeline.executed());
+                    let is_sent = |&seq: &Seq| {
+                        self.worth_sending(seq, upcoming.get(seq), pipeline, validator).is_some()
+                    };
+                    flight.seqs = range.filter(is_sent).collect();
+                }
+                self.sender.hedge(flight, pipeline, validator, io);
+            } else if now >= flight.deadline {
+                // Its executors must not stay booked for ever.
+                self.sender.release(flight);
+                continue;
+            }
+            next = next.min(flight.deadline);
+        }
+        self.flights = flights;
+        next
     }
 
-    pub fn on_traces(&mut self, from: NodeId, returned: Traces, now: Time) {
-        let Traces { first, repair, traces, busy_us, repeated } = returned;
-        let busy = Duration::from_micros(busy_us.into());
-        self.executor_pool.pardon(from);
-        self.counts.speculated_again += u64::from(repeated);
-        let Ok(place) = self.place(first, repair) else { return };
-        let flight = &mut self.flights[place];
-        let cost = flight.cut.cost;
-        if let FlightState::Out { executor, expected, .. } =
-            std::mem::replace(&mut flight.state, FlightState::Back(traces))
+    /// Starts or stops predicting reads, and lets the predictor see the traces that are back.
+    fn review_policy(&mut self, validator: &mut Validator, now: Time) {
+        let is_wanted = self.policy.should_predict(validator.costs, self.settings.chunk_cost_min, now);
+        // One executor is no quicker than the resolver.
+        if !is_wanted || self.settings.reruns == Reruns::Serial || self.sender.pool.usable() < 2 {
+            self.sender.read_predictor = None;
+            return;
+        }
+        self.sender
+            .read_predictor
+            .get_or_insert_with(|| ReadPredictor::new(self.settings.speculation_cost_min));
+        for traces in self.flights.iter_mut().filter_map(|flight| flight.traces.as_mut()) {
+            validator.file(&std::mem::take(traces));
+        }
+    }
+
+    /// Has the read predictor, if there is one, catch up with the cutting, and sends its repairs. False if it is
+    /// not there yet.
+    fn predict(&mut self, pipeline: &Pipeline, validator: &Validator, io: &mut dyn Io) -> bool {
+        let Some(predictor) = &mut self.sender.read_predictor else { return true };
+        let goal = self.cursor.min(pipeline.sequenced());
+        let is_there = predictor.advance(goal, self.lead.frontier(), pipeline, validator);
+        let sizes = self.settings.chunk_cost_min..=self.settings.chunk_cost_max;
+        while self.lead.is_held()
+            && let Some(executors) = self.sender.pick(*sizes.start(), Urgency::Urgent, None, io.now())
+            && let Some(predictor) = &mut self.sender.read_predictor
+            && let Some(chunk) =
+                OpenChunk::repair(&mut predictor.outdated, sizes.clone(), self.sender.pool.usable())
         {
-            self.out -= 1;
-            self.executor_pool.returned(executor, (executor == from).then_some((cost, busy)));
-            self.note_lateness(now.saturating_sub(expected));
+            let mut flight = self.sender.launch(chunk, false, true);
+            self.sender.send(&mut flight, &executors, pipeline, validator, io);
+            self.flights.insert(flight);
+        }
+        is_there
+    }
+
+    /// Notes that an executor has taken a chunk from another resolver.
+    pub fn on_claim(&mut self, executor: NodeId, header: ChunkHeader, executed: Seq, now: Time) {
+        self.sender.pool.hear(executor, now);
+        let needed = header.first.max(Seq(executed.max(self.released).0 + 1))..=header.last;
+        if needed.is_empty() || header.resolver == self.id {
+            return;
+        }
+        if !header.is_repair {
+            self.lead.on_claim(&header, now);
+        }
+        let deferral = self.lead.deferral();
+        // It may be a hedge, or the second of two executors, or a chunk that this resolver has sent too.
+        if let Some(flight) = self.flights.served_by(&header, self.id).last() {
+            self.sender.watch(flight, executor, deferral, now);
+            if flight.header.last == header.last {
+                return;
+            }
+        }
+        let first =
+            if header.is_repair { Some(*needed.start()) } else { self.flights.uncovered_tail(needed) };
+        let Some(first) = first.filter(|_| self.flights.len() < FLIGHTS_MAX) else { return };
+        self.sender.counters.peer_chunks += 1;
+        let flight = self.flights.insert(Flight { first, ..Flight::new(header, Vec::new()) });
+        self.sender.watch(flight, executor, deferral, now);
+        // The open chunk must lie wholly before the flight or wholly after it. What it loses is looked at again.
+        if !header.is_repair
+            && let Some(open) = self.open.range().filter(|open| first <= *open.end())
+        {
+            if first <= *open.start() {
+                self.open.retain(|seq| seq > header.last);
+            } else {
+                self.open.retain(|seq| seq < first);
+                self.cursor = Seq(first.0 - 1);
+                self.sender.catalog_changes.forget_after(self.cursor);
+            }
         }
     }
 
-    /// Executions beyond one a transaction that happened on executors.
+    /// Takes in an executor's traces, of either resolver's chunk.
+    pub fn on_traces(&mut self, executor: NodeId, returned: &Traces, executed: Seq, now: Time) {
+        let header = &returned.header;
+        // The claim may have been lost.
+        self.on_claim(executor, *header, executed, now);
+        let mut is_used = false;
+        let busy = Duration::from_micros(returned.busy_us.into());
+        for flight in self.flights.served_by(header, self.id).filter(|flight| flight.traces.is_none()) {
+            if let Some(place) = flight.attempts.iter().position(|attempt| attempt.executor == executor) {
+                self.sender.pool.on_returned(flight.attempts.swap_remove(place), header.cost, busy, now);
+            }
+            let is_whole = flight.range() == (header.first..=header.last);
+            let traces =
+                if is_whole { returned.traces.clone() } else { clip(&returned.traces, flight.range()) };
+            match &flight.unconfirmed {
+                _ if !self.settings.cross_check => flight.traces = Some(traces),
+                Some((author, earlier)) if *author != executor => {
+                    let comparison = cross_check::compare(earlier, &traces);
+                    self.sender.counters.contradictions += comparison.contradictions;
+                    if comparison.contradictions > 0
+                        && let Some(suppressed) = self.contradiction_log.admit(now)
+                    {
+                        tracing::error!(%author, other = %executor, suppressed, "two executors gave different verdicts on the same inputs: one is faulty");
+                    }
+                    flight.traces = Some(comparison.agreed);
+                }
+                _ => flight.unconfirmed = Some((executor, traces)),
+            }
+            if flight.traces.is_some() {
+                self.sender.release(flight);
+                is_used = true;
+            }
+        }
+        if header.resolver == self.id {
+            let wasted = if is_used && !header.is_repair { 0 } else { header.count };
+            self.sender.counters.speculated_again += u64::from(returned.repeated) + u64::from(wasted);
+        }
+    }
+
+    /// Executions beyond one a transaction that this resolver caused on executors.
     pub fn speculated_again(&self) -> u64 {
-        self.counts.speculated_again + self.counts.repaired
+        self.sender.counters.speculated_again
     }
 
     /// Adds its metrics to a report.
     pub fn report(&self, report: Report) -> Report {
-        report
-            .gauge("executors_usable", "Executors that can be given work.", self.executor_pool.usable())
-            .gauge("chunks_out", "Chunks that executors are working on.", self.out)
-            .gauge("chunk_lateness_seconds", "How late chunks usually come back.", self.lateness)
-            .counter("chunks_total", "Chunks sent to executors.", self.counts.chunks)
-            .counter("chunks_hedged_total", "Late chunks sent to a second executor.", self.counts.hedged)
-            .counter("chunks_abandoned_total", "Chunks that the resolver ran itself.", self.counts.abandoned)
-            .gauge("scouting", "Whether reads are being predicted.", self.read_predictor.is_some())
-            .counter("repairs_total", "Rounds of sending conflicts out again.", self.counts.repairs)
-            .counter("repaired_total", "Transactions sent out again after a conflict.", self.counts.repaired)
-            .counter("reads_enclosed_total", "Balances sent along with chunks.", self.counts.enclosed)
-            .counter("dispatched_total", "Transactions sent to executors.", self.counts.speculated)
+        let pool = &self.sender.pool;
+        let report = report
+            .leading(self.lead.is_held())
+            .gauge("executors_usable", "Executors that can be given work.", pool.usable())
+            .gauge("chunks_out", "Chunks that executors are working on.", pool.booked())
+            .gauge(
+                "chunk_lateness_seconds",
+                "How long a chunk usually takes beyond its work.",
+                pool.lateness(false),
+            )
+            .gauge(
+                "predicting_reads",
+                "Whether reads are being predicted.",
+                self.sender.read_predictor.is_some(),
+            );
+        self.sender.counters.report(report)
     }
+}
+
+/// Whether a transaction sets a price, the date or an asset's rule.
+fn changes_catalog(transaction: &Transaction) -> bool {
+    use Operation::{SetDate, SetPrice, SetRule};
+    transaction.by == BrokerId::VENUE
+        && matches!(transaction.operation, SetPrice { .. } | SetDate { .. } | SetRule { .. })
 }

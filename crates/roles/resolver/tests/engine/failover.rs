@@ -1,4 +1,4 @@
-//! A resolver on duty that is alive, but of little use.
+//! Faults of a resolver or an executor, and what a gateway sees of them. Waits are on the simulated clock.
 
 use std::time::Duration;
 
@@ -9,119 +9,220 @@ use keelhaul_workload::{Params, Workload};
 
 use crate::{
     rig::{Rig, node},
-    venue,
+    set_up, venue,
 };
 
-/// The resolver on duty, and the other.
-fn resolvers(rig: &mut Rig) -> (NodeId, NodeId) {
-    rig.wait_for("both resolvers", |rig| rig.reports(Role::Resolver).all(|(_, report)| report.is_ready()));
-    rig.wait_for("one on failover", |rig| {
-        rig.reports(Role::Resolver).filter(|(_, it)| it.leader).count() == 1
-    });
-    let (on_duty, _) = rig.reports(Role::Resolver).find(|(_, report)| report.leader).unwrap();
-    (on_duty, node(Role::Resolver, 1 - on_duty.index))
-}
-
-/// Sends a small bundle every 10 ms.
-fn trade(rig: &mut Rig, workload: &Workload, period_ms: usize) {
-    for transaction in workload.traffic().take(period_ms / 10) {
-        rig.send([transaction], 1);
-        rig.world.run_for(Duration::from_millis(10));
-    }
-}
-
-/// Delays the links that `is_slow` picks by more and more, so that nobody is ever silent for long.
-fn creep(rig: &mut Rig, workload: &Workload, is_slow: impl Fn(NodeId, NodeId) -> bool + Copy + 'static) {
-    for delay in (20..=100).step_by(20).map(Duration::from_millis) {
-        rig.world.set_filter(
-            move |from, to, _| if is_slow(from, to) { Delivery::Delay(delay) } else { Delivery::Pass },
-        );
-        trade(rig, workload, 100);
-    }
-}
-
-/// Slows a new venue in some way, given who is on duty and who is not, and counts the takeovers that follow.
-fn takeovers_after(fault: impl Fn(&mut Rig, &Workload, NodeId, NodeId)) -> u64 {
-    let (mut rig, workload) = venue(Params::named("plain", 2000, 2), 2);
-    // So that the spare can always copy from the one on duty.
-    rig.shelf_bytes = 32 << 20;
-    (0..2).for_each(|index| rig.start(node(Role::Resolver, index)));
-    let (on_duty, other) = resolvers(&mut rig);
-    let before = rig.total("takeovers_total");
-    fault(&mut rig, &workload, on_duty, other);
-    trade(&mut rig, &workload, 6_000);
-    rig.check();
-    rig.total("takeovers_total") - before
-}
-
+const EXECUTORS: u16 = 8;
+/// A quarter of what a broker is promised.
+const WAIT_MAX: Duration = Duration::from_millis(50);
 const SLOW_TURN: Option<Duration> = Some(Duration::from_millis(20));
 
-#[test]
-fn one_whose_messages_are_late_either_way_is_relieved() {
-    assert_eq!(
-        takeovers_after(|rig, workload, slow, _| creep(rig, workload, move |from, _| from == slow)),
-        1
-    );
-    assert_eq!(takeovers_after(|rig, workload, slow, _| creep(rig, workload, move |_, to| to == slow)), 1);
+/// The resolver that sends the chunks, or either if none was sent, and the other.
+fn resolvers(rig: &mut Rig) -> (NodeId, NodeId) {
+    rig.wait_for("both resolvers", |rig| rig.reports(Role::Resolver).all(|(_, report)| report.is_ready()));
+    let (leader, _) = rig.reports(Role::Resolver).max_by_key(|(_, report)| report.leader).unwrap();
+    (leader, node(Role::Resolver, 1 - leader.index))
 }
 
-#[test]
-fn one_that_is_short_of_a_core_is_relieved() {
-    assert_eq!(takeovers_after(|rig, _, slow, _| rig.world.set_slow(slow, SLOW_TURN)), 1);
+/// A venue that is trading steadily.
+struct Market {
+    rig: Rig,
+    workload: Workload,
 }
 
-#[test]
-fn a_spare_that_is_the_slow_one_stays_put() {
-    assert_eq!(
-        takeovers_after(|rig, workload, _, slow| creep(rig, workload, move |from, _| from == slow)),
-        0
-    );
-    assert_eq!(takeovers_after(|rig, workload, _, slow| creep(rig, workload, move |_, to| to == slow)), 0);
-    assert_eq!(takeovers_after(|rig, _, _, slow| rig.world.set_slow(slow, SLOW_TURN)), 0);
-}
-
-#[test]
-fn a_spare_that_is_no_better_stays_put() {
-    let between = |from: NodeId, to: NodeId| from.role == Role::Resolver && to.role == Role::Resolver;
-    assert_eq!(takeovers_after(|rig, workload, _, _| creep(rig, workload, between)), 0);
-    let starve = |rig: &mut Rig, both: [NodeId; 2]| both.map(|id| rig.world.set_slow(id, SLOW_TURN));
-    assert_eq!(takeovers_after(|rig, _, on_duty, other| _ = starve(rig, [on_duty, other])), 0);
-}
-
-#[test]
-fn takeovers_grow_rare_when_whoever_is_on_duty_is_slow() {
-    let takeovers = takeovers_after(|rig, workload, _, _| {
-        for _ in 0..200 {
-            for (id, report) in rig.reports(Role::Resolver).collect::<Vec<_>>() {
-                rig.world.set_slow(id, SLOW_TURN.filter(|_| report.leader));
-            }
-            trade(rig, workload, 100);
-        }
-    });
-    assert!((2..=9).contains(&takeovers), "{takeovers}");
-}
-
-#[test]
-fn one_that_the_executors_cannot_hear_is_relieved() {
-    let (mut rig, workload) = venue(Params::named("close", 2000, 2), 4);
-    let (on_duty, other) = resolvers(&mut rig);
-    (0..4).for_each(|index| rig.world.cut(on_duty, node(Role::Executor, index)));
-    for part in workload.traffic().take(3000).collect::<Vec<_>>().chunks(50) {
-        rig.send(part.to_vec(), 25);
-        rig.world.run_for(Duration::from_millis(50));
+impl Market {
+    fn open(seed: u64) -> Self {
+        let rig = Rig::with(seed, EXECUTORS, |settings| {
+            settings.shelf_bytes = 32 << 20;
+            settings.chunk_cost_min = 500_000;
+        });
+        let (rig, workload) = set_up(rig, Params { param: Some(20), ..Params::named("close", 2000, seed) });
+        let mut market = Self { rig, workload };
+        market.trade(300);
+        market.rig.take_longest_wait();
+        market
     }
-    rig.check();
-    assert_eq!(resolvers(&mut rig), (other, on_duty));
+
+    /// Sends a small bundle every 4 ms.
+    fn trade(&mut self, period_ms: usize) {
+        for bundle in self.workload.traffic().take(period_ms).collect::<Vec<_>>().chunks(4) {
+            self.rig.send(bundle.to_vec(), 4);
+            self.rig.world.run_for(Duration::from_millis(4));
+        }
+    }
+
+    /// Delays the links that `is_slow` picks by more and more, so that nobody is ever silent for long.
+    fn creep(&mut self, is_slow: impl Fn(NodeId, NodeId) -> bool + Copy + 'static) {
+        for delay in (20..=100).step_by(20).map(Duration::from_millis) {
+            let fate = move |from, to, _: &_| {
+                if is_slow(from, to) { Delivery::Delay(delay) } else { Delivery::Pass }
+            };
+            self.rig.world.set_filter(fate);
+            self.trade(100);
+        }
+    }
+
+    fn cut(&mut self, victim: NodeId, role: Role, (outward, inward): (bool, bool)) {
+        for other in (0..EXECUTORS).map(|index| node(role, index)) {
+            if outward {
+                self.rig.world.cut(victim, other);
+            }
+            if inward {
+                self.rig.world.cut(other, victim);
+            }
+        }
+    }
+
+    /// Trades through a fault and through the victim's return, and checks that nobody noticed either.
+    fn endure(mut self, what: &str, victim: NodeId) {
+        let witness = node(Role::Resolver, u16::from(victim == node(Role::Resolver, 0)));
+        let counts = |rig: &Rig| {
+            ["rules_unspeculated_total", "traces_upheld_total"].map(|name| rig.metric(witness, name))
+        };
+        let before = counts(&self.rig);
+        self.trade(1_200);
+        self.rig.world.heal();
+        self.rig.world.set_filter(|_, _, _| Delivery::Pass);
+        self.rig.world.set_slow(victim, None);
+        self.rig.world.set_paused(victim, false);
+        if !self.rig.world.is_up(victim) {
+            self.rig.start(victim);
+        }
+        self.trade(800);
+        let wait = self.rig.take_longest_wait();
+        assert!(wait <= WAIT_MAX, "with {victim} {what}, a bundle waited {wait:?}");
+        // Rules take no simulated time, so a resolver that ran them all itself would not be late here.
+        let [in_place, traced] = [0, 1].map(|place| counts(&self.rig)[place] - before[place]);
+        assert!(
+            in_place * 20 < traced,
+            "with {victim} {what}, {witness} ran {in_place} rules and was spared {traced}"
+        );
+        self.rig.check();
+    }
+}
+
+/// Tries a fault on the resolver that sends the chunks, and on the other.
+fn on_either_resolver(what: &str, fault: impl Fn(&mut Market, NodeId)) {
+    for seed in [2, 4] {
+        let mut market = Market::open(seed);
+        let (leader, other) = resolvers(&mut market.rig);
+        let victim = if seed == 2 { leader } else { other };
+        fault(&mut market, victim);
+        market.endure(what, victim);
+    }
 }
 
 #[test]
-fn answers_come_though_it_neither_reaches_the_gateway_nor_hears_the_other() {
+fn both_resolvers_execute_everything_and_each_rule_runs_once() {
+    let mut market = Market::open(2);
+    let counts = |rig: &Rig| {
+        ["transactions_total", "traces_upheld_total", "speculated_total", "dispatch_leads_total"]
+            .map(|name| rig.total(name))
+    };
+    let before = counts(&market.rig);
+    market.trade(2_000);
+    market.rig.check();
+    let [executed, validated, speculated, leads] =
+        [0, 1, 2, 3].map(|place| counts(&market.rig)[place] - before[place]);
+    assert_eq!((executed, leads), (2 * 2_000, 0));
+    assert!(
+        speculated > 500 && validated * 100 >= 2 * speculated * 95,
+        "{speculated} ran, and {validated} were used"
+    );
+}
+
+#[test]
+fn nobody_notices_a_resolver_that_is_killed_or_paused_or_its_return() {
+    on_either_resolver("killed", |market, victim| market.rig.world.kill(victim));
+    on_either_resolver("paused", |market, victim| market.rig.world.set_paused(victim, true));
+}
+
+#[test]
+fn nobody_notices_a_resolver_that_is_cut_from_a_role_either_way() {
+    let roles = [Role::Gateway, Role::Sequencer, Role::Resolver, Role::Executor, Role::Archive];
+    for ways in [(true, false), (false, true), (true, true)] {
+        for role in roles {
+            on_either_resolver(&format!("cut from each {role} {ways:?}"), |market, victim| {
+                market.cut(victim, role, ways)
+            });
+        }
+        on_either_resolver(&format!("cut off {ways:?}"), |market, victim| {
+            roles.into_iter().for_each(|role| market.cut(victim, role, ways));
+        });
+    }
+}
+
+#[test]
+fn nobody_notices_a_resolver_whose_messages_are_late_either_way() {
+    on_either_resolver("heard late", |market, slow| market.creep(move |from, _| from == slow));
+    on_either_resolver("told late", |market, slow| market.creep(move |_, to| to == slow));
+    on_either_resolver("far from the other", |market, _| {
+        market.creep(|from, to| from.role == Role::Resolver && to.role == Role::Resolver);
+    });
+}
+
+#[test]
+fn nobody_notices_a_resolver_that_is_short_of_a_core() {
+    on_either_resolver("slow", |market, slow| market.rig.world.set_slow(slow, SLOW_TURN));
+}
+
+#[test]
+fn two_slow_resolvers_do_not_get_in_each_others_way() {
+    let mut market = Market::open(2);
+    (0..2).for_each(|index| market.rig.world.set_slow(node(Role::Resolver, index), SLOW_TURN));
+    market.trade(6_000);
+    // One turn to send a chunk, one to take its traces, and the wait for the first of them.
+    let wait = market.rig.take_longest_wait();
+    assert!(wait < Duration::from_millis(200), "{wait:?}");
+    market.rig.check();
+}
+
+#[test]
+fn nobody_notices_the_faults_of_an_executor_or_an_archive() {
+    type Fault = fn(&mut Market, NodeId);
+    let faults: [(&str, Fault); 6] = [
+        ("killed", |market, victim| market.rig.world.kill(victim)),
+        ("paused", |market, victim| market.rig.world.set_paused(victim, true)),
+        ("slow", |market, victim| market.rig.world.set_slow(victim, SLOW_TURN)),
+        ("unheard", |market, victim| market.cut(victim, Role::Resolver, (true, false))),
+        ("deaf", |market, victim| market.cut(victim, Role::Resolver, (false, true))),
+        ("cut from the archives", |market, victim| market.cut(victim, Role::Archive, (true, true))),
+    ];
+    for (what, fault) in faults {
+        for victim in [node(Role::Executor, 3), node(Role::Archive, 0)] {
+            let mut market = Market::open(2);
+            fault(&mut market, victim);
+            market.endure(what, victim);
+        }
+    }
+}
+
+#[test]
+fn a_resolver_that_returns_moves_no_executor_to_another_shard() {
+    let mut market = Market::open(2);
+    let (away, _) = resolvers(&mut market.rig);
+    let shards =
+        |rig: &Rig| rig.reports(Role::Executor).map(|(_, it)| it.metric("shard")).collect::<Vec<_>>();
+    let before = shards(&market.rig);
+    market.cut(away, Role::Executor, (true, true));
+    market.rig.world.run_for(Duration::from_secs(5));
+    // It hears both copies of one shard a moment before the others.
+    market.rig.world.heal();
+    [1, 2, 3, 5, 6, 7].into_iter().for_each(|index| market.rig.world.cut(node(Role::Executor, index), away));
+    market.trade(300);
+    market.rig.world.heal();
+    market.trade(300);
+    assert_eq!(shards(&market.rig), before);
+}
+
+#[test]
+fn answers_come_though_one_neither_reaches_the_gateway_nor_hears_the_other() {
     let (mut rig, workload) = venue(Params::named("plain", 2000, 2), 2);
-    rig.shelf_bytes = 32 << 20;
+    rig.settings.shelf_bytes = 32 << 20;
     (0..2).for_each(|index| rig.start(node(Role::Resolver, index)));
-    let (on_duty, other) = resolvers(&mut rig);
-    rig.world.cut(on_duty, node(Role::Gateway, 0));
-    rig.world.cut(other, on_duty);
+    let (leader, other) = resolvers(&mut rig);
+    rig.world.cut(leader, node(Role::Gateway, 0));
+    rig.world.cut(other, leader);
     rig.send(workload.traffic().take(500), 20);
     rig.check();
 }
@@ -129,15 +230,22 @@ fn answers_come_though_it_neither_reaches_the_gateway_nor_hears_the_other() {
 #[test]
 fn one_that_is_far_behind_copies_from_the_archives_what_it_could_execute() {
     let (mut rig, workload) = venue(Params::named("close", 2000, 2), 2);
-    let (on_duty, other) = resolvers(&mut rig);
+    let (leader, other) = resolvers(&mut rig);
     let executed = |rig: &Rig| rig.world.report(other).unwrap().metric("transactions_total");
-    let before = executed(&rig);
-    // It follows the log and hears the archives, but gets no block.
-    rig.world.cut(other, on_duty);
+    // It follows the log and hears who is ahead, but gets no block and no trace.
+    rig.world.cut(other, leader);
     (0..3).for_each(|index| rig.world.cut(other, node(Role::Archive, index)));
+    (0..2).for_each(|index| rig.world.cut(node(Role::Executor, index), other));
+    rig.send(workload.traffic().take(100), 5);
+    rig.check();
+    let level = |rig: &Rig| rig.metric(other, "executed_seq") == rig.metric(leader, "executed_seq");
+    rig.wait_for("it to do the work itself", level);
+    // Now it loses the log too, which it could later get from the sequencers.
+    let before = executed(&rig);
+    (0..3).for_each(|index| rig.world.cut(node(Role::Sequencer, index), other));
     rig.send(workload.traffic().take(6000), 5);
     rig.check();
-    rig.world.kill(on_duty);
+    rig.world.kill(leader);
     rig.world.set_paused(other, true);
     rig.world.run_for(Duration::from_millis(200));
     rig.world.heal();
@@ -148,10 +256,12 @@ fn one_that_is_far_behind_copies_from_the_archives_what_it_could_execute() {
 }
 
 #[test]
-fn one_that_stands_down_in_the_middle_of_an_entry_takes_the_rest_from_the_others_block() {
-    let (mut rig, workload) = venue(Params::named("close", 2000, 2), 2);
-    let (on_duty, other) = resolvers(&mut rig);
-    let metric = |rig: &Rig, name| rig.world.report(on_duty).unwrap().metric(name);
+fn one_that_is_paused_in_the_middle_of_an_entry_takes_the_rest_from_the_others_block() {
+    // Chunks are kept small, so that it cannot have the whole entry's traces before it is paused.
+    let rig = Rig::with(2, 2, |settings| settings.chunk_cost_max = 10_000_000);
+    let (mut rig, workload) = set_up(rig, Params::named("close", 2000, 2));
+    let (leader, other) = resolvers(&mut rig);
+    let metric = |rig: &Rig, name| rig.world.report(leader).unwrap().metric(name);
     let before = metric(&rig, "transactions_total");
     // A credit is the one write that must not be applied twice.
     let (idle, asset) = (AccountId(5000), AssetId(1));
@@ -160,12 +270,15 @@ fn one_that_stands_down_in_the_middle_of_an_entry_takes_the_rest_from_the_others
     let by_venue = |operation| Transaction { by: BrokerId::VENUE, operation };
     rig.send([open, credit].map(by_venue).into_iter().chain(workload.traffic().take(3998)), 4000);
     rig.wait_for("a beginning", |rig| metric(rig, "transactions_total") > before + 100);
-    rig.world.set_paused(on_duty, true);
+    rig.world.set_paused(leader, true);
+    // With the traces it could go on by itself.
+    (0..2).for_each(|index| rig.world.cut(node(Role::Executor, index), leader));
     rig.wait_for_answers();
-    rig.world.set_paused(on_duty, false);
+    rig.world.heal();
+    rig.world.set_paused(leader, false);
     rig.check();
     assert!(metric(&rig, "transactions_total") < before + 4000);
-    // Back on duty, it shows that its state is right.
+    // Left alone, it shows that its state is right.
     rig.world.kill(other);
     let sweep = Movement::Sweep { from: idle, to: AccountId(4), asset, keep: Amount(0) };
     rig.send([by_venue(Operation::Move(sweep))], 1);

@@ -1,8 +1,8 @@
 //! The parallel engine against the serial one.
 
+mod cross_check;
 mod failover;
 mod health;
-mod pressure;
 mod reruns;
 mod rig;
 
@@ -139,7 +139,7 @@ fn results_come_with_every_executor_paused() {
 }
 
 #[test]
-fn resolvers_take_over_from_each_other_in_mid_stream() {
+fn either_resolver_carries_on_alone_in_mid_stream() {
     for seed in 0..8 {
         let mut rig = Rig::new(seed, 4);
         rig.world.set_network_conditions(
@@ -149,17 +149,16 @@ fn resolvers_take_over_from_each_other_in_mid_stream() {
             rig.wait_for("both resolvers", |rig| {
                 rig.reports(Role::Resolver).all(|(_, report)| report.is_ready())
             });
-            rig.wait_for("one on failover", |rig| {
-                rig.reports(Role::Resolver).any(|(_, report)| report.leader)
-            });
-            let (on_duty, _) = rig.reports(Role::Resolver).find(|(_, report)| report.leader).unwrap();
+            // The one that sends the chunks, if any has been sent.
+            let leader = rig.reports(Role::Resolver).find(|(_, report)| report.leader);
+            let victim = leader.map_or(node(Role::Resolver, 0), |(id, _)| id);
             rig.send(part.to_vec(), 100);
             rig.world.run_for(Duration::from_millis(8 + seed));
-            rig.world.set_paused(on_duty, true);
+            rig.world.set_paused(victim, true);
             rig.wait_for_answers();
             match seed % 4 {
-                0 | 1 => rig.world.set_paused(on_duty, false),
-                _ => rig.start(on_duty),
+                0 | 1 => rig.world.set_paused(victim, false),
+                _ => rig.start(victim),
             }
         }
         rig.check();

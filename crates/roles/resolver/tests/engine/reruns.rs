@@ -11,7 +11,10 @@ use crate::{rig::Rig, set_up};
 
 /// A workload with its rule made cheap, for the test's sake.
 fn venue(name: &str, reruns: Reruns, seed: u64) -> (Rig, Workload) {
-    set_up(Rig::with(seed, 16, reruns), Params { param: Some(100), ..Params::named(name, 2000, seed) })
+    set_up(
+        Rig::with(seed, 16, |settings| settings.reruns = reruns),
+        Params { param: Some(100), ..Params::named(name, 2000, seed) },
+    )
 }
 
 /// The share of the rules' cost that fell on a resolver.
@@ -20,8 +23,8 @@ fn percent_in_place(rig: &Rig) -> u64 {
     in_place * 100 / (in_place + rig.total("rule_cost_upheld_total"))
 }
 
-fn is_scouting(rig: &Rig) -> bool {
-    rig.reports(Role::Resolver).any(|(_, report)| report.metric("scouting") == 1)
+fn is_predicting(rig: &Rig) -> bool {
+    rig.reports(Role::Resolver).any(|(_, report)| report.metric("predicting_reads") == 1)
 }
 
 #[test]
@@ -51,11 +54,11 @@ fn repairs_that_are_lost_late_or_repeated_change_no_result() {
 }
 
 #[test]
-fn scouting_is_given_up_where_every_rule_depends_on_the_verdict_before() {
+fn predicting_is_given_up_where_every_rule_depends_on_the_verdict_before() {
     let (mut rig, workload) = venue("storm", Reruns::Parallel, 2);
     rig.send(workload.traffic().take(20_000), 50);
-    rig.wait_for("scouting", is_scouting);
-    rig.wait_for("its end", |rig| !is_scouting(rig));
+    rig.wait_for("predicting", is_predicting);
+    rig.wait_for("its end", |rig| !is_predicting(rig));
     assert!(rig.total("transactions_total") < 20_000, "it was given up, and did not just lapse");
     rig.check();
     assert!(rig.total("repaired_total") <= 3 * rig.total("dispatched_total"));
@@ -76,12 +79,12 @@ fn futile_speculation_stops_and_starts_again_with_other_traffic() {
 }
 
 #[test]
-fn without_conflicts_there_is_no_scouting() {
+fn without_conflicts_there_is_no_predicting() {
     let (mut rig, workload) = venue("close", Reruns::Parallel, 3);
     rig.send(workload.traffic().take(5000), 50);
     for _ in 0..200 {
         rig.world.run_for(Duration::from_millis(1));
-        assert!(!is_scouting(&rig));
+        assert!(!is_predicting(&rig));
     }
     rig.check();
 }

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     log::{Bundle, Channel, Command, LogIndex, LogMessage, Request},
     results::ResultMessage,
 };
-use keelhaul_resolver::{Reads, Reruns, Resolver, Settings};
+use keelhaul_resolver::{Reads, Resolver, Settings};
 use keelhaul_sequencer::Sequencer;
 use keelhaul_sim_world::World;
 use keelhaul_state::Serial;
@@ -27,10 +27,14 @@ pub const fn node(role: Role, index: u16) -> NodeId {
 }
 
 /// Proposes bundles until they are answered, and asks for the root of the last transaction's batch.
+#[derive(Default)]
 struct Feeder {
     topology: Topology,
     bundles: Vec<Packed<Transaction>>,
     answers: BTreeMap<u64, Packed<Outcome>>,
+    /// When each bundle was queued, and the longest that any has waited for its first answer.
+    queued_at: Vec<Time>,
+    longest_wait: Duration,
     answered: u64,
     sent: u64,
     retry_at: Time,
@@ -45,10 +49,14 @@ impl Feeder {
 }
 
 impl Node for Feeder {
-    fn receive(&mut self, _: NodeId, message: Message, _: &mut dyn Io) -> Result<(), Fatal> {
+    fn receive(&mut self, _: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Results(ResultMessage::Results(answers)) => {
                 for answer in answers {
+                    if !self.answers.contains_key(&answer.number) {
+                        self.longest_wait =
+                            self.longest_wait.max(io.now() - self.queued_at[answer.number as usize]);
+                    }
                     let first = self.answers.entry(answer.number).or_insert_with(|| answer.outcomes.clone());
                     assert_eq!(*first, answer.outcomes, "resolvers agree");
                 }
@@ -89,21 +97,20 @@ impl Node for Feeder {
 
 pub struct Rig {
     pub world: World,
-    topology: Topology,
-    reruns: Reruns,
-    /// This and the next are for resolvers that are started from now on.
-    pub reads: Reads,
-    pub shelf_bytes: usize,
+    pub topology: Topology,
+    /// For resolvers that are started from now on.
+    pub settings: Settings,
     log: Vec<Transaction>,
 }
 
 impl Rig {
     pub fn new(seed: u64, executors: u16) -> Self {
-        Self::with(seed, executors, Settings::default().reruns)
+        Self::with(seed, executors, |_| {})
     }
 
-    /// An odd seed has executors fetch what they read. The even ones take turns with the other two ways.
-    pub fn with(seed: u64, executors: u16, reruns: Reruns) -> Self {
+    /// Even the cheapest rule is speculated on, in chunks of a few transactions. An odd seed has executors fetch
+    /// what they read. `adjust` may change any of that.
+    pub fn with(seed: u64, executors: u16, adjust: impl FnOnce(&mut Settings)) -> Self {
         let counts =
             [(Role::Sequencer, 3), (Role::Resolver, 2), (Role::Executor, executors), (Role::Archive, 3)];
         let nodes =
@@ -115,15 +122,15 @@ impl Rig {
             slot: Duration::from_millis(1200),
             ..Topology::default()
         };
-        let reads = [Reads::Enclosed, Reads::Fetched, Reads::Adaptive, Reads::Fetched][seed as usize % 4];
-        let mut rig = Self {
-            reads,
-            world: World::new(seed),
-            topology: topology.clone(),
-            reruns,
+        let mut settings = Settings {
+            speculation_cost_min: 0,
+            chunk_cost_min: 100_000,
+            reads: [Reads::Inlined, Reads::Fetched][seed as usize % 2],
             shelf_bytes: 0,
-            log: Vec::new(),
+            ..Settings::default()
         };
+        adjust(&mut settings);
+        let mut rig = Self { world: World::new(seed), topology: topology.clone(), settings, log: Vec::new() };
         topology.nodes.iter().for_each(|&id| rig.start(id));
         rig.wait_for("every executor", |rig| rig.total("executors_usable") == 2 * u64::from(executors));
         rig
@@ -142,30 +149,10 @@ impl Rig {
                     Archive::new(id, topology, keelhaul_archive::Settings::small(), disk).unwrap(),
                 );
             }
-            Role::Resolver => self.world.start(id, self.resolver(id)),
+            Role::Resolver => self.world.start(id, Resolver::new(id, topology, self.settings)),
             Role::Executor => self.world.start(id, Executor::new(id, topology)),
-            _ => {
-                let (topology, bundles, answers) = (topology.clone(), Vec::new(), BTreeMap::new());
-                let retry_at = Time::ZERO;
-                self.world.start(
-                    id,
-                    Feeder { topology, bundles, answers, answered: 0, sent: 0, retry_at, root: None },
-                );
-            }
+            _ => self.world.start(id, Feeder { topology: topology.clone(), ..Feeder::default() }),
         }
-    }
-
-    /// Even the cheapest rule is speculated on, in chunks of a few transactions.
-    pub fn resolver(&self, id: NodeId) -> Resolver {
-        let settings = Settings {
-            speculation_cost_min: 0,
-            chunk_cost_min: 100_000,
-            reads: self.reads,
-            reruns: self.reruns,
-            shelf_bytes: self.shelf_bytes,
-            ..Settings::default()
-        };
-        Resolver::new(id, &self.topology, settings)
     }
 
     fn feeder(&self) -> &Feeder {
@@ -185,7 +172,16 @@ impl Rig {
         let before = self.log.len();
         self.log.extend(transactions);
         let bundles = self.log[before..].chunks(size).map(|bundle| bundle.iter().collect::<Packed<_>>());
-        self.world.call(GATEWAY, |feeder: &mut Feeder, _| feeder.bundles.extend(bundles));
+        self.world.call(GATEWAY, |feeder: &mut Feeder, io| {
+            feeder.bundles.extend(bundles);
+            feeder.queued_at.resize(feeder.bundles.len(), io.now());
+        });
+    }
+
+    /// The longest that a bundle has waited since this was last asked, on the simulated clock.
+    pub fn take_longest_wait(&mut self) -> Duration {
+        self.wait_for_answers();
+        self.world.call(GATEWAY, |feeder: &mut Feeder, _| std::mem::take(&mut feeder.longest_wait)).unwrap()
     }
 
     pub fn wait_for_answers(&mut self) {
@@ -231,6 +227,11 @@ impl Rig {
 
     pub fn reports(&self, role: Role) -> impl Iterator<Item = (NodeId, Report)> {
         self.topology.of(role).filter_map(|id| Some((id, self.world.report(id)?)))
+    }
+
+    /// One node's metric.
+    pub fn metric(&self, id: NodeId, name: &str) -> u64 {
+        self.world.report(id).unwrap().metric(name)
     }
 
     /// A metric, summed over resolvers and executors.

@@ -1,0 +1,152 @@
+//! Catching up by fetching blocks, from the other resolver or from an archive.
+//!
+//! Applying a block is much cheaper than executing its entry, and needs no executor. So a resolver that has fallen
+//! behind, for whatever reason, copies until it is level again.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{
+    Io, NodeId, Time,
+    archive::{ArchiveMessage, Holding},
+    log::LogIndex,
+    speculation::Heartbeat,
+    timing,
+};
+
+use crate::pipeline::Pipeline;
+
+/// Two resolvers that are level each hear now and then that the other is ahead. One is behind only if it has not
+/// got there itself this much later.
+const LAG_MAX: Duration = timing::RESOLVER_HEARTBEAT_PERIOD;
+/// How long a source may bring nothing before another is asked.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
+/// If no source has brought anything for this long, the resolver stops counting on blocks and does the work itself.
+const SOURCES_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(3);
+/// No more is asked for while this many blocks wait to be applied.
+const WAITING_BLOCKS_MAX: u64 = 2048;
+
+#[derive(Clone, Copy)]
+struct Request {
+    source: NodeId,
+    after: LogIndex,
+    sent_at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct BlockFetcher {
+    archives: BTreeMap<NodeId, (Holding, Time)>,
+    peers: BTreeMap<NodeId, (Heartbeat, Time)>,
+    /// An entry that another node had finished before this one, and when that was heard.
+    behind: Option<(LogIndex, Time)>,
+    /// Since when others have been ahead and no block has come.
+    waiting_since: Option<Time>,
+    request: Option<Request>,
+    /// A source that let it down, and until when it is passed over.
+    silent: Option<(NodeId, Time)>,
+}
+
+impl BlockFetcher {
+    pub fn on_holding(&mut self, archive: NodeId, holding: Holding, now: Time) {
+        self.archives.insert(archive, (holding, now));
+    }
+
+    pub fn on_heartbeat(&mut self, resolver: NodeId, heartbeat: Heartbeat, now: Time) {
+        self.peers.insert(resolver, (heartbeat, now));
+    }
+
+    /// Notes that some blocks came.
+    pub fn on_blocks(&mut self) {
+        self.waiting_since = None;
+    }
+
+    /// The archives that were heard lately.
+    pub fn archives(&self, now: Time) -> impl Iterator<Item = (NodeId, Holding)> + '_ {
+        heard_lately(&self.archives, timing::ARCHIVE_TIMEOUT, now)
+    }
+
+    /// The other resolvers that were heard lately.
+    pub fn peers(&self, now: Time) -> impl Iterator<Item = (NodeId, Heartbeat)> + '_ {
+        heard_lately(&self.peers, timing::RESOLVER_PEER_TIMEOUT, now)
+    }
+
+    /// The last entry of which any other node has the block.
+    pub fn furthest(&self, now: Time) -> Option<LogIndex> {
+        let stored = self.archives(now).map(|(_, holding)| holding.stored.index);
+        stored.chain(self.peers(now).map(|(_, peer)| peer.finished)).max()
+    }
+
+    /// The last transaction that another node has executed, as long as its block can be expected from there.
+    pub fn made_elsewhere(&mut self, executed: Seq, now: Time) -> Seq {
+        let stored = self.archives(now).map(|(_, holding)| holding.stored.seq);
+        let furthest = stored.chain(self.peers(now).map(|(_, peer)| peer.executed)).max().unwrap_or_default();
+        if furthest <= executed {
+            self.waiting_since = None;
+        } else if now > *self.waiting_since.get_or_insert(now) + SOURCES_TIMEOUT {
+            return executed;
+        }
+        furthest
+    }
+
+    /// Whether a reply from this node is about what the pipeline lacks now.
+    pub fn is_waiting_on(&self, node: NodeId, pipeline: &Pipeline) -> bool {
+        self.request.is_some_and(|request| request.source == node && request.after >= pipeline.finished())
+    }
+
+    /// Asks for the next blocks if this resolver is behind. True if it takes an archive to catch up.
+    pub fn poll(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> bool {
+        let (now, after) = (io.now(), pipeline.made_through());
+        if !self.is_behind(after, now) {
+            return false;
+        }
+        let is_passed_over =
+            |source| self.silent.is_some_and(|(silent, until)| silent == source && now < until);
+        let is_new = |source| self.request.is_none_or(|request| request.source != source);
+        let archives =
+            self.archives(now).filter(|(_, held)| held.stored.index > after).map(|(archive, _)| archive);
+        let archive =
+            archives.filter(|&archive| !is_passed_over(archive)).min_by_key(|&archive| is_new(archive));
+        // The other resolver is ahead of any archive, and serves from memory.
+        let mut peers =
+            self.peers(now).filter(|(_, peer)| peer.buffered_after <= after && after < peer.finished);
+        let peer = peers.find(|&(peer, _)| archive.is_none() || !is_passed_over(peer)).map(|(peer, _)| peer);
+        drop(peers);
+        let Some(source) = peer.or(archive) else { return false };
+        match self.request.filter(|request| (request.source, request.after) == (source, after)) {
+            Some(request) if now < request.sent_at + REQUEST_TIMEOUT => {}
+            Some(_) if archive.is_some() => {
+                self.silent = Some((source, now + REQUEST_TIMEOUT * 2));
+                self.request = None;
+            }
+            _ if after.0 > pipeline.finished().0 + WAITING_BLOCKS_MAX => {}
+            _ => {
+                io.send(source, ArchiveMessage::WantBlocks { after }.into());
+                self.request = Some(Request { source, after, sent_at: now });
+            }
+        }
+        peer.is_none()
+    }
+
+    /// Whether this resolver, with the blocks through `made` at hand, should copy more.
+    fn is_behind(&mut self, made: LogIndex, now: Time) -> bool {
+        let Some(furthest) = self.furthest(now).filter(|&furthest| furthest > made) else {
+            self.behind = None;
+            return false;
+        };
+        let (target, since) = *self.behind.get_or_insert((furthest, now));
+        if made >= target {
+            self.behind = Some((furthest, now));
+            return false;
+        }
+        now >= since + LAG_MAX
+    }
+}
+
+fn heard_lately<T: Copy>(
+    nodes: &BTreeMap<NodeId, (T, Time)>,
+    timeout: Duration,
+    now: Time,
+) -> impl Iterator<Item = (NodeId, T)> + '_ {
+    let fresh = nodes.iter().filter(move |(_, (_, heard_at))| now < *heard_at + timeout);
+    fresh.map(|(&node, &(said, _))| (node, said))
+}

@@ -1,0 +1,77 @@
+//! Which of the resolvers sends the chunks.
+//!
+//! Every resolver is ready to send every chunk, and executors send their traces to them all. So that a rule runs
+//! only once, an executor also tells the others of each chunk that it takes, which is a *claim*. The resolver whose
+//! chunks reach furthest into the log *leads*, and sends the next one at once. Another waits a moment for the claim,
+//! and if none comes it sends the chunk itself.
+//!
+//! Nobody is ever judged to have failed. A needless change of lead costs a chunk or two that are run twice, so the
+//! wait can be a few milliseconds. And since claims come by way of the executors, a resolver that cannot reach them
+//! cannot keep the lead.
+
+use std::time::Duration;
+
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{NodeId, Time, speculation::ChunkHeader, timing::LogLimiter};
+
+/// A claim comes one round trip after the entry, or a millisecond more if its executor is busy.
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(6);
+/// Each resolver waits this much longer than the one before it, so that two which both defer do not start together.
+const CLAIM_TIMEOUT_STEP: Duration = Duration::from_millis(3);
+
+pub(super) struct Lead {
+    id: NodeId,
+    is_held: bool,
+    /// The last transaction of the furthest chunk, whoever sent it.
+    frontier: Seq,
+    log: LogLimiter,
+}
+
+impl Lead {
+    pub fn new(id: NodeId) -> Self {
+        Self { id, is_held: false, frontier: Seq(0), log: LogLimiter::default() }
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
+    pub fn frontier(&self) -> Seq {
+        self.frontier
+    }
+
+    pub fn forget_after(&mut self, seq: Seq) {
+        self.frontier = self.frontier.min(seq);
+    }
+
+    /// How long this resolver leaves a piece of work to the one that leads.
+    pub fn deferral(&self) -> Duration {
+        if self.is_held { Duration::ZERO } else { CLAIM_TIMEOUT + CLAIM_TIMEOUT_STEP * self.id.index.into() }
+    }
+
+    /// Notes that this resolver sends a chunk that ends at `last`. True if it takes the lead by that.
+    pub fn on_send(&mut self, last: Seq, now: Time) -> bool {
+        // A chunk that only fills a gap between the other's is no reason to take the rest from it.
+        let is_taken = !self.is_held && last > self.frontier;
+        if is_taken && let Some(suppressed) = self.log.admit(now) {
+            tracing::info!(seq = last.0, suppressed, "sending chunks, as no other resolver has claimed them");
+        }
+        self.is_held |= is_taken;
+        self.frontier = self.frontier.max(last);
+        is_taken
+    }
+
+    /// Notes another resolver's chunk, of which some transactions are still to be executed here.
+    pub fn on_claim(&mut self, header: &ChunkHeader, now: Time) {
+        let is_ahead = header.first > self.frontier;
+        // Two that lead side by side each see the other's claims late, so neither would ever seem to be ahead.
+        let wins_tie = header.is_leading && header.resolver < self.id;
+        if self.is_held && (is_ahead || wins_tie) {
+            self.is_held = false;
+            if let Some(suppressed) = self.log.admit(now) {
+                tracing::info!(to = %header.resolver, suppressed, "leaving the chunks to a resolver that is level or ahead");
+            }
+        }
+        self.frontier = self.frontier.max(header.last);
+    }
+}

@@ -1,0 +1,182 @@
+//! Sending one chunk to executors, and what is done when it does not come back.
+
+use std::time::Duration;
+
+use keelhaul_clearing::Packed;
+use keelhaul_protocol::{
+    Io, NodeId, Time, Topology,
+    speculation::{Chunk, ChunkHeader, SpeculationMessage},
+};
+
+use super::{
+    chunk_builder::{self, CatalogChanges},
+    counters::Counters,
+    executor_pool::{ExecutorPool, Urgency},
+    flights::Flight,
+    open_chunk::OpenChunk,
+    upcoming::{Uncommitted, Upcoming},
+};
+use crate::{Reads, Settings, pipeline::Pipeline, read_predictor::ReadPredictor, validator::Validator};
+
+/// The executors, and all that goes into a chunk besides the pipeline's transactions and state.
+pub(super) struct Sender {
+    id: NodeId,
+    settings: Settings,
+    pub pool: ExecutorPool,
+    pub uncommitted: Uncommitted,
+    pub catalog_changes: CatalogChanges,
+    /// There is one while predicting pays.
+    pub read_predictor: Option<ReadPredictor>,
+    pub counters: Counters,
+    last_number: u64,
+}
+
+impl Sender {
+    pub fn new(id: NodeId, topology: &Topology, settings: Settings) -> Self {
+        Self {
+            id,
+            settings,
+            pool: ExecutorPool::new(id, topology),
+            uncommitted: Uncommitted::default(),
+            catalog_changes: CatalogChanges::default(),
+            read_predictor: None,
+            counters: Counters::default(),
+            last_number: 0,
+        }
+    }
+
+    /// The executors for a new chunk, or those that an overdue `flight` still needs, if enough have room.
+    pub fn pick(
+        &self,
+        cost: u64,
+        urgency: Urgency,
+        flight: Option<&Flight>,
+        now: Time,
+    ) -> Option<Vec<NodeId>> {
+        let needs_two = self.settings.cross_check && flight.is_none_or(|flight| flight.unconfirmed.is_none());
+        let mut picked = Vec::with_capacity(2);
+        for _ in 0..=usize::from(needs_two) {
+            let is_taken =
+                |executor| picked.contains(&executor) || flight.is_some_and(|it| it.involves(executor));
+            picked.push(self.pool.pick(cost, urgency, is_taken, now)?);
+        }
+        Some(picked)
+    }
+
+    /// Names a chunk, which must not be empty.
+    pub fn launch(&mut self, chunk: OpenChunk, is_leading: bool, is_repair: bool) -> Flight {
+        let (first, last) = chunk.range().expect("an empty chunk is never sent").into_inner();
+        if is_repair {
+            self.counters.repairs += 1;
+            self.counters.repaired += chunk.seqs.len() as u64;
+        } else {
+            self.counters.dispatched += chunk.seqs.len() as u64;
+        }
+        self.last_number += 1;
+        let (resolver, number, cost) = (self.id, self.last_number, chunk.cost);
+        Flight::new(
+            ChunkHeader {
+                resolver,
+                number,
+                first,
+                last,
+                count: chunk.seqs.len() as u32,
+                cost,
+                is_leading,
+                is_repair,
+            },
+            chunk.seqs,
+        )
+    }
+
+    pub fn send(
+        &mut self,
+        flight: &mut Flight,
+        executors: &[NodeId],
+        pipeline: &Pipeline,
+        validator: &Validator,
+        io: &mut dyn Io,
+    ) {
+        let (seqs, upcoming) = (&flight.seqs, Upcoming { pipeline, uncommitted: &self.uncommitted });
+        let predictions = match (&self.read_predictor, self.settings.reads) {
+            (Some(predictor), _) => chunk_builder::predicted_reads(seqs, predictor),
+            (None, Reads::Inlined) => {
+                chunk_builder::current_reads(seqs, upcoming, &validator.access_patterns)
+            }
+            (None, Reads::Fetched) => Packed::default(),
+        };
+        self.counters.dispatched_early +=
+            (seqs.len() - seqs.partition_point(|&seq| seq <= pipeline.sequenced())) as u64;
+        let slack = Duration::from_micros(self.settings.hedge_slack_us);
+        for &executor in executors {
+            let chunk = Chunk {
+                header: flight.header,
+                transactions: self.catalog_changes.interleave(seqs, self.pool.head(executor), upcoming),
+                predictions: predictions.clone(),
+                sources: self.pool.sources(executor),
+            };
+            io.send(executor, SpeculationMessage::Chunk(chunk).into());
+            let booked = self.pool.book(executor, flight.header.cost, true, io.now());
+            let (attempt, usual) = booked.expect("it was picked from the pool");
+            flight.attempts.push(attempt);
+            flight.deadline = flight.deadline.max(usual + slack);
+            self.counters.chunks += 1;
+            self.counters.reads_inlined += predictions.len() as u64;
+        }
+    }
+
+    /// Books the work that another resolver has given an executor. That resolver has `deferral` to hedge it first.
+    pub fn watch(&mut self, flight: &mut Flight, executor: NodeId, deferral: Duration, now: Time) {
+        // The cost was passed on by an executor, and must not be able to put off the hedge for ever.
+        let cost = flight.header.cost.min(self.settings.chunk_cost_max * 2);
+        if flight.traces.is_none()
+            && !flight.involves(executor)
+            && let Some((attempt, usual)) = self.pool.book(executor, cost, false, now)
+        {
+            flight.attempts.push(attempt);
+            let slack = Duration::from_micros(self.settings.hedge_slack_us);
+            flight.deadline = flight.deadline.max(usual + slack + deferral);
+        }
+    }
+
+    /// Sends an overdue chunk again, or abandons it if that was tried or nobody has room.
+    pub fn hedge(
+        &mut self,
+        flight: &mut Flight,
+        pipeline: &Pipeline,
+        validator: &Validator,
+        io: &mut dyn Io,
+    ) {
+        let now = io.now();
+        let others = self.pick(flight.header.cost, Urgency::Urgent, Some(flight), now);
+        flight.attempts.drain(..).for_each(|attempt| self.pool.on_overdue(attempt, now));
+        flight.seqs.retain(|&seq| seq > pipeline.executed());
+        match others {
+            Some(executors) if !flight.is_hedged && !flight.seqs.is_empty() => {
+                // The other resolver's chunk becomes this one's, and the first executor's traces will still do.
+                if flight.header.resolver != self.id {
+                    self.last_number += 1;
+                    flight.header = ChunkHeader {
+                        resolver: self.id,
+                        number: self.last_number,
+                        first: flight.first,
+                        ..flight.header
+                    };
+                }
+                flight.header.is_leading = false;
+                flight.is_hedged = true;
+                self.send(flight, &executors, pipeline, validator, io);
+                self.counters.hedged += 1;
+            }
+            _ => {
+                flight.traces = Some(Packed::default());
+                self.counters.abandoned += 1;
+            }
+        }
+    }
+
+    /// Stops waiting for the executors that have a chunk.
+    pub fn release(&mut self, flight: &mut Flight) {
+        flight.attempts.drain(..).for_each(|attempt| self.pool.release(attempt));
+    }
+}

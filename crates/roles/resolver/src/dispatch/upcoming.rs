@@ -1,0 +1,104 @@
+//! The transactions that are yet to be executed, those of uncommitted entries included.
+//!
+//! An entry's rules can run on an executor while the entry is being replicated, which takes about as long. That is
+//! safe, because a trace is a fact about a rule whatever becomes of the entry, and the resolver itself touches only
+//! what is committed. An uncommitted transaction has no sequence number yet, so one is guessed, on the assumption
+//! that every request will be accepted.
+
+use std::{collections::VecDeque, time::Duration};
+
+use keelhaul_clearing::{Seq, Transaction};
+use keelhaul_protocol::{
+    Time,
+    log::{Command, LogIndex, Request},
+};
+
+use crate::pipeline::Pipeline;
+
+/// A wrong guess wastes the chunks that rest on it. Any broker can cause one, by repeating a request, so no more
+/// guesses are made for this long after it.
+const PAUSE_AFTER_WRONG_GUESS: Duration = Duration::from_millis(500);
+/// Each uncommitted transaction is decoded twice. With more than this waiting, an early start gains nothing.
+const WAITING_TRANSACTIONS_MAX: u64 = 2_000;
+
+/// The transactions of uncommitted entries.
+#[derive(Default)]
+pub(super) struct Uncommitted {
+    /// Each entry's index, with the guess at the last sequence number that it gives out.
+    entries: VecDeque<(LogIndex, Seq)>,
+    /// The last committed transaction, which these follow.
+    after: Seq,
+    transactions: VecDeque<Transaction>,
+    paused_until: Time,
+}
+
+impl Uncommitted {
+    /// Drops what has been committed. After a wrong guess it drops all, and gives the last number that is sound.
+    pub fn confirm(&mut self, pipeline: &Pipeline, now: Time) -> Result<(), Seq> {
+        let sound = std::mem::replace(&mut self.after, pipeline.sequenced());
+        let mut guess = None;
+        while let Some(entry) = self.entries.pop_front_if(|(index, _)| *index <= pipeline.taken()) {
+            guess = Some(entry);
+        }
+        let Some((index, last)) = guess else { return Ok(()) };
+        // If further entries were committed too, the number that this one ended on is no longer known.
+        if last > self.after || (index == pipeline.taken() && last != self.after) {
+            self.entries.clear();
+            self.transactions.clear();
+            self.paused_until = now + PAUSE_AFTER_WRONG_GUESS;
+            return Err(sound);
+        }
+        self.transactions.drain(..(last.0 - sound.0) as usize);
+        Ok(())
+    }
+
+    /// Takes in those of the leader's latest entries that come next.
+    pub fn extend<'a>(
+        &mut self,
+        entries: impl Iterator<Item = (LogIndex, &'a Command)>,
+        pipeline: &Pipeline,
+        now: Time,
+    ) {
+        if now < self.paused_until {
+            return;
+        }
+        for (index, command) in entries {
+            if index != self.entries.back().map_or(pipeline.taken(), |&(index, _)| index).next() {
+                continue;
+            }
+            let requests = if let Command::Bundle(bundle) = command { &bundle.requests[..] } else { &[] };
+            let submitted = requests.iter().filter_map(|request| match request {
+                Request::Submit { transactions, .. } => Some(transactions),
+                _ => None,
+            });
+            let last = Seq(self.last().0 + submitted.clone().map(|packed| packed.len() as u64).sum::<u64>());
+            if last.0 > pipeline.executed().0 + WAITING_TRANSACTIONS_MAX {
+                return;
+            }
+            self.transactions.extend(submitted.flat_map(|packed| packed.iter()));
+            self.entries.push_back((index, last));
+        }
+    }
+
+    /// The last number that is given out or guessed.
+    pub fn last(&self) -> Seq {
+        Seq(self.after.0 + self.transactions.len() as u64)
+    }
+}
+
+/// Committed and uncommitted transactions, as one sequence.
+#[derive(Clone, Copy)]
+pub(super) struct Upcoming<'a> {
+    pub pipeline: &'a Pipeline,
+    pub uncommitted: &'a Uncommitted,
+}
+
+impl<'a> Upcoming<'a> {
+    /// A transaction that is not yet executed. If it is committed, the pipeline must have unpacked it.
+    pub fn get(self, seq: Seq) -> &'a Transaction {
+        match seq.0.checked_sub(self.uncommitted.after.0 + 1) {
+            Some(place) => &self.uncommitted.transactions[place as usize],
+            None => self.pipeline.unpacked(seq),
+        }
+    }
+}
