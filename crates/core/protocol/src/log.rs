@@ -1,6 +1,6 @@
 //! The log, which is the only truth, and the conversations with its sequencers.
 
-use std::{fmt, time::Duration};
+use std::fmt;
 
 use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ impl LogIndex {
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// An entry that consensus needed for itself.
+    /// A no-op that consensus needed for itself.
     Nothing,
     /// Requests from one gateway.
     Bundle(Bundle),
@@ -32,8 +32,8 @@ pub enum Command {
     Halt(BatchNumber),
 }
 
-/// A gateway's numbered line into the log. Its bundles count once each and in order, so the gateway may
-/// send them again after any doubt.
+/// A gateway's numbering of its bundles. They count once each and in order, so the gateway may send them again
+/// after any doubt, as an idempotent producer does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Channel {
     /// Where answers go.
@@ -136,53 +136,93 @@ impl fmt::Display for Outage {
     }
 }
 
+/// Consecutive bundles of one channel, on their way to the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    /// Every bundle of the channel before this number is known to be committed. It tells a new leader where to go on.
+    pub first_uncommitted: u64,
+    /// The bundles.
+    pub bundles: Vec<Bundle>,
+}
+
+/// The leader's acknowledgement to a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// The gateway's channel.
+    pub channel: Channel,
+    /// Its bundles up to this number are committed, in order.
+    pub through: u64,
+    /// Whether the last of them first reached the leader through a follower.
+    pub was_relayed: bool,
+}
+
+/// What one sequencer knows of the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequencerStatus {
+    /// Its Raft term.
+    pub term: u64,
+    /// The leader of that term, if this sequencer is it or is in touch with it.
+    pub leader: Option<NodeId>,
+    /// The last committed entry that it holds.
+    pub committed: LogIndex,
+    /// The last entry that its leader has committed, which a follower that is catching up does not hold yet.
+    pub head: Option<LogIndex>,
+    /// The last entry that it has pruned.
+    pub pruned: LogIndex,
+    /// Why it has no leader, if that has lasted longer than an election.
+    pub outage: Option<Outage>,
+}
+
 /// To or from a sequencer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LogMessage {
-    /// Asks the leader to append. Any other sequencer ignores it, as does a leader whose queue is full.
-    Propose(Command),
-    /// From the leader to a gateway: this bundle is committed.
-    Committed {
-        /// The bundle's channel.
-        channel: Channel,
-        /// Its number.
-        number: u64,
-    },
-    /// From a leader that a majority still follows, to gateways, resolvers, archives and posters: at once on
-    /// election, then every 25 ms.
-    Leading {
-        /// Its Raft term.
-        term: u64,
-        /// The last committed entry.
-        committed: LogIndex,
-        /// The last entry that it has pruned.
-        pruned: LogIndex,
-    },
-    /// From a resolver, to any sequencer: push me committed entries. It lapses unless repeated in 500 ms.
-    Follow {
-        /// I have everything up to here.
+    /// From a gateway to any sequencer, which relays it to the leader if it does not lead itself.
+    Propose(Proposal),
+    /// From a poster, and relayed likewise: append [`Command::Halt`].
+    ProposeHalt(BatchNumber),
+    /// From the leader to a gateway, directly and through the follower that relayed the bundles, if one did.
+    Committed(Committed),
+    /// From a gateway to every sequencer, with the gateway's clock.
+    Ping(Time),
+    /// The answer, with that same time.
+    Pong(Time, SequencerStatus),
+    /// From every sequencer: to resolvers and archives regularly, and to gateways too when there is a new leader.
+    Status(SequencerStatus),
+    /// From a resolver, to any sequencer: push me the log. It expires unless it is repeated.
+    Subscribe {
+        /// I have every committed entry up to here.
         have: LogIndex,
         /// Push nothing beyond this.
         limit: LogIndex,
         /// Start again after `have`, as what was pushed beyond it did not arrive.
         rewind: bool,
     },
-    /// Committed entries, for a follower.
+    /// Committed entries, for a subscriber.
     Entries {
         /// The index of the first.
         first: LogIndex,
         /// The entries.
         commands: Vec<Command>,
     },
-    /// To a follower that asked for entries which are gone: those up to here were pruned.
+    /// From the leader to a subscriber: entries that are being replicated, and may never be committed.
+    Tentative {
+        /// The leader's term.
+        term: u64,
+        /// The index of the first.
+        first: LogIndex,
+        /// The entries.
+        commands: Vec<Command>,
+    },
+    /// From the leader to a subscriber: tentative entries are committed now.
+    Confirm {
+        /// The term in which they were pushed. Those of any other term are not meant.
+        term: u64,
+        /// The last of them.
+        through: LogIndex,
+    },
+    /// To a subscriber that asked for entries which are gone: those up to here were pruned.
     Pruned(LogIndex),
     /// From an archive, each second: entries up to here are in my durable checkpoint, and their
     /// transactions are final. Sequencers prune what a majority of the archives has released.
     Release(LogIndex),
-    /// As `Propose`, for bundles that are sent again. In one message they cannot pass each other.
-    Repropose(Vec<Bundle>),
-    /// A gateway's clock, which a sequencer sends straight back.
-    Echo(Time),
-    /// Between gateways: how long that has lately taken.
-    RoundTrip(Duration),
 }

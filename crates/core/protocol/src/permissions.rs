@@ -14,7 +14,7 @@ use crate::{
     Role::{self, Archive, Executor, Gateway, Ledger, Poster, Referee, Resolver, Sequencer},
     archive::ArchiveMessage,
     ledger::LedgerMessage,
-    log::{Command, LogMessage},
+    log::LogMessage,
     results::ResultMessage,
     speculation::SpeculationMessage,
 };
@@ -75,28 +75,23 @@ impl Message {
 
 fn permits_log(message: &LogMessage, link: Link) -> bool {
     match message {
-        LogMessage::Propose(command) => link.to == Sequencer && may_propose(command, link.from),
-        LogMessage::Repropose(bundles) => {
-            link.is(&[Gateway], &[Sequencer])
-                && bundles.iter().all(|bundle| bundle.channel.gateway == link.from)
-        }
-        LogMessage::Committed { .. } => link.is(&[Sequencer], &[Gateway]),
-        LogMessage::Leading { .. } => link.is(&[Sequencer], &[Gateway, Resolver, Archive, Poster]),
-        LogMessage::Follow { .. } => link.is(&[Resolver], &[Sequencer]),
-        LogMessage::Entries { .. } | LogMessage::Pruned(_) => link.is(&[Sequencer], &[Resolver]),
-        LogMessage::Release(_) => link.is(&[Archive], &[Sequencer]),
-        LogMessage::Echo(_) => link.is(&[Gateway], &[Sequencer]) || link.is(&[Sequencer], &[Gateway]),
-        LogMessage::RoundTrip(_) => link.is(&[Gateway], &[Gateway]),
-    }
-}
-
-fn may_propose(command: &Command, from: NodeId) -> bool {
-    match command {
         // A gateway that wrote into another's channel could take the numbers of that one's bundles.
-        Command::Bundle(bundle) => from.role == Gateway && bundle.channel.gateway == from,
-        Command::Halt(_) => from.role == Poster,
-        // Only a leader makes these, and it sends no message to do so.
-        Command::Nothing | Command::Seal => false,
+        LogMessage::Propose(proposal) if link.is(&[Gateway], &[Sequencer]) => {
+            proposal.bundles.iter().all(|bundle| bundle.channel.gateway == link.from)
+        }
+        // A follower relays only what passed that check.
+        LogMessage::Propose(_) => link.is(&[Sequencer], &[Sequencer]),
+        LogMessage::ProposeHalt(_) => link.is(&[Poster, Sequencer], &[Sequencer]),
+        LogMessage::Committed(_) => link.is(&[Sequencer], &[Gateway, Sequencer]),
+        LogMessage::Ping(_) => link.is(&[Gateway], &[Sequencer]),
+        LogMessage::Pong(..) => link.is(&[Sequencer], &[Gateway]),
+        LogMessage::Status(_) => link.is(&[Sequencer], &[Gateway, Resolver, Archive]),
+        LogMessage::Subscribe { .. } => link.is(&[Resolver], &[Sequencer]),
+        LogMessage::Entries { .. }
+        | LogMessage::Tentative { .. }
+        | LogMessage::Confirm { .. }
+        | LogMessage::Pruned(_) => link.is(&[Sequencer], &[Resolver]),
+        LogMessage::Release(_) => link.is(&[Archive], &[Sequencer]),
     }
 }
 
@@ -167,13 +162,12 @@ mod tests {
     }
 
     #[test]
-    fn only_a_sequencer_feeds_entries_and_only_a_poster_asks_for_a_halt() {
+    fn only_a_sequencer_feeds_entries_and_a_halt_comes_from_a_poster_or_is_relayed() {
         assert_eq!(
             senders(LogMessage::Entries { first: LogIndex(1), commands: vec![] }, Resolver),
             [Sequencer]
         );
-        assert_eq!(senders(LogMessage::Propose(Command::Halt(BatchNumber(1))), Sequencer), [Poster]);
-        assert_eq!(senders(LogMessage::Propose(Command::Seal), Sequencer), []);
+        assert_eq!(senders(LogMessage::ProposeHalt(BatchNumber(1)), Sequencer), [Sequencer, Poster]);
     }
 
     #[test]

@@ -41,10 +41,13 @@ assert_ascending!(READ_BARRIER_TIMEOUT, GATEWAY_CALL_TIMEOUT, API_RESPONSE_TIMEO
 
 // Heartbeats, each with the silence after which its listeners take the sender to be gone.
 
-/// The sequencers' leader tells gateways, resolvers and posters this often that it still leads.
-pub const LEADER_ANNOUNCEMENT_PERIOD: Duration = millis(25);
-/// A gateway stops counting on a leader after three missed announcements.
-pub const LEADER_TIMEOUT: Duration = missed(3, LEADER_ANNOUNCEMENT_PERIOD);
+/// Every sequencer tells resolvers and archives this often who leads, and gateways ask it as often.
+pub const SEQUENCER_STATUS_PERIOD: Duration = millis(20);
+/// A sequencer is not counted on after three missed statuses.
+pub const SEQUENCER_TIMEOUT: Duration = missed(3, SEQUENCER_STATUS_PERIOD);
+/// When a commit, or a committed entry, is this much overdue, it is sought through a second sequencer too. Doing so
+/// needlessly costs only a few messages.
+pub const LOG_HEDGE_DELAY: Duration = millis(20);
 
 /// A resolver tells the gateways this often how far it has executed.
 pub const RESOLVER_PROGRESS_PERIOD: Duration = millis(50);
@@ -88,5 +91,6 @@ pub const REPORT_PERIOD: Duration = millis(500);
 pub const REPORT_TIMEOUT: Duration = REPORT_PERIOD.saturating_mul(3);
 
 // A gateway must notice that a node is gone, and find another, well before it declares an outage.
-assert_ascending!(LEADER_TIMEOUT.saturating_mul(2), FAILOVER_MAX);
+assert_ascending!(LOG_HEDGE_DELAY, SEQUENCER_TIMEOUT);
+assert_ascending!(SEQUENCER_TIMEOUT.saturating_mul(2), FAILOVER_MAX);
 assert_ascending!(RESOLVER_TIMEOUT.saturating_mul(2), FAILOVER_MAX);

@@ -58,6 +58,8 @@ pub struct Election {
     followers: BTreeMap<Peer, Follower>,
     handover_delay: Backoff,
     leader_heard_at: Duration,
+    /// The furthest that a leader has said the log is committed.
+    pub leader_committed: u64,
     /// Shows an operator how much room the election timeout leaves.
     pub leader_silences: Histogram,
 }
@@ -74,13 +76,14 @@ impl Election {
             followers: BTreeMap::new(),
             handover_delay: Backoff::new(HANDOVER_DELAY_MIN, HANDOVER_DELAY_MAX),
             leader_heard_at: Duration::ZERO,
+            leader_committed: 0,
             leader_silences: Histogram::default(),
         }
     }
 
     /// Hands a peer's message to Raft, and sets the timers by what it did.
     pub fn step(&mut self, member: &mut Member, message: Message, incarnation: Incarnation) {
-        let Message { msg_type: kind, from, term, .. } = message;
+        let Message { msg_type: kind, from, term, commit, .. } = message;
         let context = message.context.clone();
         let is_ignored = match kind {
             MessageType::MsgRequestPreVote => {
@@ -109,6 +112,7 @@ impl Election {
             // Stragglers from a term that is over must not put off the next election.
             _ if term != member.raft.term || term == self.resigned_term => {}
             MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot => {
+                self.leader_committed = self.leader_committed.max(commit);
                 self.on_leader_heard(member, from);
             }
             MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {

@@ -10,9 +10,7 @@ use std::{
 };
 
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    log::{Command, LogMessage},
-    settlement::BatchNumber,
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology, log::LogMessage, settlement::BatchNumber,
 };
 use keelhaul_runtime::{ClusterView, Cut, Faults, Handle, Identity, Runtime, Sockets, Tls};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
@@ -193,7 +191,7 @@ fn a_message_that_the_senders_role_may_not_send_never_reaches_the_node() {
     for network in Network::plain() {
         let (ann, ben) = (network.start(ANN), network.start(BEN));
         ann.reach(BEN, &ben, "hello");
-        let halt = LogMessage::Propose(Command::Halt(BatchNumber(1)));
+        let halt = LogMessage::ProposeHalt(BatchNumber(1));
         ann.handle.cast(|_, io| io.send(BEN, halt.into())).unwrap();
         ann.reach(BEN, &ben, "still there?");
         assert_eq!(ben.metric("messages_denied_total"), 1);

@@ -31,7 +31,7 @@ use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Holding, Looked},
-    log::{LogIndex, LogMessage},
+    log::{LogIndex, LogMessage, SequencerStatus},
     settlement::SettlementProgress,
     timing::{ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS, CatchUp, Periodic},
 };
@@ -250,8 +250,8 @@ impl Node for Archive {
         match message {
             Message::Archive(message) => self.converse(from, message, io),
             Message::Settlement(settled) => self.hear_settled(settled),
-            Message::Log(LogMessage::Leading { committed, .. }) => {
-                self.catch_up.hear(committed, io.now());
+            Message::Log(LogMessage::Status(SequencerStatus { head: Some(head), .. })) => {
+                self.catch_up.hear(head, io.now());
                 Ok(())
             }
             _ => Ok(()),

@@ -78,6 +78,11 @@ pub enum Reply {
     State(StatePage),
     /// What the gateway has heard of the cluster.
     Overview(Box<Overview>),
-    /// Whether a submission would go out now, and not reach the log much later than from another gateway.
-    Connected(bool),
+    /// The answer to a ping.
+    Pong {
+        /// Whether a submission would go out now.
+        is_connected: bool,
+        /// How far this gateway is from the log, or zero if that is not known.
+        log_round_trip: std::time::Duration,
+    },
 }

@@ -1,19 +1,19 @@
-//! What a gateway has heard of the rest of the cluster. It never asks: the others keep it told.
+//! What a gateway has heard of the rest of the cluster.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     NodeId, Report, Role, Time, Topology,
     archive::Holding,
-    log::LogIndex,
+    log::{LogIndex, SequencerStatus},
     results::Progress,
     settlement::{BatchNumber, SettlementProgress},
-    timing::{FAILOVER_MAX, LEADER_TIMEOUT, REPORT_TIMEOUT, RESOLVER_TIMEOUT},
+    timing::{FAILOVER_MAX, REPORT_TIMEOUT, RESOLVER_TIMEOUT, SEQUENCER_TIMEOUT},
 };
 use tracing::{info, warn};
 
-use crate::fork_guard::ForkGuard;
+use crate::{fork_guard::ForkGuard, sequencers::Sequencers};
 
 /// The brake releases when the backlog is down to this share of its budget, so that it does not flutter.
 const RELEASE_PERCENT: u64 = 90;
@@ -50,17 +50,9 @@ pub struct NodeView {
     pub report: Report,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct Leader {
-    pub id: NodeId,
-    pub committed: LogIndex,
-    term: u64,
-    heard_at: Time,
-}
-
 pub(crate) struct ClusterView {
     pub topology: Topology,
-    pub leader: Option<Leader>,
+    pub sequencers: Sequencers,
     pub progress: Progress,
     resolver_heard_at: Option<Time>,
     /// Nothing is sent until a resolver has finished this entry.
@@ -77,10 +69,10 @@ pub(crate) struct ClusterView {
 }
 
 impl ClusterView {
-    pub fn new(topology: &Topology, backlog_budget_bytes: u64) -> Self {
+    pub fn new(gateway: NodeId, topology: &Topology, backlog_budget_bytes: u64) -> Self {
         Self {
             topology: topology.clone(),
-            leader: None,
+            sequencers: Sequencers::new(gateway, topology),
             progress: Progress::default(),
             resolver_heard_at: None,
             catch_up_to: None,
@@ -96,21 +88,14 @@ impl ClusterView {
         }
     }
 
-    /// True if this leader is a new one.
-    pub fn on_leader(&mut self, id: NodeId, term: u64, committed: LogIndex, now: Time) -> bool {
-        let known = self.leader;
-        if known.is_some_and(|known| term < known.term && now < known.heard_at + FAILOVER_MAX) {
-            return false;
+    /// True if the status names a new leader.
+    pub fn on_sequencer_status(&mut self, from: NodeId, status: &SequencerStatus, now: Time) -> bool {
+        let is_new = self.sequencers.on_status(from, status, now);
+        if let Some(leader) = self.sequencers.leader {
+            self.catch_up_to.get_or_insert(leader.committed);
         }
-        let committed = known.map_or(committed, |known| known.committed.max(committed));
-        self.leader = Some(Leader { id, committed, term, heard_at: now });
-        self.catch_up_to.get_or_insert(committed);
         if self.is_connected(now) {
             self.connected_at = now;
-        }
-        let is_new = known.is_none_or(|known| known.term != term);
-        if is_new {
-            info!(leader = %id, term, "following a new leader");
         }
         is_new
     }
@@ -172,7 +157,7 @@ impl ClusterView {
     }
 
     pub fn committed(&self) -> LogIndex {
-        self.leader.map_or(LogIndex(0), |leader| leader.committed)
+        self.sequencers.leader.map_or(LogIndex(0), |leader| leader.committed)
     }
 
     /// Sends nothing more until the resolvers have worked off what is in the log now.
@@ -180,40 +165,46 @@ impl ClusterView {
         self.catch_up_to = Some(self.committed());
     }
 
-    fn live_leader(&self, now: Time, timeout: Duration) -> Option<NodeId> {
-        self.leader.filter(|leader| now <= leader.heard_at + timeout).map(|leader| leader.id)
-    }
-
     /// Whether a bundle proposed now can be expected to get its answer.
     pub fn is_connected(&self, now: Time) -> bool {
-        self.live_leader(now, LEADER_TIMEOUT).is_some()
+        self.sequencers.reachable_leader(now, SEQUENCER_TIMEOUT).is_some()
             && self.resolver_heard_at.is_some_and(|heard_at| now <= heard_at + RESOLVER_TIMEOUT)
             && self.catch_up_to.is_some_and(|index| self.progress.index >= index)
             && self.fork_guard.objection().is_none()
     }
 
     /// What is missing, if it has been missing for longer than a failover takes.
-    pub fn outage(&self, now: Time) -> Option<&str> {
+    pub fn outage(&self, now: Time) -> Option<String> {
         if self.is_connected(now) || now < self.connected_at + FAILOVER_MAX {
             None
         } else if let Some(fork) = self.fork_guard.evidence() {
-            Some(fork)
-        } else if self.live_leader(now, FAILOVER_MAX / 2).is_none() {
-            Some("this gateway reaches no majority of the sequencers")
+            Some(fork.into())
+        } else if self.sequencers.reachable_leader(now, FAILOVER_MAX / 2).is_none() {
+            Some(self.sequencers.explain_outage(now))
         } else {
-            self.fork_guard.objection().or(Some("this gateway reaches no resolver that has caught up"))
+            Some(
+                self.fork_guard
+                    .objection()
+                    .unwrap_or("this gateway reaches no resolver that has caught up")
+                    .into(),
+            )
         }
     }
 
     /// Logs the beginning and the end of an outage.
     pub fn log_outage(&mut self, now: Time) {
         let outage = self.outage(now);
-        match outage {
-            _ if outage == self.logged_outage.as_deref() => return,
+        match &outage {
+            _ if outage == self.logged_outage => return,
             Some(cause) => warn!(cause, "unavailable: refusing new transactions"),
             None => info!("available again"),
         }
-        self.logged_outage = outage.map(str::to_owned);
+        self.logged_outage = outage;
+    }
+
+    /// The outage that was last logged.
+    pub fn known_outage(&self) -> Option<&str> {
+        self.logged_outage.as_deref()
     }
 
     /// Whether a resolver may yet answer a read.
@@ -223,11 +214,11 @@ impl ClusterView {
 
     /// Whether a leader has been heard, or would have been by now if there were one.
     pub fn has_listened(&self, now: Time) -> bool {
-        self.leader.is_some() || now > FAILOVER_MAX / 2
+        self.sequencers.leader.is_some() || now > FAILOVER_MAX / 2
     }
 
     pub fn overview(&self, now: Time) -> Overview {
-        let leader = self.live_leader(now, FAILOVER_MAX / 2);
+        let leader = self.sequencers.reachable_leader(now, FAILOVER_MAX / 2);
         let view = |&id: &NodeId| {
             let (mut report, heard_at) = self.reports.get(&id).cloned().unwrap_or_default();
             let has_reported = self.reports.contains_key(&id) && now < heard_at + REPORT_TIMEOUT;
@@ -240,7 +231,7 @@ impl ClusterView {
         Overview {
             nodes: self.topology.nodes.iter().map(view).collect(),
             is_connected: self.is_connected(now),
-            outage: self.outage(now).map(str::to_owned),
+            outage: self.outage(now),
             progress: self.progress.clone(),
             settled: self.settled.clone(),
             rooted: self.holdings.values().map(|(holding, _)| holding.rooted).max().unwrap_or_default(),

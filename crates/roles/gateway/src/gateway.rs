@@ -24,7 +24,6 @@ use crate::{
     hedged_requests::{HedgedRequests, Query},
     job::{Job, Task, outcome_unknown},
     keys::{Keyring, Keys},
-    leader_latency::LeaderLatency,
     proposer::Proposer,
     settings::Settings,
     state_export::{StateCursor, StatePage, checkpoint_page, delta_page},
@@ -54,7 +53,6 @@ enum Continuation<Ticket> {
 /// A gateway whose callers mark their calls with a `Ticket`.
 pub struct Gateway<Ticket = u64> {
     cluster: ClusterView,
-    leader_latency: LeaderLatency,
     admission: Admission,
     proposer: Proposer<Ticket>,
     requests: HedgedRequests<Continuation<Ticket>>,
@@ -79,8 +77,7 @@ impl<Ticket> Gateway<Ticket> {
         keys: impl IntoIterator<Item = (Hash, BrokerId)>,
     ) -> Self {
         Self {
-            cluster: ClusterView::new(topology, settings.backlog_budget_bytes),
-            leader_latency: LeaderLatency::new(id),
+            cluster: ClusterView::new(id, topology, settings.backlog_budget_bytes),
             admission: Admission::new(
                 Duration::from_millis(settings.queue_delay_ms),
                 topology.of(Role::Gateway).count(),
@@ -121,8 +118,9 @@ impl<Ticket> Gateway<Ticket> {
                 return self.reply(ticket, Reply::Overview(Box::new(self.cluster.overview(now))));
             }
             Call::Ping => {
-                let is_in_touch = self.is_connected(now) && !self.leader_latency.is_remote(now);
-                return self.reply(ticket, Reply::Connected(is_in_touch));
+                let log_round_trip = self.cluster.sequencers.round_trip(now).unwrap_or_default();
+                return self
+                    .reply(ticket, Reply::Pong { is_connected: self.is_connected(now), log_round_trip });
             }
         };
         let arrived_after = self.cluster.progress.executed;
@@ -214,7 +212,7 @@ impl<Ticket> Gateway<Ticket> {
             Some(wait) if wait >= WAIT_MAX && is_connected => self.admission.start_shedding(now),
             _ => {}
         }
-        let outage = self.cluster.outage(now).map(str::to_owned);
+        let outage = self.cluster.outage(now);
         let is_lost = |job: &mut Job<Ticket>| {
             outage.is_some() || now >= job.arrived_at + GATEWAY_CALL_TIMEOUT - WAIT_MAX
         };
@@ -224,7 +222,7 @@ impl<Ticket> Gateway<Ticket> {
                 Code::Unavailable.because(outage.as_deref().unwrap_or("the cluster is not answering"));
             self.refuse_unless_duplicate(job, failure, io);
         }
-        let leader = self.cluster.leader.filter(|_| self.cluster.is_connected(now));
+        let leader = self.cluster.sequencers.leader.filter(|_| self.cluster.is_connected(now));
         let bundle_at = leader.and_then(|leader| self.proposer.propose(leader.id, leader.committed, io));
         let retry_at = self.proposer.retry(&self.cluster, io);
         bundle_at.into_iter().chain(retry_at).fold(now + TICK, Time::min)
@@ -435,6 +433,31 @@ impl<Ticket> Gateway<Ticket> {
         }
     }
 
+    fn on_log_message(&mut self, from: NodeId, message: LogMessage, io: &mut dyn Io) {
+        let now = io.now();
+        let status = match message {
+            LogMessage::Committed(news) => {
+                let is_from_leader = self.cluster.sequencers.leader.is_some_and(|leader| leader.id == from);
+                if let Some(delay) = self.proposer.on_committed(news, is_from_leader, now) {
+                    self.admission.note_commit(delay);
+                    self.commits.observe(1, delay);
+                }
+                return;
+            }
+            LogMessage::Pong(sent, status) => {
+                self.cluster.sequencers.on_pong(from, sent, status.clone(), now);
+                status
+            }
+            LogMessage::Status(status) => status,
+            _ => return,
+        };
+        if self.cluster.on_sequencer_status(from, &status, now)
+            && let Some(leader) = status.leader
+        {
+            self.proposer.on_new_leader(leader, io);
+        }
+    }
+
     fn on_archive_message(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) {
         match message {
             ArchiveMessage::Looked { id, looked } => {
@@ -481,20 +504,7 @@ impl<Ticket> Node for Gateway<Ticket> {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         let now = io.now();
         match message {
-            Message::Log(LogMessage::Leading { term, committed, .. }) => {
-                let is_new = self.cluster.on_leader(from, term, committed, now);
-                if is_new {
-                    self.proposer.follow(from, io);
-                }
-            }
-            Message::Log(LogMessage::Committed { channel, number }) => {
-                if let Some(delay) = self.proposer.commit(channel, number, now) {
-                    self.admission.note_commit(delay);
-                    self.commits.observe(1, delay);
-                }
-            }
-            Message::Log(LogMessage::Echo(sent)) => self.leader_latency.on_echo(sent, now),
-            Message::Log(LogMessage::RoundTrip(theirs)) => self.leader_latency.on_other(from, theirs, now),
+            Message::Log(message) => self.on_log_message(from, message, io),
             Message::Results(ResultMessage::Results(answers)) => {
                 self.cluster.on_resolver(now);
                 answers.iter().for_each(|answer| self.on_bundle_result(answer, io));
@@ -518,9 +528,9 @@ impl<Ticket> Node for Gateway<Ticket> {
         self.is_ready = self.is_connected(io.now());
         self.cluster.log_outage(io.now());
         self.refresh_keys(io);
-        self.leader_latency.poll(&self.cluster, io);
+        let ping_due = self.cluster.sequencers.ping(io);
         let proposer_due = self.advance_proposer(io);
-        Ok(proposer_due.min(self.advance_requests(io)))
+        Ok(proposer_due.min(ping_due).min(self.advance_requests(io)))
     }
 
     fn reconfigure(&mut self, topology: &Topology) {
@@ -531,7 +541,10 @@ impl<Ticket> Node for Gateway<Ticket> {
         let objection = self.cluster.fork_guard.objection();
         let mut report = Report::healthy()
             .not_ready_if(objection.is_some(), objection.unwrap_or_default())
-            .not_ready_if(!self.is_ready, "it cannot reach a leader and a resolver")
+            .not_ready_if(
+                !self.is_ready,
+                self.cluster.known_outage().unwrap_or("it cannot reach a leader and a resolver"),
+            )
             .counter("transactions_confirmed_total", "Transactions answered with a result.", self.confirmed)
             .counter(
                 "duplicate_lookups_total",

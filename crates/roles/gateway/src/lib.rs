@@ -12,7 +12,7 @@
 //! | how the parts fit together | `gateway` |
 //! | a submission | It is a `job`, which passes `admission` and goes to the `proposer`. `duplicates` deals with resends. |
 //! | a read | `hedged_requests` asks the other nodes, and `state_export` pages through the whole state. |
-//! | what the gateway knows | the `keys`, its `cluster_view`, and its `leader_latency` |
+//! | what the gateway knows | the `keys`, its `cluster_view`, and which `sequencers` it reaches |
 
 mod admission;
 mod call;
@@ -23,9 +23,9 @@ mod gateway;
 mod hedged_requests;
 mod job;
 mod keys;
-mod leader_latency;
 mod proposer;
 mod rate_meter;
+mod sequencers;
 mod settings;
 mod state_export;
 

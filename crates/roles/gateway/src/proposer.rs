@@ -1,26 +1,34 @@
 //! Packs jobs into numbered bundles, and proposes each to the log until it is answered.
 //!
-//! The log counts a channel's bundles once each and in order, so sending one again is always harmless, and
-//! a change of leader costs only time. `Committed` is a hint that saves resending; only an answer is proof.
+//! The log counts a channel's bundles once each and in order, so sending one again is always harmless, and a change
+//! of leader costs only time. When a commit is overdue, the bundles go to the leader again and also through a
+//! follower, which relays them. New bundles go both ways for as long as the relayed copy is the one that gets an
+//! answer first, so nothing has to decide whether the direct link is broken.
 
 use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_protocol::{
     Io, NodeId, Report, Role, Time,
     api::REQUEST_TRANSACTIONS_MAX,
-    log::{Bundle, Channel, Command, LogIndex, LogMessage},
+    log::{Bundle, Channel, Committed, LogIndex, LogMessage, Proposal},
     results::ResultMessage,
+    timing::{Backoff, LOG_HEDGE_DELAY, MovingAverage},
 };
 
 use crate::{cluster_view::ClusterView, job::Job};
 
 /// A bundle is closed at this size, so that no entry holds up the log for long.
 const BUNDLE_BYTES: usize = 512 << 10;
-/// Many times what a commit or an answer takes. It doubles with each try in vain.
-const RETRY: Duration = Duration::from_millis(80);
-const RETRY_DOUBLINGS_MAX: u32 = 3;
-/// When a later bundle is committed, an earlier one was lost or overtaken, and is sent again this soon.
-const GAP_RETRY: Duration = Duration::from_millis(10);
+/// Many times what an answer takes after the commit.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(80);
+/// Both timeouts double with each try in vain, up to this.
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(640);
+/// The weight of the newest commit in the mean time that one takes.
+const COMMIT_TIME_WEIGHT: f64 = 1.0 / 16.0;
+/// A commit counts as this long at most, so that one outage does not slow the next hedge.
+const COMMIT_TIME_SAMPLE_MAX: Duration = Duration::from_millis(100);
+/// A relay that was the quicker way is used for this long more.
+const RELAY_LEASE: Duration = Duration::from_millis(500);
 /// Bundles that are sent again share messages of about this size.
 const RESEND_BYTES: usize = 2 << 20;
 /// Jobs that were held through a failover go out this much of their arrivals at a time. Else one gateway's
@@ -44,22 +52,21 @@ impl<Ticket> Sent<Ticket> {
 }
 
 /// Fires when something has gone for too long without progress, and less often each time.
-#[derive(Default)]
-struct Timer {
+struct RetryTimer {
     due: Time,
-    firings: u32,
+    backoff: Backoff,
 }
 
-impl Timer {
-    fn restart(&mut self, now: Time) {
-        *self = Self { due: now + RETRY, firings: 0 };
+impl RetryTimer {
+    fn start(now: Time, timeout: Duration) -> Self {
+        let mut backoff = Backoff::new(timeout, RETRY_DELAY_MAX);
+        Self { due: now + backoff.fail(), backoff }
     }
 
     fn fires(&mut self, now: Time) -> bool {
         let is_due = now >= self.due;
         if is_due {
-            self.firings += 1;
-            self.due = now + RETRY * (1 << self.firings.min(RETRY_DOUBLINGS_MAX));
+            self.due = now + self.backoff.fail();
         }
         is_due
     }
@@ -75,10 +82,14 @@ pub(crate) struct Proposer<Ticket> {
     next_number: u64,
     first_uncommitted: u64,
     bundle_at: Time,
-    commit_timer: Timer,
-    answer_timer: Timer,
-    /// How far the log had come when answers were last asked for again.
-    repeated_at: LogIndex,
+    commit_timer: RetryTimer,
+    answer_timer: RetryTimer,
+    /// In seconds.
+    commit_time: MovingAverage,
+    /// The follower that gets a copy of every proposal, and until when.
+    relay: Option<(NodeId, Time)>,
+    /// How many relays were tried since the last commit.
+    hedge_attempts: usize,
     bundles: u64,
     resends: u64,
 }
@@ -94,9 +105,11 @@ impl<Ticket> Proposer<Ticket> {
             next_number: 0,
             first_uncommitted: 0,
             bundle_at: Time::ZERO,
-            commit_timer: Timer::default(),
-            answer_timer: Timer::default(),
-            repeated_at: LogIndex(0),
+            commit_timer: RetryTimer::start(Time::ZERO, LOG_HEDGE_DELAY),
+            answer_timer: RetryTimer::start(Time::ZERO, ANSWER_TIMEOUT),
+            commit_time: MovingAverage::new(COMMIT_TIME_WEIGHT),
+            relay: None,
+            hedge_attempts: 0,
             bundles: 0,
             resends: 0,
         }
@@ -113,17 +126,17 @@ impl<Ticket> Proposer<Ticket> {
             let open = || Channel { gateway: self.gateway, nonce: io.random(), opened: committed };
             let channel = *self.channel.get_or_insert_with(open);
             if self.sent.is_empty() {
-                self.answer_timer.restart(now);
+                self.answer_timer = RetryTimer::start(now, ANSWER_TIMEOUT);
             }
             if self.first_uncommitted == self.next_number {
-                self.commit_timer.restart(now);
+                self.restart_commit_timer(now);
             }
             let jobs = self.take_bundle(horizon);
             let oldest = jobs[0].arrived_at;
             let younger = self.sent.iter_mut().rev().take_while(|earlier| earlier.oldest > oldest);
             younger.for_each(|earlier| earlier.oldest = oldest);
             let sent = Sent { number: self.next_number, jobs, sent_at: now, oldest };
-            io.send(leader, LogMessage::Propose(Command::Bundle(sent.bundle(channel))).into());
+            self.send(vec![sent.bundle(channel)], leader, io);
             self.sent.push_back(sent);
             self.next_number += 1;
             self.bundles += 1;
@@ -148,41 +161,58 @@ impl<Ticket> Proposer<Ticket> {
     /// Proposes again every bundle that is not known to be committed.
     fn resend(&mut self, leader: NodeId, io: &mut dyn Io) {
         let Some(channel) = self.channel else { return };
-        let mut uncommitted = self
-            .sent
-            .iter()
-            .filter(|sent| sent.number >= self.first_uncommitted && !sent.jobs.is_empty())
-            .peekable();
+        let mut uncommitted =
+            self.sent.iter().filter(|sent| sent.number >= self.first_uncommitted).peekable();
         while uncommitted.peek().is_some() {
             let (mut bundles, mut bytes) = (Vec::new(), 0);
             while let Some(sent) = uncommitted.next_if(|_| bytes < RESEND_BYTES) {
                 bytes += sent.jobs.iter().map(|job| job.task.size().1).sum::<usize>();
                 bundles.push(sent.bundle(channel));
             }
-            self.resends += bundles.len() as u64;
-            io.send(leader, LogMessage::Repropose(bundles).into());
+            self.send(bundles, leader, io);
         }
+        self.resends += self.next_number - self.first_uncommitted;
+    }
+
+    fn send(&self, bundles: Vec<Bundle>, leader: NodeId, io: &mut dyn Io) {
+        let proposal = Proposal { first_uncommitted: self.first_uncommitted, bundles };
+        if let Some((relay, until)) = self.relay
+            && io.now() < until
+        {
+            io.send(relay, LogMessage::Propose(proposal.clone()).into());
+        }
+        io.send(leader, LogMessage::Propose(proposal).into());
+    }
+
+    fn restart_commit_timer(&mut self, now: Time) {
+        let usual = Duration::from_secs_f64(self.commit_time.get().unwrap_or_default());
+        self.commit_timer = RetryTimer::start(now, usual + LOG_HEDGE_DELAY);
+        self.hedge_attempts = 0;
     }
 
     /// Starts afresh with a new leader.
-    pub fn follow(&mut self, leader: NodeId, io: &mut dyn Io) {
-        self.commit_timer.restart(io.now());
-        self.answer_timer.restart(io.now());
+    pub fn on_new_leader(&mut self, leader: NodeId, io: &mut dyn Io) {
+        self.relay = None;
+        self.restart_commit_timer(io.now());
+        self.answer_timer = RetryTimer::start(io.now(), ANSWER_TIMEOUT);
         self.resend(leader, io);
     }
 
-    /// Notes a commit, and says how long it took. One that is out of turn did not count.
-    pub fn commit(&mut self, channel: Channel, number: u64, now: Time) -> Option<Duration> {
-        let sent_at = self.find(channel, number)?.sent_at;
-        if number > self.first_uncommitted && self.commit_timer.firings == 0 {
-            self.commit_timer.due = self.commit_timer.due.min(now + GAP_RETRY);
-        }
-        if number != self.first_uncommitted {
+    /// Notes that bundles are committed, and if that is news, says how long the last of them took.
+    pub fn on_committed(&mut self, news: Committed, is_from_leader: bool, now: Time) -> Option<Duration> {
+        let took = now - self.find(news.channel, news.through)?.sent_at;
+        if news.through < self.first_uncommitted {
             return None;
         }
-        self.first_uncommitted += 1;
-        self.commit_timer.restart(now);
-        Some(now - sent_at)
+        if let Some((_, until)) = &mut self.relay
+            && (news.was_relayed || !is_from_leader)
+        {
+            *until = now + RELAY_LEASE;
+        }
+        self.first_uncommitted = news.through + 1;
+        self.commit_time.add(took.min(COMMIT_TIME_SAMPLE_MAX).as_secs_f64());
+        self.restart_commit_timer(now);
+        Some(took)
     }
 
     fn find(&mut self, channel: Channel, number: u64) -> Option<&mut Sent<Ticket>> {
@@ -196,33 +226,31 @@ impl<Ticket> Proposer<Ticket> {
         let jobs = std::mem::take(&mut sent.jobs);
         if self.first_uncommitted <= number {
             self.first_uncommitted = number + 1;
-            self.commit_timer.restart(now);
+            self.restart_commit_timer(now);
         }
         while self.sent.pop_front_if(|sent| sent.jobs.is_empty()).is_some() {
-            self.answer_timer.restart(now);
+            self.answer_timer = RetryTimer::start(now, ANSWER_TIMEOUT);
         }
         jobs
     }
 
     /// Repeats whatever is overdue, and says when to look again.
     pub fn retry(&mut self, cluster: &ClusterView, io: &mut dyn Io) -> Option<Time> {
-        let (channel, leader, from) = (self.channel?, cluster.leader?, self.sent.front()?.number);
+        let (channel, leader, from) = (self.channel?, cluster.sequencers.leader?, self.sent.front()?.number);
         let now = io.now();
         if self.answer_timer.fires(now) && from < self.first_uncommitted {
             for resolver in cluster.topology.of(Role::Resolver) {
                 io.send(resolver, ResultMessage::Resend { channel, from }.into());
             }
-            // A resolver has passed the place where the bundle should be. It was committed out of turn.
-            if self.answer_timer.firings > 1 && cluster.progress.index >= self.repeated_at {
-                self.first_uncommitted = from;
-                self.commit_timer.due = now;
-            }
-            self.repeated_at = leader.committed;
         }
         if self.first_uncommitted == self.next_number {
             return Some(self.answer_timer.due);
         }
         if self.commit_timer.fires(now) {
+            // The relay has until the next timeout to prove itself.
+            let relay = cluster.sequencers.relay(self.hedge_attempts, now);
+            self.relay = relay.map(|relay| (relay, self.commit_timer.due));
+            self.hedge_attempts += 1;
             self.resend(leader.id, io);
         }
         Some(self.answer_timer.due.min(self.commit_timer.due))

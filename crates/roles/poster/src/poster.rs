@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
     archive::ArchiveMessage,
     ledger::{Append, ENTRY_BYTES_MAX, LedgerMessage, Reply, Request},
-    log::{Command, LogMessage},
+    log::LogMessage,
     results::ResultMessage,
     settlement::SettlementProgress,
     timing::CatchUp,
@@ -139,7 +139,7 @@ impl Poster {
             if !self.is_halt_in_log
                 && let Some(batch) = self.watcher.upheld
             {
-                self.broadcast(Role::Sequencer, &Message::Log(LogMessage::Propose(Command::Halt(batch))), io);
+                self.broadcast(Role::Sequencer, &Message::Log(LogMessage::ProposeHalt(batch)), io);
             }
         }
         // These two change all the time, and can wait for the timer.

@@ -6,7 +6,7 @@
 //!
 //! | module | does |
 //! |---|---|
-//! | `intake` | gets entries from the sequencers |
+//! | `subscription` | gets entries from the sequencers |
 //! | `pipeline` | queues them, and executes each on the exact state |
 //! | `validator` | gives each rule's verdict: from a trace if that still holds, or else by running the rule |
 //! | `gateway_service` | sends gateways their results, and answers their reads |
@@ -25,11 +25,11 @@ mod block_buffer;
 mod block_fetcher;
 mod dispatch;
 mod gateway_service;
-mod intake;
 mod pipeline;
 mod read_predictor;
 mod settings;
 mod state_loader;
+mod subscription;
 mod turn;
 mod validator;
 
@@ -51,9 +51,9 @@ use self::{
     block_fetcher::BlockFetcher,
     dispatch::Dispatcher,
     gateway_service::{GatewayService, PendingRead},
-    intake::LogFollower,
     pipeline::Pipeline,
     state_loader::StateLoader,
+    subscription::Subscription,
     turn::{Readiness, Rhythm},
     validator::Validator,
 };
@@ -69,7 +69,7 @@ pub struct Resolver {
     catch_up: CatchUp<LogIndex>,
     archive_watch: ArchiveWatch,
     rhythm: Rhythm,
-    follower: LogFollower,
+    subscription: Subscription,
     block_fetcher: BlockFetcher,
     pipeline: Pipeline,
     dispatcher: Dispatcher,
@@ -90,7 +90,7 @@ impl Resolver {
             catch_up: CatchUp::default(),
             archive_watch: ArchiveWatch::new(id, topology),
             rhythm: Rhythm::new(),
-            follower: LogFollower::new(Rotation::new(topology, Role::Sequencer, 0)),
+            subscription: Subscription::new(id, topology),
             block_fetcher: BlockFetcher::default(),
             pipeline: Pipeline::new(State::genesis(Shard::WHOLE), Registry::default()),
             dispatcher: Dispatcher::new(id, topology, settings),
@@ -136,13 +136,19 @@ impl Resolver {
 
     fn on_log(&mut self, from: NodeId, message: LogMessage, now: Time) {
         match message {
-            LogMessage::Leading { term, committed, pruned } => {
-                self.follower.on_leading(from, term, committed, now);
-                self.catch_up.hear(committed, now);
-                self.archive_watch.hear_pruned(pruned, now);
+            LogMessage::Status(status) => {
+                self.subscription.on_status(from, &status, now);
+                if let Some(head) = status.head {
+                    self.catch_up.hear(head, now);
+                }
+                if status.leader == Some(from) {
+                    self.archive_watch.hear_pruned(status.pruned, now);
+                }
             }
-            LogMessage::Entries { first, commands } if self.is_loaded() => {
-                self.follower.on_entries(first, commands, &mut self.pipeline, now);
+            push if self.is_loaded() => {
+                for (index, command) in self.subscription.on_push(from, push, self.pipeline.taken(), now) {
+                    self.pipeline.push(index, command);
+                }
             }
             _ => {}
         }
@@ -272,6 +278,7 @@ impl Node for Resolver {
             .gauge("sequenced_seq", "The last transaction seen committed.", self.pipeline.sequenced().0)
             .gauge("executed_seq", "The last transaction that has its result.", self.pipeline.executed().0)
             .gauge("shelf_bytes", "Size of the blocks held for the archives.", self.block_buffer.bytes())
+            .counter("log_hedges_total", "Times that entries were overdue.", self.subscription.hedges)
             .counter("executions_total", "Executions of transactions, repeats included.", executions);
         self.dispatcher.report(self.validator.report(report))
     }

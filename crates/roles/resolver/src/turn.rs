@@ -18,6 +18,9 @@ const WORK_SLICE: Duration = Duration::from_millis(2);
 const STEP_TRANSACTIONS: u64 = 64;
 /// A resolver is current once it reaches within this time what was the end of the log.
 const CATCH_UP_LAP: Duration = Duration::from_millis(500);
+/// No more entries are asked for while this much waits.
+const WAITING_TRANSACTIONS_MAX: u64 = 1_000_000;
+const WAITING_ENTRIES_MAX: u64 = 50_000;
 
 pub(crate) enum Readiness {
     Loading(Box<StateLoader>),
@@ -46,9 +49,9 @@ impl Resolver {
         let is_copying_archive = self.block_fetcher.poll(&self.pipeline, io);
         // One that has just started is far behind, and the sequencers have better things to do than to feed it.
         if self.is_current() || !is_copying_archive {
-            self.follower.poll(&self.pipeline, io);
+            self.subscription.poll(self.pipeline.taken(), self.has_room(), io);
         }
-        self.dispatcher.look_ahead(std::iter::empty(), &self.pipeline, now);
+        self.dispatcher.look_ahead(self.subscription.tentative(self.pipeline.taken()), &self.pipeline, now);
         let mut wake = Time::MAX;
         // Blocks that are at hand would overtake any chunk.
         if self.pipeline.made_through() == self.pipeline.finished() {
@@ -68,6 +71,12 @@ impl Resolver {
             self.beat(io);
         }
         wake.min(self.rhythm.beat.next())
+    }
+
+    /// Whether to ask the sequencers for more.
+    fn has_room(&self) -> bool {
+        self.pipeline.sequenced().0 - self.pipeline.executed().0 <= WAITING_TRANSACTIONS_MAX
+            && self.pipeline.taken().0 - self.pipeline.finished().0 <= WAITING_ENTRIES_MAX
     }
 
     /// Finishes entries until `deadline`. True if it got anything done.
@@ -143,7 +152,7 @@ impl Resolver {
             }
             Some((_, began)) if now < began + CATCH_UP_LAP => {}
             _ => {
-                let end = self.block_fetcher.furthest(now).max(self.follower.committed(now));
+                let end = self.block_fetcher.furthest(now).max(self.subscription.committed(now));
                 *lap = end.map(|end| (end.max(self.pipeline.taken()), now));
             }
         }

@@ -1,81 +1,135 @@
 //! What a sequencer does only while it leads. None of it outlives the term.
+//!
+//! The leader appends each channel's bundles once and in order, whichever way they reach it and however often. So a
+//! gateway may send a bundle two ways at once at no cost to the log, and one number acknowledges all before it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use keelhaul_protocol::{
-    Io, Message, NodeId, Role, Time, Topology,
-    log::{Channel, Command, LogIndex, LogMessage},
+    Io, NodeId, Time,
+    log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal},
 };
 use keelhaul_replicated_log::Replica;
 
-/// How often the leader says that it leads. Its listeners take a few of these missed as its loss.
-const ANNOUNCEMENT_PERIOD: Duration = Duration::from_millis(25);
+/// What the leader knows of one gateway's current channel.
+struct OpenChannel {
+    channel: Channel,
+    /// The number of the next bundle to append.
+    next: u64,
+    /// What to tell the gateway when each index is committed. The replica bounds how many there are.
+    uncommitted: VecDeque<(LogIndex, Committed)>,
+    /// The latest news for the gateway.
+    committed: Option<Committed>,
+    is_news_due: bool,
+    /// The follower that last relayed bundles, and the number of the last. The news of those goes back that way too.
+    relay: Option<(NodeId, u64)>,
+}
+
+impl OpenChannel {
+    fn new(channel: Channel) -> Self {
+        Self {
+            channel,
+            next: 0,
+            uncommitted: VecDeque::new(),
+            committed: None,
+            is_news_due: false,
+            relay: None,
+        }
+    }
+
+    fn acknowledge(&mut self, committed: LogIndex, io: &mut dyn Io) {
+        while let Some((_, news)) = self.uncommitted.pop_front_if(|(index, _)| *index <= committed) {
+            self.committed = Some(news);
+            self.is_news_due = true;
+        }
+        if std::mem::take(&mut self.is_news_due)
+            && let Some(news) = self.committed
+        {
+            io.send(self.channel.gateway, LogMessage::Committed(news).into());
+            if let Some((relay, _)) = self.relay {
+                io.send(relay, LogMessage::Committed(news).into());
+            }
+            self.relay.take_if(|(_, last)| *last <= news.through);
+        }
+    }
+}
 
 pub struct Leadership {
     term: u64,
-    listeners: Vec<NodeId>,
-    announce_at: Time,
     batch_period: Duration,
     seal_at: Time,
     /// Whether a bundle may follow the last seal. A new leader does not know, so it assumes one does.
-    unsealed: bool,
-    /// Bundles appended in this term and not yet committed. The replica bounds those.
-    waiting: VecDeque<(LogIndex, Channel, u64)>,
+    is_unsealed: bool,
+    channels: BTreeMap<NodeId, OpenChannel>,
 }
 
 impl Leadership {
-    pub fn new(term: u64, now: Time, topology: &Topology) -> Self {
-        let roles = [Role::Gateway, Role::Resolver, Role::Archive, Role::Poster];
-        Self {
-            term,
-            listeners: roles.into_iter().flat_map(|role| topology.of(role)).collect(),
-            announce_at: now,
-            batch_period: topology.batch_period(),
-            seal_at: now,
-            unsealed: true,
-            waiting: VecDeque::new(),
-        }
+    pub fn new(term: u64, now: Time, batch_period: Duration) -> Self {
+        Self { term, batch_period, seal_at: now, is_unsealed: true, channels: BTreeMap::new() }
     }
 
     pub fn term(&self) -> u64 {
         self.term
     }
 
-    /// Appends a command, unless the replica's queue is full.
-    pub fn propose(&mut self, command: &Command, replica: &mut Replica) -> bool {
-        let payload = postcard::to_stdvec(command).expect("encoding into memory cannot fail");
-        let Some(index) = replica.propose(payload.into()) else { return false };
-        if let Command::Bundle(bundle) = command {
-            self.unsealed = true;
-            self.waiting.push_back((index, bundle.channel, bundle.number));
+    /// Appends those of the bundles that come next in their channel, and says how many that was.
+    pub fn propose(
+        &mut self,
+        proposal: Proposal,
+        relay: Option<NodeId>,
+        replica: &mut Replica,
+        io: &dyn Io,
+    ) -> u64 {
+        let mut appended = 0;
+        for bundle in proposal.bundles {
+            let (channel, number) = (bundle.channel, bundle.number);
+            let open = self.channels.entry(channel.gateway).or_insert_with(|| OpenChannel::new(channel));
+            // A gateway has one channel at a time. If this is a straggler from an old one, the gateway's next
+            // proposals are appended a second time, which the log's readers drop.
+            if open.channel != channel {
+                *open = OpenChannel::new(channel);
+            }
+            // An earlier leader may have committed the channel's first bundles.
+            open.next = open.next.max(proposal.first_uncommitted);
+            if let Some(relay) = relay {
+                open.relay = Some((relay, number));
+            }
+            // The gateway would not send a committed bundle again if the news had reached it.
+            open.is_news_due |= open.committed.is_some_and(|news| number <= news.through);
+            // After a gap, or when the queue is full, the gateway's timeout brings the bundle again.
+            if number == open.next
+                && let Some(index) =
+                    append(&Command::Bundle(Bundle { time: io.wall_clock(), ..bundle }), replica)
+            {
+                open.next += 1;
+                open.uncommitted
+                    .push_back((index, Committed { channel, through: number, was_relayed: relay.is_some() }));
+                self.is_unsealed = true;
+                appended += 1;
+            }
         }
-        true
+        appended
     }
 
     /// Ends the batch, if its period is over. A seal that finds the queue full is tried in the next turn.
     pub fn seal(&mut self, replica: &mut Replica, now: Time) {
-        if now >= self.seal_at && (!self.unsealed || self.propose(&Command::Seal, replica)) {
-            self.unsealed = false;
+        if now >= self.seal_at && (!self.is_unsealed || append(&Command::Seal, replica).is_some()) {
+            self.is_unsealed = false;
             self.seal_at = now + self.batch_period;
         }
     }
 
-    /// Announces this leader, and confirms the bundles that are committed. A leader never drops its own
-    /// entries, so within one term an index still names the bundle that was put there.
-    pub fn publish(&mut self, committed: LogIndex, pruned: LogIndex, io: &mut dyn Io) {
-        if io.now() >= self.announce_at {
-            self.announce_at = io.now() + ANNOUNCEMENT_PERIOD;
-            for &listener in &self.listeners {
-                io.send(listener, Message::Log(LogMessage::Leading { term: self.term, committed, pruned }));
-            }
-        }
-        while let Some((_, channel, number)) = self.waiting.pop_front_if(|waiting| waiting.0 <= committed) {
-            io.send(channel.gateway, Message::Log(LogMessage::Committed { channel, number }));
-        }
+    /// Tells the gateways which bundles are committed. A leader never drops its own entries, so within one term an
+    /// index still names the bundle that was put there.
+    pub fn acknowledge(&mut self, committed: LogIndex, io: &mut dyn Io) {
+        self.channels.values_mut().for_each(|open| open.acknowledge(committed, io));
     }
+}
 
-    /// When there is next something to do. Seals are noticed on the way.
-    pub fn due(&self) -> Time {
-        self.announce_at
-    }
+/// Appends a command, unless the replica does not lead or its queue is full.
+pub fn append(command: &Command, replica: &mut Replica) -> Option<LogIndex> {
+    replica.propose(postcard::to_stdvec(command).expect("encoding into memory cannot fail").into())
 }

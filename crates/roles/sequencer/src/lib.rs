@@ -1,35 +1,41 @@
 //! The sequencer: a replicated log of [`Command`]s, and nothing more.
 //!
-//! The leader appends what is proposed, seals a batch every period, and tells a gateway when its bundle is
-//! committed. It does not look for repeats: whoever reads the log drops them. Any sequencer feeds committed
-//! entries to those who follow it, and prunes what the archives have released.
+//! The leader appends what is proposed, seals a batch every period, and tells a gateway when its bundles are
+//! committed. Nobody depends on a link to the leader, though. Every sequencer relays proposals to the leader and its
+//! answers back, says who leads, pushes the log to its subscribers, and prunes what the archives have released.
 
-mod feed;
 mod leadership;
+mod subscribers;
 
 use std::collections::BTreeMap;
 
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    log::{Command, LogIndex, LogMessage},
+    log::{Command, LogIndex, LogMessage, Proposal, SequencerStatus},
+    timing::{Periodic, SEQUENCER_STATUS_PERIOD},
 };
 use keelhaul_replicated_log::Replica;
 pub use keelhaul_replicated_log::Settings;
 
-use crate::{feed::Feed, leadership::Leadership};
+use crate::{leadership::Leadership, subscribers::Subscribers};
 
 /// One of the nodes that keep the log.
 pub struct Sequencer {
+    id: NodeId,
     topology: Topology,
     replica: Replica,
     /// Present while this node leads.
     leadership: Option<Leadership>,
-    feed: Feed,
+    subscribers: Subscribers,
+    status_timer: Periodic,
+    /// The term and leader that were last announced.
+    announced: Option<(u64, NodeId)>,
     /// What each archive has released.
     released: BTreeMap<NodeId, LogIndex>,
-    proposals_taken: u64,
-    proposals_ignored: u64,
+    bundles_appended: u64,
+    bundles_ignored: u64,
+    bundles_relayed: u64,
 }
 
 impl Sequencer {
@@ -41,27 +47,56 @@ impl Sequencer {
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
         Ok(Self {
+            id,
             topology: topology.clone(),
             replica: Replica::open(id, topology, settings, disk)?,
             leadership: None,
-            feed: Feed::default(),
+            subscribers: Subscribers::default(),
+            status_timer: Periodic::new(SEQUENCER_STATUS_PERIOD),
+            announced: None,
             released: BTreeMap::new(),
-            proposals_taken: 0,
-            proposals_ignored: 0,
+            bundles_appended: 0,
+            bundles_ignored: 0,
+            bundles_relayed: 0,
         })
     }
 
-    fn propose(&mut self, mut command: Command, io: &dyn Io) {
-        self.notice_leadership(io.now());
-        if let Command::Bundle(bundle) = &mut command {
-            bundle.time = io.wall_clock();
+    fn on_log_message(&mut self, from: NodeId, message: LogMessage, io: &mut dyn Io) -> Result<(), Fatal> {
+        self.track_leadership(io.now());
+        match message {
+            LogMessage::Propose(proposal) => self.on_proposal(from, proposal, io),
+            LogMessage::ProposeHalt(batch) => match self.relay_target(from) {
+                Some(leader) => io.send(leader, message.into()),
+                None => drop(leadership::append(&Command::Halt(batch), &mut self.replica)),
+            },
+            LogMessage::Committed(news) => io.send(news.channel.gateway, message.into()),
+            LogMessage::Ping(sent) => io.send(from, LogMessage::Pong(sent, self.status()).into()),
+            LogMessage::Subscribe { have, limit, rewind } if self.topology.nodes.contains(&from) => {
+                self.subscribers.subscribe(from, have, limit, rewind, io.now());
+            }
+            LogMessage::Release(through) => self.release(from, through)?,
+            _ => {}
         }
-        if self.leadership.as_mut().is_some_and(|leadership| leadership.propose(&command, &mut self.replica))
-        {
-            self.proposals_taken += 1;
-        } else {
-            self.proposals_ignored += 1;
+        Ok(())
+    }
+
+    fn on_proposal(&mut self, from: NodeId, proposal: Proposal, io: &mut dyn Io) {
+        let count = proposal.bundles.len() as u64;
+        if let Some(leader) = self.relay_target(from) {
+            self.bundles_relayed += count;
+            return io.send(leader, LogMessage::Propose(proposal).into());
         }
+        let relay = (from.role == Role::Sequencer).then_some(from);
+        let leadership = self.leadership.as_mut();
+        let appended =
+            leadership.map_or(0, |leadership| leadership.propose(proposal, relay, &mut self.replica, io));
+        self.bundles_appended += appended;
+        self.bundles_ignored += count - appended;
+    }
+
+    /// The leader, if a proposal from this sender should go on to it. Nothing is relayed twice, so nothing can circle.
+    fn relay_target(&self, from: NodeId) -> Option<NodeId> {
+        self.replica.leader().filter(|&leader| leader != self.id && from.role != Role::Sequencer)
     }
 
     /// Prunes what a majority of the archives has released.
@@ -75,58 +110,77 @@ impl Sequencer {
         by_majority.map_or(Ok(()), |&through| self.replica.prune(through))
     }
 
-    fn notice_leadership(&mut self, now: Time) {
-        let term = self.replica.leading();
+    /// A new leader takes proposals at once. They are committed together with its first entry.
+    fn track_leadership(&mut self, now: Time) {
+        let term = (self.replica.leader() == Some(self.id)).then(|| self.replica.term());
         if term != self.leadership.as_ref().map(Leadership::term) {
-            self.leadership = term.map(|term| Leadership::new(term, now, &self.topology));
+            self.leadership = term.map(|term| Leadership::new(term, now, self.topology.batch_period()));
         }
     }
 
-    /// Tells gateways and followers what is committed.
-    fn publish(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        self.notice_leadership(io.now());
-        if let Some(leadership) = &mut self.leadership {
-            leadership.publish(self.replica.committed(), self.replica.pruned(), io);
+    fn status(&self) -> SequencerStatus {
+        let outage = self.replica.outage();
+        SequencerStatus {
+            term: self.replica.term(),
+            leader: if outage.is_none() { self.replica.leader() } else { None },
+            committed: self.replica.committed(),
+            head: if outage.is_none() { self.replica.head() } else { None },
+            pruned: self.replica.pruned(),
+            outage,
         }
-        if self.replica.is_ready() { self.feed.push(&mut self.replica, io) } else { Ok(()) }
+    }
+
+    /// Sends this sequencer's status to whoever is due to hear it.
+    fn announce(&mut self, io: &mut dyn Io) {
+        let leader = self.replica.leader().map(|leader| (self.replica.term(), leader));
+        let is_new_leader = std::mem::replace(&mut self.announced, leader) != leader && leader.is_some();
+        // Gateways ask for the status, but news of an election must not wait for that.
+        let listeners: &[Role] = match (self.status_timer.due(io.now()), is_new_leader) {
+            (_, true) => &[Role::Gateway, Role::Resolver, Role::Archive],
+            (true, false) => &[Role::Resolver, Role::Archive],
+            (false, false) => return,
+        };
+        let status = self.status();
+        for listener in listeners.iter().flat_map(|&role| self.topology.of(role)) {
+            io.send(listener, LogMessage::Status(status.clone()).into());
+        }
+    }
+
+    /// Tells subscribers and gateways what is new.
+    fn publish(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        if self.replica.is_ready() {
+            self.subscribers.push(&mut self.replica, io)?;
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.acknowledge(self.replica.committed(), io);
+        }
+        self.announce(io);
+        Ok(())
     }
 }
 
 impl Node for Sequencer {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
-            Message::Consensus(bytes) => self.replica.receive(from, &bytes, io)?,
-            Message::Log(LogMessage::Propose(command)) => self.propose(command, io),
-            Message::Log(LogMessage::Repropose(bundles)) => {
-                bundles.into_iter().for_each(|bundle| self.propose(Command::Bundle(bundle), io));
-            }
-            Message::Log(LogMessage::Follow { have, limit, rewind })
-                if self.topology.nodes.contains(&from) =>
-            {
-                self.feed.follow(from, have, limit, rewind, io.now());
-            }
-            Message::Log(LogMessage::Release(through)) if from.role == Role::Archive => {
-                self.release(from, through)?;
-            }
-            echo @ Message::Log(LogMessage::Echo(_)) if from.role == Role::Gateway => io.send(from, echo),
-            _ => {}
+            Message::Consensus(bytes) => self.replica.receive(from, &bytes, io),
+            Message::Log(message) => self.on_log_message(from, message, io),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        // What this burst committed goes out first, so that it does not wait for the next entries' fsync.
-        self.publish(io)?;
+        self.track_leadership(io.now());
         if let Some(leadership) = &mut self.leadership {
             leadership.seal(&mut self.replica, io.now());
         }
+        // What this burst brought goes out first, so that it does not wait for the next entries' fsync.
+        self.publish(io)?;
         let committed = self.replica.committed();
         let due = self.replica.advance(io)?;
-        self.notice_leadership(io.now());
-        if self.feed.has_more() || self.replica.committed() != committed {
+        if self.subscribers.has_more() || self.replica.committed() != committed {
             return Ok(io.now());
         }
-        Ok(self.leadership.as_ref().map_or(due, |leadership| leadership.due().min(due)))
+        Ok(due.min(self.status_timer.next()))
     }
 
     fn reconfigure(&mut self, topology: &Topology) {
@@ -136,11 +190,12 @@ impl Node for Sequencer {
     fn report(&self) -> Report {
         self.replica
             .report()
-            .counter("proposals_taken_total", "Proposals appended as leader.", self.proposals_taken)
+            .counter("bundles_appended_total", "Bundles appended as leader.", self.bundles_appended)
             .counter(
-                "proposals_ignored_total",
-                "Proposals that could not be appended.",
-                self.proposals_ignored,
+                "bundles_ignored_total",
+                "Bundles that came twice, out of turn or to no leader.",
+                self.bundles_ignored,
             )
+            .counter("bundles_relayed_total", "Bundles passed on to the leader.", self.bundles_relayed)
     }
 }

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
     Message, NodeId, Role, Topology,
-    log::{Bundle, Channel, Command, LogIndex, LogMessage},
+    log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal},
 };
 use keelhaul_sequencer::{Sequencer, Settings};
 use keelhaul_sim_world::{Delivery, World};
@@ -64,33 +64,61 @@ impl Scene {
     /// Who is announcing itself as the leader, once things have had time to settle.
     fn leader(&mut self) -> Option<NodeId> {
         self.wait(500);
-        self.wait(30)
-            .into_iter()
-            .find(|(_, said)| matches!(said, LogMessage::Leading { .. }))
-            .map(|(id, _)| id)
+        self.wait(30).into_iter().find_map(|(_, said)| match said {
+            LogMessage::Status(status) => status.leader,
+            _ => None,
+        })
     }
 
     /// Proposes a bundle, and says whether it was confirmed.
-    fn commit(&mut self, wanted: u64) -> bool {
-        let heard = self.tell(GATEWAY, &LogMessage::Propose(bundle(wanted)));
-        heard.iter().any(|(_, said)| matches!(said, LogMessage::Committed { channel: CHANNEL, number } if *number == wanted))
+    fn commit(&mut self, number: u64) -> bool {
+        let heard = self.tell(GATEWAY, &proposal(number, [number]));
+        acknowledgements(heard).iter().any(|(_, news)| news.through == number)
     }
 
-    fn follow(&mut self, source: NodeId, have: u64, limit: u64, rewind: bool) -> Vec<(NodeId, LogMessage)> {
-        let follow = LogMessage::Follow { have: LogIndex(have), limit: LogIndex(limit), rewind };
-        self.world.send(RESOLVER, source, Message::Log(follow));
+    fn subscribe(
+        &mut self,
+        source: NodeId,
+        have: u64,
+        limit: u64,
+        rewind: bool,
+    ) -> Vec<(NodeId, LogMessage)> {
+        let request = LogMessage::Subscribe { have: LogIndex(have), limit: LogIndex(limit), rewind };
+        self.world.send(RESOLVER, source, Message::Log(request));
         self.wait(30)
     }
 }
 
-fn bundle(number: u64) -> Command {
-    Command::Bundle(Bundle { channel: CHANNEL, number, requests: Vec::new(), time: Default::default() })
+fn proposal(first_uncommitted: u64, numbers: impl IntoIterator<Item = u64>) -> LogMessage {
+    let bundle = |number| Bundle { channel: CHANNEL, number, time: Default::default(), requests: Vec::new() };
+    LogMessage::Propose(Proposal { first_uncommitted, bundles: numbers.into_iter().map(bundle).collect() })
 }
 
-fn commands(heard: Vec<(NodeId, LogMessage)>) -> Vec<Command> {
-    let pushed =
-        |(_, said)| if let LogMessage::Entries { commands, .. } = said { commands } else { Vec::new() };
+fn acknowledgements(heard: Vec<(NodeId, LogMessage)>) -> Vec<(NodeId, Committed)> {
+    let news = |(from, said)| if let LogMessage::Committed(news) = said { Some((from, news)) } else { None };
+    heard.into_iter().filter_map(news).collect()
+}
+
+/// What was pushed, tentatively or not.
+fn entries(heard: Vec<(NodeId, LogMessage)>) -> Vec<Command> {
+    let pushed = |(_, said)| match said {
+        LogMessage::Entries { commands, .. } | LogMessage::Tentative { commands, .. } => commands,
+        _ => Vec::new(),
+    };
     heard.into_iter().flat_map(pushed).collect()
+}
+
+/// The same, in a word for each entry.
+fn commands(heard: Vec<(NodeId, LogMessage)>) -> Vec<String> {
+    let word = |command| match command {
+        Command::Bundle(bundle) => bundle.number.to_string(),
+        other => format!("{other:?}"),
+    };
+    entries(heard).into_iter().map(word).collect()
+}
+
+fn bundles(heard: Vec<(NodeId, LogMessage)>) -> Vec<u64> {
+    commands(heard).iter().filter_map(|word| word.parse().ok()).collect()
 }
 
 #[test]
@@ -103,18 +131,15 @@ fn confirmed_bundles_outlive_their_leader_and_each_busy_period_ends_in_one_seal(
     scene.world.kill(first);
     let second = scene.leader().unwrap();
 
-    let mut log = commands(scene.follow(second, 0, u64::MAX, false));
-    log.retain(|command| *command != Command::Nothing);
-    log.dedup_by(|next, one| *next == Command::Seal && *one == Command::Seal);
-    let mut times = Vec::new();
-    for command in &mut log {
-        if let Command::Bundle(bundle) = command {
-            times.push(std::mem::take(&mut bundle.time).0);
-        }
-    }
+    let heard = scene.subscribe(second, 0, u64::MAX, false);
+    let mut log = commands(heard.clone());
+    log.retain(|command| command != "Nothing");
+    log.dedup_by(|next, one| next == "Seal" && one == "Seal");
+    let time = |command| if let Command::Bundle(bundle) = command { Some(bundle.time.0) } else { None };
+    let times: Vec<_> = entries(heard).into_iter().filter_map(time).collect();
     assert!(0 < times[0] && times[0] < times[1], "the leader stamped {times:?}");
-    assert_eq!(log, [Command::Seal, bundle(0), Command::Seal, bundle(1), Command::Seal]);
-    assert_eq!(commands(scene.wait(3 * BATCH_PERIOD_MS)), [], "an idle log grew");
+    assert_eq!(log, ["Seal", "0", "Seal", "1", "Seal"]);
+    assert_eq!(commands(scene.wait(3 * BATCH_PERIOD_MS)), [""; 0], "an idle log grew");
 }
 
 #[test]
@@ -127,19 +152,18 @@ fn a_leader_without_a_majority_confirms_nothing_and_falls_silent() {
 }
 
 #[test]
-fn a_follower_is_pushed_its_window_once_until_it_rewinds_or_lapses() {
+fn a_subscriber_is_pushed_its_window_once_until_it_rewinds_or_lapses() {
     let mut scene = Scene::new();
     let leader = scene.leader().unwrap();
     assert!((0..5).all(|number| scene.commit(number)));
-    assert_eq!(commands(scene.follow(leader, 0, 3, false)).len(), 3);
-    assert_eq!(commands(scene.follow(leader, 1, 4, false)).len(), 1);
-    assert_eq!(commands(scene.follow(leader, 1, 4, true)).len(), 3);
+    assert_eq!(commands(scene.subscribe(leader, 0, 3, false)).len(), 3);
+    assert_eq!(commands(scene.subscribe(leader, 1, 4, false)).len(), 1);
+    assert_eq!(commands(scene.subscribe(leader, 1, 4, true)).len(), 3);
 
-    scene.follow(leader, 4, u64::MAX, false);
-    let pushed = commands(scene.tell(GATEWAY, &LogMessage::Propose(bundle(5))));
-    assert!(pushed.iter().any(|command| matches!(command, Command::Bundle(Bundle { number: 5, .. }))));
+    scene.subscribe(leader, 4, u64::MAX, false);
+    assert_eq!(bundles(scene.tell(GATEWAY, &proposal(5, [5]))), [5]);
     scene.wait(500);
-    assert_eq!(commands(scene.tell(GATEWAY, &LogMessage::Propose(bundle(6)))), []);
+    assert_eq!(commands(scene.tell(GATEWAY, &proposal(6, [6]))), [""; 0]);
 }
 
 #[test]
@@ -149,10 +173,55 @@ fn only_what_a_majority_of_archives_released_is_pruned() {
     assert!((0..5).all(|number| scene.commit(number)));
     let archive = |index| NodeId { role: Role::Archive, index };
     scene.tell(archive(0), &LogMessage::Release(LogIndex(5)));
-    assert_eq!(commands(scene.follow(leader, 0, 5, true)).len(), 5);
+    assert_eq!(commands(scene.subscribe(leader, 0, 5, true)).len(), 5);
 
     scene.tell(archive(2), &LogMessage::Release(LogIndex(3)));
-    let heard = scene.follow(leader, 2, 5, true);
+    let heard = scene.subscribe(leader, 2, 5, true);
     assert!(heard.iter().any(|(_, said)| matches!(said, LogMessage::Pruned(LogIndex(3)))));
-    assert_eq!(commands(scene.follow(leader, 3, 5, true)).len(), 2);
+    assert_eq!(commands(scene.subscribe(leader, 3, 5, true)).len(), 2);
+}
+
+#[test]
+fn the_leader_appends_a_channels_bundles_once_and_in_order() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    for numbers in [vec![1], vec![0, 0], vec![2], vec![0, 1, 2], vec![4]] {
+        scene.tell(GATEWAY, &proposal(0, numbers));
+    }
+    assert_eq!(bundles(scene.subscribe(leader, 0, u64::MAX, true)), [0, 1, 2]);
+    // The acknowledgement is repeated for a gateway that has missed it.
+    assert_eq!(acknowledgements(scene.tell(GATEWAY, &proposal(0, [0])))[0].1.through, 2);
+}
+
+#[test]
+fn a_follower_relays_a_proposal_and_its_acknowledgement() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    let follower = scene.topology.of(Role::Sequencer).find(|&id| id != leader).unwrap();
+    scene.world.send(GATEWAY, follower, proposal(0, [0]).into());
+    let news = Committed { channel: CHANNEL, through: 0, was_relayed: true };
+    assert!(acknowledgements(scene.wait(30)).contains(&(follower, news)));
+}
+
+#[test]
+fn an_entry_is_pushed_before_it_is_committed_and_confirmed_only_if_it_is() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    let is_confirmed = |heard: &[(NodeId, LogMessage)]| {
+        heard.iter().any(|(_, said)| matches!(said, LogMessage::Confirm { .. }))
+    };
+    scene.subscribe(leader, 0, u64::MAX, true);
+    let heard = scene.tell(GATEWAY, &proposal(0, [0]));
+    assert!(is_confirmed(&heard));
+    assert_eq!(bundles(heard), [0]);
+
+    scene.wait(2 * BATCH_PERIOD_MS);
+    scene.topology.of(Role::Sequencer).for_each(|other| scene.world.cut(leader, other));
+    let mut heard = scene.tell(GATEWAY, &proposal(1, [1]));
+    heard.extend(scene.wait(300));
+    scene.world.heal();
+    heard.extend(scene.subscribe(leader, 0, 0, false));
+    assert!(!is_confirmed(&heard));
+    assert_eq!(bundles(heard), [1]);
+    assert_eq!(bundles(scene.subscribe(leader, 0, u64::MAX, true)), [0]);
 }

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// How often gateways are pinged and timers looked at, while anything is in flight.
-const TICK: Duration = Duration::from_millis(15);
+const TICK: Duration = Duration::from_millis(10);
 /// A gateway answers within 5 s.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(5_500);
 const QUEUE_EVENTS_MAX: usize = 1024;
@@ -208,6 +208,10 @@ fn choose_link(links: &[Option<Link>], id: usize, lane: &Lane, now: Instant) -> 
     let chosen = match &links[lane.link] {
         Some(current) if !lane.pipeline.is_drained() => {
             let better = match current.trouble(now) {
+                // Even a gateway that has no leader just now is better, as it holds requests until it has one.
+                Some(since) if current.is_silent(now) => open
+                    .filter(|(_, link)| link.has_answered_since(since, now))
+                    .min_by_key(|(_, link)| link.rank(now)),
                 Some(since) => open
                     .filter(|(_, link)| link.outlasts(since, now))
                     .min_by_key(|(_, link)| link.lag.is_shunned(now)),

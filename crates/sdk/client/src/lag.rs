@@ -1,13 +1,16 @@
 //! Which gateways answer, but much later than the others.
 //!
-//! A gateway on a crowded machine is never silent, yet it sets the wait of the slowest 1% for everybody. Late
-//! results prove nothing, as under overload all are late. Pings wait for no execution, so their round trips are
-//! compared, and a gateway that *lags* behind the middle one is *shunned* for a while.
+//! A gateway on a crowded machine, behind a slow link or in a distant site is never silent, yet it sets the wait of the
+//! slowest 1% for everybody. Late results prove nothing, as under overload all are late. Pings wait for no execution,
+//! so what is compared is the round trip to a gateway plus that gateway's own to the log. One that *lags* behind the
+//! middle one is *shunned* for a while.
 
 use std::time::{Duration, Instant};
 
-/// The mean is of about this many pings, which is a second's worth. With fewer there is no verdict.
-const SAMPLES: u32 = 64;
+/// The mean is of about this many pings, which is a second's worth.
+const SAMPLES: u32 = 96;
+/// With fewer there is no verdict. Until there are all, the margin is wider in proportion.
+const SAMPLES_MIN: u32 = 6;
 /// A round trip counts as this much at most, so that one hiccup moves nobody.
 const SAMPLE_MAX: Duration = Duration::from_millis(20);
 /// A gateway lags if it takes a quarter longer than the middle one, and this much more.
@@ -33,10 +36,11 @@ impl Lag {
         (now - self.opened_at).as_micros() as u64
     }
 
-    pub fn hear_answer(&mut self, ping_id: u64, now: Instant) {
+    pub fn hear_answer(&mut self, ping_id: u64, log_round_trip: Duration, now: Instant) {
         let round_trip = Duration::from_micros(self.ping_id(now).saturating_sub(ping_id));
         self.samples = SAMPLES.min(self.samples + 1);
-        self.mean = (self.mean * (self.samples - 1) + round_trip.min(SAMPLE_MAX)) / self.samples;
+        let sample = round_trip.min(SAMPLE_MAX) + log_round_trip;
+        self.mean = (self.mean * (self.samples - 1) + sample) / self.samples;
     }
 
     pub fn is_shunned(&self, now: Instant) -> bool {
@@ -46,11 +50,13 @@ impl Lag {
 
 /// Shuns the gateways that lag, but never more than half of them.
 pub fn review<'a>(gateways: impl Iterator<Item = &'a mut Lag>, now: Instant) {
-    let mut known: Vec<_> = gateways.filter(|lag| lag.samples == SAMPLES).collect();
+    let mut known: Vec<_> = gateways.filter(|lag| lag.samples >= SAMPLES_MIN).collect();
     known.sort_by_key(|lag| lag.mean);
     let Some(middle) = known.get(known.len().saturating_sub(1) / 2).map(|lag| lag.mean) else { return };
     let mut room = (known.len() / 2).saturating_sub(known.iter().filter(|lag| lag.is_shunned(now)).count());
-    for lag in known.into_iter().rev().take_while(|lag| lag.mean > middle * 5 / 4 + MARGIN) {
+    for lag in
+        known.into_iter().rev().filter(|lag| lag.mean > middle * 5 / 4 + MARGIN * SAMPLES / lag.samples)
+    {
         if !lag.is_shunned(now) {
             let Some(left) = room.checked_sub(1) else { continue };
             room = left;
@@ -79,7 +85,11 @@ mod tests {
             let Self(lags, now) = self;
             for _ in 0..times {
                 for (lag, round_trip_ms) in lags.iter_mut().zip(round_trips_ms) {
-                    lag.hear_answer(lag.ping_id(*now), *now + Duration::from_millis(round_trip_ms));
+                    lag.hear_answer(
+                        lag.ping_id(*now),
+                        Duration::ZERO,
+                        *now + Duration::from_millis(round_trip_ms),
+                    );
                 }
                 *now += PERIOD;
                 review(lags.iter_mut(), *now);
@@ -103,6 +113,24 @@ mod tests {
         assert_eq!(gateways.ping(6, [3, 120, 3, 3]), [false; 4]);
         assert_eq!(gateways.ping(500, [15; 4]), [false; 4]);
         assert_eq!(gateways.ping(500, [1, 15, 15, 15]), [false; 4]);
+    }
+
+    #[test]
+    fn a_gateway_is_shunned_at_once_while_another_is_much_nearer_to_the_log() {
+        let shunned = |to_log_ms: &[u64]| {
+            let now = Instant::now();
+            let mut lags: Vec<Lag> = to_log_ms.iter().map(|_| Lag::new(now)).collect();
+            for (lag, &ms) in lags.iter_mut().zip(to_log_ms) {
+                (0..SAMPLES_MIN)
+                    .for_each(|_| lag.hear_answer(0, Duration::from_millis(ms), now + PERIOD / 10));
+            }
+            review(lags.iter_mut(), now);
+            lags.iter().map(|lag| lag.is_shunned(now)).collect::<Vec<_>>()
+        };
+        assert_eq!(shunned(&[102, 2]), [true, false]);
+        assert_eq!(shunned(&[2, 2]), [false, false]);
+        assert_eq!(shunned(&[102, 102]), [false, false]);
+        assert_eq!(shunned(&[102]), [false]);
     }
 
     #[test]

@@ -19,8 +19,9 @@ use tonic::{
 
 use crate::{Code, Failure, Results, lag::Lag};
 
-/// With the time to the next ping and the resend, losing a gateway stays well under 200 ms.
-const SILENCE_MAX: Duration = Duration::from_millis(70);
+/// With the time to the next ping and the resend, losing a gateway stays under 100 ms. To leave one needlessly costs
+/// only the resend.
+const SILENCE_MAX: Duration = Duration::from_millis(40);
 /// When the leader fails, all gateways lose the cluster and regain it, but their pings tell of it up to
 /// this far apart. That is no reason to move.
 const SKEW: Duration = Duration::from_millis(30);
@@ -42,6 +43,7 @@ pub type Rpc = KeelhaulClient<Channel>;
 pub struct Pong {
     connected: bool,
     ping_id: u64,
+    log_round_trip: Duration,
 }
 
 /// What a link's task tells the driver.
@@ -115,7 +117,7 @@ pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Send
     }
 }
 
-fn decode(Answers { answers, connected, ping_id }: Answers) -> Event {
+fn decode(Answers { answers, connected, ping_id, log_round_trip_us }: Answers) -> Event {
     let garbled = || Code::OutcomeUnknown.because("the gateway's answer cannot be read");
     let results_of = |result| match result {
         Some(answer::Result::Reply(reply)) => {
@@ -135,7 +137,8 @@ fn decode(Answers { answers, connected, ping_id }: Answers) -> Event {
         None => Err(garbled()),
     };
     let answers = answers.into_iter().map(|answer| (answer.id, results_of(answer.result))).collect();
-    Event::Heard { answers, pong: connected.map(|connected| Pong { connected, ping_id }) }
+    let log_round_trip = Duration::from_micros(log_round_trip_us);
+    Event::Heard { answers, pong: connected.map(|connected| Pong { connected, ping_id, log_round_trip }) }
 }
 
 /// The driver's end of an open session.
@@ -169,8 +172,8 @@ impl Link {
             self.changed_at = now;
         }
         self.pinged_at = None;
-        if let Some(Pong { connected, ping_id }) = pong {
-            self.lag.hear_answer(ping_id, now);
+        if let Some(Pong { connected, ping_id, log_round_trip }) = pong {
+            self.lag.hear_answer(ping_id, log_round_trip, now);
             if connected != self.connected {
                 self.changed_at = now;
             }
@@ -188,13 +191,19 @@ impl Link {
         self.trouble(now).is_none() && now >= self.changed_at + PROBATION && !self.lag.is_shunned(now)
     }
 
-    fn is_silent(&self, now: Instant) -> bool {
+    /// Whether a ping has gone unanswered for too long.
+    pub fn is_silent(&self, now: Instant) -> bool {
         self.pinged_at.is_some_and(|pinged_at| now > pinged_at + SILENCE_MAX)
     }
 
     /// Since when the gateway has been silent or cut off, if it is.
     pub fn trouble(&self, now: Instant) -> Option<Instant> {
         if self.is_silent(now) { self.pinged_at } else { (!self.connected).then_some(self.changed_at) }
+    }
+
+    /// Whether this gateway has answered a ping well after `time`.
+    pub fn has_answered_since(&self, time: Instant, now: Instant) -> bool {
+        !self.is_silent(now) && self.confirmed_at >= time + SKEW
     }
 
     /// Whether this gateway has been well at a time when one in trouble since `trouble` was not.

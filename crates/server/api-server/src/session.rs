@@ -124,7 +124,11 @@ fn gather(bursts: Vec<Replies>) -> Answers {
                 answer::Result::Reply(submit::acknowledge(&results, ticket.packed))
             }
             Ok(pong) => {
-                message.connected = Some(matches!(pong, Reply::Connected(true)));
+                let Reply::Pong { is_connected, log_round_trip } = pong else {
+                    panic!("a session makes only submissions and pings")
+                };
+                message.connected = Some(is_connected);
+                message.log_round_trip_us = log_round_trip.as_micros() as u64;
                 message.ping_id = ticket.id;
                 continue;
             }

@@ -16,6 +16,8 @@ use keelhaul_sim_world::{Delivery, World};
 #[derive(Default)]
 pub(crate) struct ForkDetector {
     entries: BTreeMap<LogIndex, (NodeId, Command)>,
+    /// By term and index. They are held to the committed ones once a leader confirms them.
+    tentative: BTreeMap<(u64, LogIndex), (NodeId, Command)>,
     blocks: BTreeMap<LogIndex, (NodeId, Block)>,
     final_entries: BTreeMap<Height, (NodeId, Hash)>,
     pub violation: Option<Violation>,
@@ -41,6 +43,19 @@ impl ForkDetector {
                 let mut entries = (first.0..).map(LogIndex).zip(commands);
                 entries.try_for_each(|(index, entry)| {
                     agree(&mut self.entries, from, index, entry, Check::Durable)
+                })
+            }
+            Message::Log(LogMessage::Tentative { term, first, commands }) => {
+                let mut entries = (first.0..).map(|index| (*term, LogIndex(index))).zip(commands);
+                entries.try_for_each(|(place, entry)| {
+                    agree(&mut self.tentative, from, place, entry, Check::Durable)
+                })
+            }
+            &Message::Log(LogMessage::Confirm { term, through }) => {
+                let mut confirmed =
+                    self.tentative.extract_if((term, LogIndex(0))..=(term, through), |_, _| true);
+                confirmed.try_for_each(|((_, index), (_, entry))| {
+                    agree(&mut self.entries, from, index, &entry, Check::Durable)
                 })
             }
             Message::Archive(ArchiveMessage::Blocks(blocks)) => blocks

@@ -254,8 +254,8 @@ fn an_upheld_challenge_stops_the_posting_and_halts_the_venue() {
     let proposed = Rc::new(RefCell::new(Vec::new()));
     let seen = proposed.clone();
     stage.world.set_filter(move |_, _, message| {
-        if let Message::Log(LogMessage::Propose(command)) = message {
-            seen.borrow_mut().push(command.clone());
+        if let Message::Log(LogMessage::ProposeHalt(batch)) = message {
+            seen.borrow_mut().push(Command::Halt(*batch));
         }
         Delivery::Pass
     });

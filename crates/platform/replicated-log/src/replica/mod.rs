@@ -153,6 +153,13 @@ impl Replica {
         LogIndex(self.member.committed())
     }
 
+    /// How far the leader has committed, if there is one. A new leader knows only once it has committed an entry.
+    pub fn head(&self) -> Option<LogIndex> {
+        let is_known =
+            if self.member.is_leader() { self.leading().is_some() } else { self.leader().is_some() };
+        is_known.then(|| self.committed().max(LogIndex(self.election.leader_committed)))
+    }
+
     /// Committed entries from `first` on: about `bytes_max` of them, but at least one if it can. There
     /// are none if `first` is pruned, or is damaged and being repaired. Consensus's own entries are empty.
     pub fn read(&mut self, first: LogIndex, bytes_max: usize) -> Result<Vec<Bytes>, Fatal> {

@@ -8,9 +8,9 @@ use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Position, ShardRoots},
-    log::{LogIndex, LogMessage},
+    log::{LogIndex, LogMessage, SequencerStatus},
     settlement::SettlementProgress,
-    timing::LEADER_ANNOUNCEMENT_PERIOD,
+    timing::SEQUENCER_STATUS_PERIOD,
 };
 use keelhaul_sim_world::World;
 
@@ -110,9 +110,10 @@ impl Node for Probe {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let committed = LogIndex(self.stage.committed.get() as u64);
-        let leading = Message::Log(LogMessage::Leading { term: 1, committed, pruned: LogIndex(0) });
+        let leading =
+            Message::Log(LogMessage::Status(SequencerStatus { head: Some(committed), ..Default::default() }));
         ARCHIVES.into_iter().for_each(|index| io.send(archive(index), leading.clone()));
-        Ok(io.now() + LEADER_ANNOUNCEMENT_PERIOD)
+        Ok(io.now() + SEQUENCER_STATUS_PERIOD)
     }
 
     fn report(&self) -> Report {

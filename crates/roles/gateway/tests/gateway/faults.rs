@@ -74,20 +74,21 @@ fn an_acknowledged_request_is_in_the_log_once_and_a_refused_one_never() {
 }
 
 #[test]
-fn a_gateway_sends_clients_away_only_while_another_is_much_nearer_to_the_log() {
+fn a_gateway_tells_clients_how_far_it_is_from_the_log() {
     let mut scene = Scene::new(0, 100_000, Settings::default());
-    let welcomes = |scene: &mut Scene, index, slow_gateways: &'static [u16]| {
+    let distance_ms = |scene: &mut Scene, index, slow_gateways: &'static [u16]| {
         let is_slow = |from| slow_gateways.iter().any(|&slow| gateway(slow) == from);
         scene.world.set_filter(
             move |from, _, _| if is_slow(from) { Delivery::Delay(ms(100)) } else { Delivery::Pass },
         );
         scene.world.run_for(ms(1_000));
-        matches!(scene.ask(index, Call::Ping), Ok(Reply::Connected(true)))
+        match scene.ask(index, Call::Ping) {
+            Ok(Reply::Pong { is_connected: true, log_round_trip }) => log_round_trip.as_millis(),
+            other => panic!("{other:?}"),
+        }
     };
-    assert!(!welcomes(&mut scene, 0, &[0]) && welcomes(&mut scene, 1, &[0]));
+    assert_eq!([distance_ms(&mut scene, 0, &[0]), distance_ms(&mut scene, 1, &[0])], [102, 2]);
+    assert_eq!(distance_ms(&mut scene, 0, &[0]), 102);
     assert!(scene.ask(0, submission(1, None, [1])).is_ok(), "it still serves");
-    assert!(welcomes(&mut scene, 0, &[]));
-    assert!(welcomes(&mut scene, 0, &[0, 1]));
-    scene.world.kill(gateway(1));
-    assert!(welcomes(&mut scene, 0, &[0]));
+    assert_eq!(distance_ms(&mut scene, 0, &[]), 2);
 }

@@ -12,7 +12,7 @@ use keelhaul_clearing::{Amount, Operation, Outcome, Seq, Status, Transaction};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Holding, Looked, Lookup, Run},
-    log::{Command, LogIndex, LogMessage, Request, StreamId},
+    log::{Command, Committed, LogIndex, LogMessage, Proposal, Request, SequencerStatus, StreamId},
     results::{BundleResult, Disposition, Progress, Read, ReadResult, ResultMessage},
 };
 use keelhaul_sequencing::{Admitted, Registry};
@@ -40,6 +40,32 @@ pub struct Model {
 impl Model {
     pub fn new(rate: u64) -> Self {
         Self { leader: Some((1, 0)), rate, ..Self::default() }
+    }
+
+    /// Appends every bundle, though a real leader would spare the log most repeats. Only those in turn are confirmed.
+    fn propose(&mut self, proposal: Proposal) -> Option<Committed> {
+        let mut news = None;
+        for bundle in proposal.bundles {
+            let (channel, number) = (bundle.channel, bundle.number);
+            if self.leader.is_some() {
+                self.append(&Command::Bundle(bundle));
+                self.leader = self.leader.filter(|_| !self.is_doomed);
+            }
+            let mut counted = self.answered.iter().chain(self.queue.iter().map(|(_, answer)| answer)).rev();
+            if counted.find(|answer| answer.channel == channel).is_some_and(|last| last.number >= number) {
+                news = Some(Committed { channel, through: number, was_relayed: false });
+            }
+        }
+        news
+    }
+
+    fn status(&self) -> SequencerStatus {
+        SequencerStatus {
+            term: self.leader.map_or(0, |(term, _)| term),
+            leader: self.leader.map(|(_, index)| NodeId { role: Role::Sequencer, index }),
+            committed: self.registry.position().index,
+            ..SequencerStatus::default()
+        }
     }
 
     pub fn append(&mut self, command: &Command) {
@@ -122,17 +148,11 @@ impl Node for Part {
         let mut model = self.model.borrow_mut();
         let is_leader = model.leader.is_some_and(|(_, index)| index == self.id.index);
         let reply = match message {
-            Message::Log(LogMessage::Propose(ref command @ Command::Bundle(ref bundle))) if is_leader => {
-                model.append(command);
-                model.leader = model.leader.filter(|_| !model.is_doomed);
-                Message::Log(LogMessage::Committed { channel: bundle.channel, number: bundle.number })
+            Message::Log(LogMessage::Propose(proposal)) if is_leader => {
+                let Some(news) = model.propose(proposal) else { return Ok(()) };
+                Message::Log(LogMessage::Committed(news))
             }
-            Message::Log(LogMessage::Repropose(bundles)) => {
-                drop(model);
-                let propose = |bundle| LogMessage::Propose(Command::Bundle(bundle)).into();
-                return bundles.into_iter().try_for_each(|bundle| self.receive(from, propose(bundle), io));
-            }
-            echo @ Message::Log(LogMessage::Echo(_)) => echo,
+            Message::Log(LogMessage::Ping(sent)) => Message::Log(LogMessage::Pong(sent, model.status())),
             Message::Results(ResultMessage::Resend { channel, from }) => {
                 let wanted =
                     model.answered.iter().filter(|answer| answer.channel == channel && answer.number >= from);
@@ -175,17 +195,9 @@ impl Node for Part {
                 model.answered.push(answer);
             }
         }
-        let (message, period_ms) = match (self.id.role, model.leader) {
-            (Role::Sequencer, Some((term, index))) if index == self.id.index => (
-                Message::Log(LogMessage::Leading {
-                    term,
-                    committed: model.registry.position().index,
-                    pruned: Default::default(),
-                }),
-                25,
-            ),
-            (Role::Resolver, _) => (Message::Results(ResultMessage::Progress(model.progress())), 50),
-            (Role::Archive, _) => {
+        let (message, period_ms) = match self.id.role {
+            Role::Resolver => (Message::Results(ResultMessage::Progress(model.progress())), 50),
+            Role::Archive => {
                 let holding = Holding { backlog_bytes: model.backlog_bytes, ..Holding::default() };
                 (Message::Archive(ArchiveMessage::Holding(holding)), 100)
             }

@@ -9,7 +9,7 @@ use keelhaul_executor::Executor;
 use keelhaul_protocol::{
     Fatal, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Looked, Lookup},
-    log::{Bundle, Channel, Command, LogIndex, LogMessage, Request},
+    log::{Bundle, Channel, LogIndex, LogMessage, Proposal, Request},
     results::ResultMessage,
 };
 use keelhaul_resolver::{Reads, Resolver, Settings};
@@ -84,7 +84,11 @@ impl Node for Feeder {
         {
             let requests = vec![Request::Submit { stream: None, transactions }];
             let bundle = Bundle { channel: CHANNEL, number: self.sent, requests, time: Default::default() };
-            self.tell(Role::Sequencer, LogMessage::Propose(Command::Bundle(bundle)), io);
+            self.tell(
+                Role::Sequencer,
+                LogMessage::Propose(Proposal { first_uncommitted: self.answered, bundles: vec![bundle] }),
+                io,
+            );
             self.sent += 1;
         }
         Ok(self.retry_at)

@@ -1,0 +1,155 @@
+//! Which sequencers a gateway can reach, and who they say leads.
+//!
+//! The gateway pings every sequencer, and believes only answers, because an answer proves that the link works both
+//! ways. It can use the log while any one sequencer that answers is in touch with a leader.
+
+use std::time::Duration;
+
+use keelhaul_protocol::{
+    Io, NodeId, Role, Time, Topology,
+    log::{LogIndex, LogMessage, SequencerStatus},
+    timing::{FAILOVER_MAX, Periodic, SEQUENCER_STATUS_PERIOD, SEQUENCER_TIMEOUT},
+};
+use tracing::info;
+
+/// A round trip is the shortest of this many, so that a hiccup does not count.
+const ROUND_TRIP_SAMPLES: usize = 8;
+
+/// The leader of the latest term that any sequencer has named.
+#[derive(Clone, Copy)]
+pub(crate) struct Leader {
+    pub id: NodeId,
+    /// The furthest that any sequencer has said the log is committed.
+    pub committed: LogIndex,
+    term: u64,
+    named_at: Time,
+}
+
+struct Link {
+    sequencer: NodeId,
+    /// Its last answer.
+    status: Option<SequencerStatus>,
+    /// When the first ping since that answer was sent. A gateway that was itself stalled has sent none, and so
+    /// blames nobody.
+    unanswered_since: Option<Time>,
+    /// Newest first.
+    round_trips: [Duration; ROUND_TRIP_SAMPLES],
+}
+
+impl Link {
+    /// Its status, unless it has let a ping wait for longer than `timeout`.
+    fn status(&self, now: Time, timeout: Duration) -> Option<&SequencerStatus> {
+        let is_silent = self.unanswered_since.is_some_and(|since| now > since + timeout);
+        if is_silent { None } else { self.status.as_ref() }
+    }
+}
+
+pub(crate) struct Sequencers {
+    /// Those in this gateway's site first.
+    links: Vec<Link>,
+    ping_timer: Periodic,
+    pub leader: Option<Leader>,
+}
+
+impl Sequencers {
+    pub fn new(gateway: NodeId, topology: &Topology) -> Self {
+        let round_trips = [Duration::MAX; ROUND_TRIP_SAMPLES];
+        let link = |sequencer| Link { sequencer, status: None, unanswered_since: None, round_trips };
+        Self {
+            links: topology.nearest_first(Role::Sequencer, gateway).into_iter().map(link).collect(),
+            ping_timer: Periodic::new(SEQUENCER_STATUS_PERIOD),
+            leader: None,
+        }
+    }
+
+    /// Pings every sequencer if it is time, and says when it next will be.
+    pub fn ping(&mut self, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        if self.ping_timer.due(now) {
+            for link in &mut self.links {
+                link.unanswered_since.get_or_insert(now);
+                io.send(link.sequencer, LogMessage::Ping(now).into());
+            }
+        }
+        self.ping_timer.next()
+    }
+
+    pub fn on_pong(&mut self, from: NodeId, sent: Time, status: SequencerStatus, now: Time) {
+        let Some(link) = self.links.iter_mut().find(|link| link.sequencer == from) else { return };
+        link.status = Some(status);
+        link.unanswered_since = None;
+        link.round_trips.rotate_right(1);
+        link.round_trips[0] = now.saturating_sub(sent);
+    }
+
+    /// Learns who leads. True if that is news.
+    pub fn on_status(&mut self, from: NodeId, status: &SequencerStatus, now: Time) -> bool {
+        let Some(id) = status.leader else { return false };
+        let known = self.leader;
+        // Terms go back only if the whole log was restored, and then the later leader is no longer named.
+        if known.is_some_and(|known| status.term < known.term && now < known.named_at + FAILOVER_MAX) {
+            return false;
+        }
+        // The news of an election comes unasked, and the link's last answer may be from before it.
+        if let Some(link) = self.links.iter_mut().find(|link| link.sequencer == from && link.status.is_some())
+        {
+            link.status = Some(status.clone());
+        }
+        let head = status.head.unwrap_or(status.committed);
+        let committed = known.map_or(head, |known| known.committed.max(head));
+        self.leader = Some(Leader { id, committed, term: status.term, named_at: now });
+        let is_new = known.is_none_or(|known| known.term != status.term);
+        if is_new {
+            info!(leader = %id, term = status.term, "following a new leader");
+        }
+        is_new
+    }
+
+    /// The links that have answered within `timeout`, from sequencers that are in touch with the leader.
+    fn routes(&self, now: Time, timeout: Duration) -> impl Iterator<Item = &Link> + Clone {
+        let leader = self.leader.map(|leader| leader.id);
+        self.links.iter().filter(move |link| {
+            leader.is_some() && link.status(now, timeout).and_then(|it| it.leader) == leader
+        })
+    }
+
+    /// The leader, if there has been a way to it within `timeout`.
+    pub fn reachable_leader(&self, now: Time, timeout: Duration) -> Option<NodeId> {
+        self.routes(now, timeout).next().and(self.leader).map(|leader| leader.id)
+    }
+
+    /// A follower that can relay to the leader. Each `attempt` gets another, the nearest first.
+    pub fn relay(&self, attempt: usize, now: Time) -> Option<NodeId> {
+        let leader = self.leader?.id;
+        let followers =
+            self.routes(now, SEQUENCER_TIMEOUT).map(|link| link.sequencer).filter(|&id| id != leader);
+        followers.cycle().nth(attempt % self.links.len())
+    }
+
+    /// How far the log is: the round trip to the leader, or else to the nearest follower that can relay.
+    pub fn round_trip(&self, now: Time) -> Option<Duration> {
+        let mut routes = self.routes(now, SEQUENCER_TIMEOUT);
+        let direct = routes.clone().find(|link| Some(link.sequencer) == self.leader.map(|leader| leader.id));
+        direct
+            .or_else(|| routes.next())?
+            .round_trips
+            .into_iter()
+            .min()
+            .filter(|&shortest| shortest < Duration::MAX)
+    }
+
+    /// Why there is no way to a leader, in words for a broker or an operator.
+    pub fn explain_outage(&self, now: Time) -> String {
+        let mut answers =
+            self.links.iter().filter_map(|link| Some((link.sequencer, link.status(now, FAILOVER_MAX / 2)?)));
+        if answers.clone().next().is_none() {
+            return "this gateway gets no answer from any sequencer".into();
+        }
+        match answers.find_map(|(sequencer, status)| Some((sequencer, status.outage.as_ref()?))) {
+            Some((sequencer, outage)) => {
+                format!("this gateway reaches no majority of the sequencers: {sequencer} {outage}")
+            }
+            None => "this gateway reaches no majority of the sequencers: they are electing a leader".into(),
+        }
+    }
+}
