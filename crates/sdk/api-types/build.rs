@@ -7,7 +7,7 @@ use prost::Message;
 /// Sequence numbers and amounts in answers are strings, as a JSON number cannot hold them all.
 const DECIMALS: &str = "TransactionResult.seq TransactionResult.amount QueryReply.seq LogReply.next
     LogEntry.seq LogEntry.amount StatusReply.sequenced StatusReply.executed StatusReply.anchored
-    StatusReply.published StatusReply.final Batch.first Batch.last ProofReply.amount";
+    StatusReply.published StatusReply.final StatusReply.stored Batch.first Batch.last ProofReply.amount";
 
 /// What only gRPC carries.
 const BINARY: &str = "SubmitRequest.packed SubmitReply.packed LogEntry.packed";

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash, Shard,
-    history::Particulars,
+    history::{ExecutedBundle, Particulars, Statement, StatementQuery},
     log::{Command, LogIndex, StreamId},
     settlement::{BatchNumber, Header},
 };
@@ -92,6 +92,14 @@ pub enum Lookup {
     HeaderOf(Seq),
     /// The partition roots and the catalog root of a recent batch, once it is finished.
     Roots(BatchNumber),
+    /// Whole bundles from the one that holds `from` on, however old, once the archive has reached `min_seq`. They
+    /// end with the first that makes up `limit` transactions, or sooner. If `from` is not executed yet, the archive
+    /// waits a little for it, and then answers with none.
+    Entries { from: Seq, limit: u32, min_seq: Seq },
+    /// A page of an account's statement.
+    Statement(StatementQuery),
+    /// The transaction that has this number in a stream, however old, once the archive has reached `min_seq`.
+    Reference { stream: StreamId, number: u64, min_seq: Seq },
 }
 
 /// Transactions with consecutive sequence numbers, and their results.
@@ -114,6 +122,9 @@ pub enum Looked {
     Headers(Vec<Header>),
     HeaderOf(Option<Header>),
     Roots(Box<ShardRoots>),
+    Entries(Vec<ExecutedBundle>),
+    Statement(Statement),
+    Reference(Option<Seq>),
     /// It was pruned. History is kept from this sequence number on.
     Pruned(Seq),
 }
@@ -131,6 +142,8 @@ pub struct Holding {
     pub backlog_bytes: u64,
     /// Whether it is keeping up with the log.
     pub is_current: bool,
+    /// The last transaction that it knows to be in the object store.
+    pub in_store: Seq,
 }
 
 /// A file that has the same bytes on every archive that holds it, so that any copy can mend any other.

@@ -158,8 +158,15 @@ fn main() -> std::io::Result<()> {
         slot: Duration::from_secs(12),
         ..Topology::default()
     };
-    let open =
-        || Archive::new(ARCHIVE, &topology, Settings::default(), Box::new(FileDisk::open(&arguments[1])?));
+    let open = || {
+        Archive::new(
+            ARCHIVE,
+            &topology,
+            Settings::default(),
+            Box::new(FileDisk::open(&arguments[1])?),
+            destination(),
+        )
+    };
     let (mut archive, mut outside) = (open()?, Outside::default());
     let rng = ChaCha8Rng::seed_from_u64(0);
     let mut log = Log { rng, accounts, length: 0, bundles: 0, streams: [0; STREAMS] };
@@ -179,4 +186,11 @@ fn main() -> std::io::Result<()> {
     drop(archive);
     let began = Instant::now();
     open().map(|_| println!("restart: {:.1?}", began.elapsed()))
+}
+
+/// A store that is away, as the made-up results here have no legs to store.
+fn destination() -> keelhaul_archive::Destination {
+    let store = keelhaul_store::MemoryStore::default();
+    store.set_condition(keelhaul_store::Condition::Away);
+    keelhaul_archive::Destination::small(std::sync::Arc::new(store))
 }

@@ -9,6 +9,7 @@
 //! | `store` | keeps blocks and batch headers on disk, until they may go |
 //! | `checkpoint` | now and then writes out the whole state |
 //! | `serve` | answers other nodes |
+//! | `history_service` | has all history copied to the object store, and statements made from it |
 //! | `repair` | finds damage, and copies what is lacking from the `peers`, which are the other archives |
 //!
 //! Archives do not vote or agree on anything. Their files are pure functions of the log, alike to the byte, so
@@ -18,6 +19,7 @@
 //! *compactor* makes checkpoints.
 
 mod checkpoint;
+mod history_service;
 mod intake;
 mod peers;
 mod repair;
@@ -28,6 +30,7 @@ mod store;
 use std::{io, time::Duration};
 
 use keelhaul_disk::Disk;
+pub use keelhaul_history::Destination;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Holding, Looked},
@@ -39,6 +42,7 @@ pub use settings::Settings;
 
 use crate::{
     checkpoint::compactor::Compactor,
+    history_service::HistoryService,
     intake::Intake,
     peers::Peers,
     repair::Repair,
@@ -69,6 +73,7 @@ pub struct Archive {
     strides: Strides,
     compactor: Compactor,
     repair: Repair,
+    history: HistoryService,
     /// The latest that any poster has reported in this life.
     settled: Option<SettlementProgress>,
     /// Whether all that the sequencers' leader has committed is durable here.
@@ -81,7 +86,13 @@ pub struct Archive {
 
 impl Archive {
     /// Opens what the disk holds, which may be nothing.
-    pub fn new(id: NodeId, topology: &Topology, settings: Settings, disk: Box<dyn Disk>) -> io::Result<Self> {
+    pub fn new(
+        id: NodeId,
+        topology: &Topology,
+        settings: Settings,
+        disk: Box<dyn Disk>,
+        destination: Destination,
+    ) -> io::Result<Self> {
         let mut files = Files::new(disk);
         let store = Store::open(&mut files, settings, Time::ZERO)?;
         let mut repair = Repair::default();
@@ -98,6 +109,7 @@ impl Archive {
             strides: Strides::default(),
             compactor: Compactor::new(),
             repair,
+            history: HistoryService::new(id, destination, topology.slot),
             settled: None,
             catch_up: CatchUp::default(),
             executors_heartbeat: Periodic::new(ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS),
@@ -115,6 +127,7 @@ impl Archive {
             rooted: self.store.batches.rooted(),
             backlog_bytes: self.store.batches.backlog_bytes(),
             is_current: self.catch_up.is_current(),
+            in_store: self.history.historian.stored(),
         }
     }
 
@@ -140,6 +153,12 @@ impl Archive {
             ArchiveMessage::Roots(roots) => self.store.batches.hear(roots),
             ArchiveMessage::Looked { looked: Looked::Headers(headers), .. } => {
                 self.store.batches.adopt(&mut self.files, &headers)?;
+            }
+            ArchiveMessage::Looked { looked: Looked::Entries(bundles), .. } => {
+                self.history.historian.feed(bundles, io.now());
+            }
+            ArchiveMessage::Lookup { id, lookup } if self.history.takes(&lookup, &self.store) => {
+                self.history.historian.ask((from, id), lookup, io.now());
             }
             ArchiveMessage::Holding(holding) => self.peers.hear(from, holding, io.now()),
             ArchiveMessage::Manifest { index, offset, bytes, last } => {
@@ -208,7 +227,7 @@ impl Archive {
         }
         if let Some(settled) = self.settled.as_ref().filter(|_| now >= self.release_due) {
             self.release_due = now + RELEASE_PERIOD;
-            self.store.prune(&mut self.files, settled, now)?;
+            self.store.prune(&mut self.files, settled, self.history.historian.stored(), now)?;
             if let Some(index) = self.store.releasable(settled, |file| self.repair.lacks(file)) {
                 for sequencer in self.topology.of(Role::Sequencer) {
                     io.send(sequencer, Message::Log(LogMessage::Release(index)));
@@ -216,6 +235,13 @@ impl Archive {
             }
         }
         Ok(self.holding_due.min(writing_due))
+    }
+
+    /// Works towards storing history and answering from it, and says when to look again.
+    fn keep_history(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let fed = self.history.feed(&self.store, &mut self.files, &self.peers, io);
+        let feed_due = fed.or_else(|fault| self.suffer(fault).map(|()| Time::MAX))?;
+        Ok(feed_due.min(self.history.advance(io)?))
     }
 
     /// Works towards the next checkpoint, and says when to look again.
@@ -270,6 +296,7 @@ impl Node for Archive {
             self.repair.step(&self.store, &mut self.files, &self.peers.others, io)?,
             Some(self.strides.resting_until).filter(|&until| until > now).unwrap_or(Time::MAX),
             self.compact(now)?,
+            self.keep_history(io)?,
         ];
         Ok(if serving { now } else { due.into_iter().fold(Time::MAX, Time::min) })
     }
@@ -283,7 +310,9 @@ impl Node for Archive {
         let (holding, checkpoint) = (self.holding(), &self.store.checkpoints.newest);
         let is_current = self.catch_up.is_current();
         let history_bytes: u64 = self.store.segments().map(|segment| segment.history().end).sum();
-        Report::healthy()
+        self.history
+            .historian
+            .report(Report::healthy())
             .not_ready_if(self.repair.is_transferring(), "it is copying another archive's checkpoint")
             .not_ready_if(!is_current && self.catch_up.is_behind(), "it is catching up with the log")
             .not_ready_if(

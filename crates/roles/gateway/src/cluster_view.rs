@@ -33,6 +33,8 @@ pub struct Overview {
     pub settled: SettlementProgress,
     /// The last batch whose root is known.
     pub rooted: BatchNumber,
+    /// The last transaction that is in the object store.
+    pub stored: Seq,
     /// The size of what is not yet published.
     pub backlog_bytes: u64,
     /// The size past which new transactions are refused.
@@ -235,6 +237,7 @@ impl ClusterView {
             progress: self.progress.clone(),
             settled: self.settled.clone(),
             rooted: self.holdings.values().map(|(holding, _)| holding.rooted).max().unwrap_or_default(),
+            stored: self.holdings.values().map(|(holding, _)| holding.in_store).max().unwrap_or_default(),
             backlog_bytes: self.backlog_bytes,
             backlog_budget_bytes: self.backlog_budget_bytes,
         }

@@ -44,7 +44,13 @@ impl Query {
 
     fn hedge(&self) -> Duration {
         match self {
-            Self::Lookup(Lookup::History { .. }) | Self::Proof(..) => HEDGE_PAGE,
+            Self::Lookup(
+                Lookup::History { .. }
+                | Lookup::Entries { .. }
+                | Lookup::Statement(_)
+                | Lookup::Reference { .. },
+            )
+            | Self::Proof(..) => HEDGE_PAGE,
             // Another archive may have another checkpoint, and then the reading starts over.
             Self::State(_) => 4 * HEDGE_PAGE,
             Self::Read { .. } | Self::Lookup(_) => HEDGE,

@@ -5,10 +5,13 @@ use std::{
     collections::BTreeMap,
     io::ErrorKind,
     rc::Rc,
-    sync::mpsc::{self, Receiver},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver},
+    },
 };
 
-use keelhaul_archive::Archive;
+use keelhaul_archive::{Archive, Destination};
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
 use keelhaul_executor::Executor;
@@ -23,6 +26,7 @@ use keelhaul_protocol::{
 use keelhaul_resolver::Resolver;
 use keelhaul_sequencer::Sequencer;
 use keelhaul_sim_world::World;
+use keelhaul_store::MemoryStore;
 
 use crate::{
     Coverage, count,
@@ -53,6 +57,8 @@ const COVERAGE_METRICS: [(Role, &str, &str); 16] = [
 
 pub(crate) struct Cluster {
     pub world: World,
+    /// The object store, which all archives share.
+    pub store: MemoryStore,
     pub scenario: Scenario,
     drives: BTreeMap<NodeId, FaultyDisk>,
     connections: BTreeMap<NodeId, Rc<RefCell<Connection>>>,
@@ -67,7 +73,16 @@ impl Cluster {
     /// A cluster of which no node runs yet.
     pub fn new(world: World, scenario: Scenario) -> Self {
         let (drives, connections, disturbed, peaks, failures) = Default::default();
-        Self { world, scenario, drives, connections, disturbed, peaks, failures }
+        Self {
+            world,
+            store: MemoryStore::default(),
+            scenario,
+            drives,
+            connections,
+            disturbed,
+            peaks,
+            failures,
+        }
     }
 
     pub fn of(&self, role: Role) -> Vec<NodeId> {
@@ -113,7 +128,10 @@ impl Cluster {
             Role::Sequencer => world.start(id, Sequencer::new(id, topology, scenario.sequencer, disk)?),
             Role::Resolver => world.start(id, Resolver::new(id, topology, scenario.resolver)),
             Role::Executor => world.start(id, Executor::new(id, topology)),
-            Role::Archive => world.start(id, Archive::new(id, topology, scenario.archive, disk)?),
+            Role::Archive => {
+                let destination = Destination::small(Arc::new(self.store.clone()));
+                world.start(id, Archive::new(id, topology, scenario.archive, disk, destination)?);
+            }
             Role::Poster => {
                 world.start(id, Poster::new(id, topology).with_segment_bytes(scenario.poster_segment_bytes));
             }

@@ -43,6 +43,11 @@ impl Waiting {
         !self.deltas.is_empty() || !self.runs.is_empty()
     }
 
+    /// Whether it has waited for half of the time that it may.
+    pub fn is_half_over(&self, now: Time) -> bool {
+        now + HOLD / 2 >= self.until
+    }
+
     /// What tells a lookup from others, and not from its own repeats.
     fn lookup(&self) -> Option<(NodeId, u64)> {
         if let ArchiveMessage::Lookup { id, .. } = self.request { Some((self.from, id)) } else { None }

@@ -89,6 +89,9 @@ impl Archive {
                 })
             }
             ArchiveMessage::WantCheckpoint { shard, index, page } => self.page(shard, index, page, now)?,
+            ArchiveMessage::Lookup { id, lookup: Lookup::Entries { from, limit, min_seq } } => self
+                .entries(from.max(Seq(1)), limit, min_seq, waiting.is_half_over(now))?
+                .map(|looked| ArchiveMessage::Looked { id, looked }),
             ArchiveMessage::Lookup { id, ref lookup } => self
                 .look_up(lookup, &mut waiting.runs, io)?
                 .map(|looked| ArchiveMessage::Looked { id, looked }),
@@ -190,6 +193,8 @@ impl Archive {
                 Some(Looked::HeaderOf(batches.containing(files, seq)?.map(|batch| batch.header)))
             }
             Lookup::Roots(batch) => self.roots(batch, io),
+            Lookup::Reference { ref stream, number, min_seq } => self.reference(stream, number, min_seq)?,
+            Lookup::Entries { .. } | Lookup::Statement(_) => None,
         })
     }
 
@@ -202,6 +207,32 @@ impl Archive {
             return Ok(None);
         }
         Ok(Some(Looked::History(self.store.history(&mut self.files, from, limit)?)))
+    }
+
+    /// Whoever follows the log asks for what is yet to come, and hears that there is none once it `has_waited`.
+    fn entries(&mut self, from: Seq, limit: u32, min_seq: Seq, has_waited: bool) -> Answer<Looked> {
+        let stored = self.store.position().seq;
+        if from <= self.store.floor().seq {
+            return Ok(self.history.historian.lacks(from).then(|| self.pruned()));
+        }
+        let may_come = !has_waited || self.peers.any(|peer| peer.stored.seq >= from);
+        if stored < min_seq || (stored < from && may_come) {
+            return Ok(None);
+        }
+        Ok(Some(Looked::Entries(self.store.bundles(&mut self.files, from, limit)?)))
+    }
+
+    /// Finds a reference in the archive's own files, for when the historian cannot look.
+    fn reference(&mut self, stream: &StreamId, number: u64, min_seq: Seq) -> Answer<Looked> {
+        if self.store.position().seq < min_seq {
+            return Ok(None);
+        }
+        if !(1..self.store.registry.stream_next(stream)).contains(&number) {
+            // The registry forgets a temporary stream, so of that only the historian can say that it has no such number.
+            return Ok(stream.opened_at().is_none().then_some(Looked::Reference(None)));
+        }
+        let runs = self.store.recall(&mut self.files, &mut self.spans, stream, number..number + 1)?;
+        Ok(runs.first().map(|run| Looked::Reference(Some(run.first))))
     }
 
     fn recall(&mut self, stream: &StreamId, first: u64, count: u32, runs: &mut Vec<Run>) -> Answer<Looked> {

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use keelhaul_clearing::{Outcome, Packed, Packer, Seq, Transaction};
 use keelhaul_protocol::{
     archive::{Block, Run},
+    history::ExecutedBundle,
     log::{LogIndex, StreamId},
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -12,12 +13,15 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{
     Store,
     files::{Extent, Fault, Files},
-    segment::{CHANGES_BYTES, Change, Entry, STREAM_SPAN_BYTES},
+    recent_bundles::executed_bundle,
+    segment::{CHANGES_BYTES, Change, Entry, MARK_SPAN_BYTES, STREAM_SPAN_BYTES},
 };
 use crate::store;
 
 /// How much of a file goes into one answer.
 const ANSWER_BYTES: u64 = 512 << 10;
+/// More than most transactions take of a history file.
+const TRANSACTION_BYTES: u64 = 128;
 
 /// About five seconds of history at the market close.
 const SPANS_BYTES_MAX: u64 = 16 << 20;
@@ -92,6 +96,39 @@ impl Store {
             }
         }
         Ok(run.finish())
+    }
+
+    /// Whole bundles from the one that holds a transaction that is not pruned: at least one if there is any, and
+    /// no more than it takes to reach `limit` transactions.
+    pub fn bundles(&self, files: &mut Files, from: Seq, limit: u32) -> Result<Vec<ExecutedBundle>, Fault> {
+        let (mut bundles, mut next) = (Vec::new(), from);
+        let end = Seq(from.0.saturating_add(limit.max(1).into()).min(self.position().seq.0 + 1));
+        if let Some(recent) = self.recent_bundles.since(from) {
+            // They are metered all the same, so that the archive's other work has its turn.
+            let limit = files.read_bytes + ANSWER_BYTES;
+            for bundle in recent.take_while(|bundle| bundle.first < end) {
+                bundles.push(bundle.clone());
+                files.read_bytes += bundle.size_bytes() as u64;
+                if files.read_bytes >= limit {
+                    break;
+                }
+            }
+            return Ok(bundles);
+        }
+        // A few transactions need not be paid for with a whole answer's worth of reading.
+        let wanted_bytes = (MARK_SPAN_BYTES + u64::from(limit) * TRANSACTION_BYTES).min(ANSWER_BYTES);
+        let began = files.read_bytes;
+        while next < end && (bundles.is_empty() || files.read_bytes - began < ANSWER_BYTES) {
+            let segment = self.segment(|end| end.seq < next);
+            let mark = segment.mark(files, |position| position.seq < next)?;
+            for entry in files.read::<Entry>(segment.entries(mark.history_offset), wanted_bytes)? {
+                if entry.end.seq >= next && next < end {
+                    next = Seq(entry.end.seq.0 + 1);
+                    bundles.push(executed_bundle(&entry));
+                }
+            }
+        }
+        Ok(bundles)
     }
 
     /// What the first few of some used numbers of a stream stand for. Nothing means that it was pruned.

@@ -11,6 +11,7 @@
 pub(crate) mod batches;
 pub(crate) mod files;
 pub(crate) mod history;
+mod recent_bundles;
 mod retention;
 pub(crate) mod scribe;
 pub(crate) mod segment;
@@ -29,6 +30,7 @@ use keelhaul_sequencing::{Admitted, Registry};
 use self::{
     batches::Batches,
     files::{Extent, Files},
+    recent_bundles::RecentBundles,
     scribe::POLL_PERIOD,
     segment::{Change, Entry, Segment, Tail},
 };
@@ -67,6 +69,7 @@ pub(crate) struct Store {
     /// The newest blocks' changes, up to half a segment of them, so that executors are fed without the disk.
     pub recent: VecDeque<Change>,
     recent_bytes: u64,
+    recent_bundles: RecentBundles,
     /// The last block that is synced.
     pub durable: LogIndex,
     /// The same once the scribe is idle.
@@ -93,6 +96,7 @@ impl Store {
             tail: Tail::new(manifest.position),
             recent: VecDeque::new(),
             recent_bytes: 0,
+            recent_bundles: RecentBundles::new(settings.segment_bytes as usize / 2),
             durable: manifest.position.index,
             syncing: manifest.position.index,
             unsynced_bytes: 0,
@@ -187,6 +191,7 @@ impl Store {
         self.tail.push(&entry, &change);
         self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
         self.remember(change);
+        self.recent_bundles.push(&entry);
         self.batches.take(&entry, sealed);
         let segment = &self.tail.segment;
         entry.command == Command::Seal

@@ -2,18 +2,26 @@
 
 use std::{io, time::Duration};
 
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{Time, archive::ArchiveFile, log::LogIndex, settlement::SettlementProgress};
 
 use super::{FLOOR, Store, files::Files};
 
 impl Store {
-    /// Drops the oldest segments, as far as posters, brokers and the settings all allow.
-    pub fn prune(&mut self, files: &mut Files, settled: &SettlementProgress, now: Time) -> io::Result<()> {
+    /// Drops the oldest segments, as far as posters, brokers and the settings all allow, but nothing after the
+    /// last transaction that is `in_store`.
+    pub fn prune(
+        &mut self,
+        files: &mut Files,
+        settled: &SettlementProgress,
+        in_store: Seq,
+        now: Time,
+    ) -> io::Result<()> {
         let mut later_bytes: u64 = self.segments().map(|segment| segment.history().end).sum();
         let prunable = self.finished.iter().take_while(|segment| {
             let end = segment.end.position;
             later_bytes -= segment.history().end;
-            end.seq <= settled.released
+            end.seq <= settled.released.min(in_store)
                 && later_bytes >= self.settings.history_bytes
                 && now.saturating_sub(segment.finished_at) >= Duration::from_millis(self.settings.history_ms)
                 && self.position().batch.0 - end.batch.0 >= self.settings.history_batches

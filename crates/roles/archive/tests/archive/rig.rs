@@ -1,8 +1,8 @@
 //! Three real archives, among stand-ins that play a [`Script`].
 
-use std::{cell::Cell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
-use keelhaul_archive::{Archive, Settings};
+use keelhaul_archive::{Archive, Destination, Settings};
 use keelhaul_clearing::{Packed, Shard};
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
@@ -13,6 +13,7 @@ use keelhaul_protocol::{
     timing::SEQUENCER_STATUS_PERIOD,
 };
 use keelhaul_sim_world::World;
+use keelhaul_store::MemoryStore;
 
 use crate::script::Script;
 
@@ -127,6 +128,7 @@ pub struct Rig {
     pub stage: Rc<Stage>,
     pub disks: [SimulatedDisk; 3],
     pub lookups: u64,
+    pub store: MemoryStore,
     topology: Topology,
     settings: Settings,
 }
@@ -146,6 +148,7 @@ impl Rig {
             stage: Rc::default(),
             disks: ARCHIVES.map(|_| SimulatedDisk::new()),
             lookups: 0,
+            store: MemoryStore::default(),
             topology: Topology {
                 nodes: nodes.collect(),
                 shards: SHARDS,
@@ -164,7 +167,17 @@ impl Rig {
             Role::Archive => {
                 self.world.kill(id);
                 let disk = Box::new(self.disks[usize::from(id.index)].clone());
-                self.world.start(id, Archive::new(id, &self.topology, self.settings, disk).unwrap());
+                self.world.start(
+                    id,
+                    Archive::new(
+                        id,
+                        &self.topology,
+                        self.settings,
+                        disk,
+                        Destination::small(Arc::new(self.store.clone())),
+                    )
+                    .unwrap(),
+                );
             }
             Role::Sequencer => self.world.start(id, Probe { stage: self.stage.clone(), ..Probe::default() }),
             _ => {

@@ -150,7 +150,14 @@ impl Rig {
             Role::Archive => {
                 self.world.start(
                     id,
-                    Archive::new(id, topology, keelhaul_archive::Settings::small(), disk).unwrap(),
+                    Archive::new(
+                        id,
+                        topology,
+                        keelhaul_archive::Settings::small(),
+                        disk,
+                        keelhaul_archive::Destination::in_memory(),
+                    )
+                    .unwrap(),
                 );
             }
             Role::Resolver => self.world.start(id, Resolver::new(id, topology, self.settings)),

@@ -46,6 +46,10 @@ impl DataDir {
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// The role's own part of the folder.
     pub fn disk(&self) -> anyhow::Result<Box<dyn Disk>> {
         let path = self.path.join("disk");

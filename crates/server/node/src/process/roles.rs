@@ -3,7 +3,7 @@
 use anyhow::Context;
 use axum::Router;
 use keelhaul_api_server::GatewayNode;
-use keelhaul_archive::Archive;
+use keelhaul_archive::{Archive, Destination};
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
 use keelhaul_clearing::BrokerId;
@@ -54,7 +54,9 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         Role::Executor => process.host(move || Ok(Executor::new(id, &topology)), no_api),
         Role::Archive => {
             let (settings, disk) = (config.settings()?, data.disk()?);
-            process.host(move || Archive::new(id, &topology, settings, disk), no_api)
+            let store = config.open_store(data.path())?;
+            let destination = Destination { store, venue: config.venue.clone(), sizes: Default::default() };
+            process.host(move || Archive::new(id, &topology, settings, disk, destination), no_api)
         }
         Role::Ledger => {
             let (settings, disk, venue) = (config.settings()?, data.disk()?, venue_key_hash(config)?);

@@ -1,0 +1,202 @@
+//! Stores a long history in a real store, and times statements and lookups on it.
+//!
+//!     cargo run --release -p keelhaul-history --example scale -- file:///tmp/store --transactions 100000000
+//!
+//! The transactions are the workload `close` with a cheap rule, really executed. Each is a request of its own, in
+//! its broker's stream, as at the close. Run again on the same store, it only asks.
+
+use std::{
+    collections::BTreeMap,
+    sync::mpsc::{self, Receiver},
+    thread,
+    time::{Duration, Instant},
+};
+
+use clap::Parser;
+use keelhaul_clearing::{AccountId, BrokerId, Packer, Seq, View};
+use keelhaul_history::{Destination, Historian, Sizes};
+use keelhaul_protocol::{
+    NodeId, Report, Role, Timestamp,
+    archive::{Looked, Lookup},
+    history::{ExecutedBundle, Particulars, StatementQuery},
+    log::StreamId,
+};
+use keelhaul_state::Serial;
+use keelhaul_store::Location;
+use keelhaul_workload::{Params, Workload};
+use rand::Rng;
+
+const ACCOUNTS: u32 = 3_000_000;
+/// What a gateway gathers in a millisecond at the close.
+const BUNDLE_TRANSACTIONS: usize = 80;
+const SAMPLES: usize = 200;
+
+#[derive(Parser)]
+struct Args {
+    /// The store's URL
+    store: Location,
+    /// How many transactions it should hold
+    #[arg(long)]
+    transactions: u64,
+}
+
+fn stream_of(broker: BrokerId) -> StreamId {
+    StreamId { broker, name: "desk-1".to_owned() }
+}
+
+fn execute(count: u64) -> Receiver<ExecutedBundle> {
+    let (sender, bundles) = mpsc::sync_channel(4096);
+    thread::spawn(move || {
+        let workload = Workload::new(Params { param: Some(1), ..Params::named("close", ACCOUNTS, 1) });
+        let mut source = workload.setup().chain(workload.traffic()).take(count as usize);
+        let (mut serial, mut numbers) = (Serial::new(), BTreeMap::new());
+        for bundle in 0.. {
+            let transactions: Vec<_> = source.by_ref().take(BUNDLE_TRANSACTIONS).collect();
+            let (mut requests, mut outcomes, mut details) =
+                (Packer::default(), Packer::default(), Packer::default());
+            let date = serial.state().date();
+            serial.state().prefetch_for(&transactions);
+            for (place, transaction) in (0..).zip(&transactions) {
+                let number = numbers.entry(transaction.by).and_modify(|number| *number += 1).or_insert(1);
+                requests.push(&(1, Some((stream_of(transaction.by), *number))));
+                let (outcome, detail) = serial.execute_in_detail(transaction);
+                outcomes.push(&outcome);
+                detail.into_iter().for_each(|detail| details.push(&(place, detail)));
+            }
+            let executed = ExecutedBundle {
+                first: Seq(bundle * BUNDLE_TRANSACTIONS as u64 + 1),
+                time: Timestamp(1_799_000_000_000 + bundle),
+                requests: requests.take(),
+                transactions: transactions.iter().collect(),
+                outcomes: outcomes.take(),
+                particulars: Particulars { date, details: details.take() },
+            };
+            if transactions.is_empty() || sender.send(executed).is_err() {
+                return;
+            }
+        }
+    });
+    bundles
+}
+
+struct Driver {
+    historian: Historian,
+    began: Instant,
+}
+
+impl Driver {
+    fn step(&mut self) {
+        let due =
+            self.historian.advance(Seq(u64::MAX), self.began.elapsed()).expect("threads can be started");
+        thread::sleep(due.saturating_sub(self.began.elapsed()).min(Duration::from_millis(1)));
+    }
+
+    fn metric(&self, name: &str) -> u64 {
+        self.historian.report(Report::healthy()).metric(name)
+    }
+
+    fn ask(&mut self, lookup: Lookup) -> Looked {
+        self.historian.ask((NodeId { role: Role::Gateway, index: 0 }, 0), lookup, self.began.elapsed());
+        loop {
+            self.step();
+            if let Some((_, looked)) = self.historian.take_answers().pop() {
+                return looked;
+            }
+        }
+    }
+
+    /// Times a question, which gives a count to show with it.
+    fn time(&mut self, what: &str, mut ask: impl FnMut(&mut Self) -> usize) {
+        let (mut times, mut count) = (Vec::new(), 0);
+        for _ in 0..SAMPLES {
+            let began = Instant::now();
+            count += ask(self);
+            times.push(began.elapsed());
+        }
+        times.sort();
+        let [median, p99, max] = [SAMPLES / 2, SAMPLES * 99 / 100 - 1, SAMPLES - 1].map(|place| times[place]);
+        println!(
+            "{what}: p50 {median:.1?}, p99 {p99:.1?}, max {max:.1?}; {} rows on average",
+            count / SAMPLES
+        );
+    }
+
+    fn lines(&mut self, account: u32, from: u64, limit: u32) -> usize {
+        let (account, from, to) = (AccountId(account), Seq(from), self.historian.stored());
+        match self.ask(Lookup::Statement(StatementQuery { account, from, to, date: None, limit })) {
+            Looked::Statement(statement) => statement.lines.len(),
+            other => panic!("a statement was answered with {other:?}"),
+        }
+    }
+}
+
+/// The processor time of each of this process's threads whose name begins so.
+fn processor_seconds(name: &str) -> f64 {
+    let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let read = |thread: &std::fs::DirEntry, file| {
+        std::fs::read_to_string(thread.path().join(file)).unwrap_or_default()
+    };
+    let named = threads.filter(|thread| read(thread, "comm").starts_with(name));
+    let ticks =
+        |thread| read(&thread, "stat").split(' ').skip(13).take(2).flat_map(str::parse::<f64>).sum::<f64>();
+    named.map(ticks).sum::<f64>() / 100.0
+}
+
+fn main() -> std::io::Result<()> {
+    let Args { store, transactions } = Args::parse();
+    let store = keelhaul_store::open(&store)?;
+    let destination =
+        Destination { store: store.clone(), venue: "scale".to_owned(), sizes: Sizes::default() };
+    let historian = Historian::new(destination, 0, Duration::from_secs(12));
+    let mut driver = Driver { historian, began: Instant::now() };
+    while driver.historian.wanted().is_none() {
+        driver.step();
+    }
+    if driver.historian.stored().0 < transactions {
+        let bundles = execute(transactions);
+        while driver.historian.stored().0 < transactions {
+            if driver.historian.wanted().is_some() {
+                driver.historian.feed(bundles.try_iter().take(4096).collect(), driver.began.elapsed());
+            }
+            driver.step();
+        }
+        println!("stored {transactions} transactions in {:.0?}", driver.began.elapsed());
+    }
+    // Merging is over when its thread has been idle for longer than replaced runs are kept.
+    let mut merging = -1.0;
+    while merging < processor_seconds("history-merger") - 0.1 {
+        merging = processor_seconds("history-merger");
+        let until = Instant::now() + Duration::from_secs(30);
+        while Instant::now() < until {
+            driver.step();
+        }
+    }
+    let microseconds = |name| processor_seconds(name) * 1e6 / transactions as f64;
+    let (writing, merging) = (microseconds("history-writer"), microseconds("history-merger"));
+    println!("processor time a transaction: {writing:.2} us to write, {merging:.2} us to merge");
+    for folder in ["transactions", "legs", "index"] {
+        let objects = store.list(folder)?;
+        let bytes = objects.iter().map(|object| object.size).sum::<u64>() as f64 / transactions as f64;
+        println!("{folder}/: {} objects, {bytes:.1} bytes a transaction", objects.len());
+    }
+    println!("{} runs in the index", driver.metric("history_index_runs"));
+
+    let rng = &mut rand::rng();
+    driver.time("an ordinary account's whole history", |driver| {
+        driver.lines(rng.random_range(3..=ACCOUNTS), 1, 10_000)
+    });
+    driver.time("10,000 lines of the market maker's, from anywhere", |driver| {
+        driver.lines(1, rng.random_range(1..transactions), 10_000)
+    });
+    driver.time("a lookup by reference, with its entry", |driver| {
+        let (stream, min_seq) = (stream_of(BrokerId(rng.random_range(0..=200))), Seq(transactions));
+        let number = rng.random_range(1..transactions / 1000);
+        let Looked::Reference(Some(from)) = driver.ask(Lookup::Reference { stream, number, min_seq }) else {
+            return 0;
+        };
+        usize::from(matches!(driver.ask(Lookup::Entries { from, limit: 1, min_seq }), Looked::Entries(_)))
+    });
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default());
+    Ok(())
+}

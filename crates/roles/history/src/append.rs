@@ -1,0 +1,129 @@
+//! Storing the next range of the sequence: its two files, and its run of the index.
+//!
+//! Where a range ends is up to whoever first creates its file of transactions. A node that finds that file there
+//! already, because a rival was quicker or because it crashed halfway itself, takes the range from the file and
+//! writes only what is missing. Nothing is ever overwritten, so no row is stored twice, whoever stops whenever.
+
+use std::io;
+
+use bytes::Bytes;
+use keelhaul_clearing::Seq;
+
+use crate::{
+    Sizes,
+    index::{
+        Manifest, Span,
+        catalog::commit,
+        lines::{self, Lines},
+        references::{self, References},
+        sorted::{SortedWriter, Table},
+    },
+    parquet_file::Key,
+    snapshot::Snapshot,
+    tables::{legs, transactions},
+};
+
+/// What came of an attempt to store the next range.
+pub(crate) enum Appended {
+    /// It is stored. `is_contested` says that its file of transactions was there already.
+    Run { run: Manifest, is_contested: bool },
+    /// Another has begun a range that ends here, beyond what this node can store as yet.
+    Needs(Seq),
+}
+
+/// A range, encoded but not stored.
+struct Draft {
+    run: Manifest,
+    transactions: Bytes,
+    legs: Bytes,
+    lines: Vec<lines::Row>,
+    references: Vec<references::Row>,
+}
+
+/// Stores some of the tail, but nothing after `limit`. The tail must reach that far, and beyond what is stored.
+pub(crate) fn append(snapshot: &Snapshot, limit: Seq, sizes: Sizes) -> io::Result<Appended> {
+    let (store, first) = (&*snapshot.files.store, Seq(snapshot.catalog.stored().0 + 1));
+    let key = transactions::key(first);
+    let is_taken = match store.size(&key) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+        other => other.map(|_| true)?,
+    };
+    if !is_taken {
+        let mut draft = encode(snapshot, limit, Some(sizes));
+        if store.create(&key, std::mem::take(&mut draft.transactions))? {
+            return Ok(Appended::Run { run: complete(snapshot, draft, sizes)?, is_contested: false });
+        }
+    }
+    let last = Seq(first.0 + transactions::open(&snapshot.files, first)?.row_count() - 1);
+    if last > limit {
+        return Ok(Appended::Needs(last));
+    }
+    Ok(Appended::Run { run: complete(snapshot, encode(snapshot, last, None), sizes)?, is_contested: true })
+}
+
+/// Encodes the tail up to `limit`, or with `sizes` until a file is full.
+fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
+    let first = Seq(snapshot.catalog.stored().0 + 1);
+    let mut terms = (*snapshot.catalog.terms).clone();
+    let mut date = snapshot.catalog.dates().next_back().map(|(_, date)| date).unwrap_or_default();
+    let (mut transactions, mut legs) = (transactions::Writer::new(), legs::Writer::new());
+    let (mut lines, mut references, mut listed, mut dates) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    let mut last = snapshot.catalog.stored();
+    for entry in snapshot.unstored(|_| true) {
+        assert_eq!(entry.seq.0, last.0 + 1, "the tail follows the store without a gap");
+        last = entry.seq;
+        if transactions.push(&entry) {
+            references.extend(entry.reference.map(|reference| references::row_of(reference, entry.seq)));
+        }
+        if let Some((asset, its_terms)) = entry.listed() {
+            terms.insert(asset, its_terms);
+            listed.push((asset, its_terms));
+        }
+        if entry.date != date {
+            date = entry.date;
+            dates.push((entry.seq, date));
+        }
+        let mut place = 0;
+        let take = |leg| {
+            legs.push(&entry, place, &leg);
+            place += 1;
+            lines.extend(lines::sides(&entry, leg).map(|(account, line)| lines::row_of(account, &line)));
+        };
+        entry.for_each_leg(|asset| terms.get(&asset).copied(), take);
+
+        let is_full = |Sizes { file_transactions, .. }| {
+            last.0 - first.0 + 1 >= file_transactions
+                || lines.len() as u64 >= file_transactions * Sizes::LINES_PER_TRANSACTION
+        };
+        if last == limit || sizes.is_some_and(is_full) {
+            break;
+        }
+    }
+    assert!(first <= last && (sizes.is_some() || last == limit), "the tail holds what is to be stored");
+    let (span, files) = (Span { first, last }, vec![first]);
+    let run = Manifest { span, level: 0, files, listed, dates, lines: Vec::new(), references: Vec::new() };
+    Draft { run, transactions: transactions.finish(), legs: legs.finish(), lines, references }
+}
+
+/// Stores all that follows from a range's file of transactions.
+fn complete(snapshot: &Snapshot, draft: Draft, sizes: Sizes) -> io::Result<Manifest> {
+    let Draft { mut run, legs, lines, references, .. } = draft;
+    let files = &snapshot.files;
+    files.store.create(&legs::key(run.span.first), legs)?;
+    run.lines = store_sorted(SortedWriter::<Lines, _>::new(files, run.span, sizes.layout()), &lines)?;
+    run.references =
+        store_sorted(SortedWriter::<References, _>::new(files, run.span, sizes.layout()), &references)?;
+    commit(&*files.store, &run)?;
+    Ok(run)
+}
+
+/// The rows come in the order of the sequence, so sorting by their first column and their place sorts by key.
+fn store_sorted<T: Table<WIDTH>, const WIDTH: usize>(
+    mut writer: SortedWriter<T, WIDTH>,
+    rows: &[[i64; WIDTH]],
+) -> io::Result<Vec<Key>> {
+    let mut order: Vec<(i64, u32)> = rows.iter().map(|row| row[0]).zip(0..).collect();
+    order.sort_by_key(|&(leading, _)| leading);
+    order.into_iter().try_for_each(|(_, place)| writer.push(rows[place as usize]))?;
+    writer.finish()
+}

@@ -1,0 +1,164 @@
+//! The table of lines: both sides of every leg, in order of account and then of sequence.
+//!
+//! A statement opens with the sum of all the account's earlier lines, and the market maker has billions. So a row
+//! group that goes on with an account begins, as a page of a paper ledger does, with what is *brought forward*: for
+//! each asset, the sum of the account's earlier lines in this run. Any sum then needs one row group of each run.
+
+use std::io;
+
+use keelhaul_clearing::{AccountId, AssetId, LegKind, Seq, SettledLeg};
+use keelhaul_protocol::{
+    Timestamp,
+    history::{Entry, Line},
+};
+use rustc_hash::FxHashMap;
+
+use super::{
+    Manifest,
+    sorted::{Cursor, Table},
+};
+use crate::parquet_file::{Column, Files, Key, Kind, NULL, Rows};
+
+pub(crate) const WIDTH: usize = 7;
+pub(crate) type Row = [i64; WIDTH];
+
+/// The `kind` of a row that is no line, but a sum of earlier ones.
+const BROUGHT_FORWARD: i64 = -1;
+
+/// For each asset, a sum of lines. The sum over any range of the sequence is a change of a balance, and so fits.
+pub(crate) type Sums = FxHashMap<AssetId, i64>;
+
+/// The sums of the account whose lines are being written.
+#[derive(Default)]
+pub(crate) struct Lines {
+    account: i64,
+    sums: Sums,
+}
+
+impl Table<WIDTH> for Lines {
+    const NAME: &str = "lines";
+    const COLUMNS: &[Column] = &[
+        Column::new("account", Kind::Rising),
+        Column::new("seq", Kind::Rising),
+        Column::new("time", Kind::Time),
+        Column::new("kind", Kind::Repeating),
+        Column::new("asset", Kind::Repeating),
+        Column::new("amount", Kind::Scattered),
+        Column::nullable("counterparty", Kind::Scattered),
+    ];
+
+    fn parts(run: &Manifest) -> &[Key] {
+        &run.lines
+    }
+
+    #[inline]
+    fn observe(&mut self, &[account, _, _, _, asset, amount, _]: &Row) {
+        if account != self.account {
+            self.account = account;
+            // Clearing costs as much as the table is large, and a busy account may have made it very large.
+            if self.sums.capacity() > 64 { self.sums = Sums::default() } else { self.sums.clear() }
+        }
+        *self.sums.entry(AssetId(asset as u32)).or_default() += amount;
+    }
+
+    fn preamble(&self, &[account, seq, time, ..]: &Row) -> Vec<Row> {
+        if account != self.account {
+            return Vec::new();
+        }
+        let row = |(asset, &sum): (&AssetId, &i64)| {
+            [account, seq, time, BROUGHT_FORWARD, asset.0.into(), sum, NULL]
+        };
+        let mut rows: Vec<_> = self.sums.iter().filter(|&(_, &sum)| sum != 0).map(row).collect();
+        rows.sort_unstable();
+        rows
+    }
+
+    fn is_preamble(&[_, _, _, kind, ..]: &Row) -> bool {
+        kind == BROUGHT_FORWARD
+    }
+}
+
+/// A leg's lines, each with its account: the giver's, and then the receiver's.
+#[inline]
+pub(crate) fn sides(entry: &Entry, leg: SettledLeg) -> impl Iterator<Item = (AccountId, Line)> + use<> {
+    let (seq, time, amount) = (entry.seq, entry.time, leg.amount.0.cast_signed());
+    let line = move |amount, counterparty| Line {
+        seq,
+        time,
+        kind: leg.kind,
+        asset: leg.asset,
+        amount,
+        counterparty,
+    };
+    let giving = leg.from.map(|account| (account, line(-amount, leg.to)));
+    giving.into_iter().chain(leg.to.map(|account| (account, line(amount, leg.from))))
+}
+
+#[inline]
+pub(crate) fn row_of(account: AccountId, line: &Line) -> Row {
+    [
+        account.0.into(),
+        line.seq.0.cast_signed(),
+        line.time.0.cast_signed(),
+        line.kind as i64,
+        line.asset.0.into(),
+        line.amount,
+        line.counterparty.map_or(NULL, |account| account.0.into()),
+    ]
+}
+
+fn line_of([_, seq, time, kind, asset, amount, counterparty]: Row) -> Line {
+    Line {
+        seq: Seq(seq.cast_unsigned()),
+        time: Timestamp(time.cast_unsigned()),
+        kind: LegKind::ALL[kind as usize],
+        asset: AssetId(asset as u32),
+        amount,
+        counterparty: (counterparty != NULL).then_some(AccountId(counterparty as u32)),
+    }
+}
+
+/// One account's lines in one run, from some transaction on.
+pub(crate) struct AccountLines {
+    account: i64,
+    cursor: Cursor<WIDTH>,
+    /// What its lines before that transaction add up to.
+    pub earlier: Vec<(AssetId, i64)>,
+    /// The lines that were read along with that sum.
+    first_lines: Option<Vec<Line>>,
+}
+
+impl AccountLines {
+    pub fn seek(files: &Files, run: &Manifest, account: AccountId, from: Seq) -> io::Result<Self> {
+        let (account, from) = (i64::from(account.0), from.0.cast_signed());
+        let mut cursor = Cursor::seek::<Lines>(files, run, (account, from))?;
+        let (mut earlier, mut lines) = (Vec::new(), Vec::new());
+        let group = cursor.next_group((account, i64::MAX))?.unwrap_or_default();
+        for row @ [_, seq, _, _, asset, amount, _] in rows_of(&group, account) {
+            if seq < from || Lines::is_preamble(&row) {
+                earlier.push((AssetId(asset as u32), amount));
+            } else {
+                lines.push(line_of(row));
+            }
+        }
+        Ok(Self { account, cursor, earlier, first_lines: Some(lines) })
+    }
+
+    /// Some more lines, in whole transactions, or `None` if there are no more up to `to`. A few may lie beyond it.
+    pub fn next_lines(&mut self, to: Seq) -> io::Result<Option<Vec<Line>>> {
+        if let Some(lines) = self.first_lines.take() {
+            return Ok(Some(lines));
+        }
+        let group = self.cursor.next_group((self.account, to.0.cast_signed()))?;
+        let lines = |group| {
+            rows_of(&group, self.account).filter(|row| !Lines::is_preamble(row)).map(line_of).collect()
+        };
+        Ok(group.map(lines))
+    }
+}
+
+fn rows_of(group: &Rows<WIDTH, 0>, account: i64) -> impl Iterator<Item = Row> {
+    let accounts = &group.numbers[0];
+    let rows = accounts.partition_point(|&it| it < account)..accounts.partition_point(|&it| it <= account);
+    rows.map(|row| group.numbers_at(row))
+}

@@ -1,0 +1,75 @@
+//! The index: all history sorted by account, for statements, and by reference, for lookups.
+//!
+//! It is a log-structured merge tree in the store. Each range that is stored adds one *sorted run*, and whenever
+//! enough runs of one level have gathered they are merged into one of the next. So the number of runs grows with
+//! the logarithm of the history's length, and a question reads about one row group in each.
+//!
+//! A run's `lines` and `references` are `sorted` tables of one or more files, its *parts*. Its [`Manifest`] is
+//! written last, and makes it count. The `catalog` is the set of runs that covers all that is stored.
+
+pub(crate) mod catalog;
+pub(crate) mod lines;
+pub(crate) mod merge;
+pub(crate) mod references;
+pub(crate) mod sorted;
+
+use std::fmt;
+
+use keelhaul_clearing::{AssetId, Date, Seq, Terms};
+use serde::{Deserialize, Serialize};
+
+use crate::parquet_file::Key;
+
+const FOLDER: &str = "index";
+const MANIFESTS: &str = "index/manifests";
+
+/// The transactions that a run covers, both ends included. All its objects are named after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub first: Seq,
+    pub last: Seq,
+}
+
+impl Span {
+    fn manifest_key(self) -> String {
+        format!("{MANIFESTS}/{self}")
+    }
+
+    fn part_key(self, table: &str, part: usize) -> String {
+        format!("{FOLDER}/{table}/{self}-{part:06}.parquet")
+    }
+
+    /// The span of the run that an object of the index belongs to.
+    fn of_key(key: &str) -> Option<Self> {
+        let mut numbers = key.rsplit('/').next()?.split('-').map(|number| number.parse().ok().map(Seq));
+        Some(Self { first: numbers.next()??, last: numbers.next()?? })
+    }
+
+    fn contains(self, other: Self) -> bool {
+        self.first <= other.first && other.last <= self.last
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016}-{:016}", self.first.0, self.last.0)
+    }
+}
+
+/// Describes a sorted run.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub span: Span,
+    /// How many times its rows have been merged.
+    pub level: u8,
+    /// The first transaction of each file of `transactions/` in its span.
+    pub files: Vec<Seq>,
+    /// The bonds and funds that were listed in its span.
+    pub listed: Vec<(AssetId, Terms)>,
+    /// Each transaction in its span that moved the business date, with the new date.
+    pub dates: Vec<(Seq, Date)>,
+    /// The first key of each part of its lines.
+    pub lines: Vec<Key>,
+    /// The same for its references.
+    pub references: Vec<Key>,
+}

@@ -1,0 +1,225 @@
+//! All history, kept for good as Parquet files in the object store, and the statements that are made from it.
+//!
+//! Each archive has a [`Historian`], and feeds it executed transactions from its own files, at the historian's
+//! pace. So a store that is slow, full or away delays nothing else: the archive only keeps its files for longer.
+//!
+//! | module | does |
+//! |---|---|
+//! | `tail` | holds what is executed and not yet stored |
+//! | `writer`, `append` | decide when to store the next range, and store it |
+//! | `tables` | the files that SQL engines read |
+//! | `index`, `merger` | the same history sorted by account and by reference, and its upkeep |
+//! | `readers`, `snapshot`, `statement` | answer questions from the store and the tail together |
+//!
+//! The historian has no state but what is in the store, and all slow work is done by its workers.
+//! docs/history.md describes the store's layout, and journal/history-in-the-store.md the reasons for it.
+
+mod append;
+mod index;
+mod merger;
+mod parquet_file;
+mod readers;
+mod settings;
+mod snapshot;
+mod statement;
+mod tables;
+mod tail;
+mod writer;
+
+use std::{io, sync::Arc, time::Duration};
+
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{
+    Report, Time,
+    archive::{Looked, Lookup},
+    history::{ExecutedBundle, StatementQuery},
+};
+use keelhaul_store::{MemoryStore, SharedStore};
+pub use readers::Asker;
+pub use settings::Sizes;
+
+use crate::{
+    merger::Merger, parquet_file::Files, readers::Readers, snapshot::Snapshot, tail::Tail, writer::Writer,
+};
+
+/// How soon an answer is noticed. A broker is waiting for it.
+const READER_POLL_PERIOD: Duration = Duration::from_millis(1);
+/// How soon the end of other work is noticed.
+const WORKER_POLL_PERIOD: Duration = Duration::from_millis(5);
+/// Storing may lag and catch up, so it yields the processor to the work that brokers wait for.
+const BACKGROUND_NICENESS: i32 = 10;
+
+/// The store that a historian uses, and how.
+#[derive(Clone)]
+pub struct Destination {
+    /// The store.
+    pub store: SharedStore,
+    /// The venue's name, which marks the store as its own.
+    pub venue: String,
+    /// The sizes of files.
+    pub sizes: Sizes,
+}
+
+impl Destination {
+    /// A store with tiny files, for simulations.
+    pub fn small(store: SharedStore) -> Self {
+        Self { store, venue: "simulated".to_owned(), sizes: Sizes::small() }
+    }
+
+    /// An empty store in memory, for tests that do not look at it.
+    pub fn in_memory() -> Self {
+        Self::small(Arc::new(MemoryStore::default()))
+    }
+}
+
+/// Stores history, and answers questions about it.
+pub struct Historian {
+    files: Files,
+    sizes: Sizes,
+    tail: Tail,
+    writer: Writer,
+    merger: Merger,
+    readers: Readers,
+}
+
+impl Historian {
+    /// A historian that has yet to look at the store. Of several, the one of the lowest `rank` writes first.
+    pub fn new(Destination { store, venue, sizes }: Destination, rank: u16, slot: Duration) -> Self {
+        let files = Files::new(store);
+        Self {
+            writer: Writer::new(files.clone(), venue, rank, slot, sizes),
+            merger: Merger::new(files.clone(), slot, sizes),
+            readers: Readers::new(),
+            tail: Tail::default(),
+            files,
+            sizes,
+        }
+    }
+
+    /// The last transaction that is known to be in the store, with all before it.
+    pub fn stored(&self) -> Seq {
+        self.writer.stored()
+    }
+
+    /// The transaction to be fed next, if there is room for it.
+    pub fn wanted(&self) -> Option<Seq> {
+        let has_room =
+            self.tail.size_bytes() < self.sizes.tail_bytes || self.tail.end() < self.writer.needs();
+        (self.writer.catalog().is_some() && has_room).then_some(Seq(self.tail.end().0 + 1))
+    }
+
+    /// Takes in consecutive bundles, from the one that holds the [wanted](Self::wanted) transaction on.
+    pub fn feed(&mut self, bundles: Vec<ExecutedBundle>, now: Time) {
+        if self.writer.catalog().is_some() {
+            bundles.into_iter().for_each(|bundle| self.tail.push(bundle, now));
+        }
+    }
+
+    /// Whether it can be expected to answer a question: the store works, and it is not too far behind.
+    pub fn can_answer(&self, lookup: &Lookup) -> bool {
+        let is_within_reach = |reach| reach <= self.tail.end() || self.wanted().is_some();
+        self.writer.failure().is_none() && readers::reach(lookup).is_some_and(is_within_reach)
+    }
+
+    /// Whether it has looked at the store, and found that neither that nor the tail holds a transaction.
+    pub fn lacks(&self, seq: Seq) -> bool {
+        self.writer.catalog().is_some() && self.tail.end() < seq
+    }
+
+    /// Whether a question is waiting, perhaps for transactions that have yet to be fed.
+    pub fn has_questions(&self) -> bool {
+        self.readers.has_waiting()
+    }
+
+    /// Takes in a question for entries, a statement or a reference. It may never be answered.
+    pub fn ask(&mut self, asker: Asker, mut lookup: Lookup, now: Time) {
+        // While storing lags by more than the tail holds, a statement stops where the tail does.
+        if let Lookup::Statement(query @ StatementQuery { date: None, .. }) = &mut lookup
+            && self.wanted().is_none()
+            && query.from <= self.tail.end()
+        {
+            query.to = query.to.min(self.tail.end());
+        }
+        assert!(readers::reach(&lookup).is_some(), "a historian is asked only about history");
+        self.readers.ask(asker, lookup, now);
+    }
+
+    /// The answers that are ready.
+    pub fn take_answers(&mut self) -> Vec<(Asker, Looked)> {
+        std::mem::take(&mut self.readers.answers)
+    }
+
+    /// Keeps the workers busy, and says when to be called again. Nothing after `limit` is stored.
+    ///
+    /// It fails only if a thread cannot be started. Failures of the store are waited out.
+    pub fn advance(&mut self, limit: Seq, now: Time) -> io::Result<Time> {
+        // A read may have failed because its run was merged away.
+        if self.merger.poll(now) | self.readers.poll(now) {
+            self.writer.refresh_soon();
+        }
+        let mut due = self.writer.advance(&mut self.tail, limit, now)?;
+        if let Some(catalog) = self.writer.catalog() {
+            self.merger.advance(catalog, self.writer.is_active(), now)?;
+            let snapshot = |last| Snapshot {
+                files: self.files.clone(),
+                catalog: catalog.clone(),
+                tail: self.tail.through(last),
+            };
+            self.readers.advance(self.tail.end(), snapshot, now)?;
+        }
+        if self.readers.is_busy() {
+            due = due.min(now + READER_POLL_PERIOD);
+        } else if self.writer.is_busy() || self.merger.is_busy() {
+            due = due.min(now + WORKER_POLL_PERIOD);
+        }
+        Ok(due)
+    }
+
+    /// Adds its metrics to a node's. A store that fails does not make the node unready, as all else goes on.
+    pub fn report(&self, report: Report) -> Report {
+        let runs = self.writer.catalog().map_or(0, |catalog| catalog.runs.len());
+        report
+            .gauge("history_stored_seq", "The last transaction that is in the object store.", self.stored().0)
+            .gauge(
+                "history_store_failing",
+                "Whether the last write to the store failed.",
+                self.writer.failure().is_some(),
+            )
+            .gauge(
+                "history_writing",
+                "Whether this archive is the one that stores history.",
+                self.writer.is_active(),
+            )
+            .gauge(
+                "history_tail_bytes",
+                "The size of the unstored history in memory.",
+                self.tail.size_bytes(),
+            )
+            .gauge("history_index_runs", "The sorted runs that a statement reads from.", runs)
+            .counter(
+                "history_files_total",
+                "Ranges of history that this archive stored.",
+                self.writer.file_count,
+            )
+            .counter("history_merges_total", "Merges of the index's runs.", self.merger.merge_count)
+            .counter(
+                "history_store_failures_total",
+                "Visits to the store that failed.",
+                self.writer.failure_count,
+            )
+            .counter(
+                "history_answers_total",
+                "Questions answered by the historian.",
+                self.readers.answer_count,
+            )
+    }
+}
+
+/// Lowers the priority of the calling thread, unless that is the simulation's own.
+fn background(is_simulated: bool) {
+    #[cfg(target_os = "linux")]
+    if !is_simulated {
+        // If this is refused, the work is merely done at the usual priority.
+        _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICENESS);
+    }
+}

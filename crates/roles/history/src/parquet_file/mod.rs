@@ -1,0 +1,133 @@
+//! Parquet files of integers and text, written whole and read one row group at a time.
+//!
+//! Any SQL engine reads these files as they are. For its own reads, Keelhaul adds a *directory* to each file's
+//! footer: where each row group lies, the key of its first row, and its checksum. So finding a row costs one
+//! ranged read, and a damaged file gives an error, never a wrong answer.
+
+mod reader;
+mod writer;
+
+use std::io;
+
+use parquet::data_type::ByteArray;
+pub(crate) use reader::{FileReader, Files};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub(crate) use writer::FileWriter;
+
+/// The footer's entry that holds the directory.
+const DIRECTORY_KEY: &str = "keelhaul.directory";
+/// The first byte of whatever [`seal`] encodes. It changes whenever a reader of this version would misread a file.
+const FORMAT: u8 = 1;
+
+/// Stands for SQL's null in a column of integers. No column's own values come near it.
+pub(crate) const NULL: i64 = i64::MIN;
+
+/// What a file's rows are sorted by.
+pub(crate) type Key = (i64, i64);
+
+/// How a column's values are shown to SQL, and how they are best encoded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// Integers that mostly rise in small steps.
+    Rising,
+    /// Integers of which a row group has few different ones.
+    Repeating,
+    /// Any other integers.
+    Scattered,
+    /// Milliseconds since 1970, in UTC.
+    Time,
+    /// Days since 1970.
+    Date,
+    /// Text.
+    Text,
+}
+
+/// A column's description.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Column {
+    pub name: &'static str,
+    pub kind: Kind,
+    pub is_nullable: bool,
+}
+
+impl Column {
+    pub const fn new(name: &'static str, kind: Kind) -> Self {
+        Self { name, kind, is_nullable: false }
+    }
+
+    pub const fn nullable(name: &'static str, kind: Kind) -> Self {
+        Self { name, kind, is_nullable: true }
+    }
+}
+
+/// The rows of one row group, column by column. A table's columns of text follow all its others.
+#[derive(Debug)]
+pub(crate) struct Rows<const NUMBERS: usize, const TEXTS: usize> {
+    pub numbers: [Vec<i64>; NUMBERS],
+    pub texts: [Vec<Option<ByteArray>>; TEXTS],
+}
+
+impl<const NUMBERS: usize, const TEXTS: usize> Default for Rows<NUMBERS, TEXTS> {
+    fn default() -> Self {
+        Self { numbers: std::array::from_fn(|_| Vec::new()), texts: std::array::from_fn(|_| Vec::new()) }
+    }
+}
+
+impl<const NUMBERS: usize, const TEXTS: usize> Rows<NUMBERS, TEXTS> {
+    pub fn len(&self) -> usize {
+        self.numbers[0].len()
+    }
+
+    #[inline]
+    pub fn push(&mut self, numbers: [i64; NUMBERS], texts: [Option<ByteArray>; TEXTS]) {
+        self.numbers.iter_mut().zip(numbers).for_each(|(column, number)| column.push(number));
+        self.texts.iter_mut().zip(texts).for_each(|(column, text)| column.push(text));
+    }
+
+    #[inline]
+    pub fn numbers_at(&self, row: usize) -> [i64; NUMBERS] {
+        std::array::from_fn(|column| self.numbers[column][row])
+    }
+
+    fn clear(&mut self) {
+        self.numbers.iter_mut().for_each(Vec::clear);
+        self.texts.iter_mut().for_each(Vec::clear);
+    }
+}
+
+/// The directory's entry for one row group.
+#[derive(Debug, Serialize, Deserialize)]
+struct Group {
+    first_key: Key,
+    rows: u32,
+    offset: u64,
+    /// Its columns lie one after another, and have these sizes.
+    column_bytes: Vec<u32>,
+    checksum: u32,
+}
+
+/// Encodes a value behind the format's number, and adds a checksum.
+pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_extend(value, vec![FORMAT]).expect("encoding into memory cannot fail");
+    let checksum = crc32fast::hash(&bytes);
+    bytes.extend(checksum.to_le_bytes());
+    bytes
+}
+
+/// Reads what [`seal`] wrote into the object under `key`.
+pub(crate) fn unseal<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> io::Result<T> {
+    let (body, checksum) = bytes.split_last_chunk().ok_or_else(|| damaged(key, "it is cut short"))?;
+    match body {
+        _ if crc32fast::hash(body) != u32::from_le_bytes(*checksum) => {
+            Err(damaged(key, "a checksum is wrong"))
+        }
+        [FORMAT, value @ ..] => postcard::from_bytes(value).map_err(|error| damaged(key, error)),
+        _ => {
+            Err(io::Error::other(format!("{key} in the store was written by a version with another format")))
+        }
+    }
+}
+
+pub(crate) fn damaged(key: &str, cause: impl std::fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("{key} in the store is damaged: {cause}"))
+}

@@ -1,0 +1,186 @@
+//! Reading single row groups from files in the store.
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use keelhaul_store::SharedStore;
+use parquet::{
+    basic::{Compression, ZstdLevel},
+    column::reader::{ColumnReader, get_column_reader},
+    errors::Result,
+    file::{
+        metadata::{ColumnChunkMetaData, ParquetMetaDataReader},
+        serialized_reader::SerializedPageReader,
+    },
+};
+
+use super::{Column, DIRECTORY_KEY, Group, Key, NULL, Rows, damaged, unseal, writer::schema_of};
+
+/// One read of a file's end nearly always brings its whole footer.
+const FOOTER_GUESS_BYTES: u64 = 128 << 10;
+/// A file ends in its footer's size and four letters.
+const TRAILER_BYTES: usize = 8;
+/// A directory takes up to 12 KB, so these take up to 24 MB.
+const DIRECTORIES_MAX: usize = 2048;
+
+/// The store, with the directories of the files that were read lately. No file ever changes, so they stay true.
+#[derive(Clone)]
+pub(crate) struct Files {
+    pub store: SharedStore,
+    directories: Arc<Mutex<HashMap<String, Arc<[Group]>>>>,
+}
+
+/// A file whose directory is at hand.
+pub(crate) struct FileReader {
+    store: SharedStore,
+    key: String,
+    columns: &'static [Column],
+    groups: Arc<[Group]>,
+}
+
+impl Files {
+    pub fn new(store: SharedStore) -> Self {
+        Self { store, directories: Arc::default() }
+    }
+
+    pub fn open(&self, key: String, columns: &'static [Column]) -> io::Result<FileReader> {
+        let known = self.directories().get(&key).cloned();
+        let groups = match known {
+            Some(groups) => groups,
+            None => {
+                let groups = self.read_directory(&key)?;
+                let mut directories = self.directories();
+                if directories.len() == DIRECTORIES_MAX {
+                    directories.clear();
+                }
+                directories.insert(key.clone(), groups.clone());
+                groups
+            }
+        };
+        Ok(FileReader { store: self.store.clone(), key, columns, groups })
+    }
+
+    /// Forgets every directory. A store that has lost files may come to hold others under their names.
+    pub fn forget(&self) {
+        self.directories().clear();
+    }
+
+    fn directories(&self) -> MutexGuard<'_, HashMap<String, Arc<[Group]>>> {
+        self.directories.lock().expect("nothing panics while it holds the directories")
+    }
+
+    fn read_directory(&self, key: &str) -> io::Result<Arc<[Group]>> {
+        let size = self.store.size(key)?;
+        if size <= TRAILER_BYTES as u64 {
+            return Err(damaged(key, "it is cut short"));
+        }
+        let mut end = self.store.get_range(key, size.saturating_sub(FOOTER_GUESS_BYTES)..size)?;
+        let stated = end[end.len() - TRAILER_BYTES..].first_chunk().expect("the trailer has eight bytes");
+        let wanted = u32::from_le_bytes(*stated) as usize + TRAILER_BYTES;
+        if wanted > end.len() {
+            let start =
+                size.checked_sub(wanted as u64).ok_or_else(|| damaged(key, "its footer is too long"))?;
+            end = self.store.get_range(key, start..size)?;
+        }
+        let footer =
+            ParquetMetaDataReader::decode_metadata(&end[end.len() - wanted..end.len() - TRAILER_BYTES])
+                .map_err(|error| damaged(key, error))?;
+        let mut entries = footer.file_metadata().key_value_metadata().into_iter().flatten();
+        let directory = entries
+            .find(|entry| entry.key == DIRECTORY_KEY)
+            .and_then(|entry| BASE64_STANDARD.decode(entry.value.as_ref()?).ok())
+            .ok_or_else(|| damaged(key, "its footer has no directory"))?;
+        unseal(key, &directory)
+    }
+}
+
+impl FileReader {
+    pub fn key(&self) -> &str {
+        &self.key
+    }
+
+    pub fn group_count(&self) -> usize {
+        self.groups.len()
+    }
+
+    pub fn row_count(&self) -> u64 {
+        self.groups.iter().map(|group| u64::from(group.rows)).sum()
+    }
+
+    pub fn first_key(&self, group: usize) -> Key {
+        self.groups[group].first_key
+    }
+
+    /// The last row group that begins at or before a key, or else the first.
+    pub fn group_for(&self, key: Key) -> usize {
+        self.groups.partition_point(|group| group.first_key <= key).saturating_sub(1)
+    }
+
+    pub fn read_group<const NUMBERS: usize, const TEXTS: usize>(
+        &self,
+        number: usize,
+    ) -> io::Result<Rows<NUMBERS, TEXTS>> {
+        let group = &self.groups[number];
+        let size: u64 = group.column_bytes.iter().copied().map(u64::from).sum();
+        let bytes = self.store.get_range(&self.key, group.offset..group.offset + size)?;
+        if crc32fast::hash(&bytes) != group.checksum || group.column_bytes.len() != self.columns.len() {
+            return Err(damaged(&self.key, format_args!("the checksum of row group {number} is wrong")));
+        }
+        self.decode(group, bytes).map_err(|error| damaged(&self.key, error))
+    }
+
+    fn decode<const NUMBERS: usize, const TEXTS: usize>(
+        &self,
+        group: &Group,
+        mut bytes: Bytes,
+    ) -> Result<Rows<NUMBERS, TEXTS>> {
+        let (schema, count) = (schema_of(self.columns), group.rows as usize);
+        let mut rows = Rows::default();
+        for (place, &size) in group.column_bytes.iter().enumerate() {
+            let chunk = ColumnChunkMetaData::builder(schema.column(place))
+                .set_compression(Compression::ZSTD(ZstdLevel::default()))
+                .set_total_compressed_size(size.into())
+                .set_num_values(count as i64)
+                .build()?;
+            let pages =
+                SerializedPageReader::new(Arc::new(bytes.split_to(size as usize)), &chunk, count, None)?;
+            let is_nullable = self.columns[place].is_nullable;
+            let mut is_present = Vec::new();
+            let levels = is_nullable.then_some(&mut is_present);
+            match get_column_reader(schema.column(place), Box::new(pages)) {
+                ColumnReader::Int64ColumnReader(mut reader) => {
+                    let mut numbers = Vec::with_capacity(count);
+                    reader.read_records(count, levels, None, &mut numbers)?;
+                    rows.numbers[place] =
+                        if is_nullable { spread(numbers, &is_present, NULL) } else { numbers };
+                }
+                ColumnReader::Int32ColumnReader(mut reader) => {
+                    let mut days = Vec::with_capacity(count);
+                    reader.read_records(count, levels, None, &mut days)?;
+                    rows.numbers[place] = days.into_iter().map(i64::from).collect();
+                }
+                ColumnReader::ByteArrayColumnReader(mut reader) => {
+                    let mut texts = Vec::with_capacity(count);
+                    reader.read_records(count, levels, None, &mut texts)?;
+                    let texts = texts.into_iter().map(Some).collect();
+                    rows.texts[place - NUMBERS] =
+                        if is_nullable { spread(texts, &is_present, None) } else { texts };
+                }
+                _ => unreachable!("the schema has no other type"),
+            }
+        }
+        Ok(rows)
+    }
+}
+
+/// Puts the nulls, which Parquet leaves out, back among a column's values.
+fn spread<T: Clone>(values: Vec<T>, is_present: &[i16], null: T) -> Vec<T> {
+    let mut values = values.into_iter();
+    let next = |&level: &i16| if level > 0 { values.next() } else { None };
+    is_present.iter().map(next).map(|value| value.unwrap_or_else(|| null.clone())).collect()
+}

@@ -1,0 +1,140 @@
+//! Making a file in memory.
+
+use std::sync::Arc;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use parquet::{
+    basic::{Compression, Encoding, ZstdLevel},
+    column::writer::ColumnWriter,
+    errors::Result,
+    file::{
+        metadata::KeyValue,
+        properties::{EnabledStatistics, WriterProperties},
+        writer::SerializedFileWriter,
+    },
+    schema::{parser::parse_message_type, types::TypePtr},
+};
+
+use super::{Column, DIRECTORY_KEY, Group, Key, Kind, NULL, Rows, seal};
+
+const IN_MEMORY: &str = "writing to memory cannot fail";
+
+pub(crate) struct FileWriter {
+    columns: &'static [Column],
+    writer: SerializedFileWriter<Vec<u8>>,
+    groups: Vec<Group>,
+}
+
+fn schema(columns: &[Column]) -> TypePtr {
+    let field = |&Column { name, kind, is_nullable }: &Column| {
+        let repetition = if is_nullable { "optional" } else { "required" };
+        match kind {
+            Kind::Rising | Kind::Repeating | Kind::Scattered => format!("{repetition} int64 {name};"),
+            Kind::Time => format!("{repetition} int64 {name} (TIMESTAMP(MILLIS, true));"),
+            Kind::Date => format!("{repetition} int32 {name} (DATE);"),
+            Kind::Text => format!("{repetition} binary {name} (STRING);"),
+        }
+    };
+    let fields: String = columns.iter().map(field).collect();
+    Arc::new(
+        parse_message_type(&format!("message keelhaul {{ {fields} }}")).expect("the schema is well formed"),
+    )
+}
+
+fn properties(columns: &[Column]) -> WriterProperties {
+    let mut properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_offset_index_disabled(true)
+        .set_write_batch_size(8192);
+    for column in columns {
+        let encoding = match column.kind {
+            Kind::Rising | Kind::Time => Encoding::DELTA_BINARY_PACKED,
+            Kind::Scattered => Encoding::PLAIN,
+            // These keep the default, which is a dictionary.
+            Kind::Repeating | Kind::Date | Kind::Text => continue,
+        };
+        properties = properties
+            .set_column_dictionary_enabled(column.name.into(), false)
+            .set_column_encoding(column.name.into(), encoding);
+    }
+    properties.build()
+}
+
+impl FileWriter {
+    pub fn new(columns: &'static [Column]) -> Self {
+        let writer = SerializedFileWriter::new(Vec::new(), schema(columns), Arc::new(properties(columns)));
+        Self { columns, writer: writer.expect(IN_MEMORY), groups: Vec::new() }
+    }
+
+    pub fn group_count(&self) -> usize {
+        self.groups.len()
+    }
+
+    /// Moves these rows into a row group, if there are any. Their first two columns are their key.
+    pub fn write_group<const NUMBERS: usize, const TEXTS: usize>(&mut self, rows: &mut Rows<NUMBERS, TEXTS>) {
+        assert_eq!(self.columns.len(), NUMBERS + TEXTS, "the rows are of this table");
+        if rows.len() == 0 {
+            return;
+        }
+        let first_key: Key = (rows.numbers[0][0], rows.numbers[1][0]);
+        let (row_count, offset) = (rows.len() as u32, self.writer.bytes_written());
+        self.encode(rows).expect(IN_MEMORY);
+        rows.clear();
+
+        let written = self.writer.flushed_row_groups().last().expect("a row group was just written");
+        let column_bytes: Vec<_> =
+            written.columns().iter().map(|column| column.byte_range().1 as u32).collect();
+        let bytes = &self.writer.inner()[offset..];
+        assert_eq!(column_bytes.iter().sum::<u32>() as usize, bytes.len(), "a row group is only its columns");
+        let checksum = crc32fast::hash(bytes);
+        self.groups.push(Group { first_key, rows: row_count, offset: offset as u64, column_bytes, checksum });
+    }
+
+    fn encode<const NUMBERS: usize, const TEXTS: usize>(
+        &mut self,
+        rows: &mut Rows<NUMBERS, TEXTS>,
+    ) -> Result<()> {
+        let mut group = self.writer.next_row_group()?;
+        let mut is_present: Vec<i16> = Vec::new();
+        for (place, description) in self.columns.iter().enumerate() {
+            let mut column = group.next_column()?.expect("the schema has every column");
+            is_present.clear();
+            if let Some(numbers) = rows.numbers.get_mut(place).filter(|_| description.is_nullable) {
+                is_present.extend(numbers.iter().map(|&number| i16::from(number != NULL)));
+                numbers.retain(|&number| number != NULL);
+            } else if description.is_nullable {
+                is_present.extend(rows.texts[place - NUMBERS].iter().map(|text| i16::from(text.is_some())));
+            }
+            let levels = description.is_nullable.then_some(&is_present[..]);
+            match column.untyped() {
+                ColumnWriter::Int64ColumnWriter(writer) => {
+                    writer.write_batch(&rows.numbers[place], levels, None)?
+                }
+                ColumnWriter::Int32ColumnWriter(writer) => {
+                    let days: Vec<_> = rows.numbers[place].iter().map(|&day| day as i32).collect();
+                    writer.write_batch(&days, levels, None)?
+                }
+                ColumnWriter::ByteArrayColumnWriter(writer) => {
+                    let texts: Vec<_> = rows.texts[place - NUMBERS].drain(..).flatten().collect();
+                    writer.write_batch(&texts, levels, None)?
+                }
+                _ => unreachable!("the schema has no other type"),
+            };
+            column.close()?;
+        }
+        group.close()?;
+        Ok(self.writer.flush()?)
+    }
+
+    pub fn finish(mut self) -> Bytes {
+        let directory = BASE64_STANDARD.encode(seal(&self.groups));
+        self.writer.append_key_value_metadata(KeyValue::new(DIRECTORY_KEY.to_owned(), directory));
+        self.writer.into_inner().expect(IN_MEMORY).into()
+    }
+}
+
+pub(super) fn schema_of(columns: &[Column]) -> parquet::schema::types::SchemaDescriptor {
+    parquet::schema::types::SchemaDescriptor::new(schema(columns))
+}

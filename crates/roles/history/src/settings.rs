@@ -1,0 +1,42 @@
+//! The sizes of files, and of what is held in memory.
+
+use crate::index::sorted::Layout;
+
+/// The historian's sizes. Nodes that share a store must agree on them, so only simulations change them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sizes {
+    /// A file ends after this many transactions, or [`Self::LINES_PER_TRANSACTION`] times as many lines.
+    pub(crate) file_transactions: u64,
+    /// No more is taken in while this much waits to be stored.
+    pub(crate) tail_bytes: usize,
+    /// How many runs are merged into one.
+    pub(crate) fanout: usize,
+    group_rows: usize,
+    part_groups: usize,
+}
+
+impl Default for Sizes {
+    fn default() -> Self {
+        Self {
+            file_transactions: 1 << 18,
+            tail_bytes: 48 << 20,
+            fanout: 16,
+            group_rows: 8192,
+            part_groups: 128,
+        }
+    }
+}
+
+impl Sizes {
+    /// A file's lines are sorted in memory, and one `issue` can have a thousand.
+    pub(crate) const LINES_PER_TRANSACTION: u64 = 5;
+
+    /// Tiny files and early merges, so that a few thousand transactions reach every path.
+    pub fn small() -> Self {
+        Self { file_transactions: 400, tail_bytes: 256 << 10, fanout: 3, group_rows: 64, part_groups: 16 }
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        Layout { group_rows: self.group_rows, part_groups: self.part_groups }
+    }
+}

@@ -1,0 +1,81 @@
+//! What a worker is given: all history up to some transaction, partly in the store and partly in memory.
+
+use std::{io, sync::Arc, thread};
+
+use keelhaul_clearing::{AssetId, Seq, Terms};
+use keelhaul_protocol::history::{Entry, ExecutedBundle, Reference};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    index::{Manifest, catalog::Catalog, references},
+    parquet_file::Files,
+    tables::transactions,
+    tail::Unstored,
+};
+
+/// How many threads one question may use to wait for the store.
+const PARALLEL_READS_MAX: usize = 16;
+
+pub(crate) struct Snapshot {
+    pub files: Files,
+    pub catalog: Catalog,
+    /// It may begin with transactions that are stored already.
+    pub tail: Vec<Arc<Unstored>>,
+}
+
+impl Snapshot {
+    /// The entries that are not stored, from those bundles of the tail that are `wanted`.
+    pub fn unstored(&self, wanted: impl Fn(&Unstored) -> bool) -> impl Iterator<Item = Entry<'_>> {
+        let stored = self.catalog.stored();
+        let bundles = self.tail.iter().filter(move |unstored| wanted(unstored));
+        bundles.flat_map(|unstored| unstored.bundle.entries()).filter(move |entry| entry.seq > stored)
+    }
+
+    /// The terms of every bond and fund, including those that were listed in the tail.
+    pub fn terms(&self) -> Arc<FxHashMap<AssetId, Terms>> {
+        let mut terms = self.catalog.terms.clone();
+        for (asset, listed) in self.unstored(Unstored::is_administrative).filter_map(|entry| entry.listed()) {
+            Arc::make_mut(&mut terms).insert(asset, listed);
+        }
+        terms
+    }
+
+    /// Reads something from each of some runs. Each read is a round trip to the store, so they overlap.
+    pub fn read_each<T: Send>(
+        &self,
+        runs: &[Arc<Manifest>],
+        read: impl Fn(&Manifest) -> io::Result<T> + Sync,
+    ) -> io::Result<Vec<T>> {
+        let read_all =
+            |runs: &[Arc<Manifest>]| runs.iter().map(|run| read(run)).collect::<io::Result<Vec<T>>>();
+        if self.files.store.is_simulated() || runs.len() < 2 {
+            return read_all(runs);
+        }
+        thread::scope(|scope| {
+            let share = runs.len().div_ceil(PARALLEL_READS_MAX);
+            let spawn = |runs| thread::Builder::new().spawn_scoped(scope, move || read_all(runs));
+            let threads: Vec<_> = runs.chunks(share).map(spawn).collect::<io::Result<_>>()?;
+            let mut found = Vec::new();
+            for thread in threads {
+                found.extend(thread.join().expect("a read does not panic")?);
+            }
+            Ok(found)
+        })
+    }
+
+    /// Up to `limit` transactions from a stored one on, and at least that one.
+    pub fn stored_entries(&self, from: Seq, limit: usize) -> io::Result<Vec<ExecutedBundle>> {
+        transactions::read(&transactions::open(&self.files, self.catalog.file_of(from))?, from, limit)
+    }
+
+    /// The transaction that has a reference.
+    pub fn find(&self, reference: Reference) -> io::Result<Option<Seq>> {
+        if let Some(seq) = self.tail.iter().rev().find_map(|unstored| unstored.bundle.find(reference)) {
+            return Ok(Some(seq));
+        }
+        let floors =
+            self.read_each(&self.catalog.runs, |run| references::floor(&self.files, run, reference))?;
+        let Some(floor) = floors.into_iter().flatten().max() else { return Ok(None) };
+        Ok(self.stored_entries(floor, usize::MAX)?.iter().find_map(|bundle| bundle.find(reference)))
+    }
+}

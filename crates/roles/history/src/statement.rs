@@ -1,0 +1,117 @@
+//! Making a page of a statement, from the index and then from the tail.
+
+use std::io;
+
+use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Operation, Seq};
+use keelhaul_protocol::history::{Line, Statement, StatementQuery};
+
+use crate::{
+    index::lines::{self, AccountLines, Sums},
+    snapshot::Snapshot,
+    tail::Unstored,
+};
+
+/// A page that is being filled with lines, which come in order.
+struct Page {
+    lines: Vec<Line>,
+    limit: usize,
+    to: Seq,
+    has_more: bool,
+}
+
+impl Page {
+    /// Adds a line, unless the page ends before it. False if no later line can be added either.
+    fn add(&mut self, line: Line) -> bool {
+        if line.seq > self.to {
+            return false;
+        }
+        // The first transaction is taken whole however many lines it has, or paging would never pass it.
+        if self.lines.len() >= self.limit && self.lines.first().is_some_and(|first| first.seq < line.seq) {
+            self.lines.truncate(self.lines.partition_point(|taken| taken.seq < line.seq));
+            self.to = Seq(line.seq.0 - 1);
+            self.has_more = true;
+            return false;
+        }
+        self.lines.push(line);
+        true
+    }
+}
+
+/// The snapshot must reach the query's `to`.
+pub(crate) fn statement(snapshot: &Snapshot, query: StatementQuery) -> io::Result<Statement> {
+    let (from, to) = range(snapshot, query);
+    let mut page = Page { lines: Vec::new(), limit: query.limit as usize, to, has_more: false };
+    let mut sums = Sums::default();
+    // A sum of some of an account's lines may pass the largest amount on its way, but never at its end.
+    let add = |sums: &mut Sums, asset: AssetId, amount: i64| {
+        let sum = sums.entry(asset).or_default();
+        *sum = sum.wrapping_add(amount);
+    };
+
+    let runs = &snapshot.catalog.runs;
+    let runs = &runs[..runs.partition_point(|run| run.span.first <= to)];
+    for mut run in
+        snapshot.read_each(runs, |run| AccountLines::seek(&snapshot.files, run, query.account, from))?
+    {
+        run.earlier.iter().for_each(|&(asset, amount)| add(&mut sums, asset, amount));
+        while !page.has_more
+            && let Some(lines) = run.next_lines(to)?
+            && lines.into_iter().all(|line| page.add(line))
+        {}
+    }
+
+    let terms = snapshot.terms();
+    // Fees, charges, subscriptions and redemptions touch accounts that the transaction does not name.
+    let is_implied = query.account == AccountId::FEES || terms.values().any(|it| it.issuer == query.account);
+    let may_touch = |it: &Unstored| is_implied || it.is_administrative() || it.names(query.account);
+    for entry in snapshot.unstored(may_touch) {
+        if entry.seq > page.to {
+            break;
+        }
+        let take = |leg| {
+            for (_, line) in lines::sides(&entry, leg).filter(|&(account, _)| account == query.account) {
+                if line.seq < from {
+                    add(&mut sums, line.asset, line.amount);
+                } else {
+                    page.add(line);
+                }
+            }
+        };
+        entry.for_each_leg(|asset| terms.get(&asset).copied(), take);
+    }
+
+    let opening = balances(&sums);
+    page.lines.iter().for_each(|line| add(&mut sums, line.asset, line.amount));
+    let Page { lines, to, has_more, .. } = page;
+    Ok(Statement { from, to, opening, lines, closing: balances(&sums), has_more })
+}
+
+/// The first and the last transaction to cover. If there is none, the last is the one before the first.
+fn range(snapshot: &Snapshot, query: StatementQuery) -> (Seq, Seq) {
+    let (mut from, mut to) = (query.from.max(Seq(1)), query.to);
+    if let Some(day) = query.date {
+        let moves = snapshot.unstored(Unstored::is_administrative);
+        let moves = moves.filter(|entry| matches!(entry.transaction.operation, Operation::SetDate { .. }));
+        let genesis = [(Seq(1), Date::default())];
+        let dates: Vec<_> = genesis
+            .into_iter()
+            .chain(snapshot.catalog.dates())
+            .chain(moves.map(|it| (it.seq, it.date)))
+            .collect();
+        let first_from = |day: Date| dates.iter().find(|&&(_, date)| date >= day).map(|&(seq, _)| seq);
+        from = from.max(first_from(day).unwrap_or(Seq(u64::MAX)));
+        if let Some(next_day) = first_from(Date(day.0 + 1)) {
+            to = to.min(Seq(next_day.0 - 1));
+        }
+    }
+    (from.min(Seq(to.0 + 1)), to)
+}
+
+fn balances(sums: &Sums) -> Vec<(AssetId, Amount)> {
+    let balance = |(&asset, &sum): (&AssetId, &i64)| {
+        (asset, Amount(u64::try_from(sum).expect("no account gives more than it has received")))
+    };
+    let mut balances: Vec<_> = sums.iter().filter(|&(_, &sum)| sum != 0).map(balance).collect();
+    balances.sort_unstable();
+    balances
+}

@@ -1,0 +1,60 @@
+//! The table `legs/`: one row for each leg, in the order in which they ran. Keelhaul itself never reads it.
+
+use bytes::Bytes;
+use keelhaul_clearing::{AccountId, Seq, SettledLeg};
+use keelhaul_protocol::history::Entry;
+
+use super::{file_key, word};
+use crate::parquet_file::{Column, FileWriter, Kind, NULL, Rows};
+
+const COLUMNS: &[Column] = &[
+    Column::new("seq", Kind::Rising),
+    // The leg's place in its transaction, from 0.
+    Column::new("leg", Kind::Repeating),
+    Column::new("time", Kind::Time),
+    Column::new("date", Kind::Date),
+    Column::nullable("from_account", Kind::Scattered),
+    Column::nullable("to_account", Kind::Scattered),
+    Column::new("asset", Kind::Repeating),
+    Column::new("amount", Kind::Scattered),
+    Column::new("kind", Kind::Text),
+];
+const GROUP_ROWS: usize = 128 << 10;
+
+pub(crate) fn key(first: Seq) -> String {
+    file_key("legs", first)
+}
+
+pub(crate) struct Writer {
+    file: FileWriter,
+    rows: Rows<8, 1>,
+}
+
+impl Writer {
+    pub fn new() -> Self {
+        Self { file: FileWriter::new(COLUMNS), rows: Rows::default() }
+    }
+
+    pub fn push(&mut self, entry: &Entry, place: i64, leg: &SettledLeg) {
+        let account = |account: Option<AccountId>| account.map_or(NULL, |account| account.0.into());
+        let numbers = [
+            entry.seq.0.cast_signed(),
+            place,
+            entry.time.0.cast_signed(),
+            entry.date.0.into(),
+            account(leg.from),
+            account(leg.to),
+            leg.asset.0.into(),
+            leg.amount.0.cast_signed(),
+        ];
+        self.rows.push(numbers, [word(leg.kind.name())]);
+        if self.rows.len() == GROUP_ROWS {
+            self.file.write_group(&mut self.rows);
+        }
+    }
+
+    pub fn finish(mut self) -> Bytes {
+        self.file.write_group(&mut self.rows);
+        self.file.finish()
+    }
+}

@@ -1,0 +1,22 @@
+//! The two tables that SQL engines read: `transactions/` and `legs/`.
+//!
+//! Each has one file for each range of the sequence, named after the range's first transaction. A file is never
+//! changed, merged or deleted, so whoever lists the folder at any moment finds no row twice.
+
+pub(crate) mod legs;
+pub(crate) mod transactions;
+
+use bytes::Bytes;
+use keelhaul_clearing::Seq;
+use parquet::data_type::ByteArray;
+
+/// A folder takes the files of this many transactions, so that no listing grows without end.
+const FOLDER_TRANSACTIONS: u64 = 100_000_000;
+
+fn file_key(table: &str, first: Seq) -> String {
+    format!("{table}/{:06}/{:016}.parquet", first.0 / FOLDER_TRANSACTIONS, first.0)
+}
+
+fn word(text: &'static str) -> Option<ByteArray> {
+    Some(Bytes::from_static(text.as_bytes()).into())
+}

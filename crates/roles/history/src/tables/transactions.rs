@@ -1,0 +1,221 @@
+//! The table `transactions/`: one row for each transaction, from which its whole entry can be made again.
+//!
+//! A single movement is spelled out in columns, so that SQL can select on it. Any other transaction is in the
+//! column `tx`, as JSON.
+
+use std::{collections::HashMap, io};
+
+use bytes::Bytes;
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Date, Detail, Movement, Operation, Outcome, Packer, Price, Seq,
+    Status, Transaction, json,
+};
+use keelhaul_protocol::{
+    Timestamp,
+    history::{Entry, ExecutedBundle, Particulars, Reference},
+};
+use parquet::data_type::ByteArray;
+
+use super::{file_key, word};
+use crate::parquet_file::{Column, FileReader, FileWriter, Files, Kind, NULL, Rows, damaged};
+
+const COLUMNS: &[Column] = &[
+    Column::new("seq", Kind::Rising),
+    Column::new("time", Kind::Time),
+    Column::new("date", Kind::Date),
+    Column::new("by", Kind::Repeating),
+    Column::new("amount", Kind::Scattered),
+    Column::nullable("stream_broker", Kind::Repeating),
+    Column::nullable("number", Kind::Scattered),
+    Column::nullable("member", Kind::Repeating),
+    Column::nullable("charge", Kind::Scattered),
+    // A movement's asset, who gives it, who gets it, the quantity that the transaction states, and its price.
+    Column::nullable("asset", Kind::Repeating),
+    Column::nullable("from_account", Kind::Scattered),
+    Column::nullable("to_account", Kind::Scattered),
+    Column::nullable("quantity", Kind::Scattered),
+    Column::nullable("price", Kind::Scattered),
+    Column::new("op", Kind::Text),
+    Column::new("status", Kind::Text),
+    Column::nullable("stream", Kind::Text),
+    Column::nullable("tx", Kind::Text),
+    // For a group that settled, `[amount, charge]` for each member, as JSON.
+    Column::nullable("members", Kind::Text),
+];
+type Table = Rows<14, 5>;
+
+/// Looking up one transaction decodes this many, in about 3 ms.
+const GROUP_ROWS: usize = 8192;
+
+pub(crate) fn key(first: Seq) -> String {
+    file_key("transactions", first)
+}
+
+pub(crate) fn open(files: &Files, first: Seq) -> io::Result<FileReader> {
+    files.open(key(first), COLUMNS)
+}
+
+pub(crate) struct Writer {
+    file: FileWriter,
+    rows: Table,
+    /// The streams that occur in the row group that is being filled.
+    streams: HashMap<BrokerId, HashMap<String, ByteArray>>,
+}
+
+impl Writer {
+    pub fn new() -> Self {
+        Self { file: FileWriter::new(COLUMNS), rows: Table::default(), streams: HashMap::new() }
+    }
+
+    /// Adds a row, and says whether it is the first of its stream in its row group.
+    pub fn push(&mut self, entry: &Entry) -> bool {
+        let mut is_first_of_stream = false;
+        let stream = entry.reference.map(|Reference { broker, stream, .. }| {
+            let known = self.streams.entry(broker).or_default();
+            known.get(stream).cloned().unwrap_or_else(|| {
+                is_first_of_stream = true;
+                known.entry(stream.to_owned()).or_insert(stream.into()).clone()
+            })
+        });
+        let (movement, text) = match &entry.transaction.operation {
+            Operation::Move(movement) => (spell_out(movement), None),
+            _ => {
+                let mut text = Vec::new();
+                json::write(&entry.transaction, &mut text);
+                ([NULL; 5], Some(text.into()))
+            }
+        };
+        let (member, charge, members) = match &entry.detail {
+            None => (NULL, NULL, None),
+            Some(Detail::FailedMember(member)) => (i64::from(*member), NULL, None),
+            Some(Detail::Charge(charge)) => (NULL, charge.0.cast_signed(), None),
+            Some(Detail::Members(members)) => (
+                NULL,
+                NULL,
+                Some(serde_json::to_vec(members).expect("encoding into memory cannot fail").into()),
+            ),
+        };
+        let [asset, from, to, quantity, price] = movement;
+        let numbers = [
+            entry.seq.0.cast_signed(),
+            entry.time.0.cast_signed(),
+            entry.date.0.into(),
+            entry.transaction.by.0.into(),
+            entry.outcome.amount.0.cast_signed(),
+            entry.reference.map_or(NULL, |reference| reference.broker.0.into()),
+            entry.reference.map_or(NULL, |reference| reference.number.cast_signed()),
+            member,
+            charge,
+            asset,
+            from,
+            to,
+            quantity,
+            price,
+        ];
+        let (op, status) = (entry.transaction.operation.name(), entry.outcome.status.name());
+        self.rows.push(numbers, [word(op), word(status), stream, text, members]);
+        if self.rows.len() == GROUP_ROWS {
+            self.file.write_group(&mut self.rows);
+            self.streams.clear();
+        }
+        is_first_of_stream
+    }
+
+    pub fn finish(mut self) -> Bytes {
+        self.file.write_group(&mut self.rows);
+        self.file.finish()
+    }
+}
+
+fn spell_out(movement: &Movement) -> [i64; 5] {
+    let (from, to, quantity, price) = match *movement {
+        Movement::Transfer { from, to, amount, .. } => (Some(from), Some(to), amount, None),
+        Movement::Sweep { from, to, keep, .. } => (Some(from), Some(to), keep, None),
+        Movement::Trade { buyer, seller, quantity, price, .. } => {
+            (Some(seller), Some(buyer), quantity, Some(price))
+        }
+        Movement::Subscribe { account, cash_amount, .. } => (None, Some(account), cash_amount, None),
+        Movement::Redeem { account, units, .. } => (Some(account), None, units, None),
+    };
+    let [from, to] = [from, to].map(|account| account.map_or(NULL, |account| account.0.into()));
+    let price = price.map_or(NULL, |price| price.0.cast_signed());
+    [movement.asset().0.into(), from, to, quantity.0.cast_signed(), price]
+}
+
+fn movement_from(op: &str, [asset, from, to, quantity, price]: [i64; 5]) -> Option<Movement> {
+    let (asset, from, to) = (AssetId(asset as u32), AccountId(from as u32), AccountId(to as u32));
+    let (quantity, price) = (Amount(quantity.cast_unsigned()), Price(price.cast_unsigned()));
+    Some(match op {
+        "transfer" => Movement::Transfer { from, to, asset, amount: quantity },
+        "sweep" => Movement::Sweep { from, to, asset, keep: quantity },
+        "trade" => Movement::Trade { buyer: to, seller: from, asset, quantity, price },
+        "subscribe" => Movement::Subscribe { account: to, asset, cash_amount: quantity },
+        "redeem" => Movement::Redeem { account: from, asset, units: quantity },
+        _ => return None,
+    })
+}
+
+/// The entry that a row was made from.
+fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
+    let [seq, time, date, by, amount, stream_broker, number, member, charge, movement @ ..] =
+        rows.numbers_at(row);
+    let [op, status, stream, text, members] =
+        rows.texts.each_ref().map(|column| column[row].as_ref().and_then(|text| text.as_utf8().ok()));
+    let transaction = match text {
+        // It was checked when it was submitted, and a rule is slow to check again.
+        Some(text) => serde_json::from_str::<json::Draft>(text).ok()?.unchecked(None).ok()?,
+        None => {
+            Transaction { by: BrokerId(by as u16), operation: Operation::Move(movement_from(op?, movement)?) }
+        }
+    };
+    let detail = match (member, charge, members) {
+        (NULL, NULL, None) => None,
+        (NULL, NULL, Some(members)) => Some(Detail::Members(serde_json::from_str(members).ok()?)),
+        (NULL, charge, _) => Some(Detail::Charge(Amount(charge.cast_unsigned()))),
+        (member, ..) => Some(Detail::FailedMember(member as u8)),
+    };
+    let (broker, number) = (BrokerId(stream_broker as u16), number.cast_unsigned());
+    Some(Entry {
+        seq: Seq(seq.cast_unsigned()),
+        time: Timestamp(time.cast_unsigned()),
+        date: Date(date as u32),
+        transaction,
+        outcome: Outcome { status: Status::from_name(status?)?, amount: Amount(amount.cast_unsigned()) },
+        detail,
+        reference: stream.map(|stream| Reference { broker, stream, number }),
+    })
+}
+
+/// Up to `limit` transactions from one that the file holds, as far as its row group goes.
+pub(crate) fn read(file: &FileReader, from: Seq, limit: usize) -> io::Result<Vec<ExecutedBundle>> {
+    let group = file.group_for((from.0.cast_signed(), i64::MAX));
+    let rows: Table = file.read_group(group)?;
+    let skipped = (from.0.cast_signed() - file.first_key(group).0) as usize;
+    let entries: Option<Vec<_>> = (skipped..rows.len()).take(limit).map(|row| entry_at(&rows, row)).collect();
+    match entries {
+        // A bundle has one date before it. Cutting where the date changes lets each take its first entry's.
+        Some(entries) if entries.first().is_some_and(|entry| entry.seq == from) => {
+            Ok(entries.chunk_by(|a, b| (a.time, a.date) == (b.time, b.date)).map(bundle_of).collect())
+        }
+        _ => Err(damaged(file.key(), format_args!("it does not hold transaction {from}"))),
+    }
+}
+
+/// Packs entries of one time and one date.
+fn bundle_of(entries: &[Entry]) -> ExecutedBundle {
+    let (mut requests, mut details) = (Packer::default(), Packer::default());
+    for (place, entry) in (0_u32..).zip(entries) {
+        requests.push_alike(&(1_u32, entry.reference));
+        if let Some(detail) = &entry.detail {
+            details.push_alike(&(place, detail));
+        }
+    }
+    ExecutedBundle {
+        first: entries[0].seq,
+        time: entries[0].time,
+        requests: requests.take(),
+        transactions: entries.iter().map(|entry| &entry.transaction).collect(),
+        outcomes: entries.iter().map(|entry| entry.outcome).collect(),
+        particulars: Particulars { date: entries[0].date, details: details.take() },
+    }
+}

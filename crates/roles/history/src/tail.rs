@@ -1,0 +1,102 @@
+//! The transactions that are executed and not yet stored.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+};
+
+use keelhaul_clearing::{AccountId, Operation, Seq};
+use keelhaul_protocol::{Time, history::ExecutedBundle};
+
+/// A bundle of the tail. Workers share it.
+#[derive(Debug)]
+pub(crate) struct Unstored {
+    pub bundle: ExecutedBundle,
+    arrived_at: Time,
+    /// The first statement that passes over the bundle makes this, so that the others can skip it.
+    digest: OnceLock<Digest>,
+}
+
+#[derive(Debug, Default)]
+struct Digest {
+    /// The accounts that its movements name, sorted.
+    named: Vec<AccountId>,
+    is_administrative: bool,
+}
+
+impl Unstored {
+    fn digest(&self) -> &Digest {
+        self.digest.get_or_init(|| {
+            let mut digest = Digest::default();
+            for transaction in self.bundle.transactions.iter() {
+                digest.named.extend(transaction.movements().iter().flat_map(|movement| movement.accounts()));
+                digest.is_administrative |= !matches!(
+                    transaction.operation,
+                    Operation::Move(_) | Operation::Atomic(_) | Operation::SetPrice { .. }
+                );
+            }
+            digest.named.sort_unstable();
+            digest.named.dedup();
+            digest
+        })
+    }
+
+    /// Whether it may list, issue or retire an asset, or move the date.
+    pub fn is_administrative(&self) -> bool {
+        self.digest().is_administrative
+    }
+
+    /// Whether one of its movements names an account.
+    pub fn names(&self, account: AccountId) -> bool {
+        self.digest().named.binary_search(&account).is_ok()
+    }
+}
+
+/// Consecutive bundles, the first of which holds the first transaction that is not stored.
+#[derive(Debug, Default)]
+pub(crate) struct Tail {
+    bundles: VecDeque<Arc<Unstored>>,
+    size_bytes: usize,
+    /// The last transaction that is here or in the store.
+    end: Seq,
+}
+
+impl Tail {
+    pub fn end(&self) -> Seq {
+        self.end
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Since when its oldest transaction has waited.
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.bundles.front().map(|oldest| oldest.arrived_at)
+    }
+
+    /// Adds a bundle if it holds the next transaction.
+    pub fn push(&mut self, bundle: ExecutedBundle, now: Time) {
+        if (bundle.first..=bundle.last()).contains(&Seq(self.end.0 + 1)) {
+            self.end = bundle.last();
+            self.size_bytes += bundle.size_bytes();
+            self.bundles.push_back(Arc::new(Unstored { bundle, arrived_at: now, digest: OnceLock::new() }));
+        }
+    }
+
+    /// Makes the tail begin after this transaction.
+    pub fn begin_after(&mut self, stored: Seq) {
+        while let Some(oldest) = self.bundles.pop_front_if(|oldest| oldest.bundle.last() <= stored) {
+            self.size_bytes -= oldest.bundle.size_bytes();
+        }
+        // The store may have passed the tail, or have lost what lay before it.
+        if self.bundles.front().is_none_or(|oldest| oldest.bundle.first.0 > stored.0 + 1) {
+            *self = Self { end: stored, ..Self::default() };
+        }
+    }
+
+    /// The bundles that begin at or before a transaction, for a worker.
+    pub fn through(&self, last: Seq) -> Vec<Arc<Unstored>> {
+        self.bundles.iter().take_while(|unstored| unstored.bundle.first <= last).cloned().collect()
+    }
+}

@@ -1,0 +1,218 @@
+//! Keeping the store up to date: looking at what it holds, and appending to it when it is this node's turn.
+//!
+//! Every archive could write, and it would be safe if all did. To spare their cores, one that sees a rival make
+//! progress stands by, and takes over only when the store has stood still for a while. With private stores nobody
+//! ever sees a rival, so each archive fills its own.
+
+use std::{io, time::Duration};
+
+use keelhaul_clearing::Seq;
+use keelhaul_disk::Worker;
+use keelhaul_protocol::{Time, timing::Backoff};
+use keelhaul_store::claim;
+use tracing::{info, warn};
+
+use crate::{
+    Sizes,
+    append::{Appended, append},
+    background,
+    index::catalog::Catalog,
+    parquet_file::Files,
+    snapshot::Snapshot,
+    tail::Tail,
+};
+
+/// Standbys wait for different times, so that one takes over and not all. Beyond this many, the times repeat.
+const RANKS: u32 = 4;
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
+
+/// What one visit to the store found and did.
+struct Visit {
+    catalog: Catalog,
+    /// Whether another node is storing too.
+    has_rival: bool,
+    has_appended: bool,
+    /// The end of a range that another began, and this node could not finish.
+    needs: Seq,
+}
+
+pub(crate) struct Writer {
+    files: Files,
+    venue: String,
+    sizes: Sizes,
+    /// A transaction waits this long for others to share its file. It must be stored within five times that.
+    slot: Duration,
+    /// How much longer it waits while this node stands by: half a slot to two slots.
+    standby_delay: Duration,
+    worker: Worker<io::Result<Visit>>,
+    /// Absent until the store has been reached.
+    catalog: Option<Catalog>,
+    is_active: bool,
+    rival_seen_at: Time,
+    refresh_due: Time,
+    needs: Seq,
+    backoff: Backoff,
+    /// While the store fails: why, and when to try again.
+    failure: Option<(String, Time)>,
+    pub file_count: u64,
+    pub failure_count: u64,
+}
+
+impl Writer {
+    pub fn new(files: Files, venue: String, rank: u16, slot: Duration, sizes: Sizes) -> Self {
+        Self {
+            files,
+            venue,
+            sizes,
+            slot,
+            standby_delay: slot / 2 * (u32::from(rank) % RANKS + 1),
+            worker: Worker::new("history-writer"),
+            catalog: None,
+            is_active: rank == 0,
+            rival_seen_at: Time::ZERO,
+            refresh_due: Time::ZERO,
+            needs: Seq(0),
+            backoff: Backoff::new(RETRY_DELAY_MIN, slot.clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX)),
+            failure: None,
+            file_count: 0,
+            failure_count: 0,
+        }
+    }
+
+    pub fn catalog(&self) -> Option<&Catalog> {
+        self.catalog.as_ref()
+    }
+
+    pub fn stored(&self) -> Seq {
+        self.catalog().map_or(Seq(0), Catalog::stored)
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_active
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.worker.is_busy()
+    }
+
+    pub fn failure(&self) -> Option<&str> {
+        self.failure.as_ref().map(|(cause, _)| cause.as_str())
+    }
+
+    /// The tail must grow to this transaction, however large it is already.
+    pub fn needs(&self) -> Seq {
+        self.needs
+    }
+
+    /// Has the catalog read again at once, as it has changed or seems to have.
+    pub fn refresh_soon(&mut self) {
+        self.refresh_due = Time::ZERO;
+    }
+
+    /// Takes in the worker's result, gives it its next job, and says when that will be due if it is not yet.
+    pub fn advance(&mut self, tail: &mut Tail, limit: Seq, now: Time) -> io::Result<Time> {
+        match self.worker.poll() {
+            Some(Ok(visit)) => self.take_visit(visit, tail, now),
+            Some(Err(error)) => self.take_failure(&error, now),
+            None => {}
+        }
+        if self.worker.is_busy() {
+            return Ok(Time::MAX);
+        }
+        let limit = limit.min(tail.end());
+        let append_due = self.append_due(tail, limit);
+        let retry_at = self.failure.as_ref().map_or(Time::ZERO, |&(_, retry_at)| retry_at);
+        let due = append_due.min(self.refresh_due).max(retry_at);
+        if now < due {
+            return Ok(due);
+        }
+        self.refresh_due = now + self.slot / 4;
+        self.start_visit(tail, (now >= append_due).then_some(limit))?;
+        Ok(Time::MAX)
+    }
+
+    fn append_due(&self, tail: &Tail, limit: Seq) -> Time {
+        let Some(waiting_since) = tail.waiting_since() else { return Time::MAX };
+        if limit <= self.stored() || limit < self.needs {
+            return Time::MAX;
+        }
+        let is_file_full = limit.0 - self.stored().0 >= self.sizes.file_transactions
+            || tail.size_bytes() >= self.sizes.tail_bytes;
+        let due = if is_file_full { waiting_since } else { waiting_since + self.slot };
+        // A rival that keeps up stores something in every slot, or sooner if files fill.
+        if self.is_active { due } else { due.max(self.rival_seen_at + self.slot) + self.standby_delay }
+    }
+
+    fn start_visit(&mut self, tail: &Tail, limit: Option<Seq>) -> io::Result<()> {
+        let (files, sizes, known) = (self.files.clone(), self.sizes, self.catalog.clone());
+        // After a failure the store may be another, such as an empty disk that was mounted in its place.
+        let venue = (known.is_none() || self.failure.is_some()).then(|| self.venue.clone());
+        let tail = limit.map(|limit| tail.through(limit)).unwrap_or_default();
+        let is_simulated = files.store.is_simulated();
+        self.worker.start_job(is_simulated, move || {
+            background(is_simulated);
+            if let Some(venue) = venue {
+                claim(&*files.store, &venue)?;
+            }
+            let before = known.as_ref().map(Catalog::stored);
+            let catalog = known.unwrap_or_default().refreshed(&*files.store)?;
+            let has_rival = before.is_some_and(|before| catalog.stored() > before);
+            let mut visit = Visit { catalog, has_rival, has_appended: false, needs: Seq(0) };
+            // If the store has moved, the tail that was handed over no longer begins where it ends.
+            let Some(limit) = limit.filter(|_| before == Some(visit.catalog.stored())) else {
+                return Ok(visit);
+            };
+            match append(&Snapshot { files, catalog: visit.catalog.clone(), tail }, limit, sizes)? {
+                Appended::Run { run, is_contested } => {
+                    visit.catalog.push(run);
+                    visit.has_rival = is_contested;
+                    visit.has_appended = true;
+                }
+                Appended::Needs(last) => visit.needs = last,
+            }
+            Ok(visit)
+        })
+    }
+
+    fn take_visit(&mut self, visit: Visit, tail: &mut Tail, now: Time) {
+        let (before, stored) = (self.stored(), visit.catalog.stored());
+        if stored < before {
+            warn!(%before, %stored, "the store has lost history; storing it again");
+            self.files.forget();
+            self.needs = Seq(0);
+        }
+        // A write that failed may have taken effect, and this node is no rival of its own.
+        let has_rival = visit.has_rival && self.failure.is_none();
+        if has_rival {
+            self.rival_seen_at = now;
+        }
+        let is_active = !has_rival && (self.is_active || visit.has_appended);
+        if is_active != self.is_active {
+            self.is_active = is_active;
+            let change = if is_active {
+                "storing history, as no other archive is"
+            } else {
+                "another archive stores history"
+            };
+            info!(%stored, "{change}");
+        }
+        // A store that is full can still be read, so only a write shows that it works again.
+        if (visit.has_appended || stored > before || tail.end() <= stored) && self.failure.take().is_some() {
+            info!(%stored, "the store works again");
+            self.backoff.reset();
+        }
+        self.file_count += u64::from(visit.has_appended);
+        self.needs = self.needs.max(visit.needs);
+        self.catalog = Some(visit.catalog);
+        tail.begin_after(stored);
+    }
+
+    fn take_failure(&mut self, error: &io::Error, now: Time) {
+        if self.failure.is_none() {
+            warn!(%error, "cannot store history; it stays on this archive until the store works again");
+        }
+        self.failure_count += 1;
+        self.failure = Some((error.to_string(), now + self.backoff.fail()));
+    }
+}

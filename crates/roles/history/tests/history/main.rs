@@ -1,0 +1,250 @@
+//! Historians against one-at-a-time execution, with a store that fails and historians that crash.
+
+mod book;
+mod rig;
+
+use std::{sync::Arc, time::Duration};
+
+use book::Book;
+use keelhaul_clearing::{AccountId, BrokerId, Date, Operation, Seq, Transaction};
+use keelhaul_history::{Destination, Historian};
+use keelhaul_protocol::{
+    archive::{Looked, Lookup},
+    history::{Statement, StatementQuery},
+    log::StreamId,
+};
+use keelhaul_store::{Condition, Store};
+use keelhaul_workload::{Params, Workload, conflict};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use rig::{Rig, SLOT};
+
+/// Every operation and every status, on a few accounts. Or else a market, with fees, charges and several days.
+fn book(seed: u64, length: usize, rng: &mut ChaCha8Rng) -> Book {
+    if seed.is_multiple_of(2) {
+        return Book::new(conflict::random(seed, length), rng);
+    }
+    let params =
+        Params { param: Some(5), bonds: Some(20), funds: Some(3), ..Params::named("close", 300, seed) };
+    let workload = Workload::new(params);
+    let mut transactions: Vec<_> = workload.setup().chain(workload.traffic()).take(length).collect();
+    let start: Date = "2027-01-04".parse().unwrap();
+    for (day, place) in [(1, length / 3), (1, length / 2), (3, length - 50)] {
+        let operation = Operation::SetDate { date: Date(start.0 + day) };
+        transactions[place] = Transaction { by: BrokerId::VENUE, operation };
+    }
+    Book::new(transactions, rng)
+}
+
+fn statement(rig: &mut Rig, rank: usize, query: StatementQuery) -> Option<Statement> {
+    let Looked::Statement(statement) = rig.ask(rank, &Lookup::Statement(query))? else {
+        panic!("another answer")
+    };
+    Some(statement)
+}
+
+fn whole(account: AccountId, to: Seq) -> StatementQuery {
+    StatementQuery { account, from: Seq(1), to, date: None, limit: u32::MAX }
+}
+
+fn assert_tables_are_whole(rig: &Rig) {
+    assert!(rig.seqs_in("transactions").into_iter().eq(1..=rig.book.end().0), "a row is missing or repeated");
+    let legs = rig.seqs_in("legs");
+    assert!(legs.is_sorted() && legs.len() == rig.book.leg_count, "a leg is missing or repeated");
+}
+
+#[test]
+fn every_answer_is_right_and_no_row_is_missing_or_repeated_whatever_fails() {
+    let (mut contested, mut merges, mut pages) = (0, 0, 0);
+    for seed in 0..8 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut rig = Rig::new(book(seed, 5_000, rng), 3);
+        let mut accounts: Vec<_> = rig.book.lines.keys().copied().take(8).collect();
+        accounts.push(AccountId(4_000_000));
+        let balances = rig.book.balances(&accounts);
+
+        while rig.executed < rig.book.end() {
+            rig.execute(rng.random_range(1..300));
+            let rank = rng.random_range(0..3);
+            match rng.random_range(0..8) {
+                0 => rig.historians[rank] = rig.start(rank),
+                1 => rig.paused_until[rank] = rig.now + SLOT * rng.random_range(1..6),
+                2 => rig.store.set_condition(*[Condition::Away, Condition::Full].choose(rng).unwrap()),
+                3 | 4 => rig.store.set_condition(Condition::Flaky(rng.random_range(1..9))),
+                _ => rig.store.set_condition(Condition::Healthy),
+            }
+            rig.run_for(Duration::from_millis(rng.random_range(0..600)));
+            rig.store.set_condition(Condition::Healthy);
+
+            let stored = rig.seqs_in("transactions");
+            assert!(stored.iter().copied().eq(1..=stored.len() as u64), "seed {seed}: a gap or a repeat");
+            assert!(rig.historians.iter().all(|historian| historian.stored().0 <= stored.len() as u64));
+
+            let account = *accounts.choose(rng).unwrap();
+            let (from, to) = (Seq(rng.random_range(1..=rig.executed.0)), rig.executed);
+            let date = rng
+                .random_bool(0.3)
+                .then(|| Date(rig.book.dates.choose(rng).unwrap().0 + rng.random_range(0..2)));
+            let mut query = StatementQuery { account, from, to, date, limit: rng.random_range(1..400) };
+            let is_covered = |seq: Seq| {
+                (from..=to).contains(&seq)
+                    && date.is_none_or(|date| rig.book.dates[seq.0 as usize - 1] == date)
+            };
+            let all = rig.book.lines.get(&account).into_iter().flatten();
+            let expected: Vec<_> = all.filter(|line| is_covered(line.seq)).copied().collect();
+            let mut lines = Vec::new();
+            loop {
+                let page = statement(&mut rig, rank, query).expect("a store that works gives an answer");
+                assert_eq!(
+                    page.opening,
+                    balances[page.from.0 as usize - 1][&account],
+                    "seed {seed}: {query:?}"
+                );
+                assert_eq!(page.closing, balances[page.to.0 as usize][&account], "seed {seed}: {query:?}");
+                let is_one_transaction = page.lines.iter().all(|line| line.seq == page.lines[0].seq);
+                assert!(page.lines.len() <= query.limit as usize || is_one_transaction);
+                lines.extend(page.lines);
+                if !page.has_more {
+                    break;
+                }
+                pages += 1;
+                query.from = Seq(page.to.0 + 1);
+            }
+            assert_eq!(lines, expected, "seed {seed}: {query:?}");
+
+            let streams: Vec<_> = rig.book.streams.clone().into_iter().collect();
+            let (stream, seqs) = streams.choose(rng).unwrap();
+            let number = rng.random_range(0..=seqs.len() + 1);
+            let expected = number.checked_sub(1).and_then(|place| seqs.get(place)).filter(|&&seq| seq <= to);
+            let lookup = Lookup::Reference { stream: stream.clone(), number: number as u64, min_seq: to };
+            assert!(
+                matches!(rig.ask(rank, &lookup), Some(Looked::Reference(found)) if found.as_ref() == expected)
+            );
+        }
+        rig.run_for(10 * SLOT);
+        assert_tables_are_whole(&rig);
+        contested += (0..3).filter(|&rank| rig.metric(rank, "history_files_total") > 0).count() - 1;
+        merges += (0..3).map(|rank| rig.metric(rank, "history_merges_total")).sum::<u64>();
+    }
+    assert!(
+        contested > 0 && merges > 10 && pages > 50,
+        "{contested} takeovers, {merges} merges, {pages} pages"
+    );
+}
+
+#[test]
+fn every_entry_comes_back_from_the_store_as_it_went_in() {
+    for seed in 0..4 {
+        let mut rig = Rig::new(book(seed, 3_000, &mut ChaCha8Rng::seed_from_u64(seed)), 1);
+        rig.execute(u32::MAX.into());
+        rig.run_for(5 * SLOT);
+        assert_eq!(rig.historians[0].stored(), rig.book.end());
+        let mut read = Vec::new();
+        while let from =
+            read.last().map_or(1, |last: &keelhaul_protocol::history::ExecutedBundle| last.last().0 + 1)
+            && from <= rig.book.end().0
+        {
+            let lookup = Lookup::Entries { from: Seq(from), limit: 150, min_seq: Seq(from) };
+            let Some(Looked::Entries(bundles)) = rig.ask(0, &lookup) else {
+                panic!("no entries from {from}")
+            };
+            read.extend(bundles);
+        }
+        let (read, written) =
+            (read.iter().flat_map(|it| it.entries()), rig.book.bundles.iter().flat_map(|it| it.entries()));
+        read.zip(written).for_each(|(read, written)| assert_eq!(read, written));
+    }
+}
+
+#[test]
+fn one_historian_writes_while_it_can_and_the_last_of_three_still_stores_within_five_slots() {
+    let mut rig = Rig::new(book(1, 3_000, &mut ChaCha8Rng::seed_from_u64(1)), 3);
+    let trickle = |rig: &mut Rig| {
+        let mut executed = std::collections::VecDeque::new();
+        for _ in 0..20 {
+            rig.execute(1);
+            executed.push_back(rig.executed);
+            rig.run_for(SLOT);
+            if executed.len() == 5 {
+                assert!(rig.historians[2].stored() >= executed.pop_front().unwrap());
+            }
+        }
+    };
+    trickle(&mut rig);
+    assert_eq!([1, 2].map(|rank| rig.metric(rank, "history_files_total")), [0, 0]);
+    rig.paused_until[..2].fill(Duration::MAX);
+    trickle(&mut rig);
+}
+
+#[test]
+fn merging_keeps_the_index_short_and_deletes_what_it_replaced() {
+    let mut rig = Rig::new(book(1, 12_000, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    rig.execute(u32::MAX.into());
+    rig.run_for(30 * SLOT);
+    let (files, runs) = (rig.metric(0, "history_files_total"), rig.metric(0, "history_index_runs"));
+    assert!(files >= 27 && runs <= 7, "{files} files are in {runs} runs");
+    let mut spans: Vec<_> = rig.store.list("index").unwrap().into_iter().map(|it| it.key).collect();
+    spans = spans.iter().map(|key| key.rsplit('/').next().unwrap()[..33].to_owned()).collect();
+    spans.sort();
+    spans.dedup();
+    assert_eq!(spans.len() as u64, runs);
+    assert_tables_are_whole(&rig);
+}
+
+#[test]
+fn a_damaged_file_gives_no_answer_rather_than_a_wrong_one() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let mut rig = Rig::new(book(1, 600, rng), 1);
+    rig.execute(u32::MAX.into());
+    rig.run_for(10 * SLOT);
+    let query = whole(AccountId(1), rig.book.end());
+    let expected = statement(&mut rig, 0, query).unwrap();
+    let (objects, mut refusals) = (rig.store.list("index").unwrap(), 0);
+    for _ in 0..60 {
+        let key = &objects.choose(rng).unwrap().key;
+        let intact = rig.store.get(key).unwrap();
+        let mut damaged = intact.to_vec();
+        damaged[rng.random_range(0..intact.len())] ^= 1 << rng.random_range(0..8);
+        rig.store.put(key, damaged.into()).unwrap();
+        rig.historians[0] = rig.start(0);
+        match statement(&mut rig, 0, query) {
+            Some(found) => assert_eq!(found, expected),
+            None => refusals += 1,
+        }
+        rig.store.put(key, intact).unwrap();
+    }
+    assert!(refusals > 5);
+}
+
+#[test]
+fn a_store_that_has_lost_its_index_or_everything_is_filled_again() {
+    for folder in ["index", ""] {
+        let mut rig = Rig::new(book(1, 2_000, &mut ChaCha8Rng::seed_from_u64(1)), 2);
+        for _ in 0..10 {
+            rig.execute(200);
+            rig.run_for(SLOT);
+        }
+        rig.run_for(5 * SLOT);
+        let query = whole(AccountId(1), rig.book.end());
+        let expected = statement(&mut rig, 1, query);
+        rig.store.list(folder).unwrap().iter().for_each(|object| rig.store.delete(&object.key).unwrap());
+        rig.run_for(20 * SLOT);
+        assert_tables_are_whole(&rig);
+        assert_eq!(statement(&mut rig, 1, query), expected);
+    }
+}
+
+#[test]
+fn another_venues_store_is_neither_read_nor_written() {
+    let mut rig = Rig::new(book(1, 1_000, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    rig.execute(500);
+    rig.run_for(5 * SLOT);
+    let before = rig.store.list("").unwrap();
+    let destination =
+        Destination { venue: "another".into(), ..Destination::small(Arc::new(rig.store.clone())) };
+    rig.historians[0] = Historian::new(destination, 0, SLOT);
+    rig.execute(500);
+    let stream = StreamId { broker: BrokerId(0), name: "desk/0".into() };
+    assert!(rig.ask(0, &Lookup::Reference { stream, number: 1, min_seq: Seq(1) }).is_none());
+    assert_eq!((rig.historians[0].stored(), rig.store.list("").unwrap()), (Seq(0), before));
+}
