@@ -142,7 +142,7 @@ pub(crate) fn lay_out(
 
 /// The last leg of a movement, which pays its asset's rule.
 #[inline]
-pub(crate) fn charge_leg(movement: &Movement, terms: Terms, charge: Amount) -> Leg {
+pub fn charge_leg(movement: &Movement, terms: Terms, charge: Amount) -> Leg {
     let (Movement::Transfer { from: payer, .. }
     | Movement::Sweep { from: payer, .. }
     | Movement::Trade { seller: payer, .. }

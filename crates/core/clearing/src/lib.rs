@@ -20,7 +20,7 @@ mod view;
 
 pub use execute::{answer, execute, execute_in_detail};
 pub use form::{GROUP_MOVEMENTS_MAX, Malformed, RANGE_ACCOUNTS_MAX};
-pub use legs::{Detail, LegKind, SettledLeg, Terms, for_each_leg};
+pub use legs::{Detail, LegKind, SettledLeg, Terms, charge_leg, for_each_leg};
 pub use packed::{Packed, Packer};
 pub use records::{Account, Asset, Authority, Coupon, DayCount, Listing, Security, Write};
 pub use shard::{PARTITIONS, Shard};

@@ -3,6 +3,7 @@
 //! Nothing here can make a result wrong. A [`Trace`] is a fact about a rule, true whatever state it was
 //! found on, and the resolver uses it only where the exact state gives the same answers.
 
+use bytes::{Buf, BufMut, Bytes};
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, RuleId, Seq, Transaction};
 use keelhaul_rules::{Arguments, HostCall, Verdict};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,88 @@ pub struct Trace {
     pub verdict: Verdict,
     /// What it cost, in instructions.
     pub cost: u64,
+}
+
+/// Traces in sequence order, packed so that a reader can pass over one without decoding it.
+///
+/// Each is its length in two bytes, and then its encoding, which begins with its sequence number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackedTraces {
+    last: Seq,
+    bytes: Bytes,
+}
+
+impl PackedTraces {
+    /// The transaction that the last trace is of, or 0 if there is none.
+    pub fn last(&self) -> Seq {
+        self.last
+    }
+
+    /// A reader at the first trace.
+    pub fn reader(&self) -> TraceReader<'_> {
+        TraceReader(&self.bytes)
+    }
+
+    /// Decodes them all.
+    pub fn iter(&self) -> impl Iterator<Item = Trace> {
+        let mut reader = self.reader();
+        std::iter::from_fn(move || reader.take_through(Seq(u64::MAX)).map(|(_, encoding)| decode(encoding)))
+    }
+}
+
+impl<T: std::borrow::Borrow<Trace>> FromIterator<T> for PackedTraces {
+    fn from_iter<I: IntoIterator<Item = T>>(traces: I) -> Self {
+        let (mut last, mut bytes, mut encoding) = (Seq(0), Vec::new(), Vec::new());
+        for trace in traces {
+            encoding.clear();
+            encoding =
+                postcard::to_extend(trace.borrow(), encoding).expect("encoding into memory cannot fail");
+            bytes
+                .put_u16_le(encoding.len().try_into().expect("a rule asks too few questions to fill 64 KiB"));
+            bytes.extend_from_slice(&encoding);
+            last = trace.borrow().seq;
+        }
+        Self { last, bytes: bytes.into() }
+    }
+}
+
+/// The part of a [`PackedTraces`] that is yet to be read.
+#[derive(Default)]
+pub struct TraceReader<'a>(&'a [u8]);
+
+impl<'a> TraceReader<'a> {
+    /// Whether it is at the end.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Passes over the traces of earlier transactions, and adds those of `seq` to `found`.
+    pub fn read(&mut self, seq: Seq, found: &mut Vec<Trace>) {
+        while let Some((traced, encoding)) = self.take_through(seq) {
+            if traced == seq {
+                found.push(decode(encoding));
+            }
+        }
+    }
+
+    /// Takes the next trace's number and encoding, unless it is of a transaction after `through`.
+    #[inline]
+    fn take_through(&mut self, through: Seq) -> Option<(Seq, &'a [u8])> {
+        let mut rest = self.0;
+        let length = rest.try_get_u16_le().ok()?;
+        let (encoding, rest) = rest.split_at(length.into());
+        let seq = decode(encoding);
+        if seq > through {
+            return None;
+        }
+        self.0 = rest;
+        Some((seq, encoding))
+    }
+}
+
+#[inline]
+fn decode<T: serde::de::DeserializeOwned>(encoding: &[u8]) -> T {
+    postcard::from_bytes(encoding).expect("only executors pack traces, and links carry checksums")
 }
 
 /// What the resolvers need to know of a chunk in order to wait for it.
@@ -72,7 +155,7 @@ pub struct Traces {
     /// Which chunk they are of.
     pub header: ChunkHeader,
     /// The traces, in order.
-    pub traces: Packed<Trace>,
+    pub traces: PackedTraces,
     /// How long they took to make.
     pub busy_us: u32,
     /// How many times a transaction had to run again.

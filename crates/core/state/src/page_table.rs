@@ -184,15 +184,10 @@ impl Lookup for Stripe<'_> {
 
 impl Stripe<'_> {
     /// Sets balances of open accounts in this stripe, a batch at a time, so that their cache misses overlap.
-    pub fn set_balances(&mut self, balances: impl IntoIterator<Item = ((AccountId, AssetId), Amount)>) {
-        let (mut balances, mut batch) = (balances.into_iter(), Vec::with_capacity(PREFETCH_BATCH));
-        loop {
-            batch.extend(balances.by_ref().take(PREFETCH_BATCH));
-            if batch.is_empty() {
-                return;
-            }
+    pub fn set_balances(&mut self, balances: &[((AccountId, AssetId), Amount)]) {
+        for batch in balances.chunks(PREFETCH_BATCH) {
             self.prefetch_balances(batch.iter().map(|&(key, _)| key));
-            for ((account, asset), amount) in batch.drain(..) {
+            for &((account, asset), amount) in batch {
                 let path = Path::of(account);
                 assert_eq!(path.stripe, self.index, "a stripe changes only its own accounts");
                 let directories = self.regions.get_mut(path.region).and_then(|it| it.as_deref_mut());

@@ -33,6 +33,8 @@ mod subscription;
 mod turn;
 mod validator;
 
+use keelhaul_engine::Engine;
+pub use keelhaul_engine::Workers;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Shard, Time, Topology,
     archive::{ArchiveMessage, CheckpointPage},
@@ -80,7 +82,7 @@ pub struct Resolver {
 
 impl Resolver {
     /// A resolver that has yet to load the state.
-    pub fn new(id: NodeId, topology: &Topology, settings: Settings) -> Self {
+    pub fn new(id: NodeId, topology: &Topology, settings: Settings, workers: Workers) -> Self {
         let archives = Rotation::new(topology, Role::Archive, id.index.into());
         Self {
             id,
@@ -94,7 +96,7 @@ impl Resolver {
             block_fetcher: BlockFetcher::default(),
             pipeline: Pipeline::new(State::genesis(Shard::WHOLE), Registry::default()),
             dispatcher: Dispatcher::new(id, topology, settings),
-            validator: Validator::new(),
+            validator: Validator::new(Engine::new(workers, settings.wave_transactions_min)),
             gateway_service: GatewayService::default(),
             block_buffer: BlockBuffer::new(LogIndex(0)),
         }

@@ -5,9 +5,8 @@
 
 use std::collections::VecDeque;
 
-use keelhaul_clearing::{
-    Date, Detail, Outcome, Packed, Packer, Seq, Transaction, View, Write, execute_in_detail,
-};
+use keelhaul_clearing::{Date, Seq, Transaction, View};
+use keelhaul_engine::{Engine, Executed, Journal, WAVE_MAX};
 use keelhaul_protocol::{
     archive::Block,
     history::Particulars,
@@ -15,12 +14,13 @@ use keelhaul_protocol::{
     results::BundleResult,
 };
 use keelhaul_sequencing::{Admitted, Registry};
-use keelhaul_state::{PREFETCH_BATCH, Recording, State, WriteCoalescer};
+use keelhaul_state::State;
 
 use super::validator::Validator;
 
-/// A block's outcomes, details and writes.
-type Made = (Packed<Outcome>, Packed<(u32, Detail)>, Packed<Write>);
+/// The most transactions that are decoded in one step, and the most that wait decoded.
+const UNPACK_STEP: u64 = 4 * WAVE_MAX as u64;
+const UNPACKED_MAX: u64 = 200_000;
 
 struct Entry {
     index: LogIndex,
@@ -28,8 +28,44 @@ struct Entry {
     admitted: Admitted,
     /// The last sequence number given out, this entry's included.
     last: Seq,
+    /// How many sequence numbers it was given.
+    length: usize,
     /// What another resolver made of it.
-    made: Option<Made>,
+    made: Option<Executed>,
+}
+
+impl Entry {
+    fn unpack(&self) -> Vec<Transaction> {
+        let mut list = Vec::with_capacity(self.length);
+        self.admitted.sequenced(&self.command).for_each(|(_, transactions)| list.extend(transactions.iter()));
+        list
+    }
+}
+
+/// A queue of decoded transactions that is always one slice, so that a wave can be cut anywhere in it.
+#[derive(Default)]
+struct Decoded {
+    all: Vec<Transaction>,
+    executed: usize,
+}
+
+impl Decoded {
+    fn waiting(&self) -> &[Transaction] {
+        &self.all[self.executed..]
+    }
+
+    fn append(&mut self, mut transactions: Vec<Transaction>) {
+        self.all.append(&mut transactions);
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.executed += count;
+        // Moving what waits to the front is paid for by the greater number that have left it.
+        if self.executed >= 2 * self.waiting().len() {
+            self.all.drain(..self.executed);
+            self.executed = 0;
+        }
+    }
 }
 
 pub(crate) struct Pipeline {
@@ -40,13 +76,12 @@ pub(crate) struct Pipeline {
     finished: LogIndex,
     executed: Seq,
     /// The transactions after `executed`, as far as the entry `unpacked`.
-    transactions: VecDeque<Transaction>,
+    transactions: Decoded,
     unpacked: LogIndex,
-    prefetched: Seq,
-    /// What has come of the front entry so far, if it is begun.
-    outcomes: Packer<Outcome>,
-    details: Packer<(u32, Detail)>,
-    writes: WriteCoalescer,
+    /// What came of the entries at the front that are all executed.
+    packed: VecDeque<Executed>,
+    /// What has come of the entry after those, if it is begun.
+    journal: Journal,
     /// The business date before the front entry.
     date: Date,
 }
@@ -56,17 +91,15 @@ impl Pipeline {
         let position = registry.position();
         Self {
             date: state.date(),
-            details: Packer::default(),
             state,
             registry,
             entries: VecDeque::new(),
             finished: position.index,
             executed: position.seq,
-            transactions: VecDeque::new(),
+            transactions: Decoded::default(),
             unpacked: position.index,
-            prefetched: position.seq,
-            outcomes: Packer::default(),
-            writes: WriteCoalescer::default(),
+            packed: VecDeque::new(),
+            journal: Journal::default(),
         }
     }
 
@@ -97,8 +130,17 @@ impl Pipeline {
     /// Takes in an entry if it is the next one.
     pub fn push(&mut self, index: LogIndex, command: Command) {
         if index == self.taken().next() {
+            let before = self.sequenced();
             let admitted = self.registry.admit(index, &command);
-            self.entries.push_back(Entry { index, command, admitted, last: self.sequenced(), made: None });
+            let length = (self.sequenced().0 - before.0) as usize;
+            self.entries.push_back(Entry {
+                index,
+                command,
+                admitted,
+                last: self.sequenced(),
+                length,
+                made: None,
+            });
         }
     }
 
@@ -106,74 +148,81 @@ impl Pipeline {
         self.push(block.index, block.command);
         let place = block.index.0.checked_sub(self.finished.next().0);
         if let Some(entry) = place.and_then(|place| self.entries.get_mut(place as usize)) {
-            entry.made = Some((block.outcomes, block.particulars.details, block.writes));
+            let Block { outcomes, particulars, writes, .. } = block;
+            entry.made = Some(Executed { outcomes, details: particulars.details, writes, new_date: None });
         }
     }
 
     /// A transaction that is sequenced and not yet executed.
     pub fn transaction(&mut self, seq: Seq) -> Option<&Transaction> {
         let place = (seq.0 - self.executed.0 - 1) as usize;
-        while place >= self.transactions.len() {
+        while place >= self.transactions.waiting().len() {
             let entry = self.entries.get((self.unpacked.0 - self.finished.0) as usize)?;
-            for (_, transactions) in entry.admitted.sequenced(&entry.command) {
-                self.transactions.extend(transactions.iter());
-            }
+            self.transactions.append(entry.unpack());
             self.unpacked = entry.index;
         }
-        self.transactions.get(place)
+        self.transactions.waiting().get(place)
     }
 
     /// One that [`Self::transaction`] has given before.
     pub fn unpacked(&self, seq: Seq) -> &Transaction {
-        &self.transactions[(seq.0 - self.executed.0 - 1) as usize]
+        &self.transactions.waiting()[(seq.0 - self.executed.0 - 1) as usize]
     }
 
-    /// Executes up to `limit` transactions of the front entry, none after `through`, stopping early after a
-    /// rule has run. False if there was none to execute.
-    pub fn execute(&mut self, through: Seq, limit: u64, validator: &mut Validator) -> bool {
-        let Some(entry) = self.entries.front() else { return false };
-        let through = Seq(self.executed.0 + limit).min(through).min(entry.last);
+    /// Decodes the next entries on all cores, if so many wait that it is worth waking them.
+    pub fn unpack_ahead(&mut self, engine: &mut Engine) {
+        let reached = self.executed.0 + self.transactions.waiting().len() as u64;
+        let goal = (reached + UNPACK_STEP).min(self.executed.0 + UNPACKED_MAX);
+        let entries = self.entries.range((self.unpacked.0 - self.finished.0) as usize..);
+        // An entry whose block is at hand need not be executed.
+        let entries = entries.take_while(|entry| entry.last.0 <= goal && entry.made.is_none());
+        let mut lists = Vec::from_iter(entries.map(|entry| (entry, Vec::new())));
+        let Some(&(&Entry { index, last, .. }, _)) = lists.last() else { return };
+        if let Some(workers) = engine.workers_for((last.0 - reached) as usize) {
+            workers.for_each(lists.iter_mut(), |(entry, list)| *list = entry.unpack());
+            lists.into_iter().for_each(|(_, list)| self.transactions.append(list));
+            self.unpacked = index;
+        }
+    }
+
+    /// Executes transactions for about a millisecond, and none after `through`. False if there was none to execute.
+    pub fn execute(&mut self, through: Seq, validator: &mut Validator) -> bool {
+        let through = through.min(self.sequenced()).min(Seq(self.executed.0 + WAVE_MAX as u64));
         if through <= self.executed {
             return false;
         }
         self.transaction(through);
-        let rules_run = validator.rules_run();
-        while self.executed < through && validator.rules_run() == rules_run {
-            if self.executed >= self.prefetched {
-                self.state.prefetch_for(self.transactions.iter().take(PREFETCH_BATCH));
-                self.prefetched = Seq(self.executed.0 + self.transactions.len().min(PREFETCH_BATCH) as u64);
-            }
-            let transaction = self.transactions.pop_front().expect("it was unpacked above");
-            self.executed.0 += 1;
-            validator.begin(self.executed, &transaction);
-            let mut view = Recording::new(&mut self.state, &mut self.writes);
-            let (outcome, detail) = execute_in_detail(&transaction, &mut view, validator);
-            if let Some(detail) = detail {
-                self.details.push(&(self.outcomes.count(), detail));
-            }
-            self.outcomes.push(&outcome);
-            validator.end(&transaction);
-        }
+        let transactions = &self.transactions.waiting()[..(through.0 - self.executed.0) as usize];
+        let count =
+            validator.execute(&mut self.state, &mut self.journal, Seq(self.executed.0 + 1), transactions);
+        self.transactions.advance(count);
+        self.executed.0 += count as u64;
+        let complete =
+            self.entries.range(self.packed.len()..).take_while(|entry| entry.last <= self.executed);
+        self.packed.extend(validator.engine.pack(&mut self.journal, complete.map(|entry| entry.length)));
         true
     }
 
     /// Finishes the front entry, if it is all executed or its block is at hand.
     pub fn finish(&mut self) -> Option<(Block, Option<BundleResult>)> {
         let front = self.entries.front_mut()?;
-        let (outcomes, details, writes) = if front.last == self.executed {
-            (self.outcomes.take_copy(), self.details.take_copy(), self.writes.take())
+        let Executed { outcomes, details, writes, new_date } = if let Some(executed) = self.packed.pop_front()
+        {
+            executed
+        } else if front.length == 0 {
+            Executed::default()
         } else {
-            let (outcomes, details, writes) = front.made.take()?;
+            let made = front.made.take()?;
+            assert_eq!(made.outcomes.len(), front.length, "a block fits its entry");
             // Whatever was executed here already is the beginning of the block.
-            let left = outcomes.len() - self.outcomes.take().len();
-            assert_eq!(self.executed.0 + left as u64, front.last.0, "a block fits its entry");
-            self.state.apply_all(writes.iter().skip(self.writes.abandon()));
-            self.transactions.drain(..left.min(self.transactions.len()));
+            self.state.apply_all(made.writes.iter().skip(self.journal.abandon()));
+            let left = (front.last.0 - self.executed.0) as usize;
+            self.transactions.advance(left.min(self.transactions.waiting().len()));
             self.executed = front.last;
-            self.details.take();
-            (outcomes, details, writes)
+            Executed { new_date: Some(self.state.date()), ..made }
         };
-        let particulars = Particulars { date: std::mem::replace(&mut self.date, self.state.date()), details };
+        let particulars = Particulars { date: self.date, details };
+        self.date = new_date.unwrap_or(self.date);
         let Entry { index, command, admitted, last, .. } = self.entries.pop_front()?;
         (self.finished, self.unpacked) = (index, self.unpacked.max(index));
         let answer = match (&command, admitted) {

@@ -1,5 +1,8 @@
 //! What can be tuned. While the executors work as they should, none of it can change a result.
 
+use std::num::NonZero;
+
+use keelhaul_engine::Workers;
 use serde::{Deserialize, Serialize};
 
 /// Where rules run whose reads keep going stale.
@@ -38,12 +41,26 @@ pub struct Settings {
     pub early_dispatch: bool,
     /// Whether each chunk runs on two executors, and a verdict is believed only if both give it.
     pub cross_check: bool,
+    /// How many cores execute transactions. By default it is all that the machine has, up to 8.
+    pub cores: Option<NonZero<usize>>,
+    /// Fewer waiting transactions than this are executed on one core, as that takes less time than waking the others.
+    pub wave_transactions_min: usize,
     /// Who reads for a chunk.
     pub reads: Reads,
     /// What is done about conflicts.
     pub reruns: Reruns,
     /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind.
     pub shelf_bytes: usize,
+}
+
+impl Settings {
+    /// Threads for a resolver that will run on the calling thread.
+    pub fn threads(&self) -> std::io::Result<Workers> {
+        /// With more, the serial pass and the node's own work leave the others too little to do.
+        const CORES_MAX: NonZero<usize> = NonZero::new(8).unwrap();
+        let available = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
+        Workers::threads(self.cores.unwrap_or(available.min(CORES_MAX)))
+    }
 }
 
 impl Default for Settings {
@@ -56,6 +73,8 @@ impl Default for Settings {
             early_dispatch: true,
             cross_check: false,
             reads: Reads::Inlined,
+            cores: None,
+            wave_transactions_min: 4096,
             reruns: Reruns::Parallel,
             shelf_bytes: 32 << 20,
         }

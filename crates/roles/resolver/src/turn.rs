@@ -14,8 +14,6 @@ use super::{Resolver, state_loader::StateLoader};
 
 /// Messages wait this long at most, or for one rule. Every turn costs a system call for each busy link.
 const WORK_SLICE: Duration = Duration::from_millis(2);
-/// Transactions between two looks at the clock.
-const STEP_TRANSACTIONS: u64 = 64;
 /// A resolver is current once it reaches within this time what was the end of the log.
 const CATCH_UP_LAP: Duration = Duration::from_millis(500);
 /// No more entries are asked for while this much waits.
@@ -56,6 +54,7 @@ impl Resolver {
         // Blocks that are at hand would overtake any chunk.
         if self.pipeline.made_through() == self.pipeline.finished() {
             let made_elsewhere = self.block_fetcher.made_elsewhere(self.pipeline.executed(), now);
+            self.pipeline.unpack_ahead(&mut self.validator.engine);
             wake = self.dispatcher.poll(made_elsewhere, &mut self.pipeline, &mut self.validator, io);
             io.flush();
         }
@@ -90,7 +89,7 @@ impl Resolver {
                 }
             } else {
                 let through = self.dispatcher.release(&self.pipeline, &mut self.validator);
-                if !self.pipeline.execute(through, STEP_TRANSACTIONS, &mut self.validator) {
+                if !self.pipeline.execute(through, &mut self.validator) {
                     break;
                 }
             }

@@ -126,7 +126,9 @@ impl Cluster {
                 );
             }
             Role::Sequencer => world.start(id, Sequencer::new(id, topology, scenario.sequencer, disk)?),
-            Role::Resolver => world.start(id, Resolver::new(id, topology, scenario.resolver)),
+            Role::Resolver => {
+                world.start(id, Resolver::new(id, topology, scenario.resolver, scenario.workers(id)))
+            }
             Role::Executor => world.start(id, Executor::new(id, topology)),
             Role::Archive => {
                 let destination = Destination::small(Arc::new(self.store.clone()));

@@ -7,7 +7,7 @@ use std::{fmt, time::Duration};
 
 use keelhaul_clearing::{AccountId, Transaction};
 use keelhaul_protocol::{NodeId, Role, Topology};
-use keelhaul_resolver::Reads;
+use keelhaul_resolver::{Reads, Workers};
 use keelhaul_workload::{Params, Workload, conflict};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -51,6 +51,14 @@ pub(crate) fn pick<T: Copy>(rng: &mut SeededRng, choices: &[T]) -> T {
 }
 
 impl Scenario {
+    /// A resolver's cores. How many it has and the order of their work both follow from the seed, and differ from
+    /// the other resolver's.
+    pub fn workers(&self, resolver: NodeId) -> Workers {
+        let seed = self.ledger.rewrite_seed ^ u64::from(resolver.index);
+        let cores = [1, 2, 3, 8][seed as usize % 4];
+        Workers::simulated(cores.try_into().expect("none of them is 0"), seed)
+    }
+
     pub fn draw(rng: &mut SeededRng) -> Self {
         let has_floods = rng.random_ratio(1, 40);
         let workloads = ["conflict", "conflict", "conflict", "conflict", "close", "storm", "chain"];
@@ -74,6 +82,7 @@ impl Scenario {
                 shelf_bytes: pick(rng, &[0, 16 << 10, 32 << 20]),
                 reads: pick(rng, &[Reads::Inlined, Reads::Inlined, Reads::Fetched]),
                 cross_check: rng.random_ratio(1, 4),
+                wave_transactions_min: 2,
                 ..Default::default()
             },
             archive: archive(rng),

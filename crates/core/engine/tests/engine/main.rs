@@ -1,3 +1,4 @@
 //! The engine's tests, in one program so that they are linked once.
 
+mod differential;
 mod validation;

@@ -83,6 +83,7 @@ fn a_trace_of_another_rule_or_with_any_other_argument_is_a_conflict() {
         |trace| trace.arguments.quantity += 1,
         |trace| trace.arguments.price += 1,
         |trace| trace.arguments.param += 1,
+        |trace| trace.arguments.cost_max -= 1,
     ];
     for falsify in falsifications {
         let mut trace = valid.clone();

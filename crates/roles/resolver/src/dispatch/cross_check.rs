@@ -1,18 +1,17 @@
 //! Comparing the traces that two executors made of one chunk.
 
-use keelhaul_clearing::Packed;
-use keelhaul_protocol::speculation::Trace;
+use keelhaul_protocol::speculation::{PackedTraces, Trace};
 
 /// What came of a comparison.
 pub(super) struct Comparison {
     /// The traces that both executors made. The resolver runs every other rule itself.
-    pub agreed: Packed<Trace>,
+    pub agreed: PackedTraces,
     /// Calls with the same inputs and different outputs. A rule is deterministic, so one of the two is faulty.
     pub contradictions: u64,
 }
 
 /// Compares two lists of traces, each in sequence order.
-pub(super) fn compare(ours: &Packed<Trace>, theirs: &Packed<Trace>) -> Comparison {
+pub(super) fn compare(ours: &PackedTraces, theirs: &PackedTraces) -> Comparison {
     if ours == theirs {
         return Comparison { agreed: ours.clone(), contradictions: 0 };
     }

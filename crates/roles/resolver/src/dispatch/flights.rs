@@ -2,10 +2,10 @@
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
-use keelhaul_clearing::{Packed, Seq};
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     NodeId, Time,
-    speculation::{ChunkHeader, Trace},
+    speculation::{ChunkHeader, PackedTraces},
 };
 
 /// One executor's work on a chunk.
@@ -29,9 +29,9 @@ pub(super) struct Flight {
     pub deadline: Time,
     pub is_hedged: bool,
     /// Traces that a second executor has yet to confirm, and who made them.
-    pub unconfirmed: Option<(NodeId, Packed<Trace>)>,
+    pub unconfirmed: Option<(NodeId, PackedTraces)>,
     /// Present once nothing more is awaited. They are empty if the chunk was abandoned.
-    pub traces: Option<Packed<Trace>>,
+    pub traces: Option<PackedTraces>,
 }
 
 impl Flight {
@@ -132,6 +132,6 @@ impl Flights {
 }
 
 /// The traces of a range of transactions.
-pub(super) fn clip(traces: &Packed<Trace>, range: RangeInclusive<Seq>) -> Packed<Trace> {
+pub(super) fn clip(traces: &PackedTraces, range: RangeInclusive<Seq>) -> PackedTraces {
     traces.iter().filter(|trace| range.contains(&trace.seq)).collect()
 }

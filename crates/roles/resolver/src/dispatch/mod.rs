@@ -22,6 +22,7 @@ mod upcoming;
 use std::time::Duration;
 
 use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
+use keelhaul_engine::WAVE_MAX;
 use keelhaul_protocol::{
     Io, NodeId, Report, Time, Topology,
     log::{Command, LogIndex},
@@ -46,7 +47,7 @@ use crate::{
 };
 
 /// Transactions looked at in one turn.
-const CUT_SLICE: usize = 4096;
+const CUT_SLICE: usize = 2 * WAVE_MAX;
 /// How far cutting may run ahead of executing.
 const LOOKAHEAD_MAX: u64 = 200_000;
 /// A resolver that is far behind keeps no more of the other's chunks than this. It will get their blocks instead.
@@ -116,12 +117,14 @@ impl Dispatcher {
     pub fn release(&mut self, pipeline: &Pipeline, validator: &mut Validator) -> Seq {
         let (next, sequenced) = (Seq(pipeline.executed().0 + 1), pipeline.sequenced());
         let cut = self.open.range().map_or(self.cursor, |open| Seq(open.start().0 - 1));
+        // A wave spans many chunks. But before a chunk beyond the cut, another may yet be sent.
+        let reach = next.max(Seq(cut.0.min(next.0 + WAVE_MAX as u64)));
         while let Some(flight) = self.flights.front_mut() {
             match &flight.traces {
                 // A block has overtaken it.
                 _ if flight.header.last < next => self.sender.release(flight),
                 Some(traces) if flight.header.is_repair => validator.file(traces),
-                Some(traces) if flight.first <= next && flight.header.last <= sequenced => {
+                Some(traces) if flight.first <= reach && flight.header.last <= sequenced => {
                     validator.admit(traces);
                     self.released = flight.header.last;
                 }

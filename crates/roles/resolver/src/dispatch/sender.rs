@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelhaul_clearing::Packed;
 use keelhaul_protocol::{
     Io, NodeId, Time, Topology,
-    speculation::{Chunk, ChunkHeader, SpeculationMessage},
+    speculation::{Chunk, ChunkHeader, PackedTraces, SpeculationMessage},
 };
 
 use super::{
@@ -169,7 +169,7 @@ impl Sender {
                 self.counters.hedged += 1;
             }
             _ => {
-                flight.traces = Some(Packed::default());
+                flight.traces = Some(PackedTraces::default());
                 self.counters.abandoned += 1;
             }
         }

@@ -1,7 +1,7 @@
 //! What a transaction's rules are likely to cost, from what they cost lately.
 
 use keelhaul_clearing::{AssetId, Movement, RuleId, Seq, Transaction, View};
-use keelhaul_rules::Arguments;
+use keelhaul_engine::RuleCall;
 use keelhaul_state::State;
 use rustc_hash::FxHashMap;
 
@@ -42,9 +42,9 @@ impl CostEstimator {
         }
     }
 
-    pub fn observe(&mut self, rule: RuleId, arguments: &Arguments, cost: u64) {
-        let op = arguments.op as usize - 1;
-        self.assets.entry(AssetId(arguments.asset as u32)).or_default().observe(op, cost);
+    pub fn observe(&mut self, &RuleCall { rule, asset, op, cost, .. }: &RuleCall) {
+        let op = usize::from(op) - 1;
+        self.assets.entry(asset).or_default().observe(op, cost);
         self.rules.entry(rule).or_default().observe(op, cost);
     }
 

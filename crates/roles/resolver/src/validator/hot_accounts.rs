@@ -18,10 +18,17 @@ pub(crate) struct HotAccounts {
 }
 
 impl HotAccounts {
-    pub fn sample(&mut self, seq: Seq, transaction: &Transaction) {
-        if !seq.0.is_multiple_of(SAMPLE_PERIOD) {
-            return;
-        }
+    /// Samples a run of transactions, of which the first is numbered `first`.
+    pub fn sample(&mut self, first: Seq, transactions: &[Transaction]) {
+        let skipped = first.0.next_multiple_of(SAMPLE_PERIOD) - first.0;
+        transactions
+            .iter()
+            .skip(skipped as usize)
+            .step_by(SAMPLE_PERIOD as usize)
+            .for_each(|it| self.count(it));
+    }
+
+    fn count(&mut self, transaction: &Transaction) {
         self.named.extend(transaction.movements().iter().take(1).flat_map(|movement| movement.accounts()));
         self.sampled += 1;
         if self.sampled == SAMPLE_SIZE {

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     log::{Bundle, Channel, LogIndex, LogMessage, Proposal, Request},
     results::ResultMessage,
 };
-use keelhaul_resolver::{Reads, Resolver, Settings};
+use keelhaul_resolver::{Reads, Resolver, Settings, Workers};
 use keelhaul_sequencer::Sequencer;
 use keelhaul_sim_world::World;
 use keelhaul_state::Serial;
@@ -130,6 +130,7 @@ impl Rig {
             speculation_cost_min: 0,
             chunk_cost_min: 100_000,
             reads: [Reads::Inlined, Reads::Fetched][seed as usize % 2],
+            wave_transactions_min: 4,
             shelf_bytes: 0,
             ..Settings::default()
         };
@@ -160,7 +161,12 @@ impl Rig {
                     .unwrap(),
                 );
             }
-            Role::Resolver => self.world.start(id, Resolver::new(id, topology, self.settings)),
+            Role::Resolver => {
+                // The two resolvers have different numbers of cores, and must still agree.
+                let cores = [4, 1][usize::from(id.index)].try_into().unwrap();
+                let workers = Workers::simulated(cores, self.log.len() as u64);
+                self.world.start(id, Resolver::new(id, topology, self.settings, workers));
+            }
             Role::Executor => self.world.start(id, Executor::new(id, topology)),
             _ => self.world.start(id, Feeder { topology: topology.clone(), ..Feeder::default() }),
         }

@@ -48,8 +48,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             process.host(move || Sequencer::new(id, &topology, settings, disk), no_api)
         }
         Role::Resolver => {
-            let settings = config.settings()?;
-            process.host(move || Ok(Resolver::new(id, &topology, settings)), no_api)
+            let settings: keelhaul_resolver::Settings = config.settings()?;
+            process.host(move || Ok(Resolver::new(id, &topology, settings, settings.threads()?)), no_api)
         }
         Role::Executor => process.host(move || Ok(Executor::new(id, &topology)), no_api),
         Role::Archive => {

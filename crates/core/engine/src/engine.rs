@@ -1,0 +1,261 @@
+//! Choosing how to execute the next transactions, and taking them through the phases.
+
+use keelhaul_clearing::{Seq, Transaction};
+use keelhaul_rule_engine::Runner;
+use keelhaul_state::State;
+
+use crate::{
+    exact::{Exact, WaveChanges},
+    journal::{Executed, Journal, Packers},
+    lookahead,
+    plan::Plans,
+    serial_pass::{Passed, SerialPass, Stop},
+    traces::Traces,
+    verdicts::{LatestCosts, RuleCall, Runs, Source, Verdicts},
+    workers::Workers,
+};
+
+/// The most transactions in a wave. Its balances then fit a second-level cache, and it takes about a millisecond.
+pub const WAVE_MAX: usize = 8192;
+/// The most transactions that go through a serial pass outside a wave, which take about 0.1 ms.
+const SERIAL_MAX: usize = 512;
+/// Several slices for each worker, so that all finish at about the same time.
+const SLICES_PER_WORKER: usize = 4;
+/// After a wave in which most plans were void, so many of the smallest waves' worth is executed without planning.
+const UNPLANNED_WAVES: usize = 48;
+/// What one thread may spend on rules and other slow work in one phase, in a rule's instructions: about a
+/// millisecond. The transaction that passes it is finished first.
+const BUDGET: u64 = 4_000_000;
+/// A worker begins no other call in a round of looking ahead once it has spent this much. The serial pass may be
+/// waiting for only the first call of the round.
+const LOOKAHEAD_BUDGET: u64 = BUDGET / 4;
+
+/// Running totals of what the engine has done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Totals {
+    /// Waves.
+    pub waves: u64,
+    /// Transactions in waves whose plans held.
+    pub plans_followed: u64,
+    /// Transactions in waves that the serial pass had to execute itself.
+    pub plans_void: u64,
+    /// Rules that were run to their end while looking ahead.
+    pub lookahead_runs: u64,
+}
+
+/// What each worker keeps to itself. It is aligned so that no two share a cache line.
+#[derive(Default)]
+#[repr(align(128))]
+struct Local {
+    runner: Runner,
+    calls: Vec<RuleCall>,
+    packers: Packers,
+    /// What it has spent in the present phase.
+    spent: u64,
+}
+
+/// Executes transactions in sequence order.
+pub struct Engine {
+    /// The traces that it may take verdicts from.
+    pub traces: Traces,
+    workers: Workers,
+    locals: Vec<Local>,
+    /// Fewer transactions than this are done sooner on one thread than the workers can be woken.
+    wave_min: usize,
+    plans: Vec<Plans>,
+    changes: WaveChanges,
+    calls: Vec<RuleCall>,
+    costs: LatestCosts,
+    /// Transactions since a pass last stopped early. Plans beyond a stop are wasted, so no wave is longer than this.
+    unstopped: usize,
+    /// How many transactions are yet to be executed before planning is tried again.
+    unplanned_left: usize,
+    /// How many calls the last round of looking ahead ran to their end.
+    last_round_runs: usize,
+    totals: Totals,
+}
+
+impl Engine {
+    /// An engine that makes a wave of `wave_min` transactions or more, if it has more than one worker.
+    pub fn new(workers: Workers, wave_min: usize) -> Self {
+        Self {
+            traces: Traces::default(),
+            locals: (0..workers.count()).map(|_| Local::default()).collect(),
+            wave_min: wave_min.max(1),
+            plans: (0..workers.count() * SLICES_PER_WORKER).map(|_| Plans::default()).collect(),
+            workers,
+            changes: WaveChanges::default(),
+            calls: Vec::new(),
+            costs: LatestCosts::default(),
+            unstopped: 0,
+            unplanned_left: 0,
+            last_round_runs: 0,
+            totals: Totals::default(),
+        }
+    }
+
+    /// Its workers, for other work of the node's on so many transactions, if that is enough to be worth waking them.
+    pub fn workers_for(&mut self, transactions: usize) -> Option<&mut Workers> {
+        (transactions >= self.wave_min).then_some(&mut self.workers)
+    }
+
+    /// What it has done so far.
+    pub fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    /// Executes the first of `transactions`, which is numbered `first`, and as many more as take about a millisecond.
+    /// Returns how many that was. `state` is then exactly what executing them one at a time would have made it.
+    ///
+    /// It also returns every verdict that it needed, including those for plans that turned out to be void.
+    pub fn execute(
+        &mut self,
+        state: &mut State,
+        journal: &mut Journal,
+        first: Seq,
+        transactions: &[Transaction],
+    ) -> (usize, &[RuleCall]) {
+        let wave = transactions.len().min(self.unstopped).min(WAVE_MAX);
+        let few = &transactions[..transactions.len().min(SERIAL_MAX)];
+        let passed = if self.workers.count() == 1 {
+            self.serial_pass(state, journal, first, few, [Runs::All; 2])
+        } else if wave >= self.wave_min && self.unplanned_left == 0 {
+            self.wave(state, journal, first, &transactions[..wave])
+        } else {
+            self.serial_pass_with_lookahead(state, journal, first, few)
+        };
+        assert!(passed.transactions > 0 || transactions.is_empty(), "the engine always makes progress");
+        self.unstopped = if passed.stop.is_some() { 0 } else { self.unstopped + passed.transactions };
+        self.unplanned_left = self.unplanned_left.saturating_sub(passed.transactions);
+        self.traces.release(Seq(first.0 + passed.transactions as u64 - 1));
+        self.calls.clear();
+        self.locals.iter_mut().for_each(|local| self.calls.append(&mut local.calls));
+        self.calls
+            .iter()
+            .filter(|call| call.source != Source::Validated)
+            .for_each(|it| self.costs.observe(it));
+        (passed.transactions, &self.calls)
+    }
+
+    /// Takes the oldest transactions out of `journal` and packs them, in runs of the given lengths.
+    pub fn pack(&mut self, journal: &mut Journal, lengths: impl IntoIterator<Item = usize>) -> Vec<Executed> {
+        let mut end = 0;
+        let mut runs = Vec::from_iter(lengths.into_iter().map(|length| {
+            end += length;
+            (end - length..end, Executed::default())
+        }));
+        let pack = |local: &mut Local, (run, packed): &mut (std::ops::Range<usize>, Executed)| {
+            *packed = journal.pack(run.clone(), &mut local.packers);
+        };
+        if end >= self.wave_min {
+            self.workers.for_each_with(&mut self.locals, runs.iter_mut(), pack);
+        } else {
+            runs.iter_mut().for_each(|run| pack(&mut self.locals[0], run));
+        }
+        journal.release(end);
+        runs.into_iter().map(|(_, packed)| packed).collect()
+    }
+
+    fn wave(
+        &mut self,
+        state: &mut State,
+        journal: &mut Journal,
+        first: Seq,
+        transactions: &[Transaction],
+    ) -> Passed {
+        self.changes.balances.reset(transactions.len());
+        let slice_length = transactions.len().div_ceil(self.plans.len());
+        let slices = transactions.chunks(slice_length).zip(&mut self.plans).enumerate();
+        let (snapshot, slice_count) = (&*state, slices.len());
+        self.locals.iter_mut().for_each(|local| local.spent = 0);
+        self.workers.for_each_with(&mut self.locals, slices, |local, (index, (slice, plans))| {
+            let Local { runner, calls, spent, .. } = local;
+            let mut verdicts =
+                Verdicts::new(&self.traces, &self.costs, runner, calls, Runs::CheapAndUntraced);
+            let first = Seq(first.0 + (index * slice_length) as u64);
+            verdicts.spent = *spent;
+            plans.make(snapshot, first, slice, &mut verdicts, BUDGET);
+            *spent = verdicts.spent;
+        });
+
+        let Local { runner, calls, .. } = &mut self.locals[0];
+        let pass = SerialPass {
+            exact: Exact { state, wave: Some(&mut self.changes), journal, spent: 0 },
+            verdicts: Verdicts::new(&self.traces, &self.costs, runner, calls, Runs::All),
+            later_runs: Runs::All,
+            budget: BUDGET,
+        };
+        let passed = pass.run(first, transactions, self.plans[..slice_count].iter().flat_map(Plans::iter));
+
+        self.changes.balances.commit(state, &mut self.workers);
+        self.changes.records.clear();
+        // A void plan is pure loss, so where most are, as in a chain of sweeps, waves become only a sample.
+        if 2 * passed.executed > passed.transactions {
+            self.unplanned_left = passed.transactions + self.wave_min * UNPLANNED_WAVES;
+        }
+        self.totals.waves += 1;
+        self.totals.plans_followed += (passed.transactions - passed.executed) as u64;
+        self.totals.plans_void += passed.executed as u64;
+        passed
+    }
+
+    /// A pass with no plans. `runs` is for the first transaction, and for the others.
+    fn serial_pass(
+        &mut self,
+        state: &mut State,
+        journal: &mut Journal,
+        first: Seq,
+        transactions: &[Transaction],
+        [runs, later_runs]: [Runs; 2],
+    ) -> Passed {
+        let Local { runner, calls, .. } = &mut self.locals[0];
+        let pass = SerialPass {
+            exact: Exact { state, wave: None, journal, spent: 0 },
+            verdicts: Verdicts::new(&self.traces, &self.costs, runner, calls, runs),
+            later_runs,
+            budget: BUDGET,
+        };
+        pass.run(first, transactions, std::iter::repeat_with(|| None))
+    }
+
+    fn serial_pass_with_lookahead(
+        &mut self,
+        state: &mut State,
+        journal: &mut Journal,
+        first: Seq,
+        transactions: &[Transaction],
+    ) -> Passed {
+        let before = self.serial_pass(state, journal, first, transactions, [Runs::Cheap; 2]);
+        if before.stop != Some(Stop::CostlyRule) {
+            return before;
+        }
+        let (first, rest) = (Seq(first.0 + before.transactions as u64), &transactions[before.transactions..]);
+        self.look_ahead(state, first, rest);
+        // The members of a group may depend on each other's charges, so the first may still have rules to run.
+        let after = self.serial_pass(state, journal, first, rest, [Runs::All, Runs::Cheap]);
+        Passed {
+            transactions: before.transactions + after.transactions,
+            executed: before.executed + after.executed,
+            stop: before.stop,
+        }
+    }
+
+    fn look_ahead(&mut self, state: &State, first: Seq, transactions: &[Transaction]) {
+        // An abandoned call still costs something, so a round tries only twice what it may hope to finish.
+        let calls_max = 2 * self.last_round_runs.max(self.workers.count());
+        let Local { runner, calls, .. } = &mut self.locals[0];
+        let verdicts = Verdicts::new(&self.traces, &self.costs, runner, calls, Runs::Cheap);
+        let (versions, mut calls) =
+            lookahead::find_calls(state, first, transactions, verdicts, calls_max, BUDGET);
+        self.locals.iter_mut().for_each(|local| local.spent = 0);
+        self.workers.for_each_with(&mut self.locals, calls.iter_mut(), |local, call| {
+            if local.spent < LOOKAHEAD_BUDGET {
+                local.spent += call.run(state, &versions, &mut local.runner);
+            }
+        });
+        let traces = Vec::from_iter(calls.into_iter().filter_map(|call| call.trace));
+        self.last_round_runs = traces.len();
+        self.totals.lookahead_runs += traces.len() as u64;
+        traces.into_iter().for_each(|trace| self.traces.file_local(trace));
+    }
+}

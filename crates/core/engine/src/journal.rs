@@ -1,0 +1,149 @@
+//! What executed transactions did, in order, until it is packed into the blocks of their entries.
+//!
+//! The journal holds only the outcome of each transaction and the changes of those that succeeded. It does not
+//! show how they were executed, so every resolver packs the same bytes, whatever its waves and workers were.
+
+use std::ops::Range;
+
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, Date, Detail, Leg, Outcome, Packed, Packer, Status, Write,
+};
+use keelhaul_state::{Sink, WriteCoalescer};
+
+/// Something that a transaction did.
+pub(crate) enum Effect {
+    /// A leg, with the balance that it left the payer and the one that it brought the payee to.
+    Leg { from: AccountId, to: AccountId, asset: AssetId, left: Amount, reached: Amount },
+    /// Any other change. These are rare, so they are boxed to keep the legs small.
+    Write(Box<Write>),
+    /// Not a change, but what readers of the block need besides the outcome. It is its transaction's last effect.
+    Detail(Detail),
+}
+
+impl Effect {
+    #[inline]
+    pub(crate) fn leg(Leg { from, to, asset, .. }: Leg, left: Amount, reached: Amount) -> Self {
+        Self::Leg { from, to, asset, left, reached }
+    }
+}
+
+/// What a run of transactions came to, as a block carries it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Executed {
+    /// One for each transaction.
+    pub outcomes: Packed<Outcome>,
+    /// The details of those that have any, by their places in the run.
+    pub details: Packed<(u32, Detail)>,
+    /// The business date after the run, if the run set it.
+    pub new_date: Option<Date>,
+    /// Writes that take another copy of the state from before the run to after it.
+    pub writes: Packed<Write>,
+}
+
+/// One worker's buffers for packing.
+#[derive(Default)]
+pub(crate) struct Packers {
+    outcomes: Packer<Outcome>,
+    details: Packer<(u32, Detail)>,
+    writes: WriteCoalescer,
+}
+
+/// The transactions that are executed and not yet packed.
+#[derive(Default)]
+pub struct Journal {
+    /// For each transaction, its outcome and where its effects end.
+    outcomes: Vec<(Outcome, usize)>,
+    effects: Vec<Effect>,
+}
+
+impl Journal {
+    /// How many transactions it holds.
+    pub(crate) fn len(&self) -> usize {
+        self.outcomes.len()
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+
+    /// Ends the present transaction.
+    #[inline]
+    pub(crate) fn end(&mut self, (outcome, detail): (Outcome, Option<Detail>)) {
+        if outcome.status != Status::Ok {
+            self.discard();
+        }
+        if let Some(detail) = detail {
+            self.effects.push(Effect::Detail(detail));
+        }
+        self.outcomes.push((outcome, self.effects.len()));
+    }
+
+    /// Forgets the effects of the present transaction, all of which must have been taken back.
+    #[inline]
+    pub(crate) fn discard(&mut self) {
+        self.effects.truncate(self.effects_before(self.len()));
+    }
+
+    /// Packs a run of transactions.
+    pub(crate) fn pack(&self, run: Range<usize>, packers: &mut Packers) -> Executed {
+        let new_date = self.feed(run, packers);
+        let Packers { outcomes, details, writes } = packers;
+        Executed {
+            outcomes: outcomes.take_copy(),
+            details: details.take_copy(),
+            new_date,
+            writes: writes.take(),
+        }
+    }
+
+    /// Gives up all that it holds, because another node has packed a run that begins with these transactions.
+    /// Returns how many of that run's writes are made already.
+    pub fn abandon(&mut self) -> usize {
+        if self.outcomes.is_empty() {
+            return 0;
+        }
+        let mut packers = Packers::default();
+        self.feed(0..self.len(), &mut packers);
+        self.release(self.len());
+        packers.writes.abandon()
+    }
+
+    /// Forgets the first `count` transactions.
+    pub(crate) fn release(&mut self, count: usize) {
+        let effects = self.effects_before(count);
+        self.effects.drain(..effects);
+        self.outcomes.drain(..count);
+        self.outcomes.iter_mut().for_each(|(_, end)| *end -= effects);
+    }
+
+    /// Gives a run of transactions to the packers, and returns the last business date that it set.
+    fn feed(&self, run: Range<usize>, packers: &mut Packers) -> Option<Date> {
+        let (mut start, mut new_date) = (self.effects_before(run.start), None);
+        for (place, (outcome, end)) in (0u32..).zip(&self.outcomes[run]) {
+            packers.outcomes.push(outcome);
+            for effect in &self.effects[start..*end] {
+                match *effect {
+                    Effect::Leg { from, to, asset, left, reached } => {
+                        packers.writes.push(&Write::Balance { account: from, asset, amount: left });
+                        packers.writes.push(&Write::Balance { account: to, asset, amount: reached });
+                    }
+                    Effect::Write(ref write) => {
+                        if let Write::Date(date) = **write {
+                            new_date = Some(date);
+                        }
+                        packers.writes.push(write);
+                    }
+                    Effect::Detail(ref detail) => packers.details.push_alike(&(place, detail)),
+                }
+            }
+            start = *end;
+        }
+        new_date
+    }
+
+    #[inline]
+    fn effects_before(&self, transaction: usize) -> usize {
+        transaction.checked_sub(1).map_or(0, |previous| self.outcomes[previous].1)
+    }
+}
