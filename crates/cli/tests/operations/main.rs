@@ -9,7 +9,12 @@ mod common;
 mod deployment;
 mod equivalence;
 mod limits;
+mod maxima;
 mod monitoring;
+#[cfg(target_os = "linux")]
+mod operator;
+#[cfg(target_os = "linux")]
+mod procedures;
 mod process;
 mod strangers;
 mod up;

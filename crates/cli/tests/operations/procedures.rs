@@ -1,0 +1,150 @@
+//! Every procedure in the table of docs/operations.md, done as it is written there, under load.
+//!
+//! Each waits for what the guide says to wait for, and for nothing else. They begin only once the log has been
+//! pruned, since until then any mistake can be made good by executing it again.
+
+use std::fs;
+
+use keelhaul_protocol::Role;
+
+use crate::{
+    broker::{Broker, Connection},
+    deployment::REPOSITORY,
+    operator::Operator,
+    process::failure,
+    until,
+};
+
+/// So short that a checkpoint, which follows every 256 batches, comes within seconds.
+const SLOT_MS: u64 = 90;
+const DURABLE_ROLES: [Role; 3] = [Role::Sequencer, Role::Archive, Role::Ledger];
+
+type Procedure = fn(&mut Operator);
+
+/// By the words in the table's first column.
+const PROCEDURES: [(&str, Procedure); 7] = [
+    ("add an executor", add_an_executor),
+    ("remove an executor", remove_an_executor),
+    ("replace a sequencer, archive or ledger", replace_every_node_with_a_disk),
+    ("restart all nodes, as for an upgrade", restart_all_nodes),
+    ("change a setting", change_a_setting),
+    ("recover from a damaged disk", recover_from_damaged_disks),
+    ("change `--shards` or `--slot-ms`", change_the_shards_and_the_slot),
+];
+
+fn add_an_executor(operator: &mut Operator) {
+    let host = operator.buy_machine();
+    operator.machines.push((host.clone(), Role::Executor));
+    operator.init("");
+    operator.start_node(&host);
+}
+
+fn remove_an_executor(operator: &mut Operator) {
+    let [first, second, ..] = &operator.hosts(Role::Executor)[..] else { unreachable!() };
+    operator.machines.retain(|(host, _)| host != first);
+    operator.init("");
+    operator.stop_node(first);
+
+    let machines = operator.machines.clone();
+    operator.machines.retain(|(host, _)| host != second);
+    operator.write_list();
+    let mut init = std::process::Command::new(crate::PROGRAM);
+    init.args(["init", "machines", "--dir", "venue"]).current_dir(operator.dir.path());
+    assert!(failure(&mut init).contains("has no executor"));
+    operator.machines = machines;
+}
+
+fn replace_every_node_with_a_disk(operator: &mut Operator) {
+    let mut retired = Vec::new();
+    for old in DURABLE_ROLES.map(|role| operator.hosts(role)).concat() {
+        operator.stop_node(&old);
+        let new = operator.buy_machine();
+        operator.machines.iter_mut().find(|(host, _)| *host == old).unwrap().0 = new.clone();
+        operator.init("");
+        operator.start_node(&new);
+        operator.await_health(&new);
+        retired.push(old);
+    }
+    for old in retired.iter().step_by(3) {
+        operator.start_node(old);
+        let is_refused = |(host, _): &(String, Role)| operator.log(host).contains(&format!(" at {old}:7401"));
+        until("the old machine is refused", || operator.machines.iter().any(is_refused));
+        assert!(!operator.is_healthy(old));
+        operator.stop_node(old);
+    }
+}
+
+fn restart_all_nodes(operator: &mut Operator) {
+    operator.machines.clone().iter().for_each(|(host, _)| operator.restart_and_await(host));
+}
+
+fn change_a_setting(operator: &mut Operator) {
+    operator.init("--set archive.history_batches=301");
+    operator.hosts(Role::Archive).iter().for_each(|host| operator.restart_and_await(host));
+
+    let host = &operator.hosts(Role::Sequencer)[0];
+    fs::write(operator.path(host, "node.toml"), "this is no configuration").unwrap();
+    until("the node says that its file is wrong", || operator.log(host).contains("node.toml is wrong"));
+    operator.copy_files_out();
+}
+
+/// Every file of one node after another is damaged. The first of each role has the stamp of its folder damaged
+/// too, so it will not start.
+fn recover_from_damaged_disks(operator: &mut Operator) {
+    for (place, host) in DURABLE_ROLES.map(|role| operator.hosts(role)).concat().iter().enumerate() {
+        operator.stop_node(host);
+        for file in fs::read_dir(operator.path(host, "data/disk")).unwrap() {
+            let path = file.unwrap().path();
+            let mut bytes = fs::read(&path).unwrap();
+            let filled = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+            bytes.get_mut(filled / 2).into_iter().for_each(|byte| *byte ^= 0x10);
+            fs::write(path, bytes).unwrap();
+        }
+        if place % 3 == 0 {
+            fs::write(operator.path(host, "data/owner.garbled"), "").unwrap();
+            operator.start_node(host);
+            until("the node refuses to start", || operator.has_ended(host));
+            operator.reap(host);
+            fs::remove_dir_all(operator.path(host, "data")).unwrap();
+        }
+        operator.start_node(host);
+        operator.await_health(host);
+    }
+}
+
+fn change_the_shards_and_the_slot(operator: &mut Operator) {
+    operator.stop_all();
+    operator.init(&format!("--shards 1 --slot-ms {}", 2 * SLOT_MS));
+    operator.start_all();
+}
+
+#[test]
+fn every_procedure_in_the_guide_loses_nothing_when_it_is_followed_to_the_letter() {
+    let guide = fs::read_to_string(format!("{REPOSITORY}/docs/operations.md")).unwrap();
+    let rows = guide.lines().skip_while(|&line| line != "| to | do |").skip(2);
+    let titles: Vec<_> = rows.map_while(|row| Some(row.strip_prefix("| ")?.split_once(" | ")?.0)).collect();
+    assert_eq!(
+        titles,
+        PROCEDURES.map(|(title, _)| title),
+        "the guide and this test list the same procedures"
+    );
+
+    let counts = Role::ALL.map(|role| match role {
+        _ if DURABLE_ROLES.contains(&role) => (role, 3),
+        Role::Referee => (role, 1),
+        _ => (role, 2),
+    });
+    let mut operator = Operator::start(counts, &format!("--shards 2 --slot-ms {SLOT_MS}"));
+    let (watcher, mut broker) = (Connection::new(&operator.manifest()), Broker::new(&operator.manifest()));
+    broker.trade_during(|_| {
+        until("the log is pruned", || watcher.metric("sequencer", "log_pruned_index") > 0);
+        for (title, procedure) in PROCEDURES {
+            println!("{title}");
+            procedure(&mut operator);
+        }
+    });
+    // What only memory holds is lost now, so this shows that the disks have everything.
+    operator.stop_all();
+    operator.start_all();
+    broker.trade_during(|_| {});
+}
