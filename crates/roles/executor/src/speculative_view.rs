@@ -1,8 +1,11 @@
-//! The state as a chunk sees it: what was enclosed or fetched, with the chunk's own changes on top.
+//! The state as one transaction of a chunk sees it: what was sent along or fetched, with its own legs on top.
 //!
 //! It never waits. A read of anything else is answered with a guess and noted as a *miss*.
-//! It is also hopeful: every leg succeeds and every authority is granted, as only the resolver can know,
+//! It is also optimistic: every leg succeeds and every authority is granted, as only the resolver can know,
 //! and a trace that turns out needless costs less than one that is lacking.
+//!
+//! For that very reason a transaction's legs are not shown to those after it. Otherwise a broker could make up any
+//! balance with a trade that it cannot pay for, and every call that read it would have to run again on the resolver.
 
 use std::cell::RefCell;
 
@@ -31,7 +34,7 @@ impl KnownState {
         self.balances.entry(key).or_insert(cell.map_or(Amount(0), |(_, amount)| amount));
     }
 
-    /// Takes the resolver's word over the chunk's own reckoning.
+    /// Takes the resolver's prediction in place of an earlier value.
     pub fn correct(&mut self, key: Key, cell: Cell) {
         self.balances.remove(&key);
         self.insert(key, cell);
@@ -59,11 +62,9 @@ impl<'a> SpeculativeView<'a> {
         Self { catalog, known, misses: RefCell::default(), undo: Vec::new() }
     }
 
-    /// Ends a transaction. If it missed anything, it is taken back and its misses are returned.
-    pub fn finish(mut self) -> Vec<(AccountId, Option<AssetId>)> {
-        if !self.misses.get_mut().is_empty() {
-            self.known.balances.extend(self.undo.into_iter().rev());
-        }
+    /// Ends a transaction, takes back its legs, and returns its misses.
+    pub fn finish(self) -> Vec<(AccountId, Option<AssetId>)> {
+        self.known.balances.extend(self.undo.into_iter().rev());
         self.misses.into_inner()
     }
 

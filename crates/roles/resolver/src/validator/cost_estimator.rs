@@ -8,14 +8,32 @@ use rustc_hash::FxHashMap;
 /// For a rule that has never run: expensive enough to be sent away in small chunks.
 const FIRST_GUESS: u64 = 2_000_000;
 
-/// A running mean for each value of a rule's `op` argument.
-#[derive(Clone, Copy, Default)]
-struct Means([Option<u32>; 4]);
+/// No call is expected to cost less than the most expensive one so far, divided by this. A broker can pull the mean
+/// down with calls that are denied at once, and the calls after them would then be run on the resolver as cheap. Going
+/// by the peak alone would let one expensive call shrink every chunk to a few transactions.
+const PEAK_RATIO_MAX: u32 = 8;
 
-impl Means {
+/// What the calls of one kind have cost.
+#[derive(Clone, Copy)]
+struct History {
+    mean: u32,
+    peak: u32,
+}
+
+/// A history for each value of a rule's `op` argument.
+#[derive(Clone, Copy, Default)]
+struct Histories([Option<History>; 4]);
+
+impl Histories {
     fn observe(&mut self, op: usize, cost: u64) {
         let cost = u32::try_from(cost).unwrap_or(u32::MAX);
-        self.0[op] = Some(self.0[op].map_or(cost, |mean| mean - mean / 4 + cost / 4));
+        let history = self.0[op].get_or_insert(History { mean: cost, peak: cost });
+        history.mean = history.mean - history.mean / 4 + cost / 4;
+        history.peak = history.peak.max(cost);
+    }
+
+    fn estimate(&self, op: usize) -> Option<u64> {
+        self.0[op].map(|history| history.mean.max(history.peak / PEAK_RATIO_MAX).into())
     }
 }
 
@@ -23,8 +41,8 @@ impl Means {
 pub(crate) struct CostEstimator {
     /// Rules that assets will have once the transaction of that number is executed.
     coming: FxHashMap<AssetId, (Seq, RuleId)>,
-    assets: FxHashMap<AssetId, Means>,
-    rules: FxHashMap<RuleId, Means>,
+    assets: FxHashMap<AssetId, Histories>,
+    rules: FxHashMap<RuleId, Histories>,
 }
 
 impl CostEstimator {
@@ -67,7 +85,7 @@ impl CostEstimator {
             Movement::Subscribe { .. } => 2,
             Movement::Redeem { .. } => 3,
         };
-        let mean = self.assets.get(&asset).and_then(|means| means.0[op]);
-        Some(mean.or_else(|| self.rules.get(&rule)?.0[op]).map_or(FIRST_GUESS, u64::from))
+        let of_asset = self.assets.get(&asset).and_then(|histories| histories.estimate(op));
+        Some(of_asset.or_else(|| self.rules.get(&rule)?.estimate(op)).unwrap_or(FIRST_GUESS))
     }
 }

@@ -1,6 +1,7 @@
 //! The parallel engine against the serial one.
 
 mod cross_check;
+mod decoys;
 mod failover;
 mod health;
 mod reruns;
