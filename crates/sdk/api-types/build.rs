@@ -10,7 +10,7 @@ const DECIMALS: &str = "TransactionResult.seq TransactionResult.amount QueryRepl
     StatusReply.published StatusReply.final StatusReply.stored Batch.first Batch.last ProofReply.amount";
 
 /// What only gRPC carries.
-const BINARY: &str = "SubmitRequest.packed SubmitReply.packed LogEntry.packed";
+const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed";
 
 /// Left out when absent, as a transaction may not hold a null.
 const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Issue.count SetRule.param

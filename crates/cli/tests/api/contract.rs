@@ -137,3 +137,24 @@ async fn a_page_of_the_log_fits_in_16_mib(venue: &Caller) {
     let rest = venue.get(&format!("/v1/log?from={}", page["next"].as_str().unwrap())).await.unwrap();
     assert_eq!(rest["entries"][0]["seq"], page["next"]);
 }
+
+#[tokio::test]
+async fn an_acknowledgement_names_its_request_and_says_where_the_time_went() {
+    let venue = Venue::funded().await;
+    let broker = venue.broker(1, 0);
+    let body = json!({"txs": [transfer(10, 20, 1)]}).to_string();
+    let (response, waited) = crate::until(async || {
+        let request = broker.http().post(format!("{}/v1/transactions", broker.url)).bearer_auth(&broker.key);
+        let began = std::time::Instant::now();
+        let response = request.body(body.clone()).send().await.unwrap();
+        response.status().is_success().then(|| (response, began.elapsed()))
+    })
+    .await;
+    let header = |name| response.headers()[name].to_str().unwrap();
+    assert!(header("x-request-id").starts_with("gateway-0/"));
+    let stages = header("server-timing").split(", ").map(|stage| stage.split_once(";dur=").unwrap());
+    let (names, times_ms): (Vec<_>, Vec<f64>) =
+        stages.map(|(name, ms)| (name, ms.parse::<f64>().unwrap())).unzip();
+    assert_eq!(names, ["queue", "commit", "executors", "resolver", "delivery"]);
+    assert!(times_ms[1] > 0.0 && times_ms.iter().sum::<f64>() <= waited.as_secs_f64() * 1e3, "{times_ms:?}");
+}

@@ -50,6 +50,17 @@ pub struct BundleResult {
     pub dispositions: Vec<Disposition>,
     /// One for each transaction that was sequenced.
     pub outcomes: Packed<Outcome>,
+    /// How long it took the resolver that sends this.
+    pub timing: ResolverTiming,
+}
+
+/// The time from a resolver's learning that an entry is committed to its finishing that entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResolverTiming {
+    /// All of it, in microseconds.
+    pub total_us: u32,
+    /// The part in which the resolver could only wait for executors.
+    pub executors_us: u32,
 }
 
 /// What can be asked of a resolver.

@@ -12,6 +12,7 @@ use keelhaul_protocol::{
 
 use crate::{
     cluster_view::Overview,
+    stages::Timing,
     state_export::{StateCursor, StatePage},
 };
 
@@ -64,8 +65,8 @@ pub enum Call {
 /// What came of a [`Call`].
 #[derive(Clone, Debug)]
 pub enum Reply {
-    /// The acknowledgement.
-    Results(Results),
+    /// The acknowledgement, and where its time went unless all its transactions had been sequenced before.
+    Results(Results, Option<Timing>),
     /// The last sequence number given out when the call passed through the log.
     Reached(Seq),
     /// What a resolver read, after exactly this many transactions.

@@ -26,6 +26,7 @@ use crate::{
     keys::{Keyring, Keys},
     proposer::Proposer,
     settings::Settings,
+    stages::{StageTimer, Timing},
     state_export::{StateCursor, StatePage, checkpoint_page, delta_page},
 };
 
@@ -64,6 +65,7 @@ pub struct Gateway<Ticket = u64> {
     waits: Histogram,
     /// The log's part of that: from a bundle's proposal to its commit.
     commits: Histogram,
+    stages: StageTimer,
     duplicate_lookups: DuplicateLookups,
     is_ready: bool,
 }
@@ -91,6 +93,7 @@ impl<Ticket> Gateway<Ticket> {
             confirmed: 0,
             waits: Histogram::default(),
             commits: Histogram::default(),
+            stages: StageTimer::new(Duration::from_millis(settings.slow_request_ms)),
             duplicate_lookups: DuplicateLookups::default(),
             is_ready: false,
         }
@@ -101,7 +104,7 @@ impl<Ticket> Gateway<Ticket> {
         let now = io.now();
         let task = match call {
             Call::Submit(submission) if submission.transactions.is_empty() => {
-                return self.reply(ticket, Reply::Results(Results::new()));
+                return self.reply(ticket, Reply::Results(Results::new(), None));
             }
             Call::Submit(submission) => Task::Submit { submission, original_results: Results::new() },
             Call::SetKey { key, broker, author } => {
@@ -124,7 +127,10 @@ impl<Ticket> Gateway<Ticket> {
             }
         };
         let arrived_after = self.cluster.progress.executed;
-        self.admit(Job { ticket, task, arrived_at: now, is_in_doubt: false, arrived_after }, io);
+        self.admit(
+            Job { ticket, task, arrived_at: now, sent_at: now, is_in_doubt: false, arrived_after },
+            io,
+        );
     }
 
     /// The calls that have ended since this was last asked.
@@ -251,7 +257,7 @@ impl<Ticket> Gateway<Ticket> {
         let jobs = self.proposer.take_answered(answer.channel, answer.number, now);
         let Some(arrived_at) = jobs.first().map(|job| job.arrived_at) else { return };
         self.cluster.note_executed(answer.seq);
-        let (mut dispositions, mut outcomes) = (answer.dispositions.iter(), answer.outcomes.iter());
+        let (mut dispositions, mut outcomes) = ((0..).zip(&answer.dispositions), answer.outcomes.iter());
         for job in jobs {
             self.release(&job);
             match job.task {
@@ -266,8 +272,9 @@ impl<Ticket> Gateway<Ticket> {
                     );
                 }
                 Task::Submit { .. } | Task::SetKey(..) => {
-                    let disposition = *dispositions.next().expect("every request has a disposition");
-                    self.finish_job(job, disposition, answer.seq, &mut outcomes, io);
+                    let (place, &disposition) = dispositions.next().expect("every request has a disposition");
+                    let timing = self.stages.timing(answer, place, job.arrived_at, job.sent_at, now);
+                    self.finish_job(job, disposition, answer.seq, timing, &mut outcomes, io);
                 }
             }
         }
@@ -282,6 +289,7 @@ impl<Ticket> Gateway<Ticket> {
         job: Job<Ticket>,
         disposition: Disposition,
         reached: Seq,
+        timing: Timing,
         outcomes: &mut impl Iterator<Item = Outcome>,
         io: &mut dyn Io,
     ) {
@@ -292,12 +300,13 @@ impl<Ticket> Gateway<Ticket> {
                 outcome_unknown()
             }
             Disposition::Sequenced { first, count } => {
-                let Task::Submit { mut original_results, .. } = job.task else {
+                let Task::Submit { submission, mut original_results } = job.task else {
                     panic!("only submissions are sequenced")
                 };
                 self.waits.observe(count.into(), io.now() - job.arrived_at);
+                self.stages.record(timing, submission.broker, first, count);
                 original_results.extend(numbered(first, outcomes.take(count as usize)));
-                return self.reply(job.ticket, Reply::Results(original_results));
+                return self.reply(job.ticket, Reply::Results(original_results, Some(timing)));
             }
             Disposition::KeySet => return self.reply(job.ticket, Reply::Reached(reached)),
             Disposition::AuthorRevoked => Code::Unauthenticated.because("this key has just been revoked"),
@@ -358,7 +367,7 @@ impl<Ticket> Gateway<Ticket> {
         }
         match job.task {
             Task::Submit { submission, original_results } if submission.transactions.is_empty() => {
-                self.reply(job.ticket, Reply::Results(original_results));
+                self.reply(job.ticket, Reply::Results(original_results, None));
             }
             // The rest of the request is new.
             _ => self.admit(job, io),
@@ -441,6 +450,7 @@ impl<Ticket> Gateway<Ticket> {
                 if let Some(delay) = self.proposer.on_committed(news, is_from_leader, now) {
                     self.admission.note_commit(delay);
                     self.commits.observe(1, delay);
+                    self.stages.on_committed(news.through, now);
                 }
                 return;
             }
@@ -527,6 +537,7 @@ impl<Ticket> Node for Gateway<Ticket> {
         self.cluster.fork_guard.update(self.cluster.progress.executed, io.now());
         self.is_ready = self.is_connected(io.now());
         self.cluster.log_outage(io.now());
+        self.stages.log_slowest(io.now());
         self.refresh_keys(io);
         let ping_due = self.cluster.sequencers.ping(io);
         let proposer_due = self.advance_proposer(io);
@@ -564,7 +575,7 @@ impl<Ticket> Node for Gateway<Ticket> {
                 .counter("errors_total", "Transactions answered with an error.", count)
                 .label("code", code.name());
         }
-        self.admission.report(self.proposer.report(report))
+        self.admission.report(self.proposer.report(self.stages.report(report)))
     }
 }
 

@@ -15,6 +15,8 @@ pub(crate) struct Job<Ticket> {
     pub ticket: Ticket,
     pub task: Task,
     pub arrived_at: Time,
+    /// When it was put in a bundle, or until then when it arrived.
+    pub sent_at: Time,
     /// It was in a bundle that was given up, and so may itself be what used its numbers.
     pub is_in_doubt: bool,
     /// What was known to be executed when it arrived. Whatever it adds comes after.

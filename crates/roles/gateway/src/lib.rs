@@ -11,6 +11,7 @@
 //! |---|---|
 //! | how the parts fit together | `gateway` |
 //! | a submission | It is a `job`, which passes `admission` and goes to the `proposer`. `duplicates` deals with resends. |
+//! | where its time went | `stages` |
 //! | a read | `hedged_requests` asks the other nodes, and `state_export` pages through the whole state. |
 //! | what the gateway knows | the `keys`, its `cluster_view`, and which `sequencers` it reaches |
 
@@ -27,6 +28,7 @@ mod proposer;
 mod rate_meter;
 mod sequencers;
 mod settings;
+mod stages;
 mod state_export;
 
 pub use call::{Call, Reply, Results, Submission};
@@ -34,4 +36,5 @@ pub use cluster_view::{NodeView, Overview};
 pub use gateway::Gateway;
 pub use keys::{Keyring, key_hash};
 pub use settings::Settings;
+pub use stages::{RequestId, Timing};
 pub use state_export::{StateCursor, StatePage};

@@ -131,7 +131,8 @@ impl<Ticket> Proposer<Ticket> {
             if self.first_uncommitted == self.next_number {
                 self.restart_commit_timer(now);
             }
-            let jobs = self.take_bundle(horizon);
+            let mut jobs = self.take_bundle(horizon);
+            jobs.iter_mut().for_each(|job| job.sent_at = now);
             let oldest = jobs[0].arrived_at;
             let younger = self.sent.iter_mut().rev().take_while(|earlier| earlier.oldest > oldest);
             younger.for_each(|earlier| earlier.oldest = oldest);

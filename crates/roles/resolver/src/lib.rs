@@ -24,6 +24,7 @@ mod archive_watch;
 mod block_buffer;
 mod block_fetcher;
 mod dispatch;
+mod entry_timer;
 mod gateway_service;
 mod pipeline;
 mod read_predictor;
@@ -52,6 +53,7 @@ use self::{
     block_buffer::BlockBuffer,
     block_fetcher::BlockFetcher,
     dispatch::Dispatcher,
+    entry_timer::EntryTimer,
     gateway_service::{GatewayService, PendingRead},
     pipeline::Pipeline,
     state_loader::StateLoader,
@@ -77,6 +79,7 @@ pub struct Resolver {
     dispatcher: Dispatcher,
     validator: Validator,
     gateway_service: GatewayService,
+    entry_timer: EntryTimer,
     block_buffer: BlockBuffer,
 }
 
@@ -98,6 +101,7 @@ impl Resolver {
             dispatcher: Dispatcher::new(id, topology, settings),
             validator: Validator::new(Engine::new(workers, settings.wave_transactions_min)),
             gateway_service: GatewayService::default(),
+            entry_timer: EntryTimer::default(),
             block_buffer: BlockBuffer::new(LogIndex(0)),
         }
     }
@@ -108,6 +112,7 @@ impl Resolver {
         let mut archives = Rotation::new(&self.topology, Role::Archive, 0);
         archives.choose(archive);
         self.readiness = Readiness::Loading(Box::new(StateLoader::new(archives, now)));
+        self.entry_timer = EntryTimer::default();
         self.dispatcher.forget();
         self.validator.forget();
     }

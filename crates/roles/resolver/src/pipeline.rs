@@ -228,7 +228,15 @@ impl Pipeline {
         let answer = match (&command, admitted) {
             (Command::Bundle(bundle), Admitted::Bundle(dispositions)) => {
                 let (channel, number, outcomes) = (bundle.channel, bundle.number, outcomes.clone());
-                Some(BundleResult { channel, number, index, seq: last, dispositions, outcomes })
+                Some(BundleResult {
+                    channel,
+                    number,
+                    index,
+                    seq: last,
+                    dispositions,
+                    outcomes,
+                    timing: Default::default(),
+                })
             }
             _ => None,
         };

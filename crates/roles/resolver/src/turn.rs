@@ -44,6 +44,7 @@ impl Rhythm {
 impl Resolver {
     pub(crate) fn turn(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
+        self.entry_timer.begin_turn(self.pipeline.finished(), self.pipeline.taken(), now);
         let is_copying_archive = self.block_fetcher.poll(&self.pipeline, io);
         // One that has just started is far behind, and the sequencers have better things to do than to feed it.
         if self.is_current() || !is_copying_archive {
@@ -60,6 +61,8 @@ impl Resolver {
         }
         if self.work(now + WORK_SLICE, io) {
             wake = now;
+        } else if self.pipeline.executed() < self.pipeline.sequenced() {
+            self.entry_timer.wait_for_executors(io.now());
         }
         if self.is_current() {
             self.gateway_service.serve(&self.pipeline, io);
@@ -84,7 +87,8 @@ impl Resolver {
         while !self.block_buffer.is_full() && (!worked || io.now() < deadline) {
             if let Some((block, answer)) = self.pipeline.finish() {
                 self.block_buffer.push(block);
-                if let Some(answer) = answer {
+                if let Some(mut answer) = answer {
+                    answer.timing = self.entry_timer.timing(answer.index, io.now());
                     self.gateway_service.file(answer, self.is_current());
                 }
             } else {

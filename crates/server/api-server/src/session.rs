@@ -120,8 +120,8 @@ fn gather(bursts: Vec<Replies>) -> Answers {
     let mut message = Answers::default();
     for (ticket, reply) in bursts.into_iter().flatten() {
         let result = match reply {
-            Ok(Reply::Results(results)) => {
-                answer::Result::Reply(submit::acknowledge(&results, ticket.packed))
+            Ok(Reply::Results(results, timing)) => {
+                answer::Result::Reply(submit::acknowledge(&results, timing, ticket.packed))
             }
             Ok(pong) => {
                 let Reply::Pong { is_connected, log_round_trip } = pong else {

@@ -207,7 +207,7 @@ impl Clients {
         match (request, reply) {
             (Request::Submit(request, place), reply) => {
                 let answer = reply.map(|reply| match reply {
-                    Reply::Results(results) => results,
+                    Reply::Results(results, _) => results,
                     other => panic!("a submit was answered with {other:?}"),
                 });
                 self.learn(place, Exchange { request, sent, returned, due, answer }, cluster);

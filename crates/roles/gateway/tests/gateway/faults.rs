@@ -54,7 +54,7 @@ fn an_acknowledged_request_is_in_the_log_once_and_a_refused_one_never() {
             let logged = places.remove(&mark).unwrap_or_default();
             assert!(ms(wait_ms) < ms(5_000) && logged.len() <= 2, "seed {seed}, request {mark}");
             match reply {
-                Ok(Reply::Results(results)) => {
+                Ok(Reply::Results(results, _)) => {
                     let told = results.iter().map(|(seq, outcome)| (seq.0, outcome.amount.0));
                     assert!(told.eq(logged.iter().map(|&seq| (seq, mark))), "seed {seed}, request {mark}");
                 }

@@ -91,7 +91,10 @@ impl Model {
         let work = Duration::from_secs((self.marks.len() - before) as u64) / self.rate as u32;
         let due = self.queue.back().map_or(self.clock, |&(due, _)| due) + work;
         let (channel, number, seq) = (bundle.channel, bundle.number, self.registry.position().seq);
-        self.queue.push_back((due, BundleResult { channel, number, index, seq, dispositions, outcomes }));
+        self.queue.push_back((
+            due,
+            BundleResult { channel, number, index, seq, dispositions, outcomes, timing: Default::default() },
+        ));
     }
 
     fn recall(&self, stream: &StreamId, first: u64, count: u32) -> Vec<Run> {

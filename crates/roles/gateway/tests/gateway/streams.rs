@@ -17,7 +17,7 @@ fn scene() -> Scene {
 /// Submits to a gateway, and gives the sequence numbers.
 fn submit(scene: &mut Scene, index: u16, first: u64, marks: &[u64]) -> Told {
     match scene.ask(index, submission(7, Some(first), marks.iter().copied())) {
-        Ok(Reply::Results(results)) => {
+        Ok(Reply::Results(results, _)) => {
             assert!(results.iter().map(|(_, outcome)| &outcome.amount.0).eq(marks));
             Ok(results.iter().map(|(seq, _)| seq.0).collect())
         }

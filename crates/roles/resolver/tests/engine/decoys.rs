@@ -14,13 +14,22 @@ fn venue() -> (Rig, impl Fn(u64) -> Transaction) {
     let rig = Rig::with(2, 4, |settings| *settings = Default::default());
     let (mut rig, workload) = set_up(rig, Params::named("close", 2000, 2));
     let is_purchase = |it: &Transaction| {
-        it.by != BrokerId::VENUE && matches!(it.operation, Operation::Move(Movement::Trade { seller: MARKET_MAKER, .. }))
+        it.by != BrokerId::VENUE
+            && matches!(it.operation, Operation::Move(Movement::Trade { seller: MARKET_MAKER, .. }))
     };
     let usual = workload.traffic().find(is_purchase).unwrap();
-    let Operation::Move(Movement::Trade { buyer, seller, asset, price, .. }) = usual.operation else { unreachable!() };
+    let Operation::Move(Movement::Trade { buyer, seller, asset, price, .. }) = usual.operation else {
+        unreachable!()
+    };
     let purchase = move |quantity| Transaction {
         by: usual.by,
-        operation: Operation::Move(Movement::Trade { buyer, seller, asset, quantity: Amount(quantity), price }),
+        operation: Operation::Move(Movement::Trade {
+            buyer,
+            seller,
+            asset,
+            quantity: Amount(quantity),
+            price,
+        }),
     };
     rig.send((0..20).map(|_| purchase(100)), 5);
     rig.check();

@@ -2,6 +2,7 @@
 
 mod cross_check;
 mod decoys;
+mod early_dispatch;
 mod failover;
 mod health;
 mod reruns;

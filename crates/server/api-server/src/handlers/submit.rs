@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use keelhaul_api_types::{PackedResults, SubmitReply, SubmitRequest, TransactionResult};
+use keelhaul_api_types::{PackedResults, RequestTiming, SubmitReply, SubmitRequest, TransactionResult};
 use keelhaul_clearing::{BrokerId, Malformed, Operation, Packer, Transaction, json::Draft};
-use keelhaul_gateway::{Call, Reply, Results, Submission};
+use keelhaul_gateway::{Call, Reply, Results, Submission, Timing};
 use keelhaul_protocol::api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
 
 use crate::{
@@ -108,7 +108,8 @@ fn unpack(mut bytes: &[u8]) -> impl Iterator<Item = Result<Transaction, Malforme
 }
 
 /// The results of a submission, in the form that it came in.
-pub fn acknowledge(results: &Results, packed: bool) -> SubmitReply {
+pub fn acknowledge(results: &Results, timing: Option<Timing>, packed: bool) -> SubmitReply {
+    let timing = timing.map(timing_message);
     if packed {
         let runs = results.chunk_by(|before, after| before.0.0 + 1 == after.0.0).map(|run| {
             let mut outcomes = Packer::default();
@@ -119,14 +120,34 @@ pub fn acknowledge(results: &Results, packed: bool) -> SubmitReply {
                 outcomes: outcomes.take().bytes().clone(),
             }
         });
-        return SubmitReply { packed: runs.collect(), ..SubmitReply::default() };
+        return SubmitReply { packed: runs.collect(), timing, ..SubmitReply::default() };
     }
     let results = results.iter().map(|(seq, outcome)| TransactionResult {
         seq: seq.0,
         status: outcome.status.name().to_owned(),
         amount: outcome.amount.0,
     });
-    SubmitReply { results: results.collect(), ..SubmitReply::default() }
+    SubmitReply { results: results.collect(), timing, ..SubmitReply::default() }
+}
+
+fn timing_message(timing: Timing) -> RequestTiming {
+    let micros = |time: Duration| time.as_micros() as u32;
+    RequestTiming {
+        gateway: timing.id.gateway.index.into(),
+        entry: timing.id.entry.0,
+        place: timing.id.place,
+        queue_us: micros(timing.queue),
+        commit_us: micros(timing.commit),
+        executors_us: micros(timing.executors),
+        resolver_us: micros(timing.resolver),
+        delivery_us: micros(timing.delivery),
+    }
+}
+
+/// The same for HTTP, as the headers `X-Request-Id` and `Server-Timing`.
+pub fn timing_headers(timing: Timing) -> [(&'static str, String); 2] {
+    let stages = timing.stages().map(|(stage, time)| format!("{stage};dur={:.3}", time.as_secs_f64() * 1e3));
+    [("x-request-id", timing.id.to_string()), ("server-timing", stages.collect::<Vec<_>>().join(", "))]
 }
 
 /// Checks what [`pack`] left over.
@@ -154,9 +175,11 @@ pub async fn check_message(
     check(service, checked?).await
 }
 
-pub async fn submit(service: &Service, submission: Submission, packed: bool) -> Result<SubmitReply, Failure> {
-    let Reply::Results(results) = service.call(Call::Submit(submission)).await? else { wrong_reply_kind() };
-    Ok(acknowledge(&results, packed))
+pub async fn submit(service: &Service, submission: Submission) -> Result<(Results, Option<Timing>), Failure> {
+    let Reply::Results(results, timing) = service.call(Call::Submit(submission)).await? else {
+        wrong_reply_kind()
+    };
+    Ok((results, timing))
 }
 
 /// A submission that came as one gRPC call.
@@ -166,5 +189,6 @@ pub async fn submit_message(
     request: SubmitRequest,
 ) -> Result<SubmitReply, Failure> {
     let packed = !request.packed.is_empty();
-    submit(service, check_message(service, caller.broker, request).await?, packed).await
+    let (results, timing) = submit(service, check_message(service, caller.broker, request).await?).await?;
+    Ok(acknowledge(&results, timing, packed))
 }

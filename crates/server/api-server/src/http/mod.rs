@@ -79,12 +79,13 @@ async fn submit(
     service: ServiceState,
     caller: Authenticated,
     Body(body): Body<SubmitBody>,
-) -> Answer<rpc::SubmitReply> {
+) -> Result<impl IntoResponse, ErrorResponse> {
     let place = (body.stream, body.first.map(|first| first.0));
     let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
     let checked = submit::pack(caller.broker, place, transactions).map_err(ErrorResponse)?;
     let submission = submit::check(&service, checked).await.map_err(ErrorResponse)?;
-    answer(submit::submit(&service, submission, false).await)
+    let (results, timing) = submit::submit(&service, submission).await.map_err(ErrorResponse)?;
+    Ok((timing.map(submit::timing_headers), Json(submit::acknowledge(&results, None, false))))
 }
 
 /// One transaction, with its stage and batch.

@@ -1,0 +1,65 @@
+//! Running an entry's rules while it is being replicated. Waits are on the simulated clock.
+
+use std::time::Duration;
+
+use keelhaul_clearing::BrokerId;
+use keelhaul_protocol::{
+    Role,
+    log::{Bundle, Channel, LogIndex, LogMessage, Proposal, Request, StreamId},
+};
+use keelhaul_workload::{Params, Workload};
+
+use crate::{
+    rig::{Rig, node},
+    set_up,
+};
+
+fn venue(early_dispatch: bool) -> (Rig, Workload) {
+    let rig = Rig::with(2, 8, |settings| {
+        settings.early_dispatch = early_dispatch;
+        settings.chunk_cost_min = 5_000_000;
+    });
+    let (mut rig, workload) = set_up(rig, Params { param: Some(20), ..Params::named("close", 2000, 2) });
+    rig.send(workload.traffic().take(200), 10);
+    rig.check();
+    rig.take_longest_wait();
+    (rig, workload)
+}
+
+#[test]
+fn the_round_trip_to_an_executor_is_hidden_behind_replication() {
+    let [early, late] = [true, false].map(|early_dispatch| {
+        let (mut rig, workload) = venue(early_dispatch);
+        rig.send(workload.traffic().take(10), 10);
+        let wait = rig.take_longest_wait();
+        rig.check();
+        wait
+    });
+    assert!(early + Duration::from_micros(1_500) < late, "{early:?} against {late:?}");
+}
+
+#[test]
+fn requests_that_the_log_turns_down_waste_few_chunks_and_change_no_result() {
+    let (mut rig, workload) = venue(true);
+    let counts = |rig: &Rig| {
+        ["speculated_total", "traces_upheld_total", "wrong_guesses_total"].map(|it| rig.total(it))
+    };
+    let before = counts(&rig);
+    let channel = Channel { gateway: node(Role::Gateway, 1), nonce: 2, opened: LogIndex(0) };
+    let traffic: Vec<_> = workload.traffic().take(6000).collect();
+    for (number, honest) in (0..).zip(traffic.chunks(10)) {
+        // It leaves a gap in its stream, so its transactions get no numbers and all guesses after it are wrong.
+        let stream = Some((StreamId { broker: BrokerId(1), name: "gap".into() }, 7));
+        let requests = vec![Request::Submit { stream, transactions: honest[..3].iter().collect() }];
+        let bundles = vec![Bundle { channel, number, requests, time: Default::default() }];
+        for sequencer in (0..3).map(|index| node(Role::Sequencer, index)) {
+            let proposal = Proposal { first_uncommitted: number, bundles: bundles.clone() };
+            rig.world.send(channel.gateway, sequencer, LogMessage::Propose(proposal).into());
+        }
+        rig.send(honest.to_vec(), 10);
+        rig.world.run_for(Duration::from_millis(2));
+    }
+    rig.check();
+    let [speculated, validated, wrong] = [0, 1, 2].map(|place| counts(&rig)[place] - before[place]);
+    assert!(wrong > 0 && validated * 100 >= 2 * speculated * 95, "{wrong}: {validated} of 2 x {speculated}");
+}
