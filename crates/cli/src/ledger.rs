@@ -2,9 +2,12 @@
 
 use std::{fs, path::PathBuf, time::Duration};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow, ensure};
+use keelhaul_audit::GatewaySnapshots;
 use keelhaul_base_ledger::http::Client;
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
+use keelhaul_snapshot::SnapshotSource;
+use keelhaul_store::Location;
 
 /// How often a command that waits for the ledger looks at it.
 pub const POLL: Duration = Duration::from_millis(250);
@@ -26,6 +29,24 @@ pub struct LedgerArgs {
 impl LedgerArgs {
     /// A client that speaks as the public. With `--ledger`, the cluster's file is not read.
     pub fn client(&self) -> anyhow::Result<Client> {
+        let (urls, authority) = self.urls_and_authority()?;
+        public_client(urls, authority.as_deref())
+    }
+
+    /// The snapshots in a store, or from a gateway whose certificate is from the same authority as the ledger's.
+    pub fn snapshots(&self, url: &str) -> anyhow::Result<Box<dyn SnapshotSource>> {
+        if url.starts_with("http://") || url.starts_with("https://") {
+            return Ok(Box::new(GatewaySnapshots::new(url, self.urls_and_authority()?.1.as_deref())?));
+        }
+        let location: Location = url.parse().map_err(|error| anyhow!("{error}, or a gateway's URL"))?;
+        // Opening a store makes its folder, and a mistyped one would look like a store without snapshots.
+        if let Location::Folder(path) = &location {
+            ensure!(path.is_dir(), "there is no store at {}", path.display());
+        }
+        Ok(Box::new(keelhaul_store::open(&location)?))
+    }
+
+    fn urls_and_authority(&self) -> anyhow::Result<(Vec<String>, Option<String>)> {
         let (urls, mut authority) = if self.ledger.is_empty() {
             let manifest = Manifest::read(&self.cluster).context("no --ledger was given")?;
             (manifest.ledgers, manifest.ca)
@@ -36,7 +57,7 @@ impl LedgerArgs {
             authority =
                 Some(fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?);
         }
-        public_client(urls, authority.as_deref())
+        Ok((urls, authority))
     }
 }
 

@@ -281,3 +281,44 @@ fn in_an_outage_status_fails_and_an_export_leaves_the_earlier_file_whole() {
     }
     assert!(!succeeds("status") && !succeeds("status --json"));
 }
+
+#[test]
+fn a_batch_is_checked_from_a_snapshot_in_the_store_or_from_a_gateway() {
+    let (mut venue, workload) = (Venue::start(&["archive.checkpoint_grace_ms=100"]), workload());
+    let (store, mut traffic) = (venue.folder.path().join("venue/store"), workload.traffic());
+    venue.submit(workload.setup());
+    until("there is a snapshot", || {
+        venue.submit(traffic.by_ref().take(100));
+        files_under(&store.join("snapshots/manifests"))
+            .iter()
+            .any(|path| path.extension() == Some("json".as_ref()))
+    });
+    venue.submit(traffic.take(100));
+    venue.wait_until_final();
+    let whole = venue.json("audit", 0);
+    let (last, gateway) = (&whole["batches"], venue.cluster.manifest().gateways.remove(0));
+    let sources = [format!("file://{}", store.display()), gateway];
+    for source in &sources {
+        let one = venue.json(&format!("audit --batch {last} --snapshot {source}"), 0);
+        assert!(one["first_batch"].as_u64().unwrap() > 1 && one["root"] == whole["root"], "{one}");
+        assert_eq!(venue.json(&format!("audit --snapshot {source}"), 0), whole);
+    }
+    assert_eq!(venue.json(&format!("challenge --batch {last}"), 0)["upheld"], false);
+
+    for part in files_under(&store.join("snapshots/parts")) {
+        std::fs::write(part, "damaged").unwrap();
+    }
+    for source in &sources {
+        let refused = venue.run(&format!("audit --batch {last} --snapshot {source}"));
+        assert!(
+            refused.status.code() == Some(2)
+                && String::from_utf8_lossy(&refused.stderr).contains("is refused")
+        );
+    }
+}
+
+/// The files in the folders that a folder holds.
+fn files_under(folder: &Path) -> Vec<std::path::PathBuf> {
+    let entries = |folder: &Path| folder.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path());
+    entries(folder).flat_map(|inner| entries(&inner)).collect()
+}

@@ -1,13 +1,16 @@
 //! `keelhaul audit`.
 
 use std::{
+    num::NonZeroUsize,
     path::PathBuf,
     process::ExitCode,
     thread,
     time::{Duration, Instant},
 };
 
-use keelhaul_audit::{Audit, Error, InvalidBatch, RemoteLedger, Summary, Withheld};
+use keelhaul_audit::{Audit, Error, InvalidBatch, RemoteLedger, Summary, Withheld, audit_ranges};
+use keelhaul_protocol::settlement::BatchNumber;
+use keelhaul_snapshot::SnapshotSource;
 use serde_json::json;
 
 use crate::ledger::{LedgerArgs, POLL};
@@ -28,6 +31,15 @@ pub struct Args {
     /// Check this batch, and those that it builds on, and stop
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     batch: Option<u64>,
+    /// Start from snapshots in this store, or from this gateway
+    ///
+    /// With --batch, only the batches since the last snapshot before it are checked. Without, the whole chain is
+    /// checked in ranges, side by side. A snapshot is believed only if it has a state root that is on the ledger.
+    #[arg(long, value_name = "URL", conflicts_with_all = ["follow", "state"])]
+    snapshot: Option<String>,
+    /// Check this many ranges at once; each holds a whole state in memory [default: one for each core]
+    #[arg(long, value_name = "N", requires = "snapshot")]
+    threads: Option<NonZeroUsize>,
     /// Resume from this file if it exists, and keep it up to date
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
@@ -45,8 +57,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn check(args: &Args) -> anyhow::Result<ExitCode> {
     let mut ledger = RemoteLedger::new(args.ledger.client()?)?;
-    let mut audit = match &args.state {
-        Some(path) if path.exists() => Audit::resume(&mut ledger, path)?,
+    let snapshots = args.snapshot.as_deref().map(|url| args.ledger.snapshots(url)).transpose()?;
+    let mut audit = match (&snapshots, args.batch, &args.state) {
+        (Some(snapshots), None, _) => return check_in_ranges(args, &**snapshots),
+        (Some(snapshots), Some(batch), _) => {
+            Audit::start_near(&mut ledger, &**snapshots, BatchNumber(batch))?
+        }
+        (None, _, Some(path)) if path.exists() => Audit::resume(&mut ledger, path)?,
         _ => Audit::start(&mut ledger)?,
     };
     let (mut saved, mut shown) = (Instant::now(), None);
@@ -82,6 +99,16 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
     }
 }
 
+fn check_in_ranges(args: &Args, snapshots: &dyn SnapshotSource) -> anyhow::Result<ExitCode> {
+    // Connections belong to the runtime that made them, so threads do not share a client.
+    let connect =
+        || RemoteLedger::new(args.ledger.client().map_err(|error| Error::Unchecked(error.to_string()))?);
+    let threads = args.threads.map_or_else(thread::available_parallelism, Ok)?;
+    let (summary, invalid) = audit_ranges(connect, snapshots, threads)?;
+    show(&summary, invalid, args.json);
+    Ok(if invalid.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
 /// Executes up to the end of the final chain or the batch asked for, and saves on the way.
 fn catch_up(audit: &mut Audit, args: &Args, saved: &mut Instant) -> Result<(), Error> {
     let has_reached = |audit: &Audit| args.batch.is_some_and(|batch| audit.summary().batches >= batch);
@@ -110,8 +137,14 @@ fn show(summary: &Summary, invalid: Option<InvalidBatch>, as_json: bool) {
         }
         say!("{line}");
     } else {
-        let Summary { batches, transactions, bytes, root, .. } = summary;
-        say!("{batches} batches hold: {transactions} transactions, {bytes} ledger bytes, state root {root}");
+        let Summary { first_batch, batches, transactions, bytes, root, .. } = summary;
+        if *first_batch == 1 {
+            say!(
+                "{batches} batches hold: {transactions} transactions, {bytes} ledger bytes, state root {root}"
+            );
+        } else if batches >= first_batch {
+            say!("Batches {first_batch} to {batches} hold, starting from a snapshot: state root {root}");
+        }
         let (more, pending) = (
             summary.anchored_batches.saturating_sub(*batches),
             summary.anchored_transactions.saturating_sub(*transactions),

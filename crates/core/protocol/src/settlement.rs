@@ -16,14 +16,19 @@ pub struct Header {
     /// Its last. No batch is empty.
     pub last: Seq,
     /// The hash of the header before, or zeros for batch 1.
+    #[serde(with = "crate::text::hash")]
     pub parent: Hash,
     /// The state root before it.
+    #[serde(with = "crate::text::hash")]
     pub previous_root: Hash,
     /// The state root after it.
+    #[serde(with = "crate::text::hash")]
     pub root: Hash,
     /// Plain BLAKE3 of its transactions' canonical encodings, back to back.
+    #[serde(with = "crate::text::hash")]
     pub transactions_hash: Hash,
     /// Plain BLAKE3 of its outcomes' canonical encodings, back to back.
+    #[serde(with = "crate::text::hash")]
     pub results_hash: Hash,
 }
 

@@ -9,22 +9,31 @@ use keelhaul_protocol::{
     ledger::{self, Height, PAGE_ENTRIES_MAX},
     settlement::BatchNumber,
 };
+use keelhaul_snapshot::{Manifest, SnapshotSource};
 use serde::Serialize;
 
-use crate::{Error, Executed, LedgerSource, auditor::Auditor, state_file};
+use crate::{
+    Error, Executed, LedgerSource,
+    auditor::Auditor,
+    seek::{self, Start},
+    source::unchecked,
+    state_file,
+};
 
 /// What has been found to hold, and how far the venue claims to be beyond that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Summary {
-    /// How many batches hold.
+    /// The first batch that was checked: 1, unless the audit started from a snapshot.
+    pub first_batch: u64,
+    /// The last batch that holds.
     pub batches: u64,
-    /// How many transactions are in them.
+    /// How many transactions there are up to its end.
     pub transactions: u64,
     /// The size of the venue's entries that were read, with all overhead.
     pub bytes: u64,
-    /// The state root after those batches, in hex.
+    /// The state root after it, in hex.
     pub root: String,
-    /// How many entries were read.
+    /// The last entry that was read.
     pub height: u64,
     /// How many batches have their header on the ledger, final or not.
     pub anchored_batches: u64,
@@ -52,6 +61,37 @@ impl<'a> Audit<'a> {
     /// Starts from the first entry, and will go as far as is final now.
     pub fn start(source: &'a mut dyn LedgerSource) -> Result<Self, Error> {
         Self::new(source, Auditor::genesis())
+    }
+
+    /// Starts from the newest snapshot before a batch, or from the first entry if there is none. The audit can
+    /// go no further than that batch.
+    pub fn start_near(
+        source: &'a mut dyn LedgerSource,
+        snapshots: &dyn SnapshotSource,
+        batch: BatchNumber,
+    ) -> Result<Self, Error> {
+        let top = source.head()?.finalized.height;
+        let last_final = source.watermarks_at(top)?.published.batch;
+        if batch > last_final {
+            return Err(unchecked(format!("that batch is not final: only {} are", last_final.0)));
+        }
+        let manifest = find_snapshot(snapshots, BatchNumber(batch.0.saturating_sub(1)))?;
+        Self::start_range(source, snapshots, manifest.as_ref(), Some(batch))
+    }
+
+    /// Starts from a snapshot or from the first entry, to go no further than `last` if that is given.
+    pub(crate) fn start_range(
+        source: &'a mut dyn LedgerSource,
+        snapshots: &dyn SnapshotSource,
+        manifest: Option<&Manifest>,
+        last: Option<BatchNumber>,
+    ) -> Result<Self, Error> {
+        let Some(manifest) = manifest else { return Self::start(source) };
+        let serial =
+            seek::load(snapshots, manifest).map_err(|error| seek::refusal(manifest.batch(), error))?;
+        let top = source.head()?.finalized.height;
+        let auditor = Start::after(source, top, manifest.batch(), last)?.with_state(serial)?;
+        Self::new(source, auditor)
     }
 
     /// Starts where [`Self::save`] left off.
@@ -115,6 +155,19 @@ impl<'a> Audit<'a> {
         }
     }
 
+    /// Executes up to the end of a batch, or of the final chain.
+    pub(crate) fn run_through(&mut self, last: Option<BatchNumber>) -> Result<(), Error> {
+        while last.is_none_or(|last| self.auditor.verified.batch < last) {
+            if self.step()?.is_none() {
+                let unreached = last.map(|last| format!("batch {} is not in the final chain", last.0));
+                return unreached.map_or(Ok(()), |reason| Err(unchecked(reason)));
+            }
+        }
+        // The next range takes this entry's watermarks on trust, so the rest of it is read to check them.
+        while self.auditor.reader.next_frame().is_some() {}
+        self.auditor.invalid().map_or(Ok(()), |invalid| Err(invalid.into()))
+    }
+
     fn next_entry(&mut self) -> Result<ledger::Entry, Error> {
         let height = self.auditor.reader.state.link.height.next();
         if self.page.is_empty() {
@@ -133,6 +186,7 @@ impl<'a> Audit<'a> {
 
     /// Writes a file to resume from. Call it straight after a step that ends a batch.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
+        assert_eq!(self.auditor.first_batch.0, 1, "the file vouches for every batch before it");
         state_file::store(&self.auditor, path)
     }
 
@@ -140,6 +194,7 @@ impl<'a> Audit<'a> {
     pub fn summary(&self) -> Summary {
         let Auditor { verified, root, reader, .. } = &self.auditor;
         Summary {
+            first_batch: self.auditor.first_batch.0,
             batches: verified.batch.0,
             transactions: verified.seq.0,
             bytes: reader.state.bytes,
@@ -148,6 +203,22 @@ impl<'a> Audit<'a> {
             anchored_batches: self.included.anchored.batch.0,
             anchored_transactions: self.included.anchored.seq.0,
             withheld_batch: self.withheld,
+        }
+    }
+}
+
+/// The newest snapshot that was taken after this batch or an earlier one.
+pub(crate) fn find_snapshot(
+    snapshots: &dyn SnapshotSource,
+    last: BatchNumber,
+) -> Result<Option<Manifest>, Error> {
+    match snapshots.newest_through(last) {
+        Ok(Some(manifest)) if manifest.batch() > last => {
+            Err(seek::refusal(manifest.batch(), "it is not the one asked for"))
+        }
+        Ok(found) => Ok(found),
+        Err(error) => {
+            Err(unchecked(format!("cannot use the newest snapshot up to batch {}: {error}", last.0)))
         }
     }
 }

@@ -2,13 +2,16 @@
 
 use keelhaul_clearing::{Outcome, Packer, Seq, Transaction};
 use keelhaul_ledger_format::BatchEnd;
-use keelhaul_protocol::{Hash, ledger, settlement::Header};
+use keelhaul_protocol::{
+    Hash, ledger,
+    settlement::{BatchNumber, Header},
+};
 use keelhaul_state::PREFETCH_BATCH;
 use keelhaul_state::Serial;
 
 use crate::{
     Defect, InvalidBatch,
-    reader::{Reader, ReaderState},
+    reader::{Reader, ReaderState, WarmUp},
 };
 
 /// Outcomes are hashed this many at a time, as the hash is slow on single ones.
@@ -37,6 +40,8 @@ struct Open {
 pub(crate) struct Auditor {
     pub reader: Reader,
     pub serial: Serial,
+    /// The first batch that is checked. After a snapshot, those before it are taken as the ledger has them.
+    pub first_batch: BatchNumber,
     /// The last batch that holds, and its root.
     pub verified: BatchEnd,
     pub root: Hash,
@@ -47,13 +52,18 @@ pub(crate) struct Auditor {
 
 impl Auditor {
     pub fn genesis() -> Self {
-        Self::resume(ReaderState::genesis(), Serial::new(), BatchEnd::default())
+        Self::resume(
+            Reader::new(ReaderState::genesis(), WarmUp::default()),
+            Serial::new(),
+            BatchEnd::default(),
+        )
     }
 
-    /// Goes on after a batch whose state `serial` holds, reading from the start of that batch's segment.
-    pub fn resume(segment_start: ReaderState, mut serial: Serial, verified: BatchEnd) -> Self {
+    /// Goes on after a batch whose state `serial` holds, with a reader that has not passed its end.
+    pub fn resume(reader: Reader, mut serial: Serial, verified: BatchEnd) -> Self {
         Self {
-            reader: Reader::new(segment_start),
+            reader,
+            first_batch: BatchNumber(1),
             root: serial.root(),
             serial,
             verified,

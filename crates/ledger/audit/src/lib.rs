@@ -4,17 +4,27 @@
 //! time and compares every root and result with the headers. Neither does any I/O. An [`Audit`] drives them
 //! from a ledger's address, and the [`Referee`] from inside the cluster. All that they share with the
 //! venue's engine is the meaning of a transaction and the shape of the state.
+//!
+//! Neither has to start at the first batch. `seek` places a reader after any batch, and a snapshot gives the state
+//! there, which is believed only if it has the root in that batch's header. [`audit_ranges`] audits the ranges
+//! between snapshots side by side.
 
 mod audit;
 mod auditor;
 mod error;
+mod gateway_snapshots;
+mod ranges;
 mod reader;
 mod referee;
+mod seek;
+mod snapshot_seeker;
 mod source;
 mod state_file;
 
 pub use audit::{Audit, Summary};
 pub use auditor::Executed;
 pub use error::{Defect, Error, InvalidBatch};
+pub use gateway_snapshots::GatewaySnapshots;
+pub use ranges::audit_ranges;
 pub use referee::Referee;
 pub use source::{Anchored, LedgerSource, RemoteLedger, Withheld};

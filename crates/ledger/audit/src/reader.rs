@@ -11,7 +11,7 @@ use keelhaul_codec::Decoder;
 use keelhaul_ledger_format::{BatchEnd, CodecSegment, Cursor, DecodeError, Frame, Payload, Watermarks};
 use keelhaul_protocol::{
     Hash,
-    ledger::{self, Author, EntryRef},
+    ledger::{self, Author, EntryRef, Height},
     settlement::{BatchNumber, Header},
 };
 use serde::{Deserialize, Serialize};
@@ -27,15 +27,15 @@ pub(crate) struct ReaderState {
     pub bytes: u64,
     /// What that entry's watermarks say, until it has been compared with `watermarks`.
     claimed: Option<Watermarks>,
-    watermarks: Watermarks,
+    pub watermarks: Watermarks,
     /// The state root of the last header.
-    root: Hash,
+    pub root: Hash,
     /// The headers whose bodies are still to come.
     headers: VecDeque<Header>,
     /// The part of the stream that is not yet decoded, and where it begins.
     unread: Bytes,
-    read: Cursor,
-    segment: Option<CodecSegment>,
+    pub read: Cursor,
+    pub segment: Option<CodecSegment>,
     pub invalid: Option<InvalidBatch>,
 }
 
@@ -47,11 +47,26 @@ pub(crate) struct DecodedFrame {
     pub transactions: Vec<Transaction>,
 }
 
+/// What a reader that starts in the middle of the chain passes over.
+///
+/// The codec learns as it goes, so a batch can be decoded only after all before it in its segment. The reader
+/// decodes those to teach its decoder, and checks nothing about them.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct WarmUp {
+    /// The entry in which the first batch to check begins. The reader's watermarks already stand at its end.
+    pub through: Height,
+    /// How many bytes of the next entry's body come before the segment.
+    pub skipped_bytes: usize,
+    /// How many transactions are still to be passed over.
+    pub transactions: u64,
+}
+
 #[derive(Debug)]
 pub(crate) struct Reader {
     pub state: ReaderState,
-    /// The place at the start of the current segment.
+    /// The state at the start of the current segment.
     pub segment_start: ReaderState,
+    warm_up: WarmUp,
     decoder: Option<Decoder>,
     /// How many transactions of the open batch were decoded, and their hash.
     decoded: u64,
@@ -74,6 +89,13 @@ impl ReaderState {
         }
     }
 
+    /// Makes this the header that the next one must follow.
+    pub fn set_last_header(&mut self, header: &Header) {
+        self.watermarks.anchored = BatchEnd::after(header);
+        self.watermarks.header_hash = header.hash();
+        self.root = header.root;
+    }
+
     /// Records a fault, unless one is known in an earlier batch or the same.
     pub fn reject(&mut self, batch: BatchNumber, defect: Defect) {
         if self.invalid.is_none_or(|known| batch < known.batch) {
@@ -83,6 +105,15 @@ impl ReaderState {
 
     fn reject_open_batch(&mut self, defect: Defect) {
         self.reject(self.watermarks.published.next_batch(), defect);
+    }
+
+    /// Takes in an entry's headers, as far as they continue the chain.
+    pub fn anchor_all(&mut self, headers: impl IntoIterator<Item = Header>) {
+        if self.invalid.is_none()
+            && let Err(defect) = headers.into_iter().try_for_each(|header| self.anchor(header))
+        {
+            self.reject(self.watermarks.anchored.next_batch(), defect);
+        }
     }
 
     fn anchor(&mut self, header: Header) -> Result<(), Defect> {
@@ -100,16 +131,22 @@ impl ReaderState {
         } else if header.previous_root != self.root {
             return Err(Defect::PreviousRoot);
         }
-        (self.watermarks.anchored, self.watermarks.header_hash) = (BatchEnd::after(&header), header.hash());
-        self.root = header.root;
+        self.set_last_header(&header);
         self.headers.push_back(header);
         Ok(())
     }
 }
 
 impl Reader {
-    pub fn new(state: ReaderState) -> Self {
-        Self { segment_start: state.clone(), state, decoder: None, decoded: 0, hasher: blake3::Hasher::new() }
+    pub fn new(state: ReaderState, warm_up: WarmUp) -> Self {
+        Self {
+            segment_start: state.clone(),
+            state,
+            warm_up,
+            decoder: None,
+            decoded: 0,
+            hasher: blake3::Hasher::new(),
+        }
     }
 
     /// Whether no further entry can change the verdict.
@@ -126,7 +163,10 @@ impl Reader {
         if entry.author != Author::Venue {
             return;
         }
-        state.bytes += entry.payload.len() as u64;
+        let is_warming_up = entry.height <= self.warm_up.through;
+        if !is_warming_up {
+            state.bytes += entry.payload.len() as u64;
+        }
         let Payload { headers, watermarks, body } = match Payload::decode(&entry.payload) {
             Ok(decoded) => decoded,
             Err(DecodeError::Version(version)) => {
@@ -136,11 +176,13 @@ impl Reader {
                 return state.reject_open_batch(Defect::UnreadableEntry(entry.height));
             }
         };
-        if state.invalid.is_none()
-            && let Err(defect) = headers.into_iter().try_for_each(|header| state.anchor(header))
-        {
-            state.reject(state.watermarks.anchored.next_batch(), defect);
+        if is_warming_up {
+            let kept = body.get(std::mem::take(&mut self.warm_up.skipped_bytes)..).unwrap_or_default();
+            state.unread = [&state.unread[..], kept].concat().into();
+            state.claimed = (entry.height == self.warm_up.through).then_some(watermarks);
+            return;
         }
+        state.anchor_all(headers);
         state.watermarks.cursor = state.watermarks.cursor.past(&body);
         if state.watermarks.cursor != watermarks.cursor {
             return state.reject_open_batch(Defect::FalseWatermarks(entry.height));
@@ -161,23 +203,49 @@ impl Reader {
     }
 
     fn read_frame(&mut self) -> Result<Option<DecodedFrame>, Defect> {
+        self.pass_over_frames()?;
         let unread = self.state.unread.clone();
         let Some((frame, size)) = Frame::read(&unread).map_err(|_| Defect::Undecodable)? else {
-            let claimed = self.state.claimed.take().filter(|_| self.state.invalid.is_none());
-            let is_false = claimed.is_some_and(|claimed| claimed != self.state.watermarks);
+            // After a bad header the watermarks cannot agree, and that header is the better explanation.
+            let is_false = self.state.claimed.take().is_some_and(|claimed| claimed != self.state.watermarks)
+                && self.state.invalid.is_none();
             return if is_false { Err(Defect::FalseWatermarks(self.state.link.height)) } else { Ok(None) };
         };
-        let header = *self.state.headers.front().ok_or(Defect::Unanchored)?;
+        let due = self.state.watermarks.published.next_batch();
+        let header =
+            *self.state.headers.front().filter(|header| header.number == due).ok_or(Defect::Unanchored)?;
         if frame.opens_segment {
             self.open_segment()?;
         }
-        let decoder = self.decoder.as_mut().ok_or(Defect::Undecodable)?;
-        let transactions = decoder.decode(frame.block).map_err(|_| Defect::Undecodable)?;
-        self.state.read = self.state.read.past(&unread[..size]);
-        self.state.unread.advance(size);
+        let transactions = self.decode(frame, size)?;
         let first = Seq(header.first.0 + self.decoded);
         self.count(&header, &transactions)?;
         Ok(Some(DecodedFrame { header, first, transactions }))
+    }
+
+    /// Decodes and drops the frames at hand that come before the first batch to check.
+    fn pass_over_frames(&mut self) -> Result<(), Defect> {
+        while self.warm_up.transactions > 0 {
+            let unread = self.state.unread.clone();
+            let Some((frame, size)) = Frame::read(&unread).map_err(|_| Defect::Undecodable)? else { break };
+            if frame.opens_segment {
+                self.decoder = Some(Decoder::new());
+            }
+            let count = self.decode(frame, size)?.len() as u64;
+            // No frame spans two batches, so the count comes out even.
+            self.warm_up.transactions =
+                self.warm_up.transactions.checked_sub(count).ok_or(Defect::Undecodable)?;
+        }
+        Ok(())
+    }
+
+    /// Decodes the first unread frame, which has this size, and moves past it.
+    fn decode(&mut self, frame: Frame, size: usize) -> Result<Vec<Transaction>, Defect> {
+        let decoder = self.decoder.as_mut().ok_or(Defect::Undecodable)?;
+        let transactions = decoder.decode(frame.block).map_err(|_| Defect::Undecodable)?;
+        self.state.read = self.state.read.past(&self.state.unread[..size]);
+        self.state.unread.advance(size);
+        Ok(transactions)
     }
 
     fn open_segment(&mut self) -> Result<(), Defect> {

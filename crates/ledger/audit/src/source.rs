@@ -59,31 +59,18 @@ pub trait LedgerSource {
 
     /// What the venue claims to have settled by a height. Only an audit shows that it is so.
     fn watermarks_at(&mut self, height: Height) -> Result<Watermarks, Error> {
-        Ok(venue_entry_by(self, height)?.map_or_else(Watermarks::default, |(_, entry)| entry.watermarks))
+        Ok(venue_entry_by(self, height)?.map_or_else(Watermarks::default, |(_, payload)| payload.watermarks))
     }
 
-    /// A batch's header, if it is anchored. The watermarks allow a binary search.
+    /// A batch's header, if it is anchored.
     fn anchored_header(&mut self, batch: BatchNumber) -> Result<Option<Anchored>, Error> {
         let head = self.head()?;
-        let (mut low, mut high) = (1, head.included().height.0);
-        // The top comes first, as the newest batches are the ones most asked for.
-        let mut probe = high;
-        while low <= high {
-            match venue_entry_by(self, Height(probe))? {
-                Some((height, entry)) if entry.watermarks.anchored.batch >= batch => {
-                    if let Some(&header) = entry.headers.iter().find(|header| header.number == batch) {
-                        let is_final = self.watermarks_at(head.finalized.height)?.published.batch >= batch;
-                        let is_published =
-                            is_final || self.watermarks_at(head.included().height)?.published.batch >= batch;
-                        return Ok(Some(Anchored { header, height, is_published, is_final }));
-                    }
-                    high = height.0 - 1;
-                }
-                _ => low = probe + 1,
-            }
-            probe = low.midpoint(high);
-        }
-        Ok(None)
+        let Some((height, header)) = find_header(self, head.included().height, batch)? else {
+            return Ok(None);
+        };
+        let is_final = self.watermarks_at(head.finalized.height)?.published.batch >= batch;
+        let is_published = is_final || self.watermarks_at(head.included().height)?.published.batch >= batch;
+        Ok(Some(Anchored { header, height, is_published, is_final }))
     }
 
     /// Whether bodies have stayed unpublished although the ledger had room for them.
@@ -132,19 +119,60 @@ pub trait LedgerSource {
     }
 }
 
-/// The venue's last readable entry at or before a height, and its own height.
+/// The venue's last readable entry at or before a height.
 fn venue_entry_by(
     source: &mut (impl LedgerSource + ?Sized),
     top: Height,
-) -> Result<Option<(Height, Payload)>, Error> {
+) -> Result<Option<VenueEntry>, Error> {
     for height in (1..=top.0).rev().map(Height) {
-        let (_, entries) = source.entries(height, 1)?;
-        let ours = entries.first().filter(|entry| entry.author == Author::Venue);
-        if let Some(entry) = ours.and_then(|entry| Payload::decode(&entry.payload).ok()) {
-            return Ok(Some((height, entry)));
+        if let Some(found) = source.entries(height, 1)?.1.pop().and_then(read_venue_entry) {
+            return Ok(Some(found));
         }
     }
     Ok(None)
+}
+
+/// An entry of the venue's, and what it says.
+pub(crate) type VenueEntry = (ledger::Entry, Payload);
+
+pub(crate) fn read_venue_entry(entry: ledger::Entry) -> Option<VenueEntry> {
+    let payload = Payload::decode(&entry.payload).ok()?;
+    (entry.author == Author::Venue).then_some((entry, payload))
+}
+
+/// The venue's first entry, up to `top`, whose watermarks have reached some point. They only rise along the chain,
+/// so this is a binary search.
+pub(crate) fn first_entry_where(
+    source: &mut (impl LedgerSource + ?Sized),
+    top: Height,
+    has_reached: impl Fn(&Watermarks) -> bool,
+) -> Result<Option<VenueEntry>, Error> {
+    let (mut low, mut high, mut first) = (1, top.0, None);
+    // The top comes first, so that a point which the chain has not reached costs only one read.
+    let mut probe = high;
+    while low <= high {
+        match venue_entry_by(source, Height(probe))? {
+            Some((entry, payload)) if has_reached(&payload.watermarks) => {
+                high = entry.height.0.min(probe).saturating_sub(1);
+                first = Some((entry, payload));
+            }
+            _ => low = probe + 1,
+        }
+        probe = low.midpoint(high);
+    }
+    Ok(first)
+}
+
+/// A batch's header and the height of its entry, if that is no higher than `top`.
+pub(crate) fn find_header(
+    source: &mut (impl LedgerSource + ?Sized),
+    top: Height,
+    batch: BatchNumber,
+) -> Result<Option<(Height, Header)>, Error> {
+    let found = first_entry_where(source, top, |watermarks| watermarks.anchored.batch >= batch)?;
+    Ok(found.and_then(|(entry, payload)| {
+        Some((entry.height, payload.headers.into_iter().find(|header| header.number == batch)?))
+    }))
 }
 
 impl LedgerSource for Chain {
@@ -178,6 +206,6 @@ impl LedgerSource for RemoteLedger {
     }
 }
 
-fn unchecked(error: impl ToString) -> Error {
+pub(crate) fn unchecked(error: impl ToString) -> Error {
     Error::Unchecked(error.to_string())
 }

@@ -9,7 +9,11 @@ use keelhaul_clearing::{Packed, Shard, Write};
 use keelhaul_ledger_format::BatchEnd;
 use keelhaul_state::{Serial, State};
 
-use crate::{Error, auditor::Auditor, reader::ReaderState};
+use crate::{
+    Error,
+    auditor::Auditor,
+    reader::{Reader, ReaderState, WarmUp},
+};
 
 /// What follows the file's checksum.
 type Contents = (ReaderState, BatchEnd, Packed<Write>);
@@ -44,5 +48,5 @@ pub(crate) fn load(path: &Path) -> Result<Auditor, Error> {
         .ok_or_else(|| Error::Unchecked(format!("{name} is damaged: remove it to audit from the start")))?;
     let mut state = State::genesis(Shard::WHOLE);
     state.apply_all(writes.iter());
-    Ok(Auditor::resume(segment_start, Serial::resume(state), verified))
+    Ok(Auditor::resume(Reader::new(segment_start, WarmUp::default()), Serial::resume(state), verified))
 }

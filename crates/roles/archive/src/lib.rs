@@ -8,6 +8,7 @@
 //! | `intake` | pulls in blocks, and the executors' roots |
 //! | `store` | keeps blocks and batch headers on disk, until they may go |
 //! | `checkpoint` | now and then writes out the whole state |
+//! | `snapshot_uploader` | copies some checkpoints to the object store |
 //! | `serve` | answers other nodes |
 //! | `history_service` | has all history copied to the object store, and statements made from it |
 //! | `repair` | finds damage, and copies what is lacking from the `peers`, which are the other archives |
@@ -25,6 +26,7 @@ mod peers;
 mod repair;
 mod serve;
 mod settings;
+mod snapshot_uploader;
 mod store;
 
 use std::{io, time::Duration};
@@ -47,6 +49,7 @@ use crate::{
     peers::Peers,
     repair::Repair,
     serve::{deltas::Strides, lines::Lines},
+    snapshot_uploader::SnapshotUploader,
     store::{
         Store,
         files::{Fault, Files},
@@ -72,6 +75,7 @@ pub struct Archive {
     spans: Spans,
     strides: Strides,
     compactor: Compactor,
+    snapshots: Option<SnapshotUploader>,
     repair: Repair,
     history: HistoryService,
     /// The latest that any poster has reported in this life.
@@ -108,6 +112,7 @@ impl Archive {
             spans: Spans::default(),
             strides: Strides::default(),
             compactor: Compactor::new(),
+            snapshots: None,
             repair,
             history: HistoryService::new(id, destination, topology.slot),
             settled: None,
@@ -117,6 +122,13 @@ impl Archive {
             release_due: Time::ZERO,
             checkpoint_count: 0,
         })
+    }
+
+    /// Has it copy some of its checkpoints to the store of the venue with this name.
+    #[must_use]
+    pub fn with_snapshots(mut self, store: keelhaul_store::SharedStore, venue: String) -> Self {
+        self.snapshots = Some(SnapshotUploader::new(self.id, store, venue));
+        self
     }
 
     /// How far it has come.
@@ -260,6 +272,11 @@ impl Archive {
         Ok(if self.compactor.is_busy() { now + POLL_PERIOD } else { Time::MAX })
     }
 
+    fn upload_snapshots(&mut self, now: Time) -> io::Result<Time> {
+        let Some(snapshots) = &mut self.snapshots else { return Ok(Time::MAX) };
+        snapshots.advance(&self.store.checkpoints.newest, self.files.disk.as_ref(), now)
+    }
+
     /// Starts over from a peer's checkpoint, once all of it is here.
     fn adopt_transfer(&mut self, now: Time) -> Result<(), Fatal> {
         if let Some(transfer) = self.repair.take_transfer() {
@@ -297,6 +314,7 @@ impl Node for Archive {
             Some(self.strides.resting_until).filter(|&until| until > now).unwrap_or(Time::MAX),
             self.compact(now)?,
             self.keep_history(io)?,
+            self.upload_snapshots(now)?,
         ];
         Ok(if serving { now } else { due.into_iter().fold(Time::MAX, Time::min) })
     }
@@ -310,9 +328,11 @@ impl Node for Archive {
         let (holding, checkpoint) = (self.holding(), &self.store.checkpoints.newest);
         let is_current = self.catch_up.is_current();
         let history_bytes: u64 = self.store.segments().map(|segment| segment.history().end).sum();
-        self.history
-            .historian
-            .report(Report::healthy())
+        let mut report = self.history.historian.report(Report::healthy());
+        if let Some(snapshots) = &self.snapshots {
+            report = snapshots.report(report);
+        }
+        report
             .not_ready_if(self.repair.is_transferring(), "it is copying another archive's checkpoint")
             .not_ready_if(!is_current && self.catch_up.is_behind(), "it is catching up with the log")
             .not_ready_if(

@@ -22,15 +22,17 @@ mod session;
 use axum::{Router, middleware};
 pub use gateway_node::{GatewayNode, KeyWatch};
 use keelhaul_runtime::Handle;
+use keelhaul_store::SharedStore;
 pub use metrics::prometheus_page;
 
 use crate::service::Service;
 
 /// Every route of a gateway.
-pub fn router(gateway: Handle<GatewayNode>, keys: KeyWatch) -> Router {
+pub fn router(gateway: Handle<GatewayNode>, keys: KeyWatch, store: Option<SharedStore>) -> Router {
     let service = Service::new(gateway, keys);
     let auth = middleware::from_fn_with_state(service.clone(), auth::authenticate);
     let guarded = http::routes().with_state(service.clone()).merge(grpc::routes(service.clone()));
+    let snapshots = http::snapshots::routes(service.clone(), store);
     let open = http::open_routes().with_state(service).merge(grpc::reflection()).merge(console::routes());
-    guarded.layer(auth).merge(open)
+    guarded.layer(auth).merge(open).merge(snapshots)
 }

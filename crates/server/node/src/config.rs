@@ -170,13 +170,19 @@ impl Config {
         self.store.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg).context("store")
     }
 
+    /// Opens the store that all of the venue's nodes share, if it was given one.
+    pub fn open_shared_store(&self) -> anyhow::Result<Option<SharedStore>> {
+        self.store_location()?.as_ref().map(keelhaul_store::open).transpose().context("cannot open the store")
+    }
+
     /// Opens the venue's store, or else this node's private one, which lies in its data folder.
     pub fn open_store(&self, data_dir: &Path) -> anyhow::Result<SharedStore> {
-        let store = match self.store_location()? {
-            Some(location) => keelhaul_store::open(&location),
-            None => keelhaul_store::open_private_folder(&data_dir.join("store")),
-        };
-        store.context("cannot open the store")
+        match self.open_shared_store()? {
+            Some(store) => Ok(store),
+            None => {
+                keelhaul_store::open_private_folder(&data_dir.join("store")).context("cannot open the store")
+            }
+        }
     }
 
     pub(crate) fn keys(&self) -> anyhow::Result<Vec<(Hash, BrokerId)>> {

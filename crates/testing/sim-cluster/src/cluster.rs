@@ -36,7 +36,7 @@ use crate::{
 };
 
 /// The metrics that show whether a run reached the code that it is meant to test.
-const COVERAGE_METRICS: [(Role, &str, &str); 16] = [
+const COVERAGE_METRICS: [(Role, &str, &str); 18] = [
     (Role::Gateway, "bundles_resent_total", "bundles resent"),
     (Role::Gateway, "duplicate_lookups_total", "results recalled"),
     (Role::Sequencer, "log_repairs_total", "log entries repaired"),
@@ -50,6 +50,8 @@ const COVERAGE_METRICS: [(Role, &str, &str); 16] = [
     (Role::Archive, "pruned_seq", "transactions pruned"),
     (Role::Archive, "damaged_files_total", "damaged files found"),
     (Role::Archive, "repair_bytes_total", "bytes copied between archives"),
+    (Role::Archive, "snapshots_total", "snapshots stored"),
+    (Role::Referee, "snapshots_used_total", "verdicts from a snapshot"),
     (Role::Poster, "appends_rejected_total", "appends rejected"),
     (Role::Ledger, "rewrites_total", "rewrites"),
     (Role::Referee, "verdicts_total", "verdicts"),
@@ -115,6 +117,7 @@ impl Cluster {
 
     fn try_start(&mut self, id: NodeId) -> Result<(), Fatal> {
         let disk = Box::new(self.drive(id).clone());
+        let store = Arc::new(self.store.clone());
         let Self { world, scenario, .. } = self;
         let topology = &scenario.topology;
         match id.role {
@@ -131,14 +134,19 @@ impl Cluster {
             }
             Role::Executor => world.start(id, Executor::new(id, topology)),
             Role::Archive => {
-                let destination = Destination::small(Arc::new(self.store.clone()));
-                world.start(id, Archive::new(id, topology, scenario.archive, disk, destination)?);
+                let destination = Destination::small(store.clone());
+                let venue = destination.venue.clone();
+                world.start(
+                    id,
+                    Archive::new(id, topology, scenario.archive, disk, destination)?
+                        .with_snapshots(store, venue),
+                );
             }
             Role::Poster => {
                 world.start(id, Poster::new(id, topology).with_segment_bytes(scenario.poster_segment_bytes));
             }
             Role::Ledger => world.start(id, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
-            Role::Referee => world.start(id, Referee::new(id, topology)),
+            Role::Referee => world.start(id, Referee::new(id, topology, Some(store))),
         }
         Ok(())
     }

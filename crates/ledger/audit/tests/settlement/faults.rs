@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Transactions that no codec can bring under 20 bytes, so that few of them make a backlog.
-fn bulky_traffic(count: usize) -> Vec<Transaction> {
+pub fn bulky_traffic(count: usize) -> Vec<Transaction> {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let transfer = |_| {
         let (from, asset) = (rng.random(), AssetId(rng.random()));

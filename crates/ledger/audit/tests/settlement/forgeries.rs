@@ -20,6 +20,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     assert_settles, audit,
+    snapshots::{assert_ranges_agree, store_of},
     stage::{History, SLOT, Stage, node},
     traffic,
 };
@@ -53,7 +54,7 @@ fn entries_of(history: &History) -> Vec<Payload> {
     entries(&history.headers, &history.transactions.chunks(BATCH).collect::<Vec<_>>())
 }
 
-fn chain_of(payloads: impl IntoIterator<Item = Bytes>) -> Chain {
+pub fn chain_of(payloads: impl IntoIterator<Item = Bytes>) -> Chain {
     let mut chain = Chain::default();
     for payload in payloads {
         let tip = chain.head().tip();
@@ -96,7 +97,7 @@ fn with_third_batch_restated(forge: impl FnOnce(&mut [Transaction])) -> Vec<Payl
     entries_of(&history)
 }
 
-fn challenge(stage: &mut Stage, batch: u64) -> Verdict {
+pub fn challenge(stage: &mut Stage, batch: u64) -> Verdict {
     let batch = BatchNumber(batch);
     stage.chain().post(Author::Public, Notice::Challenge(batch).encode(), 0).unwrap();
     let verdict = |stage: &Stage| stage.chain().verdict(batch).unwrap();
@@ -114,7 +115,7 @@ fn stage_with_referee(history: History, chain: Chain) -> Stage {
 
 fn start_referee(stage: &mut Stage) {
     let id = node(Role::Referee, 0);
-    stage.world.start(id, Referee::new(id, &stage.topology));
+    stage.world.start(id, Referee::new(id, &stage.topology, None));
 }
 
 #[test]
@@ -147,6 +148,7 @@ fn every_forgery_is_caught_at_its_batch_and_a_challenge_of_it_is_upheld() {
         ),
         ("a fork", with_entries(|entries| entries[2].headers[0].parent[0] ^= 1), Defect::Parent),
     ];
+    let store = store_of(&honest(), 1..=3);
     for (case, entries, defect) in cases {
         let mut chain = chain_of(entries.iter().map(Payload::encode));
         let invalid = InvalidBatch { batch: BatchNumber(3), defect };
@@ -154,6 +156,7 @@ fn every_forgery_is_caught_at_its_batch_and_a_challenge_of_it_is_upheld() {
             Err(Error::Wrong(found)) => assert_eq!(found, invalid, "{case}"),
             other => panic!("{case}: {:?}", other.map(|(summary, _)| summary)),
         }
+        assert_ranges_agree(&chain, &store, case);
         let mut stage = stage_with_referee(honest(), chain);
         let wrong = [4, 2, 3].map(|batch| challenge(&mut stage, batch).wrong);
         assert_eq!(wrong, [Some(invalid.batch), None, Some(invalid.batch)], "{case}");
@@ -182,6 +185,7 @@ fn garbage_on_the_ledger_gives_a_verdict_and_never_other_transactions() {
     let history = honest();
     let sound = entries_of(&history);
     let mut rng = ChaCha8Rng::seed_from_u64(4);
+    let store = store_of(&history, 1..=3);
     let mut caught = 0;
     for round in 0..150 {
         let mut entries = sound.clone();
@@ -199,7 +203,9 @@ fn garbage_on_the_ledger_gives_a_verdict_and_never_other_transactions() {
                 *payload = entry.encode();
             }
         }
-        match audit(&mut chain_of(payloads)) {
+        let mut chain = chain_of(payloads);
+        assert_ranges_agree(&chain, &store, &format!("round {round}"));
+        match audit(&mut chain) {
             Ok((_, transactions)) => assert!(transactions == history.transactions, "round {round}"),
             Err(Error::Wrong(invalid)) => {
                 assert!(invalid.batch.0 > victim as u64, "round {round} blames a sound batch: {invalid}");

@@ -3,6 +3,7 @@
 mod faults;
 mod forgeries;
 mod reading;
+mod snapshots;
 mod stage;
 
 use keelhaul_audit::{Audit, Error, LedgerSource, Summary};

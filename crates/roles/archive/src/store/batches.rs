@@ -34,7 +34,7 @@ pub(crate) const HEADERS_MAX: u32 = 2048;
 pub(crate) struct Batch {
     pub header: Header,
     /// The size of its transactions and all before them.
-    total_bytes: u64,
+    pub total_bytes: u64,
 }
 
 /// What executors have said of one batch's state.

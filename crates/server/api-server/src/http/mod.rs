@@ -1,6 +1,7 @@
 //! The HTTP transport, and its OpenAPI description.
 
 mod input;
+pub mod snapshots;
 
 use axum::{
     Extension, Json, Router,
@@ -224,7 +225,8 @@ async fn metrics(service: ServiceState) -> Result<impl IntoResponse, ErrorRespon
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Keelhaul", description = "A fault-tolerant clearing engine. Any gateway serves any request."),
-    paths(submit, transaction, query, stream, log, status, batch, proof, list_keys, add_key, revoke_key),
+    paths(submit, transaction, query, stream, log, status, batch, proof, list_keys, add_key, revoke_key,
+        snapshots::manifest, snapshots::part),
     components(schemas(ErrorBody)),
     security(("key" = [])),
     modifiers(&Common)

@@ -37,11 +37,12 @@ pub fn check_settings(config: &Config) -> anyhow::Result<()> {
 pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let Process { config, data, .. } = process;
     let (id, topology) = (config.name, config.topology());
+    let shared_store = config.open_shared_store()?;
     match id.role {
         Role::Gateway => {
             let (host, keys) =
                 GatewayNode::new(Gateway::new(id, &topology, config.settings()?, config.keys()?));
-            process.host(move || Ok(host), |handle| keelhaul_api_server::router(handle, keys))
+            process.host(move || Ok(host), |handle| keelhaul_api_server::router(handle, keys, shared_store))
         }
         Role::Sequencer => {
             let (settings, disk) = (config.settings()?, data.disk()?);
@@ -56,7 +57,16 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let (settings, disk) = (config.settings()?, data.disk()?);
             let store = config.open_store(data.path())?;
             let destination = Destination { store, venue: config.venue.clone(), sizes: Default::default() };
-            process.host(move || Archive::new(id, &topology, settings, disk, destination), no_api)
+            let venue = config.venue.clone();
+            let open = move || {
+                let archive = Archive::new(id, &topology, settings, disk, destination)?;
+                // Snapshots in a private store would be of use to nobody.
+                Ok(match shared_store {
+                    Some(store) => archive.with_snapshots(store, venue),
+                    None => archive,
+                })
+            };
+            process.host(open, no_api)
         }
         Role::Ledger => {
             let (settings, disk, venue) = (config.settings()?, data.disk()?, venue_key_hash(config)?);
@@ -64,7 +74,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             process.host(move || Ledger::new(id, &topology, settings, disk), api)
         }
         Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),
-        Role::Referee => process.host(move || Ok(Referee::new(id, &topology)), no_api),
+        Role::Referee => process.host(move || Ok(Referee::new(id, &topology, shared_store)), no_api),
     }
 }
 

@@ -1,0 +1,117 @@
+//! Auditing the whole chain as ranges between snapshots, side by side.
+//!
+//! Each range starts from a state with a root on the ledger, and ends at the root from which the next one starts.
+//! It also checks the entries that the next one takes on trust. So if every range holds, the chain holds, exactly
+//! as if it had been audited from the start.
+
+use std::{
+    num::NonZeroUsize,
+    sync::atomic::{AtomicUsize, Ordering},
+    thread,
+};
+
+use keelhaul_ledger_format::BatchEnd;
+use keelhaul_protocol::settlement::BatchNumber;
+use keelhaul_snapshot::{Manifest, SnapshotSource};
+
+use crate::{Audit, Error, InvalidBatch, LedgerSource, Summary, audit::find_snapshot};
+
+/// Ranges differ in cost, so each thread gets a few. Each also costs a snapshot and up to a segment's decoding.
+const RANGES_PER_THREAD: u64 = 2;
+
+/// What an audit found to hold, and the first batch that does not, if there is one.
+type Findings = (Summary, Option<InvalidBatch>);
+
+/// Audits the final chain on several threads, each of which holds a whole state and calls `connect` for its own
+/// way to the ledger. The findings are those of an audit from the first entry.
+pub fn audit_ranges<Ledger: LedgerSource>(
+    connect: impl Fn() -> Result<Ledger, Error> + Sync,
+    snapshots: &dyn SnapshotSource,
+    threads: NonZeroUsize,
+) -> Result<Findings, Error> {
+    let mut ledger = connect()?;
+    let top = ledger.head()?.finalized.height;
+    let end = ledger.watermarks_at(top)?.published;
+    let starts = choose_starts(snapshots, end, threads.get() as u64 * RANGES_PER_THREAD)?;
+    let audit_range = |range: usize, last: Option<BatchNumber>| -> Result<Findings, Error> {
+        let mut ledger = connect()?;
+        let mut audit = Audit::start_range(&mut ledger, snapshots, starts[range].as_ref(), last)?;
+        match audit.run_through(last) {
+            Ok(()) => Ok((audit.summary(), None)),
+            Err(Error::Wrong(invalid)) => Ok((audit.summary(), Some(invalid))),
+            Err(unchecked) => Err(unchecked),
+        }
+    };
+    let last_of = |range: usize| starts.get(range + 1)?.as_ref().map(Manifest::batch);
+    let results = run_in_order(starts.len(), threads, |range| {
+        let result = audit_range(range, last_of(range));
+        let holds = matches!(result, Ok((_, None)));
+        (result, holds)
+    });
+
+    let mut bytes_before = 0;
+    for (range, result) in results.into_iter().enumerate() {
+        let (mut summary, mut invalid) = result?;
+        // A bad header may be far ahead of the bodies, and a batch on the way to it may be the first that is wrong.
+        if invalid.zip(last_of(range)).is_some_and(|(invalid, last)| invalid.batch > last) {
+            (summary, invalid) = audit_range(range, None)?;
+        }
+        summary.first_batch = 1;
+        summary.bytes += bytes_before;
+        if invalid.is_some() || range + 1 == starts.len() {
+            return Ok((summary, invalid));
+        }
+        bytes_before = summary.bytes;
+    }
+    unreachable!("a range is left out only after one that does not hold")
+}
+
+/// Where the ranges start: at the first entry, and then at snapshots that are about evenly spread.
+fn choose_starts(
+    snapshots: &dyn SnapshotSource,
+    end: BatchEnd,
+    ranges: u64,
+) -> Result<Vec<Option<Manifest>>, Error> {
+    let (mut starts, mut before, mut range_end) = (Vec::new(), end.batch, end.seq.0);
+    while before.0 > 1
+        && let Some(manifest) = find_snapshot(snapshots, BatchNumber(before.0 - 1))?
+    {
+        before = manifest.batch();
+        if range_end.saturating_sub(manifest.header.last.0) >= end.seq.0 / ranges {
+            range_end = manifest.header.last.0;
+            starts.push(Some(manifest));
+        }
+    }
+    starts.push(None);
+    starts.reverse();
+    Ok(starts)
+}
+
+/// Runs jobs on some threads, starting them in order and starting no more once one fails. Gives their results in order.
+fn run_in_order<T: Send>(
+    count: usize,
+    threads: NonZeroUsize,
+    job: impl Fn(usize) -> (T, bool) + Sync,
+) -> Vec<T> {
+    let next = AtomicUsize::new(0);
+    let work = || {
+        let mut results = Vec::new();
+        loop {
+            let index = next.fetch_add(1, Ordering::Relaxed);
+            if index >= count {
+                return results;
+            }
+            let (result, has_succeeded) = job(index);
+            if !has_succeeded {
+                next.fetch_max(count, Ordering::Relaxed);
+            }
+            results.push((index, result));
+        }
+    };
+    let mut results: Vec<_> = thread::scope(|scope| {
+        let workers: Vec<_> = (0..threads.get().min(count)).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("no input makes an audit panic")).collect()
+    });
+    results.sort_by_key(|&(index, _)| index);
+    results.into_iter().map(|(_, result)| result).collect()
+}

@@ -1,0 +1,112 @@
+//! Finding and reading snapshots, which may be damaged or forged.
+
+use std::io;
+
+use bytes::Bytes;
+use keelhaul_clearing::{Authority, Shard, View, Write};
+use keelhaul_protocol::settlement::BatchNumber;
+use keelhaul_state::State;
+use keelhaul_store::{SharedStore, Store};
+
+use crate::{
+    Chunk, Manifest, PART_BYTES_MAX, Part, invalid,
+    manifest::{MANIFESTS_FOLDER, batch_of, manifest_folders, manifest_key, part_key, parts_folder},
+};
+
+/// Somewhere that has snapshots: the store, or a gateway in front of it. Calls block.
+pub trait SnapshotSource: Send + Sync {
+    /// The newest snapshot that was taken after this batch or an earlier one.
+    ///
+    /// The search takes longer the further `last` is past the newest snapshot, so it should be a batch that exists.
+    fn newest_through(&self, last: BatchNumber) -> io::Result<Option<Manifest>>;
+
+    /// One of a snapshot's objects, unchecked.
+    fn part(&self, batch: BatchNumber, part: &Part) -> io::Result<Bytes>;
+}
+
+impl SnapshotSource for SharedStore {
+    fn newest_through(&self, last: BatchNumber) -> io::Result<Option<Manifest>> {
+        for folder in manifest_folders(last) {
+            let objects = self.list(&folder)?;
+            let mut batches = objects.iter().filter_map(|object| batch_of(&object.key));
+            if let Some(batch) = batches.rfind(|&batch| (1..=last.0).contains(&batch.0)) {
+                let manifest = Manifest::decode(&self.get(&manifest_key(batch))?)?;
+                if manifest.batch() != batch {
+                    return Err(invalid(format!("the manifest of batch {} describes another", batch.0)));
+                }
+                return Ok(Some(manifest));
+            }
+        }
+        Ok(None)
+    }
+
+    fn part(&self, batch: BatchNumber, part: &Part) -> io::Result<Bytes> {
+        self.get(&part_key(batch, part))
+    }
+}
+
+/// The chunks in one part of a snapshot. Their writes have not been decoded, so they may yet be malformed.
+pub fn read_chunks(source: &dyn SnapshotSource, batch: BatchNumber, part: &Part) -> io::Result<Vec<Chunk>> {
+    let object = source.part(batch, part)?;
+    if blake3::hash(&object) != part.hash {
+        return Err(invalid("one of its parts does not have the hash in its manifest"));
+    }
+    let encoded = zstd::bulk::decompress(&object, PART_BYTES_MAX).map_err(invalid)?;
+    let (mut chunks, mut rest) = (Vec::new(), &encoded[..]);
+    while !rest.is_empty() {
+        let (chunk, after) = postcard::take_from_bytes(rest).map_err(invalid)?;
+        chunks.push(chunk);
+        rest = after;
+    }
+    Ok(chunks)
+}
+
+/// The state that a snapshot holds. It is for the caller to check its root.
+pub fn read_state(source: &dyn SnapshotSource, manifest: &Manifest) -> io::Result<State> {
+    let mut state = State::genesis(Shard::WHOLE);
+    for part in &manifest.state {
+        for chunk in read_chunks(source, manifest.batch(), part)? {
+            let (Chunk::Catalog(writes) | Chunk::Partition(_, writes)) = chunk else {
+                return Err(invalid("its state holds a page of the registry"));
+            };
+            // Iterating over a packed list would panic on malformed bytes.
+            let mut rest = &writes.bytes()[..];
+            while !rest.is_empty() {
+                let (write, after) = postcard::take_from_bytes(rest).map_err(invalid)?;
+                if !is_sound(&write, &state) {
+                    return Err(invalid("it holds a write that no snapshot has"));
+                }
+                state.apply(&write);
+                rest = after;
+            }
+        }
+    }
+    Ok(state)
+}
+
+/// Whether a write can be applied without a panic or unbounded work, and sets nothing that the root leaves out.
+fn is_sound(write: &Write, state: &State) -> bool {
+    match write {
+        Write::Accounts { count, .. } => *count == 1,
+        Write::Balance { account, .. } => state.account(*account).is_some(),
+        Write::Authority { account, record: Some(record), .. } => {
+            let is_unused = **record == Authority::new(record.band_bps, record.limit);
+            state.account(*account).is_some() && (record.limit.is_some() || is_unused)
+        }
+        Write::Asset { record, .. } => u8::try_from(record.listing.symbol.0.len()).is_ok(),
+        Write::Rule { .. } | Write::Date(_) | Write::DateLimit(_) => true,
+        Write::Credit { .. } | Write::Authority { record: None, .. } => false,
+    }
+}
+
+/// Deletes the snapshots after a batch. A recovery that loses batches must, as their numbers will be used again.
+pub fn remove_after(store: &dyn Store, last: BatchNumber) -> io::Result<()> {
+    for manifest in store.list(MANIFESTS_FOLDER)? {
+        if let Some(batch) = batch_of(&manifest.key).filter(|&batch| batch > last) {
+            // The manifest goes first, so that an interruption leaves no snapshot that lacks parts.
+            store.delete(&manifest.key)?;
+            store.list(&parts_folder(batch))?.iter().try_for_each(|part| store.delete(&part.key))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! Writing a snapshot, a part at a time.
+
+use std::io;
+
+use keelhaul_store::Store;
+
+use crate::{
+    Chunk, Manifest, PART_BYTES, PART_BYTES_MAX, Part,
+    manifest::{manifest_key, part_key},
+};
+
+/// The fastest level. An archive's cores have other work, and higher levels gain little on balances.
+const ZSTD_LEVEL: i32 = 1;
+
+/// A snapshot on its way into the store. After an error it must be dropped.
+///
+/// Equal chunks give equal objects, so several archives may write one snapshot at once.
+#[derive(Debug)]
+pub struct Writer {
+    manifest: Manifest,
+    /// The encoded chunks of the part that is being gathered.
+    gathered: Vec<u8>,
+    is_in_registry: bool,
+}
+
+impl Writer {
+    /// Begins the snapshot that a manifest without parts describes.
+    pub fn new(manifest: Manifest) -> Self {
+        Self { manifest, gathered: Vec::new(), is_in_registry: false }
+    }
+
+    /// Adds the next chunk, and stores a part if that completes one. The registry's chunks must come last.
+    pub fn push(&mut self, store: &dyn Store, chunk: &Chunk) -> io::Result<()> {
+        let is_registry = matches!(chunk, Chunk::Registry(_));
+        assert!(is_registry || !self.is_in_registry, "the registry comes after the state");
+        // The state is public and the registry is not, so they never share a part.
+        if is_registry && !self.is_in_registry {
+            self.store_part(store)?;
+            self.is_in_registry = true;
+        }
+        postcard::to_io(chunk, &mut self.gathered).expect("encoding into memory cannot fail");
+        if self.gathered.len() >= PART_BYTES { self.store_part(store) } else { Ok(()) }
+    }
+
+    /// Stores the last part, and then the manifest.
+    pub fn finish(mut self, store: &dyn Store) -> io::Result<Manifest> {
+        self.store_part(store)?;
+        store.put(&manifest_key(self.manifest.batch()), self.manifest.encode())?;
+        Ok(self.manifest)
+    }
+
+    fn store_part(&mut self, store: &dyn Store) -> io::Result<()> {
+        if self.gathered.is_empty() {
+            return Ok(());
+        }
+        assert!(self.gathered.len() < PART_BYTES_MAX, "a checkpoint's chunks are far smaller than a part");
+        let object = zstd::bulk::compress(&std::mem::take(&mut self.gathered), ZSTD_LEVEL)?;
+        let part = Part { hash: blake3::hash(&object).into(), bytes: object.len() as u64 };
+        store.put(&part_key(self.manifest.batch(), &part), object.into())?;
+        let parts = if self.is_in_registry { &mut self.manifest.registry } else { &mut self.manifest.state };
+        parts.push(part);
+        Ok(())
+    }
+}

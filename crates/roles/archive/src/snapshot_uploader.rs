@@ -1,0 +1,178 @@
+//! Copies some of this archive's checkpoints to the object store, as snapshots.
+//!
+//! A snapshot is worth its room once executing the transactions since the last one would cost more than loading
+//! it, so the interval grows with the state. Archives do not coordinate. Each asks the store for the last snapshot,
+//! and archive *n* waits *n* + 1 intervals, so that the others write few while the first is up.
+
+use std::{io, time::Duration};
+
+use keelhaul_disk::{Disk, Worker};
+use keelhaul_protocol::{NodeId, Report, Time, timing::Backoff};
+use keelhaul_snapshot::{self as snapshot, SnapshotSource, Writer};
+use keelhaul_store::SharedStore;
+
+use crate::{
+    checkpoint::{Manifest, Section},
+    store::files::{Fault, Files},
+};
+
+/// A snapshot is due after one transaction for each this many bytes of the checkpoint.
+const BYTES_PER_TRANSACTION: u64 = 32;
+/// A quiet venue's is due after this many batches, which is two and a quarter hours.
+const INTERVAL_BATCHES: u64 = 4096;
+/// One job copies this many chunks, which is a few megabytes. A node that stops waits for the job under way.
+const CHUNKS_PER_JOB: usize = 32;
+/// How often the worker is looked at. Nobody waits for it.
+const POLL_PERIOD: Duration = Duration::from_millis(5);
+
+/// One checkpoint on its way into the store.
+struct Upload {
+    store: SharedStore,
+    venue: String,
+    /// How many intervals this archive lets pass.
+    intervals: u64,
+    checkpoint: Manifest,
+    /// A real disk keeps the file open, so the upload goes on even if the checkpoint is replaced meanwhile.
+    files: Files,
+    /// Present once the store has shown that a snapshot is due.
+    writer: Option<Writer>,
+    chunks_done: usize,
+}
+
+enum Step {
+    Unfinished(Box<Upload>),
+    NotDue,
+    Stored(snapshot::Manifest),
+}
+
+impl Upload {
+    fn step(mut self: Box<Self>) -> io::Result<Step> {
+        let batch = self.checkpoint.batch.expect("only a checkpoint that follows a batch is uploaded");
+        let mut writer = match self.writer.take() {
+            Some(writer) => writer,
+            None if self.is_due()? => {
+                let index = self.checkpoint.position.index;
+                Writer::new(snapshot::Manifest::new(batch.header, index, batch.total_bytes))
+            }
+            None => return Ok(Step::NotDue),
+        };
+        for chunk in self.checkpoint.chunks.iter().skip(self.chunks_done).take(CHUNKS_PER_JOB) {
+            let (checkpoint, files) = (&self.checkpoint, &mut self.files);
+            let read = match chunk.section {
+                Section::Catalog => checkpoint.read(files, chunk).map(snapshot::Chunk::Catalog),
+                Section::Partition(number) => {
+                    checkpoint.read(files, chunk).map(|writes| snapshot::Chunk::Partition(number, writes))
+                }
+                Section::Registry => checkpoint.read(files, chunk).map(snapshot::Chunk::Registry),
+            };
+            match read {
+                Ok(chunk) => writer.push(&*self.store, &chunk)?,
+                Err(Fault::Damaged(_)) => return Err(io::Error::other("the checkpoint is damaged or gone")),
+                Err(Fault::Fatal(error)) => return Err(error),
+            }
+            self.chunks_done += 1;
+        }
+        if self.chunks_done == self.checkpoint.chunks.len() {
+            return writer.finish(&*self.store).map(Step::Stored);
+        }
+        self.writer = Some(writer);
+        Ok(Step::Unfinished(self))
+    }
+
+    fn is_due(&self) -> io::Result<bool> {
+        keelhaul_store::claim(&*self.store, &self.venue)?;
+        let position = self.checkpoint.position;
+        let last = match self.store.newest_through(position.batch) {
+            // A damaged manifest is no reason to stop making snapshots.
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
+            other => other?,
+        };
+        let (batch, seq) = last.map_or((0, 0), |last| (last.batch().0, last.header.last.0));
+        let interval_transactions = self.checkpoint.state().end.div_ceil(BYTES_PER_TRANSACTION);
+        Ok(position.seq.0.saturating_sub(seq) >= interval_transactions * self.intervals
+            || position.batch.0 - batch >= INTERVAL_BATCHES * self.intervals)
+    }
+}
+
+/// Looks at each new checkpoint, and uploads it if a snapshot is due. No failure of the store stops the archive.
+pub(crate) struct SnapshotUploader {
+    id: NodeId,
+    store: SharedStore,
+    venue: String,
+    worker: Worker<io::Result<Step>>,
+    /// The batch of the last checkpoint that was uploaded, is being uploaded or was not due.
+    considered_batch: u64,
+    backoff: Backoff,
+    retry_at: Time,
+    stored_count: u64,
+    failure_count: u64,
+}
+
+impl SnapshotUploader {
+    pub fn new(id: NodeId, store: SharedStore, venue: String) -> Self {
+        Self {
+            id,
+            store,
+            venue,
+            worker: Worker::new("snapshots"),
+            considered_batch: 0,
+            backoff: Backoff::new(Duration::from_secs(1), Duration::from_secs(60)),
+            retry_at: Time::ZERO,
+            stored_count: 0,
+            failure_count: 0,
+        }
+    }
+
+    /// Keeps the worker going, and says when to be called again.
+    pub fn advance(&mut self, newest: &Manifest, disk: &dyn Disk, now: Time) -> io::Result<Time> {
+        match self.worker.poll() {
+            None => {}
+            Some(Ok(Step::Unfinished(upload))) => self.start_job(upload)?,
+            Some(Ok(Step::NotDue)) => self.backoff.reset(),
+            Some(Ok(Step::Stored(manifest))) => {
+                let bytes: u64 = manifest.state.iter().chain(&manifest.registry).map(|part| part.bytes).sum();
+                tracing::info!(batch = manifest.batch().0, bytes, "stored a snapshot");
+                self.stored_count += 1;
+                self.backoff.reset();
+            }
+            Some(Err(error)) => {
+                let delay = self.backoff.fail();
+                tracing::warn!(%error, ?delay, "cannot store a snapshot: trying again later");
+                self.failure_count += 1;
+                self.considered_batch = 0;
+                self.retry_at = now + delay;
+            }
+        }
+        if !self.worker.is_busy() && newest.position.batch.0 > self.considered_batch && now >= self.retry_at {
+            self.considered_batch = newest.position.batch.0;
+            self.start_job(Box::new(Upload {
+                store: self.store.clone(),
+                venue: self.venue.clone(),
+                intervals: u64::from(self.id.index) + 1,
+                checkpoint: newest.clone(),
+                files: Files::new(disk.share()),
+                writer: None,
+                chunks_done: 0,
+            }))?;
+        }
+        Ok(if self.worker.is_busy() { now + POLL_PERIOD } else { Time::MAX })
+    }
+
+    fn start_job(&mut self, upload: Box<Upload>) -> io::Result<()> {
+        self.worker.start_job(self.store.is_simulated(), || upload.step())
+    }
+
+    pub fn report(&self, report: Report) -> Report {
+        report
+            .counter(
+                "snapshots_total",
+                "Snapshots that this archive has put in the store.",
+                self.stored_count,
+            )
+            .counter(
+                "snapshot_failures_total",
+                "Attempts to store a snapshot that failed.",
+                self.failure_count,
+            )
+    }
+}
