@@ -253,7 +253,8 @@ fn a_venue_that_forked_while_the_ledger_was_away_stops_when_it_returns() {
     ledgers.iter().for_each(|&id| venue.cluster.kill(id).unwrap());
     venue.restore_the_backup();
     let other_history: Vec<_> = workload.traffic().skip(100).take(300).collect();
-    venue.cluster.wait_until_ready(&[NodeId { role: Role::Gateway, index: 0 }]).unwrap();
+    let gateways: Vec<_> = venue.cluster.topology().of(Role::Gateway).collect();
+    venue.cluster.wait_until_ready(&gateways).unwrap();
     venue.try_submit(&other_history).unwrap();
     ledgers.iter().for_each(|&id| venue.cluster.restart(id).unwrap());
     venue.assert_refuses("contradicts the base ledger", other_history[0].clone());
