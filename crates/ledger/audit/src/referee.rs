@@ -241,7 +241,9 @@ impl Node for Referee {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let wake = self.position_auditor(io)?;
-        let is_executing = self.execute();
+        let is_waiting = self.seeker.as_ref().is_some_and(|seeker| seeker.is_worth_waiting_for(io.now()));
+        // A verdict on a bad header must wait for the bodies before it, so waiting counts as executing.
+        let is_executing = is_waiting || self.execute();
         if !is_executing && self.target().is_some() && !self.has_unread_entries() {
             self.yield_turn();
         }
@@ -251,7 +253,7 @@ impl Node for Referee {
             let request = self.next_request(is_executing);
             self.ledger.send(io, |id| Message::Ledger(LedgerMessage::Request { id, request }));
         }
-        Ok(if is_executing { now } else { wake.min(self.ledger.next_wake(now)) })
+        Ok(if is_executing && !is_waiting { now } else { wake.min(self.ledger.next_wake(now)) })
     }
 
     fn report(&self) -> Report {

@@ -1,7 +1,7 @@
-//! Finds the referee a snapshot to start from, without ever making it wait.
+//! Finds the referee a snapshot to start from.
 //!
-//! The store is the venue's, and the venue is the accused. So this search runs beside the referee's execution,
-//! which goes on from wherever it stands. A store that is away, or full of false snapshots, makes a verdict slower
+//! The store is the venue's, and the venue is the accused. So the referee waits for this search for one slot at
+//! most, and then executes from wherever it stands while the search goes on. A store that is away, or full of false snapshots, makes a verdict slower
 //! and can neither prevent nor change it.
 
 use std::{collections::BTreeMap, io, time::Duration};
@@ -68,7 +68,9 @@ enum Stage {
 pub(crate) struct SnapshotSeeker {
     store: SharedStore,
     ledger: ReplicaClient,
-    retry_period: Duration,
+    slot: Duration,
+    /// When the search for the present target began.
+    began_at: Time,
     worker: Worker<Loaded>,
     target: BatchNumber,
     stage: Stage,
@@ -80,7 +82,8 @@ impl SnapshotSeeker {
         Self {
             store,
             ledger: ReplicaClient::new(id, Role::Ledger, topology),
-            retry_period: topology.slot * RETRY_SLOTS,
+            slot: topology.slot,
+            began_at: Time::ZERO,
             worker: Worker::new("snapshots"),
             target: BatchNumber(0),
             stage: Stage::Resting(Time::ZERO),
@@ -106,6 +109,11 @@ impl SnapshotSeeker {
         self.rest_until(Time::ZERO);
     }
 
+    /// Whether execution should wait, as a snapshot would likely make it wasted work.
+    pub fn is_worth_waiting_for(&self, now: Time) -> bool {
+        !matches!(self.stage, Stage::Resting(_)) && now < self.began_at + self.slot
+    }
+
     fn rest_until(&mut self, time: Time) {
         self.stage = Stage::Resting(time);
         self.cache.entries.clear();
@@ -121,6 +129,9 @@ impl SnapshotSeeker {
         io: &mut dyn Io,
     ) -> io::Result<(Option<Auditor>, Time)> {
         let now = io.now();
+        if target != self.target {
+            self.began_at = now;
+        }
         if target != self.target || matches!(self.stage, Stage::Resting(until) if now >= until) {
             self.target = target;
             self.stage = Stage::Choosing(BatchNumber(target.0.saturating_sub(1)));
@@ -152,10 +163,10 @@ impl SnapshotSeeker {
         match loaded {
             Ok(Some((batch, Ok(serial)))) => self.stage = Stage::Locating(batch, serial),
             Ok(Some((batch, Err(error)))) => self.pass_over(batch, &seek::refusal(batch, error)),
-            Ok(None) => self.rest_until(now + self.retry_period),
+            Ok(None) => self.rest_until(now + self.slot * RETRY_SLOTS),
             Err(error) => {
                 tracing::warn!(%error, "cannot look for a snapshot: executing without one");
-                self.rest_until(now + self.retry_period);
+                self.rest_until(now + self.slot * RETRY_SLOTS);
             }
         }
     }
@@ -184,7 +195,7 @@ impl SnapshotSeeker {
                 };
                 match start.and_then(|start| start.with_state(*serial)) {
                     Ok(auditor) => {
-                        self.rest_until(now + self.retry_period);
+                        self.rest_until(now + self.slot * RETRY_SLOTS);
                         // Execution may have overtaken the snapshot while it was loaded.
                         return Ok((batch > reached).then_some(auditor));
                     }

@@ -42,7 +42,7 @@ struct Upload {
 enum Step {
     Unfinished(Box<Upload>),
     NotDue,
-    Stored(snapshot::Manifest),
+    Stored(Box<snapshot::Manifest>),
 }
 
 impl Upload {
@@ -73,7 +73,7 @@ impl Upload {
             self.chunks_done += 1;
         }
         if self.chunks_done == self.checkpoint.chunks.len() {
-            return writer.finish(&*self.store).map(Step::Stored);
+            return writer.finish(&*self.store).map(Box::new).map(Step::Stored);
         }
         self.writer = Some(writer);
         Ok(Step::Unfinished(self))

@@ -1,6 +1,6 @@
 //! Reading the log and the ledger out of a cluster that has healed, by the ways that are open to users.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use keelhaul_audit::{Audit, Error, LedgerSource};
 use keelhaul_clearing::{Outcome, Seq, Transaction};
@@ -11,6 +11,7 @@ use keelhaul_protocol::{
     archive::{Looked, Lookup},
     ledger::{Author, Request, Response},
 };
+use keelhaul_store::SharedStore;
 
 use crate::{cluster::Cluster, gateway_host::CallId};
 
@@ -55,9 +56,21 @@ impl Cluster {
         Ok(log)
     }
 
-    /// Audits as much as is final.
+    /// Audits as much as is final, and then its last batch again from the snapshot before it.
     pub fn check_chain(&mut self) -> Result<(), Violation> {
-        self.read_ledger(Seq(u64::MAX)).map(drop).map_err(|error| Check::Chain.fails(error))
+        let checked = self.read_ledger(Seq(u64::MAX)).and_then(|_| self.audit_from_snapshot());
+        checked.map_err(|error| Check::Chain.fails(error))
+    }
+
+    fn audit_from_snapshot(&mut self) -> Result<(), Error> {
+        let top = self.head()?.finalized.height;
+        let last = self.watermarks_at(top)?.published.batch;
+        let store: SharedStore = Arc::new(self.store.clone());
+        let mut audit = Audit::start_near(self, &store, last)?;
+        while audit.summary().batches < last.0 {
+            audit.step()?.expect("an audit reaches every batch that is final");
+        }
+        Ok(())
     }
 
     fn read_ledger(&mut self, before: Seq) -> Result<Vec<(Transaction, Outcome)>, Error> {
