@@ -15,9 +15,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use keelhaul_protocol::ledger::{
-    Append, Author, ENTRY_BYTES_MAX, Entry, EntryRef, Head, Height, PAGE_ENTRIES_MAX, Rejection, Reply,
+    Append, Author, ENTRY_BYTES_MAX, Entry, EntryRef, Head, Height, Note, PAGE_ENTRIES_MAX, Rejection, Reply,
     Request, Response, Rewrite,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::notice_board::NoticeBoard;
 
@@ -29,7 +30,7 @@ const LATENCY_SLOTS: u64 = 2;
 const PENDING_MAX: usize = 4;
 
 /// The chain and its notice board.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Chain {
     /// The final entries that have not been handed over, the recent ones and the pending ones.
     entries: VecDeque<(EntryRef, Entry)>,
@@ -37,6 +38,8 @@ pub struct Chain {
     slot: u64,
     revision: u64,
     rewrites: u64,
+    /// It only grows, so a replica stores it note by note.
+    #[serde(skip)]
     board: NoticeBoard,
 }
 
@@ -130,6 +133,16 @@ impl Chain {
             Request::Rewrite(rewrite) => check_depth(*rewrite).is_ok() && !self.head().recent.is_empty(),
             Request::Post { body, stamp } => self.board.check(self.slot, author, body, *stamp) == Ok(None),
         }
+    }
+
+    /// The notes that follow the first `count`, up to a page of them.
+    pub(crate) fn notes_after(&self, count: u64) -> Vec<Note> {
+        self.board.page(count + 1, u32::MAX)
+    }
+
+    /// Puts back the next note of a chain that was read from a checkpoint.
+    pub(crate) fn restore_note(&mut self, note: Note) {
+        self.board.push(note);
     }
 
     /// Hands over the oldest final entry, which the chain then no longer serves.

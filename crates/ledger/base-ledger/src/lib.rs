@@ -4,6 +4,7 @@
 //! [`Ledger`] is one replica of it, and [`http`] is how the public reaches one.
 
 mod chain;
+mod checkpoint;
 pub mod http;
 mod node;
 mod notice_board;

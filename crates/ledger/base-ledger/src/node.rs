@@ -29,6 +29,8 @@ use crate::{
 
 /// How much of the log one turn applies: about a millisecond of reading and hashing.
 const APPLY_BYTES_MAX: usize = 512 * 1024;
+/// A replica that has more commands than this left to apply could not take over at once.
+const READY_LAG_COMMANDS: u64 = 16;
 /// Writes that may wait for their turn in the log.
 const QUEUED_MAX: usize = 64;
 /// The public's writes get in only while the queue is shorter than this, so they cannot crowd out the venue's.
@@ -124,8 +126,8 @@ impl Ledger {
             settings,
             slot: topology.slot,
             peers: topology.of(Role::Ledger).filter(|&peer| peer != id).collect(),
+            state: StateMachine::open(disk.share())?,
             replica: Replica::open(id, topology, log_settings(), disk)?,
-            state: StateMachine::default(),
             leadership: None,
             slot_end: topology.slot,
             forwarded: BTreeMap::new(),
@@ -146,7 +148,7 @@ impl Ledger {
 
     /// The end of the chain as far as this replica has applied the log.
     pub fn head(&self) -> Head {
-        self.state.chain.head()
+        self.state.chain().head()
     }
 
     fn route(&mut self, author: Author, request: Request, caller: Caller, io: &mut dyn Io) {
@@ -178,7 +180,7 @@ impl Ledger {
             && matches!(request, Request::Append(_))
             && (leadership.in_flight.is_some() || !leadership.queue.is_empty());
         let queued_max = if author == Author::Public { QUEUED_PUBLIC_MAX } else { QUEUED_MAX };
-        if !may_follow && !self.state.chain.would_change(author, &request) {
+        if !may_follow && !self.state.chain().would_change(author, &request) {
             leadership.reads.push((author, request, caller));
         } else if leadership.queue.len() < queued_max {
             leadership.queue.push_back((author, request, caller));
@@ -190,11 +192,15 @@ impl Ledger {
         while let Some((author, request, caller)) =
             self.leadership.as_mut().and_then(|leadership| leadership.reads.pop_confirmed())
         {
-            if self.state.chain.would_change(author, &request) {
+            if self.state.chain().would_change(author, &request) {
                 // It is a write that would have been rejected when it came, but the chain has moved since.
                 self.enqueue(author, request, caller);
             } else if let Some(response) = self.state.read(&mut self.replica, author, request)? {
                 self.respond(caller, response, io);
+            } else if self.state.applied() == LogIndex(0) {
+                // The state was discarded. It starts its term's work afresh, and so answers nothing until it has caught up.
+                self.leadership = None;
+                return Ok(io.now());
             }
         }
         Ok(self.leadership.as_mut().map_or(Time::MAX, |leadership| leadership.reads.advance(io)))
@@ -207,15 +213,15 @@ impl Ledger {
 
     /// Applies some of what is committed, and says whether there was any.
     fn apply(&mut self, io: &mut dyn Io) -> Result<bool, Fatal> {
-        if self.state.applied >= self.replica.committed() {
+        if self.state.applied() >= self.replica.committed() {
             return Ok(false);
         }
-        let commands = self.replica.read(self.state.applied.next(), APPLY_BYTES_MAX)?;
+        let commands = self.replica.read(self.state.applied().next(), APPLY_BYTES_MAX)?;
         for bytes in &commands {
             let command = Command::decode(bytes)?;
             let ends_slot = matches!(command, Command::EndSlot(_));
             let before = self.head();
-            let response = self.state.apply(command);
+            let response = self.state.apply(command)?;
             let own_caller = self.take_applied_caller();
             // Only the leader that proposed a change logs it, so that a replay at a restart stays silent.
             if own_caller.is_some() {
@@ -228,13 +234,14 @@ impl Ledger {
                 self.respond(caller, response, io);
             }
         }
+        self.state.save_if_due(self.replica.committed())?;
         Ok(!commands.is_empty())
     }
 
     /// If the command just applied is this leader's own, gives whoever waits for it.
     fn take_applied_caller(&mut self) -> Option<Option<Caller>> {
         let leadership = self.leadership.as_mut()?;
-        let (_, caller) = leadership.in_flight.take_if(|(index, _)| *index == self.state.applied)?;
+        let (_, caller) = leadership.in_flight.take_if(|(index, _)| *index == self.state.applied())?;
         leadership.is_current = true;
         Some(caller)
     }
@@ -269,10 +276,10 @@ impl Ledger {
             (Command::Barrier, None)
         } else if io.now() >= self.slot_end {
             let Settings { rewrite_seed, rewrite_one_in } = self.settings;
-            let rewrite = seeded_rewrite(rewrite_seed, rewrite_one_in, self.state.chain.head().slot);
+            let rewrite = seeded_rewrite(rewrite_seed, rewrite_one_in, self.state.chain().head().slot);
             (Command::EndSlot(rewrite), None)
         } else if let Some((author, request, caller)) = leadership.queue.pop_front() {
-            if !self.state.chain.would_change(author, &request) {
+            if !self.state.chain().would_change(author, &request) {
                 leadership.reads.push((author, request, caller));
                 return Ok(true);
             }
@@ -354,8 +361,10 @@ impl Node for Ledger {
     fn report(&self) -> Report {
         let head = self.head();
         let is_replaying = self.leadership.as_ref().is_some_and(|leadership| !leadership.is_current);
+        let is_behind = self.replica.committed().0 > self.state.applied().0 + READY_LAG_COMMANDS;
         self.replica
             .report()
+            .not_ready_if(is_behind, "it is applying the log")
             .not_ready_if(is_replaying, "it leads, but has not yet applied the whole log")
             .counter("slots_total", "Slots since the base ledger began.", head.slot)
             .gauge("height", "The newest entry on the base ledger.", head.included().height.0)

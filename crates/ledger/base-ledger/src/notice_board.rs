@@ -33,10 +33,15 @@ impl NoticeBoard {
             return Ok(number);
         }
         let number = self.len() + 1;
-        self.numbers.insert((author, blake3::hash(&body).into()), number);
         // A copy, so that the note does not keep a larger buffer alive.
-        self.notes.push(Note { number, slot, author, body: Bytes::copy_from_slice(&body) });
+        self.push(Note { number, slot, author, body: Bytes::copy_from_slice(&body) });
         Ok(number)
+    }
+
+    pub fn push(&mut self, note: Note) {
+        assert_eq!(note.number, self.len() + 1, "notes are numbered without gaps");
+        self.numbers.insert((note.author, blake3::hash(&note.body).into()), note.number);
+        self.notes.push(note);
     }
 
     /// Whether a note would be taken, and its number if it is already there.

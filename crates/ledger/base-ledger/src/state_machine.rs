@@ -1,7 +1,7 @@
 //! The chain as a fold over the replicas' log.
 //!
 //! Slots and rewrites are commands like any other, so no replica's clock or dice can make it differ. The
-//! log is never pruned, and is the only copy of final payloads: memory holds where each one is.
+//! log is never pruned, and is the only copy of final payloads: a checkpoint says where each one is.
 
 use std::io;
 
@@ -14,7 +14,17 @@ use keelhaul_protocol::{
 use keelhaul_replicated_log::Replica;
 use serde::{Deserialize, Serialize};
 
-use crate::Chain;
+use keelhaul_disk::Disk;
+
+use crate::{
+    Chain,
+    checkpoint::{Checkpoint, CheckpointFiles, FinalEntry},
+};
+
+/// A checkpoint follows this many commands, so a restart applies at most 8 MiB of the log.
+const CHECKPOINT_COMMANDS: u64 = 32;
+/// A replica that is catching up makes them less often, as each one takes several syncs.
+const CHECKPOINT_COMMANDS_WHILE_BEHIND: u64 = 1024;
 
 /// One entry of the replicas' log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,42 +51,69 @@ impl Command {
 }
 
 /// The chain after some prefix of the log.
-#[derive(Debug, Default)]
 pub(crate) struct StateMachine {
-    pub applied: LogIndex,
-    pub chain: Chain,
-    /// Every final entry, the venue's without their payloads.
-    final_entries: Vec<Entry>,
-    /// For each height, the last append that was accepted there.
-    appends: Vec<LogIndex>,
+    state: Checkpoint,
+    files: CheckpointFiles,
+    /// What was applied when the last checkpoint was saved.
+    saved: LogIndex,
 }
 
 impl StateMachine {
+    /// Starts from the checkpoint on a disk, or from the start of the log if it has no sound one.
+    pub fn open(disk: Box<dyn Disk>) -> Result<Self, Fatal> {
+        let mut files = CheckpointFiles(disk);
+        let state = files.load()?;
+        Ok(Self { saved: state.applied, state, files })
+    }
+
+    /// The last command that was applied. It goes back to the start if the checkpoint's files prove damaged.
+    pub fn applied(&self) -> LogIndex {
+        self.state.applied
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.state.chain
+    }
+
     /// Applies the log's next command, and gives the answer if it was a request.
-    pub fn apply(&mut self, command: Command) -> Option<Response> {
-        self.applied = self.applied.next();
+    pub fn apply(&mut self, command: Command) -> Result<Option<Response>, Fatal> {
+        let state = &mut self.state;
+        state.applied = state.applied.next();
         match command {
-            Command::Barrier => None,
+            Command::Barrier => Ok(None),
             Command::EndSlot(rewrite) => {
                 if let Some(rewrite) = rewrite {
-                    self.chain.rewrite(rewrite).expect("a seeded rewrite has a valid depth");
+                    state.chain.rewrite(rewrite).expect("a seeded rewrite has a valid depth");
                 }
-                self.chain.tick();
-                self.move_final_entries();
-                None
+                state.chain.tick();
+                self.store_final_entries().map(|()| None)
             }
             Command::Serve(author, request) => {
-                let response = self.chain.serve(author, request);
+                let notes_before = state.chain.head().notes;
+                let response = state.chain.serve(author, request);
                 if let Reply::Accepted(link) = response.reply {
-                    self.appends.resize(index(link.height), LogIndex::default());
-                    self.appends.push(self.applied);
+                    state.appends.insert(link.height, state.applied);
                 }
-                Some(response)
+                for note in state.chain.notes_after(notes_before) {
+                    state.notes_bytes = self.files.write_note(state.notes_bytes, &note)?;
+                }
+                Ok(Some(response))
             }
         }
     }
 
-    /// Answers a request that changes nothing, or gives `None` while the log is repairing what it needs.
+    /// Saves a checkpoint if enough was applied since the last.
+    pub fn save_if_due(&mut self, committed: LogIndex) -> Result<(), Fatal> {
+        let is_behind = self.applied() < committed;
+        let interval = if is_behind { CHECKPOINT_COMMANDS_WHILE_BEHIND } else { CHECKPOINT_COMMANDS };
+        if self.applied().0 >= self.saved.0 + interval {
+            self.files.save(&self.state)?;
+            self.saved = self.applied();
+        }
+        Ok(())
+    }
+
+    /// Answers a request that changes nothing, or gives `None` while what it needs is being repaired.
     pub fn read(
         &mut self,
         replica: &mut Replica,
@@ -84,39 +121,41 @@ impl StateMachine {
         request: Request,
     ) -> Result<Option<Response>, Fatal> {
         let Request::Entries { from, limit, pending } = request else {
-            return Ok(Some(self.chain.serve(author, request)));
+            return Ok(Some(self.state.chain.serve(author, request)));
         };
-        let limit = limit.min(PAGE_ENTRIES_MAX) as usize;
-        let older = (index(from)..self.final_entries.len())
-            .take(limit)
-            .map(|index| self.read_final_entry(replica, index));
-        let Some(mut entries) = older.collect::<Result<Option<Vec<_>>, _>>()? else { return Ok(None) };
-        entries.extend(self.chain.page(from, (limit - entries.len()) as u32, pending));
-        Ok(Some(Response { head: self.chain.head(), reply: Reply::Entries(entries) }))
+        let (head, limit) = (self.chain().head(), limit.min(PAGE_ENTRIES_MAX) as usize);
+        let mut entries = Vec::new();
+        for height in (from.0.max(1)..=head.finalized.height.0).take(limit) {
+            let Some(entry) = self.read_final_entry(replica, Height(height))? else { return Ok(None) };
+            entries.push(entry);
+        }
+        entries.extend(self.chain().page(from, (limit - entries.len()) as u32, pending));
+        Ok(Some(Response { head, reply: Reply::Entries(entries) }))
     }
 
-    fn move_final_entries(&mut self) {
-        while let Some(mut entry) = self.chain.take_final() {
-            if entry.author == Author::Venue {
+    fn store_final_entries(&mut self) -> Result<(), Fatal> {
+        while let Some(mut entry) = self.state.chain.take_final() {
+            // A filler may stand where an append was rewritten.
+            let append = self.state.appends.remove(&entry.height).filter(|_| entry.author == Author::Venue);
+            if append.is_some() {
                 entry.payload = Bytes::new();
             }
-            self.final_entries.push(entry);
+            self.files.write_final_entry(&FinalEntry { entry, append })?;
         }
+        Ok(())
     }
 
-    fn read_final_entry(&self, replica: &mut Replica, index: usize) -> Result<Option<Entry>, Fatal> {
-        let entry = self.final_entries[index].clone();
-        if entry.author != Author::Venue {
-            return Ok(Some(entry));
-        }
-        let Some(bytes) = replica.read(self.appends[index], 1)?.into_iter().next() else { return Ok(None) };
+    fn read_final_entry(&mut self, replica: &mut Replica, height: Height) -> Result<Option<Entry>, Fatal> {
+        let Some(FinalEntry { entry, append }) = self.files.read_final_entry(height)? else {
+            self.state = self.files.discard("a final entry is damaged")?;
+            self.saved = self.applied();
+            return Ok(None);
+        };
+        let Some(index) = append else { return Ok(Some(entry)) };
+        let Some(bytes) = replica.read(index, 1)?.into_iter().next() else { return Ok(None) };
         let Command::Serve(_, Request::Append(append)) = Command::decode(&bytes)? else {
-            panic!("the log has changed under the entry at {:?}", entry.height);
+            panic!("the log has changed under the entry at {height:?}");
         };
         Ok(Some(Entry { payload: append.payload, ..entry }))
     }
-}
-
-fn index(height: Height) -> usize {
-    height.0.saturating_sub(1) as usize
 }

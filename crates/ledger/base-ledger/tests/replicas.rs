@@ -7,7 +7,8 @@ use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
     Message, NodeId, Role, Topology,
     ledger::{
-        Append, Author, EntryRef, Head, Height, LedgerMessage, Rejection, Reply, Request, Response, Rewrite,
+        Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerMessage, Rejection, Reply, Request,
+        Response, Rewrite,
     },
 };
 use keelhaul_sim_world::{Delivery, NetworkConditions, World};
@@ -264,5 +265,47 @@ fn a_deposed_leader_never_answers_with_an_older_head() {
         cluster.world.set_paused(replica(leader), false);
         let response = cluster.try_ask(leader, Request::Head);
         assert!(response.is_none_or(|response| response.head.finalized.height >= newest), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_restart_reads_only_the_end_of_a_long_log() {
+    let read_to_restart = |slots: u32| {
+        let mut cluster = Cluster::new(5, NO_REWRITES);
+        for _ in 0..slots {
+            let tip = cluster.ask(Request::Head).head.tip();
+            let payload = vec![1; ENTRY_BYTES_MAX].into();
+            cluster.ask(Request::Append(Append { height: tip.height.next(), parent: tip.hash, payload }));
+            cluster.world.run_for(SLOT);
+        }
+        let (height, before) =
+            (cluster.ask(Request::Head).head.finalized.height, cluster.disks[0].bytes_read());
+        cluster.start(0);
+        assert!(cluster.world.run_until(PATIENCE, |world| {
+            let report = world.report(replica(0)).unwrap();
+            report.is_ready() && report.metric("final_height") >= height.0
+        }));
+        cluster.disks[0].bytes_read() - before
+    };
+    // The log's last files and the checkpoint come to some megabytes, of a log of 157.
+    let (short, long) = (read_to_restart(60), read_to_restart(600));
+    assert!(long < 40 << 20, "{short} bytes were read of the short log, and {long} of the long one");
+}
+
+#[test]
+fn damage_to_any_file_of_the_checkpoint_changes_no_answer() {
+    for name in ["checkpoint", "final-entries", "notes"] {
+        let mut cluster = Cluster::new(6, Settings { rewrite_one_in: 6, rewrite_seed: 6 });
+        cluster.ask(Request::Post { body: "hello".into(), stamp: 0 });
+        cluster.post_for(60 * SLOT);
+        let notes = |cluster: &mut Cluster| cluster.ask(Request::Notes { from: 1, limit: 9 }).reply;
+        let before = (cluster.final_chain(), notes(&mut cluster));
+        for index in 0..3 {
+            assert!(cluster.disks[index].filled_bytes(name) > 0);
+            // This reaches both copies of the first final entry.
+            [20, 148].into_iter().for_each(|byte| cluster.disks[index].flip_bit_in(name, byte * 8));
+            cluster.start(index);
+        }
+        assert_eq!((cluster.final_chain(), notes(&mut cluster)), before, "{name}");
     }
 }

@@ -1,0 +1,137 @@
+//! What lets a replica restart without reading its whole log.
+//!
+//! | file | holds |
+//! |---|---|
+//! | `checkpoint` | the chain's newest entries, as of one place in the log |
+//! | `final-entries` | for each final entry, a slot of fixed size that says where in the log its payload is |
+//! | `notes` | the notice board |
+//!
+//! All three follow from the log, so if one is damaged the replica makes them again. The last two are written as
+//! the log is applied and synced only before a checkpoint. A restart writes the same bytes over what came after.
+
+use std::{collections::BTreeMap, io};
+
+use keelhaul_disk::{Disk, record};
+use keelhaul_protocol::{
+    ledger::{Entry, Height, Note},
+    log::LogIndex,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::Chain;
+
+const CHECKPOINT: &str = "checkpoint";
+const FINAL_ENTRIES: &str = "final-entries";
+const NOTES: &str = "notes";
+
+/// Room for a [`FinalEntry`] with a filler's payload, and a record's header.
+const RECORD_BYTES: usize = 128;
+/// A slot holds its record twice. Damage is noticed only when a leader reads it, and to replay the whole log then
+/// would stop the ledger for as long.
+const COPIES: usize = 2;
+
+/// The chain after some prefix of the log.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub applied: LogIndex,
+    /// It has handed over its final entries, and its notes are stored apart.
+    pub chain: Chain,
+    /// For each height that is not final, the last append that was accepted there.
+    pub appends: BTreeMap<Height, LogIndex>,
+    /// The length of the file of notes.
+    pub notes_bytes: u64,
+}
+
+/// An entry that no rewrite can take.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct FinalEntry {
+    /// If it has an `append`, its payload is left out.
+    pub entry: Entry,
+    /// The command that has its payload. A filler has none.
+    pub append: Option<LogIndex>,
+}
+
+/// The three files.
+pub(crate) struct CheckpointFiles(pub Box<dyn Disk>);
+
+impl CheckpointFiles {
+    /// The last checkpoint, with its notes. If there is none or it is damaged, the start of the log.
+    pub fn load(&mut self) -> io::Result<Checkpoint> {
+        let Some(mut checkpoint) = self.read::<Checkpoint>(CHECKPOINT, 0)?.map(|(value, _)| value) else {
+            return Ok(Checkpoint::default());
+        };
+        let mut offset = 0;
+        while offset < checkpoint.notes_bytes {
+            let Some((note, size)) = self.read(NOTES, offset)? else {
+                return self.discard("a note is damaged");
+            };
+            checkpoint.chain.restore_note(note);
+            offset += size;
+        }
+        Ok(checkpoint)
+    }
+
+    /// Gives up the checkpoint, and gives the start of the log in its place.
+    pub fn discard(&mut self, reason: &str) -> io::Result<Checkpoint> {
+        tracing::warn!(reason, "discarding the checkpoint: applying the whole log again");
+        self.0.remove(CHECKPOINT)?;
+        Ok(Checkpoint::default())
+    }
+
+    pub fn save(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
+        for name in [FINAL_ENTRIES, NOTES] {
+            match self.0.sync(name) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                other => other?,
+            }
+        }
+        record::replace(&mut *self.0, CHECKPOINT, &encode(checkpoint))
+    }
+
+    /// Writes a note at an offset, and gives the offset after it.
+    pub fn write_note(&mut self, offset: u64, note: &Note) -> io::Result<u64> {
+        let mut bytes = Vec::new();
+        record::append(&mut bytes, &encode(note));
+        self.0.write(NOTES, offset, &bytes)?;
+        Ok(offset + bytes.len() as u64)
+    }
+
+    pub fn write_final_entry(&mut self, final_entry: &FinalEntry) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        record::append(&mut bytes, &encode(final_entry));
+        assert!(bytes.len() <= RECORD_BYTES, "only a filler's short payload is kept here");
+        bytes.resize(RECORD_BYTES, 0);
+        self.0.write(FINAL_ENTRIES, slot_offset(final_entry.entry.height), &bytes.repeat(COPIES))
+    }
+
+    /// A final entry, unless all its copies are damaged.
+    pub fn read_final_entry(&mut self, height: Height) -> io::Result<Option<FinalEntry>> {
+        for copy in 0..COPIES {
+            let read =
+                self.read::<FinalEntry>(FINAL_ENTRIES, slot_offset(height) + (copy * RECORD_BYTES) as u64)?;
+            if let Some((found, _)) = read.filter(|(found, _)| found.entry.height == height) {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The value of an intact record, and that record's size.
+    fn read<T: DeserializeOwned>(&mut self, name: &str, offset: u64) -> io::Result<Option<(T, u64)>> {
+        let payload = match record::read(&mut *self.0, name, offset) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            other => other?.ok(),
+        };
+        Ok(payload.and_then(|payload| {
+            Some((postcard::from_bytes(&payload).ok()?, (record::HEADER_BYTES + payload.len()) as u64))
+        }))
+    }
+}
+
+fn slot_offset(height: Height) -> u64 {
+    (height.0 - 1) * (COPIES * RECORD_BYTES) as u64
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("encoding into memory cannot fail")
+}
