@@ -7,19 +7,40 @@ use prost::Message;
 /// Sequence numbers and amounts in answers are strings, as a JSON number cannot hold them all.
 const DECIMALS: &str = "TransactionResult.seq TransactionResult.amount QueryReply.seq LogReply.next
     LogEntry.seq LogEntry.amount StatusReply.sequenced StatusReply.executed StatusReply.anchored
-    StatusReply.published StatusReply.final StatusReply.stored Batch.first Batch.last ProofReply.amount";
+    StatusReply.published StatusReply.final StatusReply.stored Batch.first Batch.last ProofReply.amount
+    Leg.amount Statement.from Statement.to StatementLine.seq StatementLine.amount AccountRecord.seq
+    AuthorityRecord.used AssetRecord.supply AssetsReply.seq";
+
+/// The same, for those that are left out when absent.
+const OPTIONAL_DECIMALS: &str =
+    "Statement.next AuthorityRecord.limit AssetRecord.price AssetRecord.param AssetRecord.charge_max";
 
 /// What only gRPC carries.
-const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed";
+const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed
+    LogEntry.transaction";
 
 /// Left out when absent, as a transaction may not hold a null.
 const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Issue.count SetRule.param
     ListAsset.cash ListAsset.issuer ListAsset.price ListAsset.band_bps ListAsset.fee_bps ListAsset.coupon_bps
     ListAsset.frequency ListAsset.maturity ListAsset.end_of_month ListAsset.dated ListAsset.day_count
     SetRule.cost_max SetRule.charge_max SetAuthority.band_bps SetAuthority.limit
+    Leg.from Leg.to LogEntry.stream LogEntry.number LogEntry.member StatementLine.counterparty AssetsReply.next
+    AssetRecord.cash AssetRecord.issuer AssetRecord.band_bps AssetRecord.fee_bps AssetRecord.rule
+    AssetRecord.cost_max AssetRecord.coupon_bps AssetRecord.frequency AssetRecord.maturity
+    AssetRecord.end_of_month AssetRecord.dated AssetRecord.day_count
     Error.next Key.key NodeStatus.not_ready";
 
-const FIELDS: [(&str, &str); 6] = [
+const FIELDS: [(&str, &str); 8] = [
+    (
+        OPTIONAL_DECIMALS,
+        r#"#[serde(serialize_with = "crate::json::optional_decimal", skip_serializing_if = "Option::is_none")]
+           #[schema(value_type = Option<String>)]"#,
+    ),
+    (
+        "TransactionResult.legs",
+        r#"#[serde(serialize_with = "crate::json::legs", skip_serializing_if = "Option::is_none")]
+           #[schema(value_type = Option<Vec<Leg>>)]"#,
+    ),
     (DECIMALS, r#"#[serde(serialize_with = "crate::json::decimal")] #[schema(value_type = String)]"#),
     (BINARY, "#[serde(skip)]"),
     (OPTIONAL, r#"#[serde(skip_serializing_if = "Option::is_none")]"#),
@@ -30,7 +51,7 @@ const FIELDS: [(&str, &str); 6] = [
         r#"#[serde(serialize_with = "crate::json::base64")] #[schema(value_type = String, format = Byte)]"#,
     ),
     (
-        "AccountBalances.balances",
+        "AccountBalances.balances AccountRecord.balances Statement.opening Statement.closing",
         r#"#[serde(serialize_with = "crate::json::decimals")]
            #[schema(value_type = std::collections::BTreeMap<String, String>)]"#,
     ),

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use keelhaul_audit::{Audit, Executed, RemoteLedger};
-use keelhaul_clearing::{BrokerId, Seq, files};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, LegKind, Seq, SettledLeg, files};
 use keelhaul_client::{Client, Code, Entry};
 use tokio::task::block_in_place;
 
@@ -17,7 +17,7 @@ use crate::{
 
 const PAGE_ENTRIES: u64 = 32_768;
 
-/// Write the transactions, their results or the balances, for everything executed so far
+/// Write the transactions, their results, their legs or the balances, for everything executed so far
 #[derive(clap::Args)]
 pub struct Args {
     /// Which file to write
@@ -38,6 +38,8 @@ enum What {
     Results,
     /// A line `ACCOUNT ASSET AMOUNT` for each balance above 0
     Balances,
+    /// A line `SEQ KIND FROM TO ASSET AMOUNT` for each leg
+    Legs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -51,6 +53,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             output.write_all(balances.into_iter(), |out, ((account, asset), amount)| {
                 files::write_balance(out, account, asset, amount)
             })?;
+        } else if args.what == What::Legs {
+            export_legs(&client, last, &mut output).await?;
         } else {
             let progress = progress_bar(Some(last.0));
             History { args: &args, output: &mut output, progress, next: Seq(1), last }
@@ -63,7 +67,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
-/// Writes the log or the results, from the cluster as far as it keeps them, and else from the base ledger.
+async fn export_legs(client: &Client, last: Seq, output: &mut Output<'_>) -> anyhow::Result<()> {
+    let (progress, mut next) = (progress_bar(Some(last.0)), 1);
+    while next <= last.0 {
+        let page = client.entries(Seq(next), PAGE_ENTRIES.min(last.0 - next + 1)).await?;
+        let mut legs = Vec::new();
+        for entry in page.entries.iter().take_while(|entry| entry.seq <= last.0) {
+            for leg in &entry.legs {
+                let kind = LegKind::from_name(&leg.kind).context("the cluster is newer than this program")?;
+                let (from, to) = (leg.from.map(AccountId), leg.to.map(AccountId));
+                let leg =
+                    SettledLeg { kind, from, to, asset: AssetId(leg.asset), amount: Amount(leg.amount) };
+                legs.push((Seq(entry.seq), leg));
+            }
+        }
+        output.write_all(legs.into_iter(), |out, (seq, leg)| files::write_leg(out, seq, leg))?;
+        next = page.next;
+        progress.set_position(next - 1);
+    }
+    progress.finish_and_clear();
+    Ok(())
+}
+
+/// Writes the log or the results: from the cluster, or from the base ledger if its store has lost them.
 struct History<'a, 'b> {
     args: &'a Args,
     output: &'a mut Output<'b>,

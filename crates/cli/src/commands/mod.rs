@@ -7,6 +7,7 @@ mod challenge;
 mod chaos;
 mod demo;
 mod export;
+mod feed;
 mod init;
 mod keys;
 mod node;
@@ -15,7 +16,9 @@ mod prove;
 mod reap;
 mod replay;
 mod rule;
+mod show;
 mod simulate;
+mod statement;
 mod status;
 mod submit;
 mod trade;
@@ -39,6 +42,9 @@ pub enum Command {
     Transfer(transfer::Args),
     Trade(trade::Args),
     Balance(balance::Args),
+    Statement(statement::Args),
+    Feed(feed::Args),
+    Show(show::Args),
     Keys(keys::Args),
     Replay(replay::Args),
     Workload(Box<workload::Args>),
@@ -68,6 +74,9 @@ impl Command {
             Self::Transfer(args) => conclude(transfer::run(args)),
             Self::Trade(args) => conclude(trade::run(args)),
             Self::Balance(args) => conclude(balance::run(args)),
+            Self::Statement(args) => conclude(statement::run(args)),
+            Self::Feed(args) => conclude(feed::run(args)),
+            Self::Show(args) => conclude(show::run(args)),
             Self::Keys(args) => conclude(keys::run(args)),
             Self::Replay(args) => conclude(replay::run(args)),
             Self::Workload(args) => conclude(workload::run(*args)),

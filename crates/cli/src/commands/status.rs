@@ -59,6 +59,7 @@ fn print_stages(status: &StatusReply) {
         ("anchored", status.anchored),
         ("published", status.published),
         ("final", status.r#final),
+        ("stored", status.stored),
     ];
     stages.iter().for_each(|&(stage, seq)| say!("{stage:<10} {}", HumanCount(seq)));
     let (backlog, budget) = (HumanBytes(status.backlog_bytes), HumanBytes(status.backlog_budget_bytes));

@@ -38,8 +38,11 @@ async fn streams_apply_each_number_once(here: &Caller, there: &Caller) {
     let repeated = there.post("/v1/query", json!({"accounts": vec![[11, 10]; 100].concat()})).await.unwrap();
     assert_eq!(repeated["accounts"][199], json!({"account": 10, "balances": {"1": "500"}}));
     let tx = json!({"op": "transfer", "by": 1, "from": 10, "to": 20, "asset": 1, "amount": "500"});
-    let entries = json!([{"seq": "5", "tx": tx, "status": "ok", "amount": "500"}]);
-    assert_eq!(there.get("/v1/log?from=5&limit=1").await.unwrap()["entries"], entries);
+    let page = there.get("/v1/log?from=5&limit=1").await.unwrap();
+    let entries = json!([{"seq": "5", "tx": tx, "status": "ok", "amount": "500", "time": page["entries"][0]["time"],
+        "date": "1970-01-01", "stream": "desk", "number": 1,
+        "legs": [{"kind": "delivery", "from": 10, "to": 20, "asset": 1, "amount": "500"}]}]);
+    assert_eq!(page["entries"], entries);
 }
 
 async fn bad_requests_are_explained_and_add_nothing(caller: &Caller) {

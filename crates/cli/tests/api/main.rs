@@ -1,6 +1,7 @@
 //! The API of a cluster of real processes, as an outside program sees it.
 
 mod access;
+mod books;
 mod contract;
 mod faults;
 mod floods;

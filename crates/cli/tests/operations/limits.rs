@@ -112,15 +112,26 @@ fn pruning_frees_disks_and_what_was_pruned_can_still_be_exported() {
     for id in cluster.nodes().into_iter().filter(|id| matches!(id.role, Role::Sequencer | Role::Archive)) {
         until("disks are freed", || disk_bytes(&cluster, id) < BALLAST_COUNT * BALLAST_BYTES * 2 / 3);
     }
-    assert_eq!(threads.block_on(client.log(Seq(1), 1)).unwrap_err().code, Code::Pruned);
+    assert!(threads.block_on(client.log(Seq(1), 1)).unwrap().entries[0].transaction == ballast);
     for id in ["sequencer-0", "archive-0", "resolver-0", "executor-0", "poster-0"].map(node) {
         cluster.wipe(id).unwrap();
         cluster.restart(id).unwrap();
         cluster.wait_until_ready(&[id]).unwrap();
     }
 
-    keelhaul(&dir, "export log log --cluster cluster.json");
-    let log = files::read_transactions(BufReader::new(fs::File::open(dir.path().join("log")).unwrap()));
-    assert_eq!(log.map(|each| assert!(each.unwrap() == ballast)).count(), BALLAST_COUNT);
+    let export = || {
+        keelhaul(&dir, "export log log --cluster cluster.json");
+        let log = files::read_transactions(BufReader::new(fs::File::open(dir.path().join("log")).unwrap()));
+        assert_eq!(log.map(|each| assert!(each.unwrap() == ballast)).count(), BALLAST_COUNT);
+    };
+    export();
+    // With the store's history lost too, the base ledger still has it.
+    for folder in ["store/transactions", "store/index"] {
+        fs::remove_dir_all(dir.path().join(folder)).unwrap();
+    }
+    until("the loss is noticed", || {
+        threads.block_on(client.log(Seq(1), 1)).is_err_and(|failure| failure.code == Code::Pruned)
+    });
+    export();
     assert_eq!(cluster.ended(), []);
 }

@@ -1,6 +1,8 @@
 //! Between resolvers and gateways: results and reads.
 
-use keelhaul_clearing::{Account, AccountId, Amount, AssetId, BrokerId, Outcome, Packed, Seq};
+use keelhaul_clearing::{
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Outcome, Packed, Seq,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -72,8 +74,19 @@ pub enum Read {
     Stream(StreamId),
     /// Every change made to the keys that the cluster started with.
     Keys,
-    /// For each range of accounts (its first, and a count of at most 1,000): does this broker carry any?
-    Carries(BrokerId, Vec<(AccountId, u32)>),
+    /// The broker of each account in these ranges, each given as its first account and a count.
+    Brokers(Vec<(AccountId, u32)>),
+    /// All about one account.
+    Account(AccountId),
+    /// These assets.
+    Assets(Vec<AssetId>),
+    /// The assets from one on, in order. The answer is [`ReadResult::Assets`].
+    AssetsFrom {
+        /// The lowest.
+        first: AssetId,
+        /// The most.
+        limit: u32,
+    },
 }
 
 /// An account with its balances above 0, sorted by asset.
@@ -85,6 +98,17 @@ pub struct Holdings {
     pub balances: Vec<(AssetId, Amount)>,
 }
 
+/// All that the state holds about an account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AccountDetails {
+    /// Its record and its balances.
+    pub holdings: Holdings,
+    /// The brokers that may trade for it, in order.
+    pub authorities: Vec<(BrokerId, Authority)>,
+    /// The business date, on which the use of their limits depends.
+    pub date: Date,
+}
+
 /// The answer to the [`Read`] of the same name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReadResult {
@@ -94,8 +118,12 @@ pub enum ReadResult {
     Stream(u64),
     /// The version, and each changed key's hash and broker; `None` if it is revoked.
     Keys(u64, Vec<(Hash, Option<BrokerId>)>),
-    /// In the order asked.
-    Carries(Vec<bool>),
+    /// In the order asked; `None` where there is no such account.
+    Brokers(Vec<Option<BrokerId>>),
+    /// `None` if there is no such account.
+    Account(Option<Box<AccountDetails>>),
+    /// Those that are listed.
+    Assets(Vec<(AssetId, Asset)>),
     /// The accounts that were asked for hold more balances than one answer may.
     TooLarge,
 }

@@ -1,35 +1,30 @@
 //! Storing the next range of the sequence: its two files, and its run of the index.
 //!
 //! Where a range ends is up to whoever first creates its file of transactions. A node that finds that file there
-//! already, because a rival was quicker or because it crashed halfway itself, takes the range from the file and
-//! writes only what is missing. Nothing is ever overwritten, so no row is stored twice, whoever stops whenever.
+//! already, because a rival was quicker or because it crashed halfway itself, reads the file and makes the
+//! rest from it. Nothing is ever overwritten, so no row is stored twice, whoever stops whenever.
 
 use std::io;
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
+use keelhaul_protocol::Time;
+use keelhaul_store::Store;
 
 use crate::{
     Sizes,
     index::{
         Manifest, Span,
-        catalog::commit,
+        catalog::{Catalog, commit},
         lines::{self, Lines},
         references::{self, References},
         sorted::{SortedWriter, Table},
     },
-    parquet_file::Key,
+    parquet_file::{Files, Key},
     snapshot::Snapshot,
     tables::{legs, transactions},
+    tail::Tail,
 };
-
-/// What came of an attempt to store the next range.
-pub(crate) enum Appended {
-    /// It is stored. `is_contested` says that its file of transactions was there already.
-    Run { run: Manifest, is_contested: bool },
-    /// Another has begun a range that ends here, beyond what this node can store as yet.
-    Needs(Seq),
-}
 
 /// A range, encoded but not stored.
 struct Draft {
@@ -40,25 +35,34 @@ struct Draft {
     references: Vec<references::Row>,
 }
 
-/// Stores some of the tail, but nothing after `limit`. The tail must reach that far, and beyond what is stored.
-pub(crate) fn append(snapshot: &Snapshot, limit: Seq, sizes: Sizes) -> io::Result<Appended> {
-    let (store, first) = (&*snapshot.files.store, Seq(snapshot.catalog.stored().0 + 1));
-    let key = transactions::key(first);
-    let is_taken = match store.size(&key) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => false,
-        other => other.map(|_| true)?,
-    };
-    if !is_taken {
-        let mut draft = encode(snapshot, limit, Some(sizes));
-        if store.create(&key, std::mem::take(&mut draft.transactions))? {
-            return Ok(Appended::Run { run: complete(snapshot, draft, sizes)?, is_contested: false });
+/// Whether the next range has its file of transactions already.
+pub(crate) fn is_begun(store: &dyn Store, catalog: &Catalog) -> io::Result<bool> {
+    match store.size(&transactions::key(Seq(catalog.stored().0 + 1))) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        other => other.map(|_| true),
+    }
+}
+
+/// Stores some of the tail, but nothing after `limit`. It gives `None` if another was quicker to begin the range.
+pub(crate) fn append(snapshot: &Snapshot, limit: Seq, sizes: Sizes) -> io::Result<Option<Manifest>> {
+    let mut draft = encode(snapshot, limit, Some(sizes));
+    let (key, file) = (transactions::key(draft.run.span.first), std::mem::take(&mut draft.transactions));
+    snapshot.files.store.create(&key, file)?.then(|| complete(snapshot, draft, sizes)).transpose()
+}
+
+/// Finishes a range that was begun. It needs nothing but the store, so it also rebuilds an index that was lost.
+pub(crate) fn finish(files: Files, catalog: Catalog, sizes: Sizes) -> io::Result<Manifest> {
+    let mut tail = Tail::default();
+    tail.begin_after(catalog.stored());
+    let file = transactions::open(&files, Seq(catalog.stored().0 + 1))?;
+    let last = Seq(catalog.stored().0 + file.row_count());
+    while tail.end() < last {
+        for bundle in transactions::read(&file, Seq(tail.end().0 + 1), usize::MAX)? {
+            tail.push(bundle, Time::ZERO);
         }
     }
-    let last = Seq(first.0 + transactions::open(&snapshot.files, first)?.row_count() - 1);
-    if last > limit {
-        return Ok(Appended::Needs(last));
-    }
-    Ok(Appended::Run { run: complete(snapshot, encode(snapshot, last, None), sizes)?, is_contested: true })
+    let snapshot = Snapshot { files, catalog, tail: tail.through(last) };
+    complete(&snapshot, encode(&snapshot, last, None), sizes)
 }
 
 /// Encodes the tail up to `limit`, or with `sizes` until a file is full.

@@ -103,8 +103,7 @@ impl Historian {
 
     /// The transaction to be fed next, if there is room for it.
     pub fn wanted(&self) -> Option<Seq> {
-        let has_room =
-            self.tail.size_bytes() < self.sizes.tail_bytes || self.tail.end() < self.writer.needs();
+        let has_room = self.tail.size_bytes() < self.sizes.tail_bytes;
         (self.writer.catalog().is_some() && has_room).then_some(Seq(self.tail.end().0 + 1))
     }
 
@@ -123,7 +122,7 @@ impl Historian {
 
     /// Whether it has looked at the store, and found that neither that nor the tail holds a transaction.
     pub fn lacks(&self, seq: Seq) -> bool {
-        self.writer.catalog().is_some() && self.tail.end() < seq
+        self.writer.catalog().is_some() && self.tail.end() < seq && !self.writer.has_unfinished_range()
     }
 
     /// Whether a question is waiting, perhaps for transactions that have yet to be fed.

@@ -14,7 +14,7 @@ use tracing::{info, warn};
 
 use crate::{
     Sizes,
-    append::{Appended, append},
+    append::{append, finish, is_begun},
     background,
     index::catalog::Catalog,
     parquet_file::Files,
@@ -33,8 +33,8 @@ struct Visit {
     /// Whether another node is storing too.
     has_rival: bool,
     has_appended: bool,
-    /// The end of a range that another began, and this node could not finish.
-    needs: Seq,
+    /// Whether the next range is begun and not finished.
+    is_begun: bool,
 }
 
 pub(crate) struct Writer {
@@ -51,7 +51,8 @@ pub(crate) struct Writer {
     is_active: bool,
     rival_seen_at: Time,
     refresh_due: Time,
-    needs: Seq,
+    /// Since when the next range has been seen to be begun, by a rival or by a node that has stopped.
+    begun_since: Option<Time>,
     backoff: Backoff,
     /// While the store fails: why, and when to try again.
     failure: Option<(String, Time)>,
@@ -72,7 +73,7 @@ impl Writer {
             is_active: rank == 0,
             rival_seen_at: Time::ZERO,
             refresh_due: Time::ZERO,
-            needs: Seq(0),
+            begun_since: None,
             backoff: Backoff::new(RETRY_DELAY_MIN, slot.clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX)),
             failure: None,
             file_count: 0,
@@ -92,17 +93,16 @@ impl Writer {
         self.is_active
     }
 
+    pub fn has_unfinished_range(&self) -> bool {
+        self.begun_since.is_some()
+    }
+
     pub fn is_busy(&self) -> bool {
         self.worker.is_busy()
     }
 
     pub fn failure(&self) -> Option<&str> {
         self.failure.as_ref().map(|(cause, _)| cause.as_str())
-    }
-
-    /// The tail must grow to this transaction, however large it is already.
-    pub fn needs(&self) -> Seq {
-        self.needs
     }
 
     /// Has the catalog read again at once, as it has changed or seems to have.
@@ -133,13 +133,19 @@ impl Writer {
     }
 
     fn append_due(&self, tail: &Tail, limit: Seq) -> Time {
-        let Some(waiting_since) = tail.waiting_since() else { return Time::MAX };
-        if limit <= self.stored() || limit < self.needs {
-            return Time::MAX;
-        }
-        let is_file_full = limit.0 - self.stored().0 >= self.sizes.file_transactions
+        let is_file_full = limit.0 >= self.stored().0 + self.sizes.file_transactions
             || tail.size_bytes() >= self.sizes.tail_bytes;
-        let due = if is_file_full { waiting_since } else { waiting_since + self.slot };
+        let due = match (self.begun_since, tail.waiting_since()) {
+            (Some(begun_since), _) => begun_since,
+            (None, Some(since)) if limit > self.stored() => {
+                if is_file_full {
+                    since
+                } else {
+                    since + self.slot
+                }
+            }
+            (None, _) => return Time::MAX,
+        };
         // A rival that keeps up stores something in every slot, or sooner if files fill.
         if self.is_active { due } else { due.max(self.rival_seen_at + self.slot) + self.standby_delay }
     }
@@ -149,7 +155,7 @@ impl Writer {
         // After a failure the store may be another, such as an empty disk that was mounted in its place.
         let venue = (known.is_none() || self.failure.is_some()).then(|| self.venue.clone());
         let tail = limit.map(|limit| tail.through(limit)).unwrap_or_default();
-        let is_simulated = files.store.is_simulated();
+        let (is_simulated, was_begun) = (files.store.is_simulated(), self.begun_since.is_some());
         self.worker.start_job(is_simulated, move || {
             background(is_simulated);
             if let Some(venue) = venue {
@@ -158,19 +164,26 @@ impl Writer {
             let before = known.as_ref().map(Catalog::stored);
             let catalog = known.unwrap_or_default().refreshed(&*files.store)?;
             let has_rival = before.is_some_and(|before| catalog.stored() > before);
-            let mut visit = Visit { catalog, has_rival, has_appended: false, needs: Seq(0) };
+            let is_begun = is_begun(&*files.store, &catalog)?;
+            let mut visit = Visit { catalog, has_rival, has_appended: false, is_begun };
             // If the store has moved, the tail that was handed over no longer begins where it ends.
             let Some(limit) = limit.filter(|_| before == Some(visit.catalog.stored())) else {
                 return Ok(visit);
             };
-            match append(&Snapshot { files, catalog: visit.catalog.clone(), tail }, limit, sizes)? {
-                Appended::Run { run, is_contested } => {
-                    visit.catalog.push(run);
-                    visit.has_rival = is_contested;
-                    visit.has_appended = true;
+            let catalog = visit.catalog.clone();
+            let run = match (is_begun, was_begun) {
+                (true, true) => Some(finish(files.clone(), catalog, sizes)?),
+                (false, _) if limit > catalog.stored() => {
+                    append(&Snapshot { files: files.clone(), catalog, tail }, limit, sizes)?
                 }
-                Appended::Needs(last) => visit.needs = last,
-            }
+                (false, _) => return Ok(visit),
+                (true, false) => None,
+            };
+            // Whoever began the range is given time to finish it.
+            visit.has_rival = run.is_none();
+            visit.has_appended = run.is_some();
+            visit.catalog.extend(run);
+            visit.is_begun = self::is_begun(&*files.store, &visit.catalog)?;
             Ok(visit)
         })
     }
@@ -180,7 +193,6 @@ impl Writer {
         if stored < before {
             warn!(%before, %stored, "the store has lost history; storing it again");
             self.files.forget();
-            self.needs = Seq(0);
         }
         // A write that failed may have taken effect, and this node is no rival of its own.
         let has_rival = visit.has_rival && self.failure.is_none();
@@ -203,7 +215,8 @@ impl Writer {
             self.backoff.reset();
         }
         self.file_count += u64::from(visit.has_appended);
-        self.needs = self.needs.max(visit.needs);
+        let begun_since = self.begun_since.filter(|_| stored == before).unwrap_or(now);
+        self.begun_since = visit.is_begun.then_some(begun_since);
         self.catalog = Some(visit.catalog);
         tail.begin_after(stored);
     }

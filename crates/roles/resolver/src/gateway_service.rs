@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     Io, NodeId, Time,
     api::QUERY_BALANCES_MAX,
     log::{Channel, LogIndex},
-    results::{BundleResult, Holdings, Read, ReadResult, ResultMessage},
+    results::{AccountDetails, BundleResult, Holdings, Read, ReadResult, ResultMessage},
 };
 
 use super::pipeline::Pipeline;
@@ -123,10 +123,25 @@ fn find(read: &Read, pipeline: &Pipeline) -> ReadResult {
         Read::Accounts(accounts) => find_accounts(accounts, pipeline),
         Read::Stream(stream) => ReadResult::Stream(pipeline.registry.stream_next(stream)),
         Read::Keys => ReadResult::Keys(pipeline.registry.keys_version(), pipeline.registry.keys()),
-        Read::Carries(broker, ranges) => {
-            let is_carried = |id| pipeline.state.account(id).is_some_and(|account| account.broker == *broker);
-            ReadResult::Carries(
-                ranges.iter().map(|&(first, count)| first.range(count).any(is_carried)).collect(),
+        Read::Brokers(ranges) => {
+            let accounts = ranges.iter().flat_map(|&(first, count)| first.range(count));
+            ReadResult::Brokers(accounts.map(|id| pipeline.state.account(id).map(|it| it.broker)).collect())
+        }
+        &Read::Account(account) => {
+            ReadResult::Account(pipeline.state.holdings(account).map(|(record, balances)| {
+                let (authorities, date) =
+                    (pipeline.state.authorities(account).to_vec(), pipeline.state.date());
+                Box::new(AccountDetails { holdings: Holdings { record, balances }, authorities, date })
+            }))
+        }
+        Read::Assets(assets) => {
+            let record = |&asset| Some((asset, pipeline.state.asset(asset)?.clone()));
+            ReadResult::Assets(assets.iter().filter_map(record).collect())
+        }
+        &Read::AssetsFrom { first, limit } => {
+            let later = pipeline.state.catalog().assets().skip_while(|&(asset, _)| asset < first);
+            ReadResult::Assets(
+                later.take(limit as usize).map(|(asset, record)| (asset, record.clone())).collect(),
             )
         }
     }

@@ -1,13 +1,21 @@
 //! The fields whose JSON form is not the obvious one.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt::Display};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::{Serialize, Serializer, ser::Error};
 use serde_json::value::RawValue;
 
-pub fn decimal<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+pub fn decimal<S: Serializer>(number: &impl Display, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_str(number)
+}
+
+pub fn optional_decimal<S: Serializer>(number: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+    number.map(|number| number.to_string()).serialize(serializer)
+}
+
+pub fn legs<S: Serializer>(legs: &Option<crate::Legs>, serializer: S) -> Result<S::Ok, S::Error> {
+    legs.as_ref().map(|list| &list.legs).serialize(serializer)
 }
 
 pub fn decimals<S: Serializer>(numbers: &BTreeMap<u32, u64>, serializer: S) -> Result<S::Ok, S::Error> {

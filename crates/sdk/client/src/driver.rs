@@ -187,6 +187,7 @@ impl Driver {
                 self.attempts_made += 1;
                 self.attempts.insert(self.attempts_made, Attempt { lane: id, first, sent_at: now });
                 let request = SubmitRequest {
+                    legs: None,
                     stream: Some(lane.name.clone()),
                     first: Some(first),
                     txs: Vec::new(),

@@ -14,7 +14,9 @@
 //! # Ok(()) }
 //! ```
 
+mod books;
 mod driver;
+mod feed;
 mod lag;
 mod link;
 mod pipeline;
@@ -29,6 +31,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+pub use feed::Feed;
 pub use keelhaul_api_types as rpc;
 use keelhaul_clearing::{BrokerId, Outcome, Seq};
 use keelhaul_manifest::Manifest;

@@ -22,9 +22,9 @@ use crate::{
 };
 
 /// A small read takes a few milliseconds.
-const HEDGE: Duration = Duration::from_millis(80);
+pub(crate) const HEDGE: Duration = Duration::from_millis(80);
 /// A large page, or a change of keys, takes longer and is dearer to do twice.
-const HEDGE_SLOW: Duration = Duration::from_millis(1_500);
+pub(crate) const HEDGE_SLOW: Duration = Duration::from_millis(1_500);
 /// A gateway answers within 5 s.
 const CALL_TIMEOUT: Duration = Duration::from_millis(5_500);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -56,6 +56,7 @@ macro_rules! call {
             .await
     };
 }
+pub(crate) use call;
 
 impl Client {
     /// Balances that include all that this client was acknowledged or has read. It needs no majority.
@@ -83,7 +84,7 @@ impl Client {
 
     /// Up to `limit` entries of the log, perhaps fewer.
     pub async fn log(&self, from: Seq, limit: u64) -> Result<LogPage, Failure> {
-        let request = rpc::LogRequest { from: from.0, limit: Some(limit), packed: true };
+        let request = rpc::LogRequest { from: from.0, limit: Some(limit), packed: true, brief: true };
         let reply = call!(self, HEDGE_SLOW, get_log, request)?;
         let decode = |entry: &rpc::LogEntry| {
             let outcome = Outcome { status: Status::from_name(&entry.status)?, amount: Amount(entry.amount) };
@@ -166,7 +167,11 @@ impl Client {
         Ok(call!(self, HEDGE, list_keys, rpc::ListKeysRequest {})?.keys)
     }
 
-    async fn call<Message: Clone, Reply, Call: Future<Output = Result<Response<Reply>, tonic::Status>>>(
+    pub(crate) async fn call<
+        Message: Clone,
+        Reply,
+        Call: Future<Output = Result<Response<Reply>, tonic::Status>>,
+    >(
         &self,
         hedge: Duration,
         message: Message,

@@ -24,7 +24,7 @@ use tokio::time::timeout;
 
 use crate::{
     broker_quota::quota_exceeded,
-    caller::Caller,
+    caller::{Caller, Form},
     error_response::ErrorResponse,
     metered_body::{self, body_too_large, discard},
     service::Service,
@@ -35,7 +35,12 @@ const CALL_BYTES: usize = 64 << 10;
 /// or nearly 128 sessions, which count as this much in place of a body.
 const SESSION_BYTES: usize = 2 << 20;
 
-async fn identify(service: &Service, key: Option<Hash>, body_bytes: usize) -> Result<Caller, Failure> {
+async fn identify(
+    service: &Service,
+    key: Option<Hash>,
+    body_bytes: usize,
+    form: Form,
+) -> Result<Caller, Failure> {
     let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
     service.await_keys().await;
     let broker = service.authenticate(&key)?;
@@ -43,7 +48,7 @@ async fn identify(service: &Service, key: Option<Hash>, body_bytes: usize) -> Re
         return Err(body_too_large());
     }
     let reservation = Arc::new(service.quota(broker).reserve(CALL_BYTES + body_bytes));
-    reservation.quota.ensure_space().map(|()| Caller { broker, key, reservation })
+    reservation.quota.ensure_space().map(|()| Caller { broker, key, form, reservation })
 }
 
 /// Runs a call, and counts both its bodies against the caller. A session bounds its own.
@@ -79,7 +84,7 @@ pub async fn authenticate(State(service): State<Service>, request: Request, next
     let body_bytes = if is_session { SESSION_BYTES } else { request.body().size_hint().lower() as usize };
     let key = bearer(&request).map(key_hash);
     let answer = async {
-        match identify(&service, key, body_bytes).await {
+        match identify(&service, key, body_bytes, if is_grpc { Form::Typed } else { Form::Json }).await {
             Ok(caller) => serve(caller, request, next, is_session).await,
             Err(failure) if is_grpc => Err(failure),
             Err(failure) => {

@@ -27,6 +27,8 @@ const RESERVED_BYTES_MAX: usize = 256 << 20;
 const ACCOUNTS_MAX: u32 = 1_024;
 /// Two, so that one long search of the log does not shut out the same broker's other lookups.
 const LOOKUPS_MAX: u32 = 2;
+/// Every feed is sent its own copy of the broker's entries.
+const FEEDS_MAX: u32 = 16;
 const VENUE_FACTOR: u32 = 8;
 /// Leaves most of the promised 5 s for the work itself.
 const WAIT_MAX: Duration = Duration::from_millis(1_500);
@@ -40,6 +42,8 @@ pub enum Work {
     Lookup,
     /// Keeping a thread busy.
     Computing,
+    /// Having a feed open.
+    Listening,
 }
 
 /// The permission to do some work. It ends with its last copy.
@@ -61,6 +65,7 @@ pub struct BrokerQuota {
     reading: Arc<Semaphore>,
     lookups: Arc<Semaphore>,
     threads: Arc<Semaphore>,
+    feeds: Arc<Semaphore>,
 }
 
 impl BrokerQuota {
@@ -71,6 +76,7 @@ impl BrokerQuota {
             reading: permits(ACCOUNTS_MAX),
             lookups: permits(LOOKUPS_MAX),
             threads: permits(1),
+            feeds: permits(FEEDS_MAX),
         })
     }
 
@@ -93,6 +99,7 @@ impl BrokerQuota {
             Work::Reading(accounts) => (&self.reading, accounts.clamp(1, ACCOUNTS_MAX as usize) as u32),
             Work::Lookup => (&self.lookups, 1),
             Work::Computing => (&self.threads, 1),
+            Work::Listening => (&self.feeds, 1),
         };
         let permit =
             timeout(WAIT_MAX, permits.clone().acquire_many_owned(count)).await.ok().and_then(Result::ok);

@@ -10,11 +10,24 @@ use keelhaul_protocol::{
 
 use crate::broker_quota::Reservation;
 
+/// How a transaction is written in an entry.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Form {
+    /// In JSON.
+    Json,
+    /// In JSON, and as a typed message too.
+    Typed,
+    /// In its canonical encoding.
+    Packed,
+}
+
 /// Who is calling. While a copy of this lives, the call counts against that broker.
 #[derive(Clone)]
 pub struct Caller {
     pub broker: BrokerId,
     pub key: Hash,
+    /// How its transport carries a transaction.
+    pub form: Form,
     pub reservation: Arc<Reservation>,
 }
 

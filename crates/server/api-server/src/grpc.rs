@@ -53,6 +53,14 @@ macro_rules! serve {
                 Ok(Response::new(session::open(self.0.clone(), caller, request.into_inner()).boxed()))
             }
 
+            type FeedStream = BoxStream<'static, Result<rpc::LogReply, Status>>;
+
+            async fn feed(&self, request: Request<rpc::FeedRequest>) -> Result<Response<Self::FeedStream>, Status> {
+                let caller = caller(&request).clone();
+                let batches = handlers::feed::open(&self.0, &caller, request.into_inner()).await.map_err(status_of)?;
+                Ok(Response::new(batches.map(|batch| batch.map_err(status_of)).boxed()))
+            }
+
             $(async fn $name(&self, request: Request<rpc::$request>) -> Result<Response<rpc::$reply>, Status> {
                 let caller = caller(&request).clone();
                 let reply = handlers::$module::$handler(&self.0, &caller, request.into_inner()).await;
@@ -67,6 +75,11 @@ serve! {
     query: reads::query(QueryRequest) -> QueryReply;
     get_stream: reads::stream(StreamRequest) -> StreamReply;
     get_log: log::log(LogRequest) -> LogReply;
+    get_stream_entry: log::by_reference(ReferenceRequest) -> LogEntry;
+    get_statement: books::statement(StatementRequest) -> Statement;
+    get_account: books::account(AccountRequest) -> AccountRecord;
+    get_asset: books::asset(AssetRequest) -> AssetRecord;
+    list_assets: books::assets(AssetsRequest) -> AssetsReply;
     get_status: status::status(StatusRequest) -> StatusReply;
     get_transaction: log::transaction(TransactionRequest) -> TransactionReply;
     get_batch: status::batch(BatchRequest) -> Batch;

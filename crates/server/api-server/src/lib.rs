@@ -4,20 +4,27 @@
 //! of the `handlers`, which decides what that broker may do. All this runs on tokio's threads. Only a checked and
 //! packed call crosses to the gateway's own thread, in [`GatewayNode`]. Costly work first waits for a permit from the
 //! `broker_quota`.
+//!
+//! The past comes from the archives. `entries` says who sees what of it, with the help of the `directory`, and the
+//! `live_log` follows it as it grows.
 
 mod auth;
 mod broker_quota;
 mod caller;
 mod console;
+mod directory;
+mod entries;
 mod error_response;
 mod gateway_node;
 mod grpc;
 mod handlers;
 mod http;
+mod live_log;
 mod metered_body;
 mod metrics;
 mod service;
 mod session;
+mod typed;
 
 use axum::{Router, middleware};
 pub use gateway_node::{GatewayNode, KeyWatch};

@@ -21,7 +21,9 @@ use tracing::warn;
 
 use crate::{
     broker_quota::{BrokerQuota, BrokerQuotas, Permit, Work},
+    directory::Directory,
     gateway_node::{GatewayNode, KeyWatch, Ticket},
+    live_log::LiveLog,
 };
 
 /// A gateway that has just started learns the keys within this time, if it can reach a resolver.
@@ -40,6 +42,8 @@ pub struct Service {
     permit: Option<Permit>,
     bad_keys: Arc<Mutex<LogLimiter>>,
     started: Instant,
+    directory: Arc<Directory>,
+    live_log: Arc<LiveLog>,
 }
 
 impl Service {
@@ -52,7 +56,17 @@ impl Service {
             permit: None,
             bad_keys: Arc::default(),
             started: Instant::now(),
+            directory: Arc::default(),
+            live_log: Arc::default(),
         }
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    pub fn live_log(&self) -> &LiveLog {
+        &self.live_log
     }
 
     pub fn quota(&self, broker: BrokerId) -> Arc<BrokerQuota> {
@@ -116,7 +130,7 @@ impl Service {
     pub async fn look_up(&self, lookup: Lookup) -> Result<Looked, Failure> {
         match self.call(Call::Lookup(lookup)).await? {
             Reply::Looked(Looked::Pruned(kept)) => {
-                let message = format!("history is kept from {kept} on; the base ledger has what came before");
+                let message = format!("the store has lost the history before {kept}; the base ledger has it");
                 Err(Code::Pruned.because(message).with_next(kept.0))
             }
             Reply::Looked(looked) => Ok(looked),

@@ -5,17 +5,18 @@
 
 use std::sync::Arc;
 
-use futures_util::{Stream, stream};
+use futures_util::{Stream, StreamExt, stream};
 use keelhaul_api_types::{Answer, Answers, Submission, Submissions, answer};
 use keelhaul_gateway::{Call, Reply, key_hash};
-use tokio::sync::{Semaphore, mpsc};
+use keelhaul_protocol::api::Code;
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tonic::{Status, Streaming};
 
 use crate::{
     caller::Caller,
     gateway_node::{Replies, SessionSender, SessionTicket, Ticket},
-    handlers::submit,
-    service::Service,
+    handlers::{legs::LegsWanted, submit},
+    service::{Service, wrong_reply_kind},
 };
 
 /// In transactions: a second's worth at a gateway's highest rate, and some.
@@ -29,6 +30,8 @@ struct Session {
     service: Service,
     caller: Caller,
     sender: SessionSender,
+    /// For the answers that come later, with their legs. Credit bounds it.
+    late_sender: mpsc::UnboundedSender<(Answer, SessionTicket)>,
     credit: Arc<Semaphore>,
 }
 
@@ -39,18 +42,29 @@ pub fn open(
     mut messages: Streaming<Submissions>,
 ) -> impl Stream<Item = Result<Answers, Status>> {
     let (sender, replies) = mpsc::unbounded_channel();
-    let session =
-        Session { service, caller, sender: Arc::new(sender), credit: Arc::new(Semaphore::new(CREDIT)) };
+    let (late_sender, mut late) = mpsc::unbounded_channel();
+    let session = Session {
+        service,
+        caller,
+        sender: Arc::new(sender),
+        late_sender,
+        credit: Arc::new(Semaphore::new(CREDIT)),
+    };
     tokio::spawn(async move {
         while let Ok(Some(message)) = messages.message().await {
             session.take(message).await;
         }
     });
-    stream::unfold(replies, |mut replies| async move {
+    let prompt = stream::unfold(replies, |mut replies| async move {
         let mut bursts = Vec::new();
         let is_open = replies.recv_many(&mut bursts, BURSTS_MAX).await > 0;
         is_open.then(|| (Ok(gather(bursts)), replies))
-    })
+    });
+    let late = stream::poll_fn(move |context| late.poll_recv(context));
+    stream::select(
+        prompt,
+        late.map(|(answer, _ticket)| Ok(Answers { answers: vec![answer], ..Answers::default() })),
+    )
 }
 
 impl Session {
@@ -62,7 +76,7 @@ impl Session {
         }
         for Submission { id, key, request } in message.submissions {
             let request = request.unwrap_or_default();
-            let packed = !request.packed.is_empty();
+            let (packed, legs) = (!request.packed.is_empty(), request.legs());
             // The key is checked every time, as it may be revoked while the session lasts.
             let key = if key.is_empty() { self.caller.key } else { key_hash(&key) };
             let checked = async {
@@ -72,6 +86,7 @@ impl Session {
             let count = checked.as_ref().map_or(0, |submission| submission.transactions.len());
             let ticket = self.ticket(id, packed, count, &mut calls).await;
             match checked {
+                Ok(submission) if legs => calls.push(self.submit_with_legs(ticket, submission)),
                 Ok(submission) => {
                     calls.push((Ticket::Session(self.sender.clone(), ticket), Call::Submit(submission)))
                 }
@@ -79,6 +94,31 @@ impl Session {
             }
         }
         self.hand_over(calls);
+    }
+
+    /// The call keeps its place among the session's others, and a task of its own waits for the rest.
+    fn submit_with_legs(
+        &self,
+        ticket: SessionTicket,
+        submission: keelhaul_gateway::Submission,
+    ) -> (Ticket, Call) {
+        let (legs, late_sender) =
+            (LegsWanted::new(&self.service, submission.broker), self.late_sender.clone());
+        let (sender, reply) = oneshot::channel();
+        tokio::spawn(async move {
+            let reply = match reply.await {
+                Ok(Ok(Reply::Results(results, timing))) => {
+                    legs.add_to(submit::acknowledge(&results, timing, false)).await
+                }
+                Ok(Ok(_)) => wrong_reply_kind(),
+                Ok(Err(failure)) => Err(failure),
+                Err(_) => Err(Code::OutcomeUnknown.because("the gateway has stopped, or is too far behind")),
+            };
+            let result =
+                reply.map_or_else(|failure| answer::Result::Error(failure.into()), answer::Result::Reply);
+            drop(late_sender.send((Answer { id: ticket.id, result: Some(result) }, ticket)));
+        });
+        (Ticket::Call(sender, None), Call::Submit(submission))
     }
 
     /// Takes credit. Before waiting for it, hands over the calls that hold some.

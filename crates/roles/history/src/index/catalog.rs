@@ -59,8 +59,9 @@ impl Catalog {
         Ok(fresh)
     }
 
-    /// Adds the run that follows the last.
-    pub fn push(&mut self, run: Manifest) {
+    /// Adds the run that follows the last, if there is one.
+    pub fn extend(&mut self, run: Option<Manifest>) {
+        let Some(run) = run else { return };
         assert_eq!(run.span.first.0, self.stored().0 + 1, "runs leave no gap");
         if !run.listed.is_empty() {
             Arc::make_mut(&mut self.terms).extend(run.listed.iter().copied());

@@ -228,6 +228,10 @@ fn a_store_that_has_lost_its_index_or_everything_is_filled_again() {
         let query = whole(AccountId(1), rig.book.end());
         let expected = statement(&mut rig, 1, query);
         rig.store.list(folder).unwrap().iter().for_each(|object| rig.store.delete(&object.key).unwrap());
+        if folder == "index" {
+            // The table of transactions is enough, so nothing is fed any more.
+            rig.executed = Seq(0);
+        }
         rig.run_for(20 * SLOT);
         assert_tables_are_whole(&rig);
         assert_eq!(statement(&mut rig, 1, query), expected);

@@ -1,6 +1,9 @@
 //! What each call means, and what a broker may see, whichever transport carried it.
 
+pub mod books;
+pub mod feed;
 pub mod keys;
+pub mod legs;
 pub mod log;
 pub mod reads;
 pub mod status;

@@ -26,7 +26,7 @@ const VENUE_QUERY_ACCOUNTS_MAX: usize = 200_000;
 const PROOF_WORK: Work = Work::Reading(128);
 
 /// The same words for another's account as for none, so that a broker cannot learn which exist.
-fn not_carried(account: u32) -> Failure {
+pub fn not_carried(account: u32) -> Failure {
     Code::Forbidden.because(format_args!("this broker does not carry account {account}"))
 }
 

@@ -7,6 +7,7 @@ use keelhaul_clearing::{BrokerId, Malformed, Operation, Packer, Transaction, jso
 use keelhaul_gateway::{Call, Reply, Results, Submission, Timing};
 use keelhaul_protocol::api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
 
+use super::legs::{LegsWanted, add_legs};
 use crate::{
     caller::Caller,
     service::{Service, stream_id, wrong_reply_kind},
@@ -126,6 +127,7 @@ pub fn acknowledge(results: &Results, timing: Option<Timing>, packed: bool) -> S
         seq: seq.0,
         status: outcome.status.name().to_owned(),
         amount: outcome.amount.0,
+        legs: None,
     });
     SubmitReply { results: results.collect(), timing, ..SubmitReply::default() }
 }
@@ -188,7 +190,8 @@ pub async fn submit_message(
     caller: &Caller,
     request: SubmitRequest,
 ) -> Result<SubmitReply, Failure> {
-    let packed = !request.packed.is_empty();
+    let legs = request.legs().then(|| LegsWanted::new(service, caller.broker));
+    let packed = !request.packed.is_empty() && legs.is_none();
     let (results, timing) = submit(service, check_message(service, caller.broker, request).await?).await?;
-    Ok(acknowledge(&results, timing, packed))
+    add_legs(legs, acknowledge(&results, timing, packed)).await
 }

@@ -1,13 +1,14 @@
 //! The HTTP transport, and its OpenAPI description.
 
+mod books;
 mod input;
 pub mod snapshots;
 
 use axum::{
     Extension, Json, Router,
     extract::State,
-    http::StatusCode,
-    response::IntoResponse,
+    http::{StatusCode, Uri},
+    response::{IntoResponse, Response},
     routing::{delete, get, post},
 };
 use keelhaul_api_types as rpc;
@@ -24,7 +25,11 @@ use utoipa::{
 use crate::{
     caller::Caller,
     error_response::{ErrorBody, ErrorResponse},
-    handlers::{self, submit},
+    handlers::{
+        self,
+        legs::{LegsWanted, add_legs},
+        submit,
+    },
     metrics::prometheus_page,
     service::Service,
 };
@@ -36,8 +41,13 @@ pub fn routes() -> Router<Service> {
         .route("/v1/transactions", post(submit))
         .route("/v1/transactions/{seq}", get(transaction))
         .route("/v1/query", post(query))
-        .route("/v1/streams/{*name}", get(stream))
+        .route("/v1/streams/{*name}", get(stream_or_entry))
         .route("/v1/log", get(log))
+        .route("/v1/feed", get(books::feed))
+        .route("/v1/accounts/{account}", get(books::account))
+        .route("/v1/accounts/{account}/statement", get(books::statement))
+        .route("/v1/assets", get(books::assets))
+        .route("/v1/assets/{asset}", get(books::asset))
         .route("/v1/status", get(status))
         .route("/v1/batches/{number}", get(batch))
         .route("/v1/proof", get(proof))
@@ -71,6 +81,7 @@ struct SubmitBody {
     stream: Option<String>,
     first: Option<Whole<u64>>,
     txs: Drafts,
+    legs: Option<bool>,
 }
 
 /// Sequences up to 8,000 transactions, all or none. The answer is durable, and final.
@@ -85,8 +96,10 @@ async fn submit(
     let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
     let checked = submit::pack(caller.broker, place, transactions).map_err(ErrorResponse)?;
     let submission = submit::check(&service, checked).await.map_err(ErrorResponse)?;
+    let legs = (body.legs == Some(true)).then(|| LegsWanted::new(&service, caller.broker));
     let (results, timing) = submit::submit(&service, submission).await.map_err(ErrorResponse)?;
-    Ok((timing.map(submit::timing_headers), Json(submit::acknowledge(&results, None, false))))
+    let reply = add_legs(legs, submit::acknowledge(&results, None, false)).await.map_err(ErrorResponse)?;
+    Ok((timing.map(submit::timing_headers), Json(reply)))
 }
 
 /// One transaction, with its stage and batch.
@@ -120,6 +133,27 @@ async fn query(
     answer(handlers::reads::query(&service, &caller, request).await)
 }
 
+/// A stream's name may hold slashes. Digits after the last one that is not escaped are a number in the stream.
+async fn stream_or_entry(
+    service: ServiceState,
+    caller: Authenticated,
+    uri: Uri,
+    Name(name): Name<String>,
+) -> Response {
+    let escaped = uri.path().trim_start_matches("/v1/streams/");
+    let digits = escaped.rsplit_once('/').map(|(_, last)| last);
+    let Some(digits) =
+        digits.filter(|last| !last.is_empty() && last.bytes().all(|byte| byte.is_ascii_digit()))
+    else {
+        return stream(service, caller, Name(name)).await.into_response();
+    };
+    let Ok(number) = digits.parse() else {
+        return ErrorResponse(Code::Malformed.because("the number is out of range")).into_response();
+    };
+    let request = rpc::ReferenceRequest { stream: name[..name.len() - digits.len() - 1].to_owned(), number };
+    books::stream_entry(service, caller, request).await.into_response()
+}
+
 /// The number that one of the caller's streams expects next.
 #[utoipa::path(get, path = "/v1/streams/{name}", params(("name" = String, Path)),
     responses((status = OK, body = rpc::StreamReply)))]
@@ -140,14 +174,14 @@ struct LogParameters {
     limit: Option<u64>,
 }
 
-/// What the caller submitted, and what names its accounts.
+/// What the caller submitted, and what names or touches its accounts.
 #[utoipa::path(get, path = "/v1/log", params(LogParameters), responses((status = OK, body = rpc::LogReply)))]
 async fn log(
     service: ServiceState,
     caller: Authenticated,
     Parameters(page): Parameters<LogParameters>,
 ) -> Answer<rpc::LogReply> {
-    let request = rpc::LogRequest { from: page.from.unwrap_or(1), limit: page.limit, packed: false };
+    let request = rpc::LogRequest { from: page.from.unwrap_or(1), limit: page.limit, ..Default::default() };
     answer(handlers::log::log(&service, &caller, request).await)
 }
 
@@ -226,7 +260,8 @@ async fn metrics(service: ServiceState) -> Result<impl IntoResponse, ErrorRespon
 #[openapi(
     info(title = "Keelhaul", description = "A fault-tolerant clearing engine. Any gateway serves any request."),
     paths(submit, transaction, query, stream, log, status, batch, proof, list_keys, add_key, revoke_key,
-        snapshots::manifest, snapshots::part),
+        snapshots::manifest, snapshots::part, books::statement, books::account, books::asset, books::assets,
+        books::stream_entry, books::feed),
     components(schemas(ErrorBody)),
     security(("key" = [])),
     modifiers(&Common)

@@ -1,0 +1,34 @@
+//! `keelhaul feed`.
+
+use keelhaul_clearing::Seq;
+
+use crate::{cluster::ClusterArgs, output::print};
+
+/// Print a broker's entries as they happen, as JSON Lines, with their legs
+#[derive(clap::Args)]
+pub struct Args {
+    /// The first transaction [default: the next to be executed]
+    #[arg(long, value_name = "SEQ")]
+    from: Option<u64>,
+    /// Stop after this transaction [default: never]
+    #[arg(long, value_name = "SEQ")]
+    to: Option<u64>,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.cluster.run(async |client, status| {
+        let last = args.to.unwrap_or(u64::MAX);
+        let mut feed = client.feed(Seq(args.from.unwrap_or(status.executed + 1)));
+        while feed.position().0 <= last {
+            let mut text = String::new();
+            for entry in feed.next_entries().await?.iter().filter(|entry| entry.seq <= last) {
+                text += &serde_json::to_string(entry)?;
+                text.push('\n');
+            }
+            print(&text);
+        }
+        Ok(())
+    })
+}

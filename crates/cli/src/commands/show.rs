@@ -1,0 +1,45 @@
+//! `keelhaul show`.
+
+use keelhaul_clearing::{AccountId, AssetId, Seq};
+use serde_json::to_string_pretty;
+
+use crate::cluster::ClusterArgs;
+
+/// Print a transaction with its legs, or the record of an account or an asset, as JSON
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    what: What,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum What {
+    /// A transaction, by its sequence number, with its stage and batch
+    Transaction { seq: u64 },
+    /// A transaction, by its number in one of your streams
+    Reference { stream: String, number: u64 },
+    /// An account, with its authorities and its balances
+    Account { account: u32 },
+    /// An asset's terms, mark, supply and rule
+    Asset { asset: u32 },
+    /// Every asset
+    Assets,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.cluster.run(async |client, _| {
+        let text = match args.what {
+            What::Transaction { seq } => to_string_pretty(&client.transaction(Seq(seq)).await?),
+            What::Reference { stream, number } => {
+                to_string_pretty(&client.stream_entry(&stream, number).await?)
+            }
+            What::Account { account } => to_string_pretty(&client.account(AccountId(account)).await?),
+            What::Asset { asset } => to_string_pretty(&client.asset(AssetId(asset)).await?),
+            What::Assets => to_string_pretty(&client.assets().await?),
+        };
+        say!("{}", text?);
+        Ok(())
+    })
+}

@@ -1,0 +1,68 @@
+//! What a back office reads: entries with their legs, statements, and the records of accounts and assets.
+
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::{AccountId, AssetId, Seq};
+
+use crate::{
+    Client, Code, Failure, Results,
+    link::Rpc,
+    reads::{HEDGE, HEDGE_SLOW, call},
+};
+
+impl Client {
+    /// As [`Client::log`], with each entry's time, date, legs and reference, and its transaction as a typed message.
+    pub async fn entries(&self, from: Seq, limit: u64) -> Result<rpc::LogReply, Failure> {
+        call!(
+            self,
+            HEDGE_SLOW,
+            get_log,
+            rpc::LogRequest { from: from.0, limit: Some(limit), ..Default::default() }
+        )
+    }
+
+    /// The legs of each of these results, which must be this key's own.
+    pub async fn legs(&self, results: &Results) -> Result<Vec<Vec<rpc::Leg>>, Failure> {
+        let mut legs = Vec::with_capacity(results.len());
+        while let Some(&(from, _)) = results.get(legs.len()) {
+            let page = self.entries(from, (results.len() - legs.len()) as u64).await?;
+            if page.entries.first().is_none_or(|entry| entry.seq != from.0) {
+                return Err(Code::NotFound.because(format_args!("this broker has no transaction {from}")));
+            }
+            // The results of a request that was split, or sent again, need not be consecutive.
+            let wanted = page.entries.into_iter().zip(&results[legs.len()..]);
+            legs.extend(wanted.map_while(|(entry, (seq, _))| (entry.seq == seq.0).then_some(entry.legs)));
+        }
+        Ok(legs)
+    }
+
+    /// The entry that has a number in one of this broker's streams, however old it is.
+    pub async fn stream_entry(&self, stream: &str, number: u64) -> Result<rpc::LogEntry, Failure> {
+        call!(self, HEDGE_SLOW, get_stream_entry, rpc::ReferenceRequest { stream: stream.to_owned(), number })
+    }
+
+    /// One page of an account's statement. If it has a `next`, ask again with that as `from`.
+    pub async fn statement(&self, request: rpc::StatementRequest) -> Result<rpc::Statement, Failure> {
+        call!(self, HEDGE_SLOW, get_statement, request)
+    }
+
+    /// An account's record, with its authorities and its balances.
+    pub async fn account(&self, account: AccountId) -> Result<rpc::AccountRecord, Failure> {
+        call!(self, HEDGE, get_account, rpc::AccountRequest { account: account.0 })
+    }
+
+    /// An asset's terms, mark, supply and rule.
+    pub async fn asset(&self, asset: AssetId) -> Result<rpc::AssetRecord, Failure> {
+        call!(self, HEDGE, get_asset, rpc::AssetRequest { asset: asset.0 })
+    }
+
+    /// Every asset, in order.
+    pub async fn assets(&self) -> Result<Vec<rpc::AssetRecord>, Failure> {
+        let (mut assets, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let page = call!(self, HEDGE_SLOW, list_assets, rpc::AssetsRequest { from })?;
+            assets.extend(page.assets);
+            next = page.next;
+        }
+        Ok(assets)
+    }
+}

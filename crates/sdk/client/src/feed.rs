@@ -1,0 +1,82 @@
+//! A broker's entries as they happen, from whichever gateway can give them.
+
+use std::{
+    sync::atomic::Ordering,
+    time::{Duration, Instant},
+};
+
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::Seq;
+use tokio::time::{sleep, timeout};
+use tonic::Streaming;
+
+use crate::{Client, Code, Failure, link::signed};
+
+/// A gateway sends something every second, so one that is silent for this long is left.
+const SILENCE_MAX: Duration = Duration::from_millis(2_500);
+/// The pause after every gateway has failed.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Every entry that a broker may see, once each and in order, whatever happens to the gateways.
+pub struct Feed {
+    client: Client,
+    next: Seq,
+    gateway: usize,
+    replies: Option<Streaming<rpc::LogReply>>,
+}
+
+impl Client {
+    /// This key's entries from a transaction on. To survive a restart, save [`Feed::position`] with your books.
+    pub fn feed(&self, from: Seq) -> Feed {
+        let gateway = self.shared.preferred.load(Ordering::Relaxed);
+        Feed { client: self.clone(), next: from, gateway, replies: None }
+    }
+}
+
+impl Feed {
+    /// The first transaction that has not been passed yet.
+    pub fn position(&self) -> Seq {
+        self.next
+    }
+
+    /// The next entries. It returns about once a second even if there are none, as the position may have moved.
+    ///
+    /// It fails if no gateway has answered within the client's patience, or if the key is refused. After a failure,
+    /// or if the call is dropped, it can be called again.
+    pub async fn next_entries(&mut self) -> Result<Vec<rpc::LogEntry>, Failure> {
+        let shared = self.client.shared.clone();
+        let deadline = Instant::now() + shared.options.patience;
+        for attempt in 1_usize.. {
+            let failure = match timeout(SILENCE_MAX, self.receive()).await {
+                Ok(Ok(reply)) => {
+                    self.next = Seq(reply.next);
+                    return Ok(reply.entries);
+                }
+                Ok(Err(failure)) => failure,
+                Err(_) => None,
+            };
+            self.replies = None;
+            self.gateway = (self.gateway + 1) % shared.gateways.len();
+            let failure = failure.unwrap_or_else(|| Code::Unavailable.because("no gateway gives the feed"));
+            if !failure.code.is_retryable() || Instant::now() >= deadline {
+                return Err(failure);
+            }
+            if attempt.is_multiple_of(shared.gateways.len()) {
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+        unreachable!("patience ends first")
+    }
+
+    /// A failure of `None` is the transport's.
+    async fn receive(&mut self) -> Result<rpc::LogReply, Option<Failure>> {
+        let failed = |status| rpc::failure_of(&status);
+        if let Some(replies) = &mut self.replies {
+            return replies.message().await.map_err(failed)?.ok_or(None);
+        }
+        let request = signed(rpc::FeedRequest { from: self.next.0, packed: false }, &self.client.key);
+        let mut gateway = self.client.shared.gateways[self.gateway].clone();
+        let replies = self.replies.insert(gateway.feed(request).await.map_err(failed)?.into_inner());
+        replies.message().await.map_err(failed)?.ok_or(None)
+    }
+}

@@ -1,0 +1,177 @@
+//! Entries of the log, fetched from an archive and shown to a broker as far as they are its business.
+//!
+//! This is the one place that decides who sees what. A broker sees an entry if it submitted it, or carries an
+//! account that the entry names or that one of its legs touches. If it did not submit it, it sees only the legs that
+//! touch its accounts. The venue sees everything.
+
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::{BrokerId, Seq, SettledLeg, json};
+use keelhaul_protocol::{
+    api::Failure,
+    archive::{Looked, Lookup},
+    history::{Entry, ExecutedBundle, Reference},
+    log::StreamId,
+};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    caller::Form,
+    directory::{Known, for_each_account},
+    service::{Service, wrong_reply_kind},
+    typed,
+};
+
+/// An archive is asked for this many at a time, which take a few milliseconds to sort out.
+pub const STRETCH_ENTRIES_MAX: u64 = 8_192;
+
+/// Consecutive entries, sorted out by who may see them.
+pub struct Stretch {
+    pub first: Seq,
+    /// Each without its reference, which is beside it.
+    entries: Vec<(Entry<'static>, Option<(StreamId, u64)>)>,
+    /// For each broker but the venue, the places of the entries that it sees.
+    visible: FxHashMap<BrokerId, Vec<u32>>,
+}
+
+/// Bundles from the one that holds `from` on. There is none only if `from` is after `min_seq`, and not executed.
+pub async fn bundles(
+    service: &Service,
+    from: Seq,
+    count: u64,
+    min_seq: Seq,
+) -> Result<Vec<ExecutedBundle>, Failure> {
+    let lookup = Lookup::Entries { from, limit: count.min(STRETCH_ENTRIES_MAX) as u32, min_seq };
+    let Looked::Entries(bundles) = service.look_up(lookup).await? else { wrong_reply_kind() };
+    Ok(bundles)
+}
+
+/// The entries of these bundles from one on.
+pub fn entries_from(bundles: &[ExecutedBundle], from: Seq) -> impl Iterator<Item = Entry<'_>> {
+    bundles.iter().flat_map(ExecutedBundle::entries).skip_while(move |entry| entry.seq < from)
+}
+
+impl Stretch {
+    /// No entries, just before this one.
+    pub fn empty(first: Seq) -> Self {
+        Self { first, entries: Vec::new(), visible: FxHashMap::default() }
+    }
+
+    /// Up to `count` entries from one that is executed, and at least that one.
+    pub async fn fetch(service: &Service, from: Seq, count: u64) -> Result<Self, Failure> {
+        let bundles = bundles(service, from, count, from).await?;
+        Self::sort_out(service, entries_from(&bundles, from).take(count as usize).collect(), from).await
+    }
+
+    pub async fn sort_out(service: &Service, entries: Vec<Entry<'_>>, first: Seq) -> Result<Self, Failure> {
+        service.directory().learn(service, &entries).await?;
+        let (known, mut stretch) = (service.directory().known(), Self::empty(first));
+        stretch.entries.reserve(entries.len());
+        for (place, entry) in (0..).zip(entries) {
+            assert_eq!(entry.seq, stretch.end(), "an archive gives consecutive entries");
+            let mut admit = |broker| {
+                if broker != BrokerId::VENUE {
+                    let places: &mut Vec<_> = stretch.visible.entry(broker).or_default();
+                    if places.last() != Some(&place) {
+                        places.push(place);
+                    }
+                }
+            };
+            admit(entry.transaction.by);
+            for_each_account(&entry, &known, |account| {
+                known.broker(account).into_iter().for_each(&mut admit)
+            });
+            let Entry { seq, time, date, transaction, outcome, detail, reference } = entry;
+            let owned =
+                |Reference { broker, stream, number }| (StreamId { broker, name: stream.to_owned() }, number);
+            let entry = Entry { seq, time, date, transaction, outcome, detail, reference: None };
+            stretch.entries.push((entry, reference.map(owned)));
+        }
+        Ok(stretch)
+    }
+
+    /// The transaction after its last.
+    pub fn end(&self) -> Seq {
+        Seq(self.first.0 + self.entries.len() as u64)
+    }
+
+    /// The first transaction from `from` on that a broker sees here.
+    pub fn next_visible(&self, broker: BrokerId, from: Seq) -> Option<Seq> {
+        let place = from.0.saturating_sub(self.first.0);
+        if broker == BrokerId::VENUE {
+            return Some(Seq(self.first.0 + place)).filter(|&seq| seq < self.end());
+        }
+        let places = self.visible.get(&broker)?;
+        let next = places.get(places.partition_point(|&visible| u64::from(visible) < place))?;
+        Some(Seq(self.first.0 + u64::from(*next)))
+    }
+
+    /// The legs of one of its entries that a broker sees.
+    pub fn legs(&self, seq: Seq, broker: BrokerId, known: &Known) -> Vec<rpc::Leg> {
+        let (entry, _) = &self.entries[(seq.0 - self.first.0) as usize];
+        let sees_all = broker == BrokerId::VENUE || broker == entry.transaction.by;
+        let mut legs = Vec::new();
+        let take = |leg: SettledLeg| {
+            if sees_all || leg.accounts().any(|account| known.broker(account) == Some(broker)) {
+                legs.push(rpc::Leg {
+                    kind: leg.kind.name().to_owned(),
+                    from: leg.from.map(|account| account.0),
+                    to: leg.to.map(|account| account.0),
+                    asset: leg.asset.0,
+                    amount: leg.amount.0,
+                });
+            }
+        };
+        entry.for_each_leg(|asset| known.terms(asset), take);
+        legs
+    }
+
+    /// One of its entries, for a broker that sees it.
+    pub fn show(&self, seq: Seq, broker: BrokerId, form: Form, known: &Known) -> rpc::LogEntry {
+        let (entry, reference) = &self.entries[(seq.0 - self.first.0) as usize];
+        let reference =
+            reference.as_ref().filter(|(stream, _)| [BrokerId::VENUE, stream.broker].contains(&broker));
+        rpc::LogEntry {
+            time: entry.time.to_string(),
+            date: entry.date.to_string(),
+            legs: self.legs(seq, broker, known),
+            stream: reference.map(|(stream, _)| stream.name.clone()),
+            number: reference.map(|&(_, number)| number),
+            member: entry.failed_member().map(u32::from),
+            ..brief(entry, form)
+        }
+    }
+
+    /// As [`Self::show`], but only the transaction and its result.
+    pub fn show_briefly(&self, seq: Seq, form: Form) -> rpc::LogEntry {
+        brief(&self.entries[(seq.0 - self.first.0) as usize].0, form)
+    }
+}
+
+/// An entry's transaction and its result.
+pub fn brief(entry: &Entry, form: Form) -> rpc::LogEntry {
+    let status = entry.outcome.status.name().to_owned();
+    let mut shown =
+        rpc::LogEntry { seq: entry.seq.0, status, amount: entry.outcome.amount.0, ..Default::default() };
+    if form == Form::Packed {
+        shown.packed =
+            postcard::to_stdvec(&entry.transaction).expect("encoding into memory cannot fail").into();
+        return shown;
+    }
+    let mut text = Vec::with_capacity(128);
+    json::write_quoted(&entry.transaction, &mut text);
+    shown.tx = String::from_utf8(text).expect("JSON is text");
+    shown.transaction = (form == Form::Typed).then(|| typed::transaction(&entry.transaction));
+    shown
+}
+
+/// More than an entry takes, in JSON or in gRPC.
+pub fn size_bytes(entry: &rpc::LogEntry) -> usize {
+    const ENVELOPE_BYTES: usize = 128;
+    const PARTICULARS_BYTES: usize = 128;
+    const LEG_BYTES: usize = 112;
+    let text_bytes = entry.tx.len() * if entry.transaction.is_some() { 2 } else { 1 };
+    // Each character of a stream's name may be escaped.
+    let stream_bytes = 2 * entry.stream.as_ref().map_or(0, String::len);
+    let particulars = if entry.time.is_empty() { 0 } else { PARTICULARS_BYTES + stream_bytes };
+    ENVELOPE_BYTES + text_bytes + entry.packed.len() + particulars + LEG_BYTES * entry.legs.len()
+}

@@ -1,0 +1,154 @@
+//! What a back office reads: statements, and the records of accounts and assets.
+
+use std::collections::BTreeMap;
+
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Seq};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    archive::{Looked, Lookup},
+    history::{Line, StatementQuery},
+    results::{AccountDetails, Read, ReadResult},
+};
+
+use super::{reads::not_carried, status::executed};
+use crate::{
+    broker_quota::Work,
+    caller::Caller,
+    service::{Service, wrong_reply_kind},
+    typed,
+};
+
+const LINES_DEFAULT: u64 = 10_000;
+/// So many fit in one message between nodes, and take about 7 MB of JSON.
+const LINES_MAX: u64 = 50_000;
+/// Listing the assets keeps a resolver as long as the largest query of an ordinary broker's does.
+const ASSETS_WORK: Work = Work::Reading(usize::MAX);
+/// An account may hold every asset, and have given every broker its authority.
+const ACCOUNT_WORK: Work = Work::Reading(128);
+
+fn by_asset(balances: &[(AssetId, Amount)]) -> BTreeMap<u32, u64> {
+    balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect()
+}
+
+/// Only the venue is told that an account does not exist.
+fn check_carrier(caller: &Caller, account: u32, carrier: Option<BrokerId>) -> Result<(), Failure> {
+    match carrier {
+        Some(carrier) if [BrokerId::VENUE, carrier].contains(&caller.broker) => Ok(()),
+        None if caller.broker == BrokerId::VENUE => {
+            Err(Code::NotFound.because(format_args!("there is no account {account}")))
+        }
+        _ => Err(not_carried(account)),
+    }
+}
+
+pub async fn statement(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::StatementRequest,
+) -> Result<rpc::Statement, Failure> {
+    let date = request.date.as_deref().map(str::parse).transpose();
+    let date = date.map_err(|problem| Code::Malformed.because(format_args!("`date` {problem}")))?;
+    let limit = request.limit.unwrap_or(LINES_DEFAULT).clamp(1, LINES_MAX) as u32;
+    let (account, from) = (AccountId(request.account), Seq(request.from.unwrap_or(1).max(1)));
+    let wanted = Seq(request.to.unwrap_or(u64::MAX));
+
+    // The past can be stated without a majority, but "everything acknowledged" cannot.
+    let end = executed(service, wanted).await?;
+    let service = &service.with_permit(caller.broker, Work::Lookup).await?;
+    let (_, ReadResult::Brokers(carriers)) =
+        service.read(Read::Brokers(vec![(account, 1)]), Some(end)).await?
+    else {
+        wrong_reply_kind()
+    };
+    check_carrier(caller, request.account, carriers[0])?;
+
+    let query = StatementQuery { account, from, to: wanted.min(end), date, limit };
+    let Looked::Statement(page) = service.look_up(Lookup::Statement(query)).await? else {
+        wrong_reply_kind()
+    };
+    // An archive whose storing lags far behind may cover less than it was asked for.
+    let stops_early = page.has_more || (date.is_none() && page.to < query.to);
+    let line = |line: &Line| rpc::StatementLine {
+        seq: line.seq.0,
+        time: line.time.to_string(),
+        kind: line.kind.name().to_owned(),
+        asset: line.asset.0,
+        amount: line.amount,
+        counterparty: line.counterparty.map(|account| account.0),
+    };
+    Ok(rpc::Statement {
+        from: page.from.0,
+        to: page.to.0,
+        opening: by_asset(&page.opening),
+        lines: page.lines.iter().map(line).collect(),
+        closing: by_asset(&page.closing),
+        next: stops_early.then_some(page.to.0 + 1),
+    })
+}
+
+pub async fn account(
+    service: &Service,
+    caller: &Caller,
+    rpc::AccountRequest { account }: rpc::AccountRequest,
+) -> Result<rpc::AccountRecord, Failure> {
+    let service = &service.with_permit(caller.broker, ACCOUNT_WORK).await?;
+    // Whose it is comes first, so that nobody can make a resolver copy out another's account.
+    let (seq, ReadResult::Brokers(carriers)) =
+        service.read(Read::Brokers(vec![(AccountId(account), 1)]), None).await?
+    else {
+        wrong_reply_kind()
+    };
+    check_carrier(caller, account, carriers[0])?;
+    let (seq, ReadResult::Account(found)) =
+        service.read(Read::Account(AccountId(account)), Some(seq)).await?
+    else {
+        wrong_reply_kind()
+    };
+    let AccountDetails { holdings, authorities, date } = *found.expect("an account is never closed");
+    let authorities = authorities.into_iter().map(|(broker, authority)| rpc::AuthorityRecord {
+        broker: broker.0.into(),
+        band_bps: authority.band_bps.into(),
+        limit: authority.limit.map(|limit| limit.0),
+        used: authority.used(date).0,
+    });
+    Ok(rpc::AccountRecord {
+        account,
+        seq: seq.0,
+        broker: holdings.record.broker.0.into(),
+        class: holdings.record.class.into(),
+        frozen: holdings.record.frozen,
+        authorities: authorities.collect(),
+        balances: by_asset(&holdings.balances),
+    })
+}
+
+pub async fn asset(
+    service: &Service,
+    caller: &Caller,
+    rpc::AssetRequest { asset }: rpc::AssetRequest,
+) -> Result<rpc::AssetRecord, Failure> {
+    let service = &service.with_permit(caller.broker, Work::Reading(1)).await?;
+    let (_, ReadResult::Assets(found)) = service.read(Read::Assets(vec![AssetId(asset)]), None).await? else {
+        wrong_reply_kind()
+    };
+    let record = found.first().map(|(asset, record)| typed::asset_record(*asset, record));
+    record.ok_or_else(|| Code::NotFound.because(format_args!("there is no asset {asset}")))
+}
+
+pub async fn assets(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::AssetsRequest,
+) -> Result<rpc::AssetsReply, Failure> {
+    const PAGE_ASSETS: u32 = 8_192;
+    let service = &service.with_permit(caller.broker, ASSETS_WORK).await?;
+    let read = Read::AssetsFrom { first: AssetId(request.from), limit: PAGE_ASSETS + 1 };
+    let (seq, ReadResult::Assets(found)) = service.read(read, None).await? else { wrong_reply_kind() };
+    let mut assets = found.iter().map(|(asset, record)| typed::asset_record(*asset, record));
+    Ok(rpc::AssetsReply {
+        seq: seq.0,
+        assets: assets.by_ref().take(PAGE_ASSETS as usize).collect(),
+        next: assets.next().map(|record| record.asset),
+    })
+}

@@ -1,0 +1,91 @@
+//! The feed: a broker's entries as they happen, from any point of the past on.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::{Stream, stream};
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::api::Failure;
+use tokio::time::{Instant, timeout_at};
+
+use crate::{
+    broker_quota::{Permit, Work},
+    caller::{Caller, Form},
+    entries::{Stretch, size_bytes},
+    live_log::Follower,
+    service::Service,
+};
+
+/// A quiet feed says this often that it is alive, which is also how soon it notices that its key was revoked.
+const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// A batch is made only when the last has been taken, so this is about what a listener that stops reading holds.
+const BATCH_BYTES_MAX: usize = 256 << 10;
+
+struct Feed {
+    service: Service,
+    caller: Caller,
+    form: Form,
+    next: Seq,
+    heartbeat_due: Instant,
+    _permit: Permit,
+}
+
+/// Batches of entries without end, unless one is a failure. A batch may be empty, and then only shows progress.
+pub async fn open(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::FeedRequest,
+) -> Result<impl Stream<Item = Result<rpc::LogReply, Failure>> + use<>, Failure> {
+    let feed = Feed {
+        service: service.clone(),
+        caller: caller.clone(),
+        form: if request.packed { Form::Packed } else { caller.form },
+        next: Seq(request.from.max(1)),
+        heartbeat_due: Instant::now(),
+        _permit: service.quota(caller.broker).permit(Work::Listening).await?,
+    };
+    let fetch = Box::pin(fetch(Follower::new(service, caller.broker), feed.next));
+    Ok(stream::unfold(Some((feed, fetch)), async |state| {
+        let (mut feed, mut fetching) = state?;
+        let batch = loop {
+            // The fetch outlives a heartbeat, as it would lose its place in the queues if it began again.
+            let Ok((follower, stretch)) = timeout_at(feed.heartbeat_due, &mut fetching).await else {
+                break Ok(rpc::LogReply { entries: Vec::new(), next: feed.next.0 });
+            };
+            let batch = stretch.map(|stretch| feed.take_batch(&stretch));
+            fetching.set(self::fetch(follower, feed.next));
+            if !batch.as_ref().is_ok_and(|batch| batch.entries.is_empty())
+                || Instant::now() >= feed.heartbeat_due
+            {
+                break batch;
+            }
+        };
+        feed.heartbeat_due = Instant::now() + HEARTBEAT_PERIOD;
+        let batch = feed.service.authenticate(&feed.caller.key).and(batch);
+        let rest = batch.is_ok().then_some((feed, fetching));
+        Some((batch, rest))
+    }))
+}
+
+async fn fetch(mut follower: Follower, seq: Seq) -> (Follower, Result<Arc<Stretch>, Failure>) {
+    let stretch = follower.stretch_with(seq).await;
+    (follower, stretch)
+}
+
+impl Feed {
+    fn take_batch(&mut self, stretch: &Stretch) -> rpc::LogReply {
+        let (broker, known) = (self.caller.broker, self.service.directory().known());
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES_MAX {
+            let Some(seq) = stretch.next_visible(broker, self.next) else {
+                self.next = stretch.end();
+                break;
+            };
+            let entry = stretch.show(seq, broker, self.form, &known);
+            bytes += size_bytes(&entry);
+            entries.push(entry);
+            self.next = Seq(seq.0 + 1);
+        }
+        rpc::LogReply { entries, next: self.next.0 }
+    }
+}

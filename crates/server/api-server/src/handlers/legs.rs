@@ -1,0 +1,59 @@
+//! Adding the legs to a submission's results.
+//!
+//! Results come straight from a resolver, which knows nothing of legs. The legs come with the log's next stretch,
+//! a few milliseconds later, so only those who ask for them wait for them.
+
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    timing::GATEWAY_CALL_TIMEOUT,
+};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{live_log::Follower, service::Service};
+
+/// A wish for legs. It is made before the submission goes out, so that their stretch cannot pass unseen.
+pub struct LegsWanted {
+    service: Service,
+    broker: BrokerId,
+    follower: Follower,
+    deadline: Instant,
+}
+
+impl LegsWanted {
+    pub fn new(service: &Service, broker: BrokerId) -> Self {
+        let (follower, deadline) = (Follower::new(service, broker), Instant::now() + GATEWAY_CALL_TIMEOUT);
+        Self { service: service.clone(), broker, follower, deadline }
+    }
+
+    /// The transactions are sequenced by now, so a failure can only say to send the request again.
+    pub async fn add_to(mut self, mut reply: rpc::SubmitReply) -> Result<rpc::SubmitReply, Failure> {
+        let first = reply.results.first().map_or(0, |result| result.seq);
+        let add = async {
+            for result in &mut reply.results {
+                let stretch = self.follower.stretch_with(Seq(result.seq)).await.ok()?;
+                let legs = stretch.legs(Seq(result.seq), self.broker, &self.service.directory().known());
+                result.legs = Some(rpc::Legs { legs });
+            }
+            Some(())
+        };
+        match timeout_at(self.deadline, add).await {
+            Ok(Some(())) => Ok(reply),
+            _ => Err(Code::OutcomeUnknown.because(format_args!(
+                "the transactions were sequenced from {first} on, but no archive gave their legs in time"
+            ))),
+        }
+    }
+}
+
+/// Adds the legs to results that are not packed, if they were asked for.
+pub async fn add_legs(
+    wanted: Option<LegsWanted>,
+    reply: rpc::SubmitReply,
+) -> Result<rpc::SubmitReply, Failure> {
+    match wanted {
+        Some(wanted) => wanted.add_to(reply).await,
+        None => Ok(reply),
+    }
+}

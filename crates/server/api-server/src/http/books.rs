@@ -1,0 +1,155 @@
+//! The HTTP routes of a back office: statements, records, lookups by reference, and the feed.
+
+use std::{convert::Infallible, io::Write};
+
+use axum::{
+    body::Body,
+    http::{HeaderMap, header},
+    response::{IntoResponse, Response},
+};
+use futures_util::StreamExt;
+use keelhaul_api_types as rpc;
+use keelhaul_protocol::api::{Code, Failure};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{
+    Answer, Authenticated, ServiceState, answer,
+    input::{Name, Parameters},
+};
+use crate::{error_response::ErrorResponse, handlers};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct StatementParameters {
+    /// The first transaction to cover. 1 unless given.
+    from: Option<u64>,
+    /// The last. Unless given, it is everything that was acknowledged before.
+    to: Option<u64>,
+    /// Only this business day. Give it again with each `from` that a page's `next` names.
+    #[param(format = Date)]
+    date: Option<String>,
+    /// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000 are given.
+    limit: Option<u64>,
+}
+
+/// An account's balances before and after a range of transactions, and every leg in between.
+#[utoipa::path(get, path = "/v1/accounts/{account}/statement", params(("account" = u32, Path), StatementParameters),
+    responses((status = OK, body = rpc::Statement)))]
+pub async fn statement(
+    service: ServiceState,
+    caller: Authenticated,
+    Name(account): Name<u32>,
+    Parameters(StatementParameters { from, to, date, limit }): Parameters<StatementParameters>,
+) -> Answer<rpc::Statement> {
+    let request = rpc::StatementRequest { account, from, to, date, limit };
+    answer(handlers::books::statement(&service, &caller, request).await)
+}
+
+/// An account's record, with its authorities and its balances.
+#[utoipa::path(get, path = "/v1/accounts/{account}", params(("account" = u32, Path)),
+    responses((status = OK, body = rpc::AccountRecord)))]
+pub async fn account(
+    service: ServiceState,
+    caller: Authenticated,
+    Name(account): Name<u32>,
+) -> Answer<rpc::AccountRecord> {
+    answer(handlers::books::account(&service, &caller, rpc::AccountRequest { account }).await)
+}
+
+/// An asset's terms, mark, supply and rule.
+#[utoipa::path(get, path = "/v1/assets/{asset}", params(("asset" = u32, Path)),
+    responses((status = OK, body = rpc::AssetRecord)))]
+pub async fn asset(
+    service: ServiceState,
+    caller: Authenticated,
+    Name(asset): Name<u32>,
+) -> Answer<rpc::AssetRecord> {
+    answer(handlers::books::asset(&service, &caller, rpc::AssetRequest { asset }).await)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AssetsParameters {
+    /// The lowest asset to list. 0 unless given.
+    from: Option<u32>,
+}
+
+/// Every asset, 8,192 at a time.
+#[utoipa::path(get, path = "/v1/assets", params(AssetsParameters), responses((status = OK, body = rpc::AssetsReply)))]
+pub async fn assets(
+    service: ServiceState,
+    caller: Authenticated,
+    Parameters(page): Parameters<AssetsParameters>,
+) -> Answer<rpc::AssetsReply> {
+    answer(
+        handlers::books::assets(&service, &caller, rpc::AssetsRequest { from: page.from.unwrap_or(0) }).await,
+    )
+}
+
+/// The entry that has a number in one of the caller's streams, however old it is.
+#[utoipa::path(get, path = "/v1/streams/{name}/{number}", params(("name" = String, Path), ("number" = u64, Path)),
+    responses((status = OK, body = rpc::LogEntry)))]
+pub async fn stream_entry(
+    service: ServiceState,
+    caller: Authenticated,
+    request: rpc::ReferenceRequest,
+) -> Answer<rpc::LogEntry> {
+    answer(handlers::log::by_reference(&service, &caller, request).await)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FeedParameters {
+    /// The first sequence number. 1 unless given.
+    from: Option<u64>,
+}
+
+/// The caller's entries as server-sent events, as they happen.
+///
+/// Each event's `id` is a sequence number, and its `data` is that entry as the log shows it. The stream ends only
+/// if this gateway cannot go on, or the key is revoked.
+#[utoipa::path(get, path = "/v1/feed",
+    params(FeedParameters, ("Last-Event-ID" = Option<u64>, Header,
+        description = "The last event that was received. The feed goes on after it, whatever `from` says.")),
+    responses((status = OK, content_type = "text/event-stream", body = String)))]
+pub async fn feed(
+    service: ServiceState,
+    caller: Authenticated,
+    headers: HeaderMap,
+    Parameters(start): Parameters<FeedParameters>,
+) -> Result<Response, ErrorResponse> {
+    let from = match headers.get("last-event-id").filter(|id| !id.is_empty()) {
+        None => start.from.unwrap_or(1),
+        Some(id) => {
+            let last = id.to_str().ok().and_then(|id| id.parse::<u64>().ok());
+            let malformed =
+                || ErrorResponse(Code::Malformed.because("`Last-Event-ID` must be a sequence number"));
+            last.ok_or_else(malformed)?.saturating_add(1)
+        }
+    };
+    let batches = handlers::feed::open(&service, &caller, rpc::FeedRequest { from, packed: false });
+    let body = batches.await.map_err(ErrorResponse)?.map(|batch| Ok::<_, Infallible>(events(batch)));
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
+    Ok((headers, Body::from_stream(body)).into_response())
+}
+
+/// A whole batch goes out in one write. Whatever is not an entry is a comment, so that every event is one.
+fn events(batch: Result<rpc::LogReply, Failure>) -> Vec<u8> {
+    let write = || {
+        let mut text = Vec::new();
+        match batch {
+            Ok(batch) if batch.entries.is_empty() => writeln!(text, ": next {}\n", batch.next)?,
+            Ok(batch) => {
+                for entry in &batch.entries {
+                    write!(text, "id: {}\ndata: ", entry.seq)?;
+                    serde_json::to_writer(&mut text, entry)?;
+                    text.extend_from_slice(b"\n\n");
+                }
+            }
+            Err(failure) => writeln!(text, ": {failure}\n")?,
+        }
+        std::io::Result::Ok(text)
+    };
+    write().expect("writing to memory cannot fail")
+}

@@ -1,0 +1,137 @@
+//! Transactions and assets, as the API's typed messages.
+
+use keelhaul_api_types::{self as rpc, movement::Operation as Moving, transaction::Operation as Typed};
+use keelhaul_clearing::{Asset, AssetId, Listing, Movement, Operation, Transaction};
+
+pub fn transaction(transaction: &Transaction) -> rpc::Transaction {
+    let operation = match transaction.operation {
+        Operation::Move(single) => match movement(single) {
+            Moving::Transfer(it) => Typed::Transfer(it),
+            Moving::Sweep(it) => Typed::Sweep(it),
+            Moving::Trade(it) => Typed::Trade(it),
+            Moving::Subscribe(it) => Typed::Subscribe(it),
+            Moving::Redeem(it) => Typed::Redeem(it),
+        },
+        Operation::Atomic(ref members) => {
+            let txs = members.iter().map(|&member| rpc::Movement { operation: Some(movement(member)) });
+            Typed::Atomic(rpc::Atomic { txs: txs.collect() })
+        }
+        Operation::SetAuthority { account, broker, allowed, band_bps, limit } => {
+            Typed::SetAuthority(rpc::SetAuthority {
+                account: account.0,
+                broker: broker.0.into(),
+                allowed,
+                band_bps: Some(band_bps.into()),
+                limit: limit.map(|limit| limit.0),
+            })
+        }
+        Operation::OpenAccounts { first, count, broker, class } => Typed::OpenAccounts(rpc::OpenAccounts {
+            first: first.0,
+            count: Some(count),
+            broker: broker.0.into(),
+            class: Some(class.into()),
+        }),
+        Operation::ListAsset { asset, ref listing } => Typed::ListAsset(list_asset(asset, listing)),
+        Operation::Issue { asset, first, count, amount } => {
+            Typed::Issue(rpc::Issue { asset: asset.0, first: first.0, count: Some(count), amount: amount.0 })
+        }
+        Operation::Retire { asset, account, amount } => {
+            Typed::Retire(rpc::Retire { asset: asset.0, account: account.0, amount: amount.0 })
+        }
+        Operation::SetPrice { asset, price } => {
+            Typed::SetPrice(rpc::SetPrice { asset: asset.0, price: price.0 })
+        }
+        Operation::SetDate { date } => Typed::SetDate(rpc::SetDate { date: date.to_string() }),
+        Operation::SetDateLimit { days } => Typed::SetDateLimit(rpc::SetDateLimit { days: days.into() }),
+        Operation::SetFrozen { account, frozen } => {
+            Typed::SetFrozen(rpc::SetFrozen { account: account.0, frozen })
+        }
+        Operation::InstallRule { rule, ref module } => {
+            Typed::InstallRule(rpc::InstallRule { rule: rule.0, wasm: module.0.clone() })
+        }
+        Operation::SetRule { asset, rule, param, cost_max, charge_max } => Typed::SetRule(rpc::SetRule {
+            asset: asset.0,
+            rule: rule.0,
+            param: Some(param.0),
+            cost_max: Some(cost_max),
+            charge_max: Some(charge_max.0),
+        }),
+    };
+    rpc::Transaction { by: Some(transaction.by.0.into()), operation: Some(operation) }
+}
+
+fn movement(movement: Movement) -> Moving {
+    let asset = movement.asset().0;
+    match movement {
+        Movement::Transfer { from, to, amount, .. } => {
+            Moving::Transfer(rpc::Transfer { from: from.0, to: to.0, asset, amount: amount.0 })
+        }
+        Movement::Sweep { from, to, keep, .. } => {
+            Moving::Sweep(rpc::Sweep { from: from.0, to: to.0, asset, keep: keep.0 })
+        }
+        Movement::Trade { buyer, seller, quantity, price, .. } => Moving::Trade(rpc::Trade {
+            buyer: buyer.0,
+            seller: seller.0,
+            asset,
+            quantity: quantity.0,
+            price: price.0,
+        }),
+        Movement::Subscribe { account, cash_amount, .. } => {
+            Moving::Subscribe(rpc::Subscribe { account: account.0, asset, cash_amount: cash_amount.0 })
+        }
+        Movement::Redeem { account, units, .. } => {
+            Moving::Redeem(rpc::Redeem { account: account.0, asset, units: units.0 })
+        }
+    }
+}
+
+fn list_asset(asset: AssetId, Listing { symbol, security }: &Listing) -> rpc::ListAsset {
+    let coupon = security.and_then(|security| security.coupon);
+    let kind = match (security, coupon) {
+        (None, _) => "cash",
+        (Some(_), None) => "fund",
+        (Some(_), Some(_)) => "bond",
+    };
+    rpc::ListAsset {
+        asset: asset.0,
+        symbol: symbol.0.to_string(),
+        kind: kind.to_owned(),
+        cash: security.map(|it| it.cash.0),
+        issuer: security.map(|it| it.issuer.0),
+        price: security.map(|it| it.price.0),
+        band_bps: security.map(|it| it.band_bps.into()),
+        fee_bps: security.map(|it| it.fee_bps.into()),
+        coupon_bps: coupon.map(|it| it.rate_bps.into()),
+        frequency: coupon.map(|it| it.frequency.into()),
+        maturity: coupon.map(|it| it.maturity.to_string()),
+        end_of_month: coupon.map(|it| it.end_of_month),
+        dated: coupon.and_then(|it| it.dated).map(|date| date.to_string()),
+        day_count: coupon.map(|it| it.day_count.name().to_owned()),
+    }
+}
+
+pub fn asset_record(asset: AssetId, record: &Asset) -> rpc::AssetRecord {
+    let listed = list_asset(asset, &record.listing);
+    let has_rule = record.listing.security.is_some();
+    rpc::AssetRecord {
+        asset: asset.0,
+        symbol: listed.symbol,
+        kind: listed.kind,
+        supply: record.supply.0,
+        cash: listed.cash,
+        issuer: listed.issuer,
+        price: listed.price,
+        band_bps: listed.band_bps,
+        fee_bps: listed.fee_bps,
+        rule: has_rule.then_some(record.rule.0),
+        param: has_rule.then_some(record.param.0),
+        cost_max: has_rule.then_some(record.cost_max),
+        charge_max: has_rule.then_some(record.charge_max.0),
+        coupon_bps: listed.coupon_bps,
+        frequency: listed.frequency,
+        maturity: listed.maturity,
+        end_of_month: listed.end_of_month,
+        dated: listed.dated,
+        day_count: listed.day_count,
+    }
+}
