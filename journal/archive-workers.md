@@ -10,9 +10,9 @@ executors' feed and the answers have anybody waiting.
 **The choice.** What is slow and not urgent goes to a [`Worker`](../crates/platform/disk/src/worker.rs), as a job that owns its data and a
 second handle to the disk. On a simulated disk a job is done on the node's own thread, up to 40 polls late, so a seed still replays.
 
-- The [scribe](../crates/roles/archive/src/store/scribe.rs) writes and syncs blocks. A block is called durable when its sync has returned, as
+- The [block writer](../crates/roles/archive/src/block_writer.rs) writes and syncs blocks. A block is called durable when its sync has returned, as
   before. The end of a segment no longer waits for a sync, so a checkpoint now has to.
-- The [compactor](../crates/roles/archive/src/checkpoint/compactor.rs) makes checkpoints. Manifests and headers are still synced on the archive's thread.
+- The [compactor](../crates/roles/archive/src/compaction/mod.rs) makes checkpoints. Manifests and headers are still synced on the archive's thread.
 - Executors are fed from the newest 16 MiB of writes, in memory, which saves a read, a checksum and two copies.
 - Splitting finds the ends of a balance's three varints at once, and BLAKE3 is given 64 KiB at a time.
 

@@ -76,7 +76,7 @@ The fault tests found nothing here. A run at real timing did:
   and went to its back whenever they asked again. Four minutes later there had been no new root, the resolver had not
   started, and nothing was pruned. No answer was wrong. Brokers now have a line of their own, where repeated and stale
   lookups are dropped unworked. Freezing both resolvers twice for 5.5 s at 40,000 a second stopped roots for over 12 s
-  afterwards; now they go on. The tests are in `crates/roles/archive/src/serve/lines.rs`.
+  afterwards; now they go on. The tests are in `crates/roles/archive/src/server/request_queue.rs`.
 - **Recalls that took quadratic time.** One chaos run took 18 s to heal at only 2,000 a second. Looking for the cause, we
   found that after an outage one entry of the log holds thousands of requests, and was read and decoded again for each that
   was resent. An archive now keeps those entries while brokers are in line. With both gateways killed after a 4 s freeze, an

@@ -1,7 +1,7 @@
 //! The conversations with archives: blocks in; state, history and batches out.
 //!
 //! All but a shard's roots is pulled. A request that cannot be answered yet is held for up to a second, and
-//! the asker turns to another node when it hears nothing.
+//! the sender turns to another node when it hears nothing.
 
 use bytes::Bytes;
 use keelhaul_clearing::{AccountId, AssetId, Outcome, Packed, Seq, Transaction, Write};
@@ -85,7 +85,7 @@ pub enum Lookup {
     /// The answer may stop early at a size limit.
     History { from: Seq, limit: u32, min_seq: Seq },
     /// What these numbers of a stream were used for, once the archive has seen them all used.
-    Recall { stream: StreamId, first: u64, count: u32 },
+    StreamRange { stream: StreamId, first: u64, count: u32 },
     /// Up to `limit` finished headers from `from` on, perhaps none.
     Headers { from: BatchNumber, limit: u32 },
     /// The header of the batch that holds a transaction, if it is finished.
@@ -104,7 +104,7 @@ pub enum Lookup {
 
 /// Transactions with consecutive sequence numbers, and their results.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Run {
+pub struct TransactionRange {
     /// The first one's number.
     pub first: Seq,
     /// The transactions.
@@ -116,9 +116,9 @@ pub struct Run {
 /// The answer to the [`Lookup`] of the same name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "they mirror `Lookup`")]
-pub enum Looked {
-    History(Run),
-    Recall(Vec<Run>),
+pub enum LookupResult {
+    History(TransactionRange),
+    StreamRange(Vec<TransactionRange>),
     Headers(Vec<Header>),
     HeaderOf(Option<Header>),
     Roots(Box<ShardRoots>),
@@ -131,7 +131,7 @@ pub enum Looked {
 
 /// How far an archive has come.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Holding {
+pub struct ArchiveStatus {
     /// What it has taken in.
     pub stored: Position,
     /// The last block that would survive a loss of power.
@@ -146,7 +146,7 @@ pub struct Holding {
     pub in_store: Seq,
 }
 
-/// A file that has the same bytes on every archive that holds it, so that any copy can mend any other.
+/// A file that has the same bytes on every archive that holds it, so that any copy can repair any other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ArchiveFile {
     /// The state at this entry.
@@ -164,39 +164,39 @@ pub enum ArchiveFile {
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
 pub enum ArchiveMessage {
     /// Asks a resolver or an archive for the blocks after this one.
-    WantBlocks { after: LogIndex },
+    GetBlocks { after: LogIndex },
     /// Consecutive blocks. None at all means that the sender no longer has those asked for.
     Blocks(Vec<Block>),
     /// Asks for a page of the checkpoint at `index`, or with `None` for page 0 of the newest.
     /// An archive that has taken none answers with one empty page at the log's start.
-    WantCheckpoint { shard: Shard, index: Option<LogIndex>, page: u32 },
+    GetCheckpoint { shard: Shard, index: Option<LogIndex>, page: u32 },
     /// A page, for that shard.
     Checkpoint(Shard, CheckpointPage),
     /// From an executor: what happened to my shard after this entry?
-    WantDeltas { shard: Shard, after: LogIndex },
+    GetDeltas { shard: Shard, after: LogIndex },
     /// Consecutive deltas. None at all means that they are gone, and a checkpoint must be loaded.
     Deltas { shard: Shard, after: LogIndex, deltas: Vec<Delta> },
-    /// From an executor, unasked when it has hashed a batch, and again on `WantRoots`.
+    /// From an executor, unasked when it has hashed a batch, and again on `GetRoots`.
     Roots(ShardRoots),
     /// From an archive that lacks a shard's roots from this batch on, to executors.
-    WantRoots(BatchNumber),
+    GetRoots(BatchNumber),
     /// From a gateway to an executor: prove this balance as of the last batch that you hashed.
     /// Only an executor that holds the account's shard answers.
-    WantProof { id: u64, account: AccountId, asset: AssetId },
+    GetProof { id: u64, account: AccountId, asset: AssetId },
     /// The encoded path from the balance to its partition's root.
     Proof { id: u64, batch: BatchNumber, path: Bytes },
     /// A question from a gateway or a poster.
     Lookup { id: u64, lookup: Lookup },
     /// Its answer.
-    Looked { id: u64, looked: Looked },
+    LookupResult { id: u64, result: LookupResult },
     /// To gateways, resolvers and the other archives, every 100 ms, and less often to executors.
-    Holding(Holding),
+    Status(ArchiveStatus),
     /// Between archives: asks for a file's intact records from an offset on.
-    WantRecords { file: ArchiveFile, offset: u64 },
+    GetRecords { file: ArchiveFile, offset: u64 },
     /// Whole records. None at all means that the file was pruned, or that a later checkpoint covers it.
     Records { file: ArchiveFile, offset: u64, bytes: Bytes },
     /// Between archives: asks for the description of a checkpoint later than this entry, from an offset on.
-    WantManifest { beyond: LogIndex, offset: u64 },
+    GetManifest { beyond: LogIndex, offset: u64 },
     /// A piece of the encoded description of the sender's newest checkpoint, which is at `index`.
     Manifest { index: LogIndex, offset: u64, bytes: Bytes, last: bool },
 }

@@ -120,23 +120,23 @@ fn permits_speculation(message: &SpeculationMessage, link: Link) -> bool {
 
 fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
     match message {
-        ArchiveMessage::WantBlocks { .. } | ArchiveMessage::Blocks(_) => {
+        ArchiveMessage::GetBlocks { .. } | ArchiveMessage::Blocks(_) => {
             link.is(&[Resolver, Archive], &[Resolver, Archive])
         }
-        ArchiveMessage::WantCheckpoint { .. } => link.is(&[Gateway, Resolver, Executor], &[Archive]),
+        ArchiveMessage::GetCheckpoint { .. } => link.is(&[Gateway, Resolver, Executor], &[Archive]),
         ArchiveMessage::Checkpoint(..) => link.is(&[Archive], &[Gateway, Resolver, Executor]),
-        ArchiveMessage::WantDeltas { .. } => link.is(&[Gateway, Executor], &[Archive]),
+        ArchiveMessage::GetDeltas { .. } => link.is(&[Gateway, Executor], &[Archive]),
         ArchiveMessage::Deltas { .. } => link.is(&[Archive], &[Gateway, Executor]),
         ArchiveMessage::Roots(_) => link.is(&[Executor], &[Archive]),
-        ArchiveMessage::WantRoots(_) => link.is(&[Archive], &[Executor]),
-        ArchiveMessage::WantProof { .. } => link.is(&[Gateway], &[Executor]),
+        ArchiveMessage::GetRoots(_) => link.is(&[Archive], &[Executor]),
+        ArchiveMessage::GetProof { .. } => link.is(&[Gateway], &[Executor]),
         ArchiveMessage::Proof { .. } => link.is(&[Executor], &[Gateway]),
         ArchiveMessage::Lookup { .. } => link.is(&[Gateway, Archive, Poster], &[Archive]),
-        ArchiveMessage::Looked { .. } => link.is(&[Archive], &[Gateway, Archive, Poster]),
-        ArchiveMessage::Holding(_) => link.is(&[Archive], &[Gateway, Resolver, Executor, Archive]),
-        ArchiveMessage::WantRecords { .. }
+        ArchiveMessage::LookupResult { .. } => link.is(&[Archive], &[Gateway, Archive, Poster]),
+        ArchiveMessage::Status(_) => link.is(&[Archive], &[Gateway, Resolver, Executor, Archive]),
+        ArchiveMessage::GetRecords { .. }
         | ArchiveMessage::Records { .. }
-        | ArchiveMessage::WantManifest { .. }
+        | ArchiveMessage::GetManifest { .. }
         | ArchiveMessage::Manifest { .. } => link.is(&[Archive], &[Archive]),
     }
 }

@@ -47,7 +47,7 @@ impl CheckpointLoader {
         let (index, page) = self.reading.map_or((None, 0), |(index, page)| (Some(index), page));
         io.send(
             self.archives.current(),
-            ArchiveMessage::WantCheckpoint { shard: self.shard, index, page }.into(),
+            ArchiveMessage::GetCheckpoint { shard: self.shard, index, page }.into(),
         );
         self.asked = Some(now);
         now + PAGE_TIMEOUT

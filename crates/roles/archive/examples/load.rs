@@ -67,7 +67,7 @@ impl Outside {
         result
     }
 
-    fn tell(&mut self, archive: &mut Archive, role: Role, index: u16, message: ArchiveMessage) {
+    fn broadcast(&mut self, archive: &mut Archive, role: Role, index: u16, message: ArchiveMessage) {
         self.timed(|io| archive.receive(NodeId { role, index }, Message::Archive(message), io));
     }
 }
@@ -126,17 +126,17 @@ fn play_tick(tick: u32, rate: u32, log: &mut Log, archive: &mut Archive, outside
     blocks.extend((0..BLOCKS_PER_TICK).map(|_| log.bundle(count)));
     let sealing = tick % TICKS_PER_BATCH == TICKS_PER_BATCH - 1;
     blocks.extend(sealing.then(|| log.block(Command::Seal, Packed::default(), Packed::default())));
-    outside.tell(archive, Role::Resolver, 0, ArchiveMessage::Blocks(blocks));
+    outside.broadcast(archive, Role::Resolver, 0, ArchiveMessage::Blocks(blocks));
     if sealing {
-        let (batch, partitions) = (archive.holding().stored.batch, vec![[0; 32]; 256]);
+        let (batch, partitions) = (archive.status().stored.batch, vec![[0; 32]; 256]);
         let roots = ShardRoots { batch, shard: Shard::WHOLE, partitions, catalog: [0; 32] };
-        outside.tell(archive, Role::Executor, 0, ArchiveMessage::Roots(roots));
+        outside.broadcast(archive, Role::Executor, 0, ArchiveMessage::Roots(roots));
     }
     for index in (0..EXECUTORS).filter(|&index| u32::from(index) % TICKS_PER_DELTA == tick % TICKS_PER_DELTA)
     {
         let shard = Shard { index: index % SHARDS, count: SHARDS };
         let after = outside.executors.get(&index).copied().unwrap_or_default();
-        outside.tell(archive, Role::Executor, index, ArchiveMessage::WantDeltas { shard, after });
+        outside.broadcast(archive, Role::Executor, index, ArchiveMessage::GetDeltas { shard, after });
     }
     loop {
         let wake = outside.timed(|io| archive.advance(io)).min(TICK * (tick + 1)).max(outside.now);

@@ -11,12 +11,11 @@ use keelhaul_protocol::{
 };
 
 use crate::{
-    peers::{self, Peers},
-    send,
-    store::{
-        Store,
-        files::{Fault, Files},
-    },
+    files::Files,
+    peers::{self, Peers, send},
+    reader,
+    records::ReadError,
+    storage::Storage,
 };
 
 /// Each read of the newest blocks also decodes some that were read before, so they are left to gather.
@@ -43,9 +42,9 @@ impl HistoryService {
     }
 
     /// Whether a lookup is for the historian, and not for the archive's own files.
-    pub fn takes(&self, lookup: &Lookup, store: &Store) -> bool {
+    pub fn takes(&self, lookup: &Lookup, storage: &Storage) -> bool {
         match *lookup {
-            Lookup::Entries { from, .. } => from <= store.floor().seq && !self.historian.lacks(from),
+            Lookup::Entries { from, .. } => from <= storage.floor().seq && !self.historian.lacks(from),
             Lookup::Statement(_) => true,
             Lookup::Reference { .. } => self.historian.can_answer(lookup),
             _ => false,
@@ -55,25 +54,25 @@ impl HistoryService {
     /// Gives the historian some of what it wants, and says when there may be more.
     pub fn feed(
         &mut self,
-        store: &Store,
+        storage: &Storage,
         files: &mut Files,
         peers: &Peers,
         io: &mut dyn Io,
-    ) -> Result<Time, Fault> {
+    ) -> Result<Time, ReadError> {
         let now = io.now();
-        let Some(wanted) = self.historian.wanted().filter(|&wanted| wanted <= store.position().seq) else {
+        let Some(wanted) = self.historian.wanted().filter(|&wanted| wanted <= storage.position().seq) else {
             return Ok(Time::MAX);
         };
         // An archive that has lost its disk, and a private store with it, is sent only what its peers have not
         // pruned. They read the rest from their own stores.
-        if wanted <= store.floor().seq {
+        if wanted <= storage.floor().seq {
             return Ok(self.ask_peer(wanted, peers, io));
         }
         if !self.historian.has_questions() && !self.feed_timer.due(now) {
             return Ok(self.feed_timer.next());
         }
-        self.historian.feed(store.bundles(files, wanted, u32::MAX)?, now);
-        if self.historian.wanted().is_some_and(|wanted| wanted <= store.position().seq) {
+        self.historian.feed(reader::bundles(storage, files, wanted, u32::MAX)?, now);
+        if self.historian.wanted().is_some_and(|wanted| wanted <= storage.position().seq) {
             self.feed_timer = Periodic::new(FEED_PERIOD);
             return Ok(now);
         }
@@ -87,7 +86,7 @@ impl HistoryService {
         }
         self.peer_turn += usize::from(wanted == last_wanted);
         self.asked = (wanted, io.now() + PEER_TIMEOUT);
-        if let Some(peer) = peers::in_turn(&peers.others, self.peer_turn) {
+        if let Some(peer) = peers::round_robin(&peers.others, self.peer_turn) {
             let lookup = Lookup::Entries { from: wanted, limit: u32::MAX, min_seq: wanted };
             send(io, peer, ArchiveMessage::Lookup { id: wanted.0, lookup });
         }
@@ -97,8 +96,8 @@ impl HistoryService {
     /// Lets the historian work, sends its answers, and says when to be called again.
     pub fn advance(&mut self, io: &mut dyn Io) -> std::io::Result<Time> {
         let due = self.historian.advance(Seq(u64::MAX), io.now())?;
-        for ((asker, id), looked) in self.historian.take_answers() {
-            send(io, asker, ArchiveMessage::Looked { id, looked });
+        for ((asker, id), result) in self.historian.take_answers() {
+            send(io, asker, ArchiveMessage::LookupResult { id, result });
         }
         Ok(due)
     }

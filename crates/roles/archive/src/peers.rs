@@ -1,14 +1,14 @@
 //! What the other archives have lately said that they hold.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use keelhaul_protocol::{NodeId, Role, Time, Topology, archive::Holding};
-
-/// A peer that has been silent this long is taken to hold nothing.
-const SILENCE: Duration = Duration::from_secs(1);
+use keelhaul_protocol::{
+    Io, NodeId, Role, Time, Topology, archive::ArchiveMessage, archive::ArchiveStatus,
+    timing::ARCHIVE_TIMEOUT,
+};
 
 pub(crate) struct Peers {
-    heard: BTreeMap<NodeId, (Holding, Time)>,
+    heard: BTreeMap<NodeId, (ArchiveStatus, Time)>,
     pub others: Vec<NodeId>,
 }
 
@@ -20,28 +20,33 @@ impl Peers {
         }
     }
 
-    pub fn hear(&mut self, peer: NodeId, holding: Holding, now: Time) {
+    pub fn hear(&mut self, peer: NodeId, status: ArchiveStatus, now: Time) {
         if self.others.contains(&peer) {
-            self.heard.insert(peer, (holding, now));
+            self.heard.insert(peer, (status, now));
         }
     }
 
+    /// A peer that is silent is taken to hold nothing.
     pub fn forget_silent(&mut self, now: Time) {
-        self.heard.retain(|_, &mut (_, at)| now < at + SILENCE);
+        self.heard.retain(|_, &mut (_, at)| now < at + ARCHIVE_TIMEOUT);
     }
 
-    /// The live peers whose holding passes a test.
-    pub fn that(&self, test: impl Fn(&Holding) -> bool) -> Vec<NodeId> {
-        self.heard.iter().filter(|(_, (holding, _))| test(holding)).map(|(&peer, _)| peer).collect()
+    /// The live peers whose status passes a test.
+    pub fn matching(&self, test: impl Fn(&ArchiveStatus) -> bool) -> Vec<NodeId> {
+        self.heard.iter().filter(|(_, (status, _))| test(status)).map(|(&peer, _)| peer).collect()
     }
 
     /// Whether there is any such peer.
-    pub fn any(&self, test: impl Fn(&Holding) -> bool) -> bool {
-        self.heard.values().any(|(holding, _)| test(holding))
+    pub fn any(&self, test: impl Fn(&ArchiveStatus) -> bool) -> bool {
+        self.heard.values().any(|(status, _)| test(status))
     }
 }
 
 /// Goes round some nodes, one for each attempt.
-pub(crate) fn in_turn(nodes: &[NodeId], attempt: usize) -> Option<NodeId> {
+pub(crate) fn round_robin(nodes: &[NodeId], attempt: usize) -> Option<NodeId> {
     nodes.get(attempt.checked_rem(nodes.len())?).copied()
+}
+
+pub(crate) fn send(io: &mut dyn Io, to: NodeId, message: ArchiveMessage) {
+    io.send(to, message.into());
 }

@@ -12,8 +12,9 @@ use keelhaul_snapshot::{self as snapshot, SnapshotSource, Writer};
 use keelhaul_store::SharedStore;
 
 use crate::{
-    checkpoint::{Manifest, Section},
-    store::files::{Fault, Files},
+    files::Files,
+    records::ReadError,
+    storage::checkpoint::{Manifest, Section},
 };
 
 /// A snapshot is due after one transaction for each this many bytes of the checkpoint.
@@ -67,8 +68,10 @@ impl Upload {
             };
             match read {
                 Ok(chunk) => writer.push(&*self.store, &chunk)?,
-                Err(Fault::Damaged(_)) => return Err(io::Error::other("the checkpoint is damaged or gone")),
-                Err(Fault::Fatal(error)) => return Err(error),
+                Err(ReadError::Damaged(_)) => {
+                    return Err(io::Error::other("the checkpoint is damaged or gone"));
+                }
+                Err(ReadError::Fatal(error)) => return Err(error),
             }
             self.chunks_done += 1;
         }

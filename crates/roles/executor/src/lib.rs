@@ -121,19 +121,19 @@ impl Executor {
                 self.shard_follower.on_page(from, shard, &page, io.now())
             }
             // An archive that is itself behind does not know where the head is.
-            ArchiveMessage::Holding(holding) if holding.is_current => {
+            ArchiveMessage::Status(holding) if holding.is_current => {
                 self.catch_up.hear(holding.stored, io.now())
             }
             ArchiveMessage::Deltas { shard, after, deltas } => {
                 self.shard_follower.on_deltas(from, shard, after, &deltas, io.now());
             }
-            ArchiveMessage::WantRoots(batch) => {
+            ArchiveMessage::GetRoots(batch) => {
                 let stuck_archives = self.root_publisher.resend(from, batch, io);
                 if stuck_archives > self.shard_follower.archives().len() / 2 {
                     self.reload(self.shard_follower.shard());
                 }
             }
-            ArchiveMessage::WantProof { id, account, asset }
+            ArchiveMessage::GetProof { id, account, asset }
                 if self.shard_follower.shard().contains(account) =>
             {
                 self.root_publisher.want_proof(from, id, (account, asset));

@@ -115,7 +115,7 @@ impl ShardFollower {
             if self.asked {
                 self.archives.turn();
             }
-            let want = ArchiveMessage::WantDeltas { shard: self.shard(), after: self.shard.head().index };
+            let want = ArchiveMessage::GetDeltas { shard: self.shard(), after: self.shard.head().index };
             io.send(self.archives.current(), want.into());
             (self.asked, self.ask_at) = (true, now + DELTA_TIMEOUT);
         }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Hash,
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
     log::StreamId,
     results::{Read, ReadResult},
     settlement::BatchNumber,
@@ -50,7 +50,7 @@ pub enum Call {
     Barrier,
     /// `Found`. Without `min_seq` it comes after a barrier.
     Read { read: Read, min_seq: Option<Seq> },
-    /// `Looked`.
+    /// `LookupResult`.
     Lookup(Lookup),
     /// `Path`.
     Prove(AccountId, AssetId),
@@ -72,7 +72,7 @@ pub enum Reply {
     /// What a resolver read, after exactly this many transactions.
     Found(Seq, ReadResult),
     /// What an archive looked up.
-    Looked(Looked),
+    Lookup(LookupResult),
     /// The encoded path from a balance to its partition's root in this batch.
     Path(BatchNumber, Bytes),
     /// A page of the state.

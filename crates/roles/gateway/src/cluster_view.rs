@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     NodeId, Report, Role, Time, Topology,
-    archive::Holding,
+    archive::ArchiveStatus,
     log::{LogIndex, SequencerStatus},
     results::Progress,
     settlement::{BatchNumber, SettlementProgress},
@@ -63,7 +63,7 @@ pub(crate) struct ClusterView {
     logged_outage: Option<String>,
     settled: SettlementProgress,
     pub fork_guard: ForkGuard,
-    holdings: BTreeMap<NodeId, (Holding, Time)>,
+    holdings: BTreeMap<NodeId, (ArchiveStatus, Time)>,
     reports: BTreeMap<NodeId, (Report, Time)>,
     backlog_bytes: u64,
     pub backlog_budget_bytes: u64,
@@ -134,11 +134,11 @@ impl ClusterView {
     }
 
     /// The backlog is what the archive that has come furthest says it is.
-    pub fn on_holding(&mut self, from: NodeId, holding: Holding, now: Time) {
-        self.holdings.insert(from, (holding, now));
+    pub fn on_archive_status(&mut self, from: NodeId, status: ArchiveStatus, now: Time) {
+        self.holdings.insert(from, (status, now));
         let fresh = self.holdings.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
-        let furthest = fresh.max_by_key(|(holding, heard_at)| (holding.stored.seq, *heard_at));
-        self.backlog_bytes = furthest.map_or(0, |(holding, _)| holding.backlog_bytes);
+        let furthest = fresh.max_by_key(|(status, heard_at)| (status.stored.seq, *heard_at));
+        self.backlog_bytes = furthest.map_or(0, |(status, _)| status.backlog_bytes);
         let percent = if self.is_backlog_full { RELEASE_PERCENT } else { 100 };
         let (backlog_bytes, budget_bytes) = (self.backlog_bytes, self.backlog_budget_bytes);
         let is_full = backlog_bytes > budget_bytes.saturating_mul(percent) / 100;
@@ -236,8 +236,8 @@ impl ClusterView {
             outage: self.outage(now),
             progress: self.progress.clone(),
             settled: self.settled.clone(),
-            rooted: self.holdings.values().map(|(holding, _)| holding.rooted).max().unwrap_or_default(),
-            stored: self.holdings.values().map(|(holding, _)| holding.in_store).max().unwrap_or_default(),
+            rooted: self.holdings.values().map(|(status, _)| status.rooted).max().unwrap_or_default(),
+            stored: self.holdings.values().map(|(status, _)| status.in_store).max().unwrap_or_default(),
             backlog_bytes: self.backlog_bytes,
             backlog_budget_bytes: self.backlog_budget_bytes,
         }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use keelhaul_clearing::{BrokerId, Packed};
 use keelhaul_protocol::{
     api::{Code, Failure},
-    archive::{Looked, Run},
+    archive::{LookupResult, TransactionRange},
 };
 
 use crate::{
@@ -54,14 +54,14 @@ fn weight(submission: &Submission) -> usize {
 pub(crate) fn match_original<Ticket>(
     job: &mut Job<Ticket>,
     next: u64,
-    looked: Looked,
+    result: LookupResult,
 ) -> Result<(), Failure> {
     let Task::Submit { submission, original_results } = &mut job.task else {
         panic!("only a submission can be a duplicate")
     };
     // If all that is pruned was there before this attempt, then this attempt did not use the numbers.
-    job.is_in_doubt &= !matches!(looked, Looked::Pruned(kept) if kept.0 <= job.arrived_after.0 + 1);
-    let Looked::Recall(runs) = looked else {
+    job.is_in_doubt &= !matches!(result, LookupResult::Pruned(kept) if kept.0 <= job.arrived_after.0 + 1);
+    let LookupResult::StreamRange(runs) = result else {
         let message = "these numbers were used so long ago that it cannot be told for what: if these \
                        transactions are new, they were not applied, so send them again from `next`";
         return Err(job.unless_in_doubt(Code::AlreadyApplied.because(message).with_next(next)));
@@ -76,7 +76,7 @@ pub(crate) fn match_original<Ticket>(
 
 /// Takes a run's transactions off the front of a submission, if that is what it begins with. Encodings are
 /// canonical and delimit themselves, so equal bytes are equal transactions.
-fn strip(submission: &mut Submission, run: &Run) -> bool {
+fn strip(submission: &mut Submission, run: &TransactionRange) -> bool {
     let (offered, used) = (&submission.transactions, &run.transactions);
     let is_prefix = offered.bytes().starts_with(used.bytes());
     if is_prefix {

@@ -10,7 +10,7 @@ use keelhaul_clearing::{BrokerId, Outcome, Seq};
 use keelhaul_protocol::{
     Fatal, Hash, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     api::{Code, Failure},
-    archive::{ArchiveMessage, Looked, Lookup},
+    archive::{ArchiveMessage, Lookup, LookupResult},
     log::{KeyChange, LogIndex, LogMessage},
     results::{BundleResult, Disposition, Read, ReadResult, ResultMessage},
     timing::GATEWAY_CALL_TIMEOUT,
@@ -348,7 +348,7 @@ impl<Ticket> Gateway<Ticket> {
             return self.fail(job.ticket, failure);
         }
         let count = (next - first).min(transactions.len() as u64) as u32;
-        let query = Query::Lookup(Lookup::Recall { stream: stream.clone(), first: *first, count });
+        let query = Query::Lookup(Lookup::StreamRange { stream: stream.clone(), first: *first, count });
         let deadline = job.arrived_at + GATEWAY_CALL_TIMEOUT;
         self.request(query, Continuation::Duplicate(job, next), deadline, io);
     }
@@ -360,9 +360,9 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     /// Goes on with a repeat, now that an archive has said what its numbers were used for.
-    fn on_original(&mut self, mut job: Job<Ticket>, next: u64, looked: Looked, io: &mut dyn Io) {
+    fn on_original(&mut self, mut job: Job<Ticket>, next: u64, result: LookupResult, io: &mut dyn Io) {
         self.duplicate_lookups.end(duplicate(&job));
-        if let Err(failure) = duplicates::match_original(&mut job, next, looked) {
+        if let Err(failure) = duplicates::match_original(&mut job, next, result) {
             return self.fail(job.ticket, failure);
         }
         match job.task {
@@ -470,15 +470,15 @@ impl<Ticket> Gateway<Ticket> {
 
     fn on_archive_message(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) {
         match message {
-            ArchiveMessage::Looked { id, looked } => {
-                if matches!(looked, Looked::Pruned(_))
+            ArchiveMessage::LookupResult { id, result } => {
+                if matches!(result, LookupResult::Pruned(_))
                     && !self.requests.is_lacking(id, from, &self.cluster.topology, io)
                 {
                     return;
                 }
                 match self.requests.close(id, from) {
-                    Some(Continuation::Duplicate(job, next)) => self.on_original(job, next, looked, io),
-                    Some(Continuation::Reply(ticket)) => self.reply(ticket, Reply::Looked(looked)),
+                    Some(Continuation::Duplicate(job, next)) => self.on_original(job, next, result, io),
+                    Some(Continuation::Reply(ticket)) => self.reply(ticket, Reply::Lookup(result)),
                     other => other.into_iter().for_each(|continuation| self.give_up(continuation)),
                 }
             }
@@ -523,7 +523,9 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Results(ResultMessage::ReadResult { id, seq, found }) => {
                 self.on_read_result(from, id, seq, found, io)
             }
-            Message::Archive(ArchiveMessage::Holding(holding)) => self.cluster.on_holding(from, holding, now),
+            Message::Archive(ArchiveMessage::Status(holding)) => {
+                self.cluster.on_archive_status(from, holding, now)
+            }
             Message::Archive(message) => self.on_archive_message(from, message, io),
             Message::Settlement(settled) => self.cluster.on_settled(settled),
             Message::ForkCheck(check) => self.cluster.fork_guard.on_check(check),

@@ -64,12 +64,12 @@ impl Query {
                 return Message::Results(ResultMessage::Read { id, min_seq, min_index, read: read.clone() });
             }
             Self::Lookup(ref lookup) => ArchiveMessage::Lookup { id, lookup: lookup.clone() },
-            Self::Proof(account, asset) => ArchiveMessage::WantProof { id, account, asset },
-            Self::State(None) => ArchiveMessage::WantCheckpoint { shard, index: None, page: 0 },
+            Self::Proof(account, asset) => ArchiveMessage::GetProof { id, account, asset },
+            Self::State(None) => ArchiveMessage::GetCheckpoint { shard, index: None, page: 0 },
             Self::State(Some(StateCursor::Checkpoint { index, page })) => {
-                ArchiveMessage::WantCheckpoint { shard, index: Some(index), page }
+                ArchiveMessage::GetCheckpoint { shard, index: Some(index), page }
             }
-            Self::State(Some(StateCursor::Deltas(after))) => ArchiveMessage::WantDeltas { shard, after },
+            Self::State(Some(StateCursor::Deltas(after))) => ArchiveMessage::GetDeltas { shard, after },
         })
     }
 }

@@ -17,7 +17,7 @@ use keelhaul_clearing::{AccountId, BrokerId, Packer, Seq, View};
 use keelhaul_history::{Destination, Historian, Sizes};
 use keelhaul_protocol::{
     NodeId, Report, Role, Timestamp,
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
     history::{ExecutedBundle, Particulars, StatementQuery},
     log::StreamId,
 };
@@ -95,12 +95,12 @@ impl Driver {
         self.historian.report(Report::healthy()).metric(name)
     }
 
-    fn ask(&mut self, lookup: Lookup) -> Looked {
+    fn ask(&mut self, lookup: Lookup) -> LookupResult {
         self.historian.ask((NodeId { role: Role::Gateway, index: 0 }, 0), lookup, self.began.elapsed());
         loop {
             self.step();
-            if let Some((_, looked)) = self.historian.take_answers().pop() {
-                return looked;
+            if let Some((_, result)) = self.historian.take_answers().pop() {
+                return result;
             }
         }
     }
@@ -124,7 +124,7 @@ impl Driver {
     fn lines(&mut self, account: u32, from: u64, limit: u32) -> usize {
         let (account, from, to) = (AccountId(account), Seq(from), self.historian.stored());
         match self.ask(Lookup::Statement(StatementQuery { account, from, to, date: None, limit })) {
-            Looked::Statement(statement) => statement.lines.len(),
+            LookupResult::Statement(statement) => statement.lines.len(),
             other => panic!("a statement was answered with {other:?}"),
         }
     }
@@ -191,10 +191,14 @@ fn main() -> std::io::Result<()> {
     driver.time("a lookup by reference, with its entry", |driver| {
         let (stream, min_seq) = (stream_of(BrokerId(rng.random_range(0..=200))), Seq(transactions));
         let number = rng.random_range(1..transactions / 1000);
-        let Looked::Reference(Some(from)) = driver.ask(Lookup::Reference { stream, number, min_seq }) else {
+        let LookupResult::Reference(Some(from)) = driver.ask(Lookup::Reference { stream, number, min_seq })
+        else {
             return 0;
         };
-        usize::from(matches!(driver.ask(Lookup::Entries { from, limit: 1, min_seq }), Looked::Entries(_)))
+        usize::from(matches!(
+            driver.ask(Lookup::Entries { from, limit: 1, min_seq }),
+            LookupResult::Entries(_)
+        ))
     });
     let status = std::fs::read_to_string("/proc/self/status")?;
     println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default());

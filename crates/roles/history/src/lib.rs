@@ -31,7 +31,7 @@ use std::{io, sync::Arc, time::Duration};
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Report, Time,
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
     history::{ExecutedBundle, StatementQuery},
 };
 use keelhaul_store::{MemoryStore, SharedStore};
@@ -144,7 +144,7 @@ impl Historian {
     }
 
     /// The answers that are ready.
-    pub fn take_answers(&mut self) -> Vec<(Asker, Looked)> {
+    pub fn take_answers(&mut self) -> Vec<(Asker, LookupResult)> {
         std::mem::take(&mut self.readers.answers)
     }
 

@@ -6,7 +6,7 @@ use keelhaul_clearing::Seq;
 use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     NodeId, Time,
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
     history::Reference,
     timing::{GATEWAY_CALL_TIMEOUT, LogLimiter},
 };
@@ -24,9 +24,9 @@ pub type Asker = (NodeId, u64);
 
 pub(crate) struct Readers {
     /// Each with the question that it is working on.
-    workers: [(Worker<io::Result<Looked>>, Option<Asker>); WORKERS],
+    workers: [(Worker<io::Result<LookupResult>>, Option<Asker>); WORKERS],
     waiting: VecDeque<(Asker, Lookup, Time)>,
-    pub answers: Vec<(Asker, Looked)>,
+    pub answers: Vec<(Asker, LookupResult)>,
     failures: LogLimiter,
     pub answer_count: u64,
 }
@@ -41,20 +41,22 @@ pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
     }
 }
 
-fn answer(snapshot: &Snapshot, lookup: &Lookup) -> io::Result<Looked> {
+fn answer(snapshot: &Snapshot, lookup: &Lookup) -> io::Result<LookupResult> {
     Ok(match *lookup {
         Lookup::Entries { from, limit, .. } if from <= snapshot.catalog.stored() => {
-            Looked::Entries(snapshot.stored_entries(from.max(Seq(1)), limit.max(1) as usize)?)
+            LookupResult::Entries(snapshot.stored_entries(from.max(Seq(1)), limit.max(1) as usize)?)
         }
-        Lookup::Entries { .. } => Looked::Entries(
+        Lookup::Entries { .. } => LookupResult::Entries(
             snapshot.tail.last().map(|unstored| unstored.bundle.clone()).into_iter().collect(),
         ),
-        Lookup::Statement(query) => Looked::Statement(statement(snapshot, query)?),
-        Lookup::Reference { ref stream, number, .. } => Looked::Reference(snapshot.find(Reference {
-            broker: stream.broker,
-            stream: &stream.name,
-            number,
-        })?),
+        Lookup::Statement(query) => LookupResult::Statement(statement(snapshot, query)?),
+        Lookup::Reference { ref stream, number, .. } => {
+            LookupResult::Reference(snapshot.find(Reference {
+                broker: stream.broker,
+                stream: &stream.name,
+                number,
+            })?)
+        }
         _ => unreachable!("only a question with a reach is taken in"),
     })
 }
@@ -94,9 +96,9 @@ impl Readers {
             let Some(result) = worker.poll() else { continue };
             let asker = current.take().expect("a busy worker has a question");
             match result {
-                Ok(looked) => {
+                Ok(result) => {
                     self.answer_count += 1;
-                    self.answers.push((asker, looked));
+                    self.answers.push((asker, result));
                 }
                 Err(error) => {
                     has_failed = true;

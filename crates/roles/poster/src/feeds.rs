@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_protocol::{
     Io, Message, NodeId, ReplicaClient, Role, Time, Topology,
-    archive::{ArchiveMessage, Looked, Lookup},
+    archive::{ArchiveMessage, Lookup, LookupResult},
     ledger::ENTRY_BYTES_MAX,
     settlement::{BatchNumber, Header},
 };
@@ -73,8 +73,8 @@ impl HeaderFeed {
         Self { archives: ReplicaClient::new(id, Role::Archive, topology), queue: HeaderQueue::default() }
     }
 
-    pub fn receive(&mut self, id: u64, looked: &Looked) {
-        let news = matches!(looked, Looked::Headers(headers) if self.queue.extend(headers));
+    pub fn receive(&mut self, id: u64, result: &LookupResult) {
+        let news = matches!(result, LookupResult::Headers(headers) if self.queue.extend(headers));
         self.archives.on_response_or_rotate(id, news);
     }
 
@@ -120,10 +120,10 @@ impl BodyFeed {
         }
     }
 
-    pub fn receive(&mut self, id: u64, looked: &Looked) {
-        let news = match looked {
-            Looked::Headers(headers) => self.queue.extend(headers),
-            Looked::History(run) if self.transactions.is_empty() && run.first == self.unfetched => {
+    pub fn receive(&mut self, id: u64, result: &LookupResult) {
+        let news = match result {
+            LookupResult::Headers(headers) => self.queue.extend(headers),
+            LookupResult::History(run) if self.transactions.is_empty() && run.first == self.unfetched => {
                 self.transactions.extend(run.transactions.iter());
                 self.unfetched.0 += run.transactions.len() as u64;
                 !run.transactions.is_empty()

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keelhaul_protocol::{
     Hash, Io, Message, NodeId, ReplicaClient, Role, Time, Topology,
-    archive::{ArchiveMessage, Looked, Lookup},
+    archive::{ArchiveMessage, Lookup, LookupResult},
     settlement::{Finding, ForkCheck},
 };
 
@@ -73,8 +73,8 @@ impl ForkChecker {
         self.archives.next_wake(now)
     }
 
-    pub fn receive(&mut self, id: u64, looked: &Looked, now: Time) {
-        let Looked::HeaderOf(header) = looked else { return };
+    pub fn receive(&mut self, id: u64, result: &LookupResult, now: Time) {
+        let LookupResult::HeaderOf(header) = result else { return };
         let (end, hash) = self.target;
         let finding = match header {
             // A header speaks for itself, however late it comes and whichever lookup it answers.

@@ -207,11 +207,11 @@ impl Node for Poster {
                 let has_more_to_read = self.watcher.next_request().is_some_and(|next| Some(next) != unread);
                 self.ledger.on_response(id, has_more_to_read);
             }
-            Message::Archive(ArchiveMessage::Looked { id, looked }) => {
-                self.fork_checker.receive(id, &looked, io.now());
+            Message::Archive(ArchiveMessage::LookupResult { id, result }) => {
+                self.fork_checker.receive(id, &result, io.now());
                 self.archive_contact.hear((), io.now());
-                self.headers.receive(id, &looked);
-                self.bodies.receive(id, &looked);
+                self.headers.receive(id, &result);
+                self.bodies.receive(id, &result);
             }
             Message::Results(ResultMessage::Progress(progress)) => {
                 self.is_halt_in_log |= progress.halted.is_some();

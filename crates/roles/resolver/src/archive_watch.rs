@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use keelhaul_protocol::{
-    NodeId, Role, Time, Topology, archive::Holding, log::LogIndex, timing::ARCHIVE_TIMEOUT,
+    NodeId, Role, Time, Topology, archive::ArchiveStatus, log::LogIndex, timing::ARCHIVE_TIMEOUT,
 };
 
 /// How long the archives must be stranded before the first resolver rewinds. The second waits twice as long, so that
@@ -42,9 +42,9 @@ impl ArchiveWatch {
     }
 
     /// Whether the log is known to hold every entry after those that an archive has.
-    pub fn log_continues_from(&self, holding: &Holding, now: Time) -> bool {
+    pub fn log_continues_from(&self, status: &ArchiveStatus, now: Time) -> bool {
         self.pruned
-            .is_some_and(|(pruned, heard_at)| now < heard_at + ARCHIVE_TIMEOUT && pruned <= holding.durable)
+            .is_some_and(|(pruned, heard_at)| now < heard_at + ARCHIVE_TIMEOUT && pruned <= status.durable)
     }
 
     pub fn holds_last_copy(&self) -> bool {
@@ -55,13 +55,13 @@ impl ArchiveWatch {
     /// The resolver still has the blocks after `buffered_after`.
     pub fn review(
         &mut self,
-        archives: &[(NodeId, Holding)],
+        archives: &[(NodeId, ArchiveStatus)],
         buffered_after: LogIndex,
         now: Time,
     ) -> Option<NodeId> {
-        let furthest = archives.iter().max_by_key(|(archive, holding)| (holding.stored.index, *archive));
+        let furthest = archives.iter().max_by_key(|(archive, status)| (status.stored.index, *archive));
         let pruned = self.pruned.map_or(LogIndex(0), |(pruned, _)| pruned);
-        let holds_last_copy = furthest.is_none_or(|(_, holding)| holding.stored.index < pruned);
+        let holds_last_copy = furthest.is_none_or(|(_, status)| status.stored.index < pruned);
         if holds_last_copy && !self.holds_last_copy {
             tracing::warn!(pruned = pruned.0, "it hears no archive from which the log continues");
         }
@@ -69,15 +69,15 @@ impl ArchiveWatch {
 
         // With most archives out of touch, one of those is likely to have the blocks.
         let hears_most = archives.len() > self.archive_count / 2;
-        let Some((archive, holding)) =
+        let Some((archive, status)) =
             furthest.filter(|(_, it)| hears_most && it.stored.index < buffered_after)
         else {
             self.stranded = None;
             return None;
         };
-        self.stranded.take_if(|(stored, _)| *stored != holding.stored.index);
-        let &mut (_, since) = self.stranded.get_or_insert((holding.stored.index, now));
-        if now < since + self.timeout || !self.log_continues_from(holding, now) {
+        self.stranded.take_if(|(stored, _)| *stored != status.stored.index);
+        let &mut (_, since) = self.stranded.get_or_insert((status.stored.index, now));
+        if now < since + self.timeout || !self.log_continues_from(status, now) {
             return None;
         }
         self.stranded = None;

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Io, NodeId, Time,
-    archive::{ArchiveMessage, Holding},
+    archive::{ArchiveMessage, ArchiveStatus},
     log::LogIndex,
     speculation::Heartbeat,
     timing,
@@ -35,7 +35,7 @@ struct Request {
 
 #[derive(Default)]
 pub(crate) struct BlockFetcher {
-    archives: BTreeMap<NodeId, (Holding, Time)>,
+    archives: BTreeMap<NodeId, (ArchiveStatus, Time)>,
     peers: BTreeMap<NodeId, (Heartbeat, Time)>,
     /// An entry that another node had finished before this one, and when that was heard.
     behind: Option<(LogIndex, Time)>,
@@ -47,8 +47,8 @@ pub(crate) struct BlockFetcher {
 }
 
 impl BlockFetcher {
-    pub fn on_holding(&mut self, archive: NodeId, holding: Holding, now: Time) {
-        self.archives.insert(archive, (holding, now));
+    pub fn on_archive_status(&mut self, archive: NodeId, status: ArchiveStatus, now: Time) {
+        self.archives.insert(archive, (status, now));
     }
 
     pub fn on_heartbeat(&mut self, resolver: NodeId, heartbeat: Heartbeat, now: Time) {
@@ -61,7 +61,7 @@ impl BlockFetcher {
     }
 
     /// The archives that were heard lately.
-    pub fn archives(&self, now: Time) -> impl Iterator<Item = (NodeId, Holding)> + '_ {
+    pub fn archives(&self, now: Time) -> impl Iterator<Item = (NodeId, ArchiveStatus)> + '_ {
         heard_lately(&self.archives, timing::ARCHIVE_TIMEOUT, now)
     }
 
@@ -72,13 +72,13 @@ impl BlockFetcher {
 
     /// The last entry of which any other node has the block.
     pub fn furthest(&self, now: Time) -> Option<LogIndex> {
-        let stored = self.archives(now).map(|(_, holding)| holding.stored.index);
+        let stored = self.archives(now).map(|(_, status)| status.stored.index);
         stored.chain(self.peers(now).map(|(_, peer)| peer.finished)).max()
     }
 
     /// The last transaction that another node has executed, as long as its block can be expected from there.
     pub fn made_elsewhere(&mut self, executed: Seq, now: Time) -> Seq {
-        let stored = self.archives(now).map(|(_, holding)| holding.stored.seq);
+        let stored = self.archives(now).map(|(_, status)| status.stored.seq);
         let furthest = stored.chain(self.peers(now).map(|(_, peer)| peer.executed)).max().unwrap_or_default();
         if furthest <= executed {
             self.waiting_since = None;
@@ -120,7 +120,7 @@ impl BlockFetcher {
             }
             _ if after.0 > pipeline.finished().0 + WAITING_BLOCKS_MAX => {}
             _ => {
-                io.send(source, ArchiveMessage::WantBlocks { after }.into());
+                io.send(source, ArchiveMessage::GetBlocks { after }.into());
                 self.request = Some(Request { source, after, sent_at: now });
             }
         }

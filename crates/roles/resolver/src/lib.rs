@@ -163,10 +163,10 @@ impl Resolver {
 
     fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, now: Time) {
         match message {
-            ArchiveMessage::Holding(holding) => self.block_fetcher.on_holding(from, holding, now),
+            ArchiveMessage::Status(holding) => self.block_fetcher.on_archive_status(from, holding, now),
             ArchiveMessage::Checkpoint(shard, page) => self.on_page(from, shard, &page, now),
             _ if !self.is_loaded() => {}
-            ArchiveMessage::WantBlocks { after } => self.block_buffer.want(from, after),
+            ArchiveMessage::GetBlocks { after } => self.block_buffer.want(from, after),
             ArchiveMessage::Blocks(blocks) if blocks.is_empty() => {
                 let gone =
                     from.role == Role::Archive && self.block_fetcher.is_waiting_on(from, &self.pipeline);

@@ -8,7 +8,7 @@ use keelhaul_api_types as rpc;
 use keelhaul_clearing::{BrokerId, Seq, SettledLeg, json};
 use keelhaul_protocol::{
     api::Failure,
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
     history::{Entry, ExecutedBundle, Reference},
     log::StreamId,
 };
@@ -41,7 +41,7 @@ pub async fn bundles(
     min_seq: Seq,
 ) -> Result<Vec<ExecutedBundle>, Failure> {
     let lookup = Lookup::Entries { from, limit: count.min(STRETCH_ENTRIES_MAX) as u32, min_seq };
-    let Looked::Entries(bundles) = service.look_up(lookup).await? else { wrong_reply_kind() };
+    let LookupResult::Entries(bundles) = service.look_up(lookup).await? else { wrong_reply_kind() };
     Ok(bundles)
 }
 

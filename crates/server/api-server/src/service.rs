@@ -10,7 +10,7 @@ use keelhaul_gateway::{Call, Keyring, Overview, Reply};
 use keelhaul_protocol::{
     Hash,
     api::{Code, Failure},
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
     log::StreamId,
     results::{Read, ReadResult},
     timing::LogLimiter,
@@ -127,13 +127,13 @@ impl Service {
         Ok((seq, found))
     }
 
-    pub async fn look_up(&self, lookup: Lookup) -> Result<Looked, Failure> {
+    pub async fn look_up(&self, lookup: Lookup) -> Result<LookupResult, Failure> {
         match self.call(Call::Lookup(lookup)).await? {
-            Reply::Looked(Looked::Pruned(kept)) => {
+            Reply::Lookup(LookupResult::Pruned(kept)) => {
                 let message = format!("the store has lost the history before {kept}; the base ledger has it");
                 Err(Code::Pruned.because(message).with_next(kept.0))
             }
-            Reply::Looked(looked) => Ok(looked),
+            Reply::Lookup(result) => Ok(result),
             _ => wrong_reply_kind(),
         }
     }

@@ -8,7 +8,7 @@ use keelhaul_gateway::{Call, Reply};
 use keelhaul_history_checker::{Check, Violation};
 use keelhaul_protocol::{
     Role,
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
     ledger::{Author, Request, Response},
 };
 use keelhaul_store::SharedStore;
@@ -40,10 +40,10 @@ impl Cluster {
         while (log.len() as u64) < end.0 {
             let from = Seq(log.len() as u64 + 1);
             match self.call_and_wait(Call::Lookup(Lookup::History { from, limit: u32::MAX, min_seq: end }))? {
-                Reply::Looked(Looked::History(run)) => {
+                Reply::Lookup(LookupResult::History(run)) => {
                     log.extend(run.transactions.iter().zip(run.outcomes.iter()))
                 }
-                Reply::Looked(Looked::Pruned(kept)) => {
+                Reply::Lookup(LookupResult::Pruned(kept)) => {
                     let posted = self.read_ledger(kept).map_err(|error| Check::Chain.fails(error))?;
                     log.extend(posted.into_iter().skip(log.len()));
                 }

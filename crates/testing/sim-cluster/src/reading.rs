@@ -4,7 +4,7 @@ use keelhaul_clearing::{Seq, Shard};
 use keelhaul_gateway::{Call, Overview, Reply, StatePage};
 use keelhaul_history_checker::{Observation, Question, Stages};
 use keelhaul_protocol::{
-    archive::{Looked, Lookup, Run},
+    archive::{Lookup, LookupResult, TransactionRange},
     results::{Read, ReadResult},
 };
 use keelhaul_state::{BalanceProof, State};
@@ -50,7 +50,7 @@ pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
             Observation::Accounts(*seq, balances.collect())
         }
         [Reply::Found(_, ReadResult::Stream(next))] => Observation::Stream(*next),
-        [Reply::Looked(Looked::History(Run { transactions, outcomes, .. }))] => {
+        [Reply::Lookup(LookupResult::History(TransactionRange { transactions, outcomes, .. }))] => {
             Observation::Log(transactions.iter().zip(outcomes.iter()).collect())
         }
         [Reply::Overview(overview)] => Observation::Status(stages(overview)),
@@ -60,8 +60,8 @@ pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
         }
         [
             Reply::Path(_, path),
-            Reply::Looked(Looked::Roots(roots)),
-            Reply::Looked(Looked::Headers(headers)),
+            Reply::Lookup(LookupResult::Roots(roots)),
+            Reply::Lookup(LookupResult::Headers(headers)),
         ] => {
             let Some(header) = headers.first() else { return Next::Nothing };
             let path = postcard::from_bytes(path).expect("executors encode whole paths");

@@ -8,7 +8,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::{
     Message, Role,
-    archive::{ArchiveMessage, Looked, Lookup},
+    archive::{ArchiveMessage, Lookup, LookupResult},
     ledger::{LedgerMessage, Reply, Request, Rewrite},
     settlement::BatchNumber,
 };
@@ -41,8 +41,8 @@ fn is_step(message: &Message) -> bool {
         Message::Ledger(LedgerMessage::Request { request, .. }) => *request != Request::Head,
         Message::Ledger(LedgerMessage::Response { response, .. }) => response.reply != Reply::Head,
         Message::Archive(ArchiveMessage::Lookup { lookup, .. }) => matches!(lookup, Lookup::History { .. }),
-        Message::Archive(ArchiveMessage::Looked { looked, .. }) => {
-            !matches!(looked, Looked::Headers(headers) if headers.is_empty())
+        Message::Archive(ArchiveMessage::LookupResult { result, .. }) => {
+            !matches!(result, LookupResult::Headers(headers) if headers.is_empty())
         }
         _ => false,
     }
@@ -246,7 +246,9 @@ fn a_backlog_is_not_published_from_a_history_that_was_restored_and_has_forked() 
 fn a_batch_whose_body_is_withheld_is_never_final_and_the_audit_warns_of_it() {
     let mut stage = Stage::new(1, Rc::new(History::new(traffic(3, 300), repeat(100))));
     stage.world.set_filter(|_, _, message| match message {
-        Message::Archive(ArchiveMessage::Looked { looked: Looked::History(_), .. }) => Delivery::Drop,
+        Message::Archive(ArchiveMessage::LookupResult { result: LookupResult::History(_), .. }) => {
+            Delivery::Drop
+        }
         _ => Delivery::Pass,
     });
     stage.start_poster(0);

@@ -1,10 +1,10 @@
 //! Finding damage, and having it put right from peers.
 //!
 //! Damage is found by any read, and by the *scrub*, which slowly reads everything, over and over. Each
-//! damaged file gets a [`Mend`]. When what is needed is gone from the peers too, a [`Transfer`] brings a
+//! damaged file gets a [`FileRepair`]. When what is needed is gone from the peers too, a [`Transfer`] brings a
 //! later checkpoint of theirs.
 
-pub(crate) mod mend;
+pub(crate) mod file_repair;
 mod transfer;
 
 use std::{collections::VecDeque, io, time::Duration};
@@ -16,16 +16,15 @@ use keelhaul_protocol::{
 };
 
 use self::{
-    mend::{Mend, STEP_BYTES},
+    file_repair::{FileRepair, STEP_BYTES},
     transfer::Transfer,
 };
 use crate::{
-    checkpoint::Manifest,
-    send,
-    store::{
-        FLOOR, Store,
-        files::{self, Extent, Files},
-    },
+    files::Files,
+    peers::send,
+    records::{self, Extent, ReadError},
+    retention,
+    storage::{FLOOR, Storage, checkpoint::Manifest},
 };
 
 /// After this many stalled transfers the history may be lost, and the archive goes on without waiting for it.
@@ -33,13 +32,13 @@ const STALLS_MAX: usize = 3;
 /// With [`STEP_BYTES`], this reads 10 MiB a second.
 const SCRUB_PERIOD: Duration = Duration::from_millis(100);
 /// The rest between two scrubs, which keeps a small archive quiet.
-const SCRUB_REST: Duration = Duration::from_secs(5);
+const SCRUB_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Repair {
     /// At most one for each file. The first is being worked on.
-    mends: VecDeque<Mend>,
-    /// It goes before all mends.
+    file_repairs: VecDeque<FileRepair>,
+    /// It goes before all repairs.
     transfer: Option<Transfer>,
     stalls: usize,
     /// A manifest is welcome if it is later than this entry.
@@ -54,12 +53,12 @@ pub(crate) struct Repair {
 
 impl Repair {
     /// Starts afresh, with the files that are plainly too short.
-    pub fn survey(&mut self, store: &Store, files: &mut Files) -> io::Result<()> {
+    pub fn find_short_files(&mut self, storage: &Storage, files: &mut Files) -> io::Result<()> {
         *self =
             Self { damage_count: self.damage_count, fetched_bytes: self.fetched_bytes, ..Self::default() };
-        for extent in store.inventory() {
+        for extent in storage.inventory() {
             if files.length(extent.file)? < extent.end {
-                self.mends.push_back(Mend::new(extent, self.mends.len()));
+                self.file_repairs.push_back(FileRepair::new(extent, self.file_repairs.len()));
             }
         }
         Ok(())
@@ -67,23 +66,32 @@ impl Repair {
 
     /// Whether a file is known to be incomplete or damaged.
     pub fn lacks(&self, file: ArchiveFile) -> bool {
-        self.mends.iter().any(|mend| mend.rest.file == file)
+        self.file_repairs.iter().any(|file_repair| file_repair.rest.file == file)
     }
 
     pub fn files_lacking(&self) -> usize {
-        self.mends.len()
+        self.file_repairs.len()
     }
 
     pub fn is_transferring(&self) -> bool {
         self.transfer.is_some()
     }
 
-    /// Has a file mended, ahead of those that nobody has missed yet.
-    pub fn report_damage(&mut self, store: &Store, file: ArchiveFile) {
-        if let Some(extent) = store.extent(file).filter(|_| !self.lacks(file)) {
-            tracing::warn!(file = files::name(file), "a file is damaged, and will be mended from a peer");
+    /// Has damage repaired. A failure of the disk itself stops the node.
+    pub fn on_read_error(&mut self, storage: &Storage, error: ReadError) -> io::Result<()> {
+        match error {
+            ReadError::Damaged(file) => self.report_damage(storage, file),
+            ReadError::Fatal(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Has a file repaired, ahead of those that nobody has missed yet.
+    pub fn report_damage(&mut self, storage: &Storage, file: ArchiveFile) {
+        if let Some(extent) = storage.extent(file).filter(|_| !self.lacks(file)) {
+            tracing::warn!(file = records::name(file), "a file is damaged, and will be repaired from a peer");
             self.damage_count += 1;
-            self.mends.push_front(Mend::new(extent, 0));
+            self.file_repairs.push_front(FileRepair::new(extent, 0));
         }
     }
 
@@ -93,7 +101,7 @@ impl Repair {
             self.wanted_beyond = Some(beyond);
             let begun = self.partial_manifest.as_ref().filter(|(sender, ..)| *sender == peer);
             let offset = begun.map_or(0, |(_, _, bytes)| bytes.len() as u64);
-            send(io, peer, ArchiveMessage::WantManifest { beyond, offset });
+            send(io, peer, ArchiveMessage::GetManifest { beyond, offset });
         }
     }
 
@@ -124,13 +132,13 @@ impl Repair {
     /// Begins a transfer, if one is wanted.
     pub fn receive_manifest(
         &mut self,
-        store: &Store,
+        storage: &Storage,
         files: &mut Files,
         bytes: &[u8],
         peer_turn: usize,
     ) -> io::Result<()> {
         let Ok(manifest) = postcard::from_bytes::<Manifest>(bytes) else { return Ok(()) };
-        let (index, own) = (manifest.position.index, store.checkpoints.newest.position.index);
+        let (index, own) = (manifest.position.index, storage.checkpoints.newest.position.index);
         if self.wanted_beyond.take_if(|beyond| index > own.max(*beyond)).is_some() {
             tracing::info!(index = index.0, "fetching a peer's checkpoint");
             self.transfer = Some(Transfer::new(manifest, self.stalls < STALLS_MAX, peer_turn, files)?);
@@ -141,7 +149,7 @@ impl Repair {
     /// Does as a peer did, which has let go of a file.
     pub fn receive_gone(
         &mut self,
-        store: &mut Store,
+        storage: &mut Storage,
         files: &mut Files,
         (peer, file): (NodeId, ArchiveFile),
         io: &mut dyn Io,
@@ -151,8 +159,8 @@ impl Repair {
         }
         match file {
             _ if !self.lacks(file) => {}
-            ArchiveFile::History(index) if index < store.checkpoints.newest.position.index => {
-                store.prune_through(files, index)?;
+            ArchiveFile::History(index) if index < storage.checkpoints.newest.position.index => {
+                retention::prune_through(storage, files, index)?;
             }
             ArchiveFile::State(index) | ArchiveFile::Writes(index) | ArchiveFile::History(index) => {
                 self.want_checkpoint(peer, index, io);
@@ -169,57 +177,67 @@ impl Repair {
         offset: u64,
         bytes: &[u8],
     ) -> io::Result<()> {
-        let mut mends =
-            self.transfer.iter_mut().flat_map(|transfer| &mut transfer.mends).chain(&mut self.mends);
-        if let Some(mend) = mends.find(|mend| (mend.rest.file, mend.rest.offset) == (file, offset)) {
+        let mut file_repairs = self
+            .transfer
+            .iter_mut()
+            .flat_map(|transfer| &mut transfer.file_repairs)
+            .chain(&mut self.file_repairs);
+        if let Some(file_repair) = file_repairs
+            .find(|file_repair| (file_repair.rest.file, file_repair.rest.offset) == (file, offset))
+        {
             self.fetched_bytes += bytes.len() as u64;
-            mend.patch(files, bytes)?;
+            file_repair.patch(files, bytes)?;
         }
         Ok(())
     }
 
     /// Hands over a transfer of which everything has come.
     pub fn take_transfer(&mut self) -> Option<Transfer> {
-        self.transfer.take_if(|transfer| transfer.mends.is_empty())
+        self.transfer.take_if(|transfer| transfer.file_repairs.is_empty())
     }
 
-    /// Does a step of transferring, mending or scrubbing, and says when to do the next.
+    /// Does a step of transferring, repairing or scrubbing, and says when to do the next.
     pub fn step(
         &mut self,
-        store: &Store,
+        storage: &Storage,
         files: &mut Files,
         peers: &[NodeId],
         io: &mut dyn Io,
     ) -> io::Result<Time> {
         if let Some(transfer) = self.transfer.take_if(|transfer| transfer.has_stalled()) {
             self.stalls += 1;
+            tracing::warn!(
+                stalls = self.stalls,
+                "no peer sends the rest of its checkpoint: giving that one up"
+            );
             transfer.abandon(files)?;
         }
         if let Some(transfer) = &mut self.transfer {
             return transfer.step(files, peers, io);
         }
-        let scrub_due = self.scrub(store, files, io.now())?;
-        let Some(mend) = self.mends.front_mut() else { return Ok(scrub_due) };
-        if mend.rest.is_empty() || store.extent(mend.rest.file).is_none() {
-            self.mends.pop_front();
+        let scrub_due = self.scrub(storage, files, io.now())?;
+        let Some(file_repair) = self.file_repairs.front_mut() else { return Ok(scrub_due) };
+        if file_repair.rest.is_empty() || storage.extent(file_repair.rest.file).is_none() {
+            tracing::info!(file = records::name(file_repair.rest.file), "a file needs no more repair");
+            self.file_repairs.pop_front();
             return Ok(io.now());
         }
-        let failures = mend.failures;
-        let due = mend.step(files, peers, io)?;
+        let failures = file_repair.failures;
+        let due = file_repair.step(files, peers, io)?;
         // A file that no peer can supply must not hold up the others.
-        if mend.failures > failures && mend.failures % (peers.len() + 1) == 0 {
-            self.mends.rotate_left(1);
+        if file_repair.failures > failures && file_repair.failures % (peers.len() + 1) == 0 {
+            self.file_repairs.rotate_left(1);
         }
         Ok(due.min(scrub_due))
     }
 
-    fn scrub(&mut self, store: &Store, files: &mut Files, now: Time) -> io::Result<Time> {
+    fn scrub(&mut self, storage: &Storage, files: &mut Files, now: Time) -> io::Result<Time> {
         if now < self.scrub_due {
             return Ok(self.scrub_due);
         }
         if self.unscrubbed.is_empty() {
-            rewrite_if_damaged(store, files)?;
-            self.unscrubbed = store.inventory().collect();
+            rewrite_if_damaged(storage, files)?;
+            self.unscrubbed = storage.inventory().collect();
         }
         let limit = files.read_bytes + STEP_BYTES;
         while files.read_bytes < limit
@@ -229,18 +247,18 @@ impl Repair {
             extent.offset += intact_bytes;
             match (extent.is_empty(), intact_bytes) {
                 (true, _) => {}
-                (false, 0) => self.report_damage(store, extent.file),
+                (false, 0) => self.report_damage(storage, extent.file),
                 (false, _) => self.unscrubbed.push_front(extent),
             }
         }
-        self.scrub_due = now + if self.unscrubbed.is_empty() { SCRUB_REST } else { SCRUB_PERIOD };
+        self.scrub_due = now + if self.unscrubbed.is_empty() { SCRUB_PAUSE } else { SCRUB_PERIOD };
         Ok(self.scrub_due)
     }
 }
 
 /// Checks the two files that differ between archives. Both are in memory as well.
-fn rewrite_if_damaged(store: &Store, files: &mut Files) -> io::Result<()> {
-    let (manifest, floor) = (&store.checkpoints.newest, store.floor().index);
+fn rewrite_if_damaged(storage: &Storage, files: &mut Files) -> io::Result<()> {
+    let (manifest, floor) = (&storage.checkpoints.newest, storage.floor().index);
     if manifest.position.index > LogIndex(0) && files.load::<Manifest>(&manifest.name())?.is_none() {
         files.save(&manifest.name(), manifest)?;
     }

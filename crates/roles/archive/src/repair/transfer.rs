@@ -8,13 +8,11 @@ use std::{collections::VecDeque, io};
 
 use keelhaul_protocol::{Io, NodeId, Time, archive::ArchiveFile};
 
-use super::mend::Mend;
+use super::file_repair::FileRepair;
 use crate::{
-    checkpoint::Manifest,
-    store::{
-        batches,
-        files::{self, Files},
-    },
+    files::Files,
+    records,
+    storage::{batches, checkpoint::Manifest},
 };
 
 /// A transfer has stalled once this many requests in a row go unanswered.
@@ -23,53 +21,53 @@ const FAILURES_MAX: usize = 20;
 pub(crate) struct Transfer {
     manifest: Manifest,
     /// What is yet to come, ending with the state.
-    pub mends: VecDeque<Mend>,
+    pub file_repairs: VecDeque<FileRepair>,
 }
 
 impl Transfer {
     /// Begins with the peer whose `turn` it is.
     pub fn new(manifest: Manifest, with_history: bool, turn: usize, files: &mut Files) -> io::Result<Self> {
-        let mut mends = VecDeque::new();
+        let mut file_repairs = VecDeque::new();
         if with_history {
             for history in manifest.segments.iter().map(|segment| segment.history()) {
                 if files.length(history.file)? < history.end {
-                    mends.push_back(Mend::new(history, turn));
+                    file_repairs.push_back(FileRepair::new(history, turn));
                 }
             }
-            mends.push_back(Mend::new(batches::headers_through(manifest.position.batch), turn));
+            file_repairs.push_back(FileRepair::new(batches::headers_through(manifest.position.batch), turn));
         }
-        mends.push_back(Mend::new(manifest.state(), turn));
-        Ok(Self { manifest, mends })
+        file_repairs.push_back(FileRepair::new(manifest.state(), turn));
+        Ok(Self { manifest, file_repairs })
     }
 
     /// Does a step, and says when to do the next.
     pub fn step(&mut self, files: &mut Files, peers: &[NodeId], io: &mut dyn Io) -> io::Result<Time> {
-        if let Some(done) = self.mends.pop_front_if(|mend| mend.rest.is_empty()) {
+        if let Some(done) = self.file_repairs.pop_front_if(|file_repair| file_repair.rest.is_empty()) {
             files.sync(done.rest.file)?;
-            self.mends.iter_mut().for_each(|mend| mend.turn = done.turn);
+            self.file_repairs.iter_mut().for_each(|file_repair| file_repair.turn = done.turn);
         }
-        self.mends.front_mut().map_or(Ok(io.now()), |mend| mend.step(files, peers, io))
+        self.file_repairs.front_mut().map_or(Ok(io.now()), |file_repair| file_repair.step(files, peers, io))
     }
 
     pub fn has_stalled(&self) -> bool {
-        self.mends.front().is_some_and(|mend| mend.failures >= FAILURES_MAX)
+        self.file_repairs.front().is_some_and(|file_repair| file_repair.failures >= FAILURES_MAX)
     }
 
     /// Learns that a peer has let go of a file, and says whether the transfer is still of use.
     pub fn survives_without(&mut self, file: ArchiveFile) -> bool {
-        self.mends.retain(|mend| mend.rest.file != file);
+        self.file_repairs.retain(|file_repair| file_repair.rest.file != file);
         file != self.manifest.state().file
     }
 
     /// Gives up, keeping the history that has come.
     pub fn abandon(self, files: &mut Files) -> io::Result<()> {
-        files.disk.remove(&files::name(self.manifest.state().file))
+        files.disk.remove(&records::name(self.manifest.state().file))
     }
 
     /// Makes the checkpoint this archive's own. All of it must have come.
     pub fn complete(self, files: &mut Files) -> io::Result<()> {
         // The newest history may be this archive's own, which nothing would sync once the checkpoint covers it.
-        files.scribe.catch_up(files.disk.as_mut())?;
+        files.block_writer.catch_up(files.disk.as_mut())?;
         self.manifest.segments.iter().try_for_each(|segment| files.sync(segment.history().file))?;
         files.save(&self.manifest.name(), &self.manifest)
     }
@@ -80,8 +78,9 @@ fn the_history_that_an_adopted_checkpoint_covers_survives_a_loss_of_power() -> i
     for seed in 0..20 {
         let disk = keelhaul_disk::SimulatedDisk::new();
         let mut files = Files::new(Box::new(disk.clone()));
-        let segment = crate::store::segment::Tail::new(Default::default()).finish(&mut files, Time::ZERO)?;
-        files.scribe.start(files.disk.as_ref(), Vec::new())?;
+        let segment =
+            crate::storage::segment::Tail::new(Default::default()).finish(&mut files, Time::ZERO)?;
+        files.block_writer.start(files.disk.as_ref(), Vec::new())?;
         let (history, manifest) =
             (segment.history(), Manifest { segments: vec![segment], ..Manifest::default() });
         Transfer::new(manifest, true, 0, &mut files)?.complete(&mut files)?;

@@ -48,14 +48,17 @@ fn emptied_archive() -> Rig {
 
 fn withhold_history(rig: &mut Rig) {
     rig.world.set_filter(|_, _, message| match format!("{message:?}") {
-        text if text.contains("WantRecords { file: History") => Delivery::Drop,
+        text if text.contains("GetRecords { file: History") => Delivery::Drop,
         _ => Delivery::Pass,
     });
 }
 
 fn assert_silent_though_all_is_final(rig: &mut Rig) {
     rig.post(&SettlementProgress { finalized: rig.position().seq, ..SettlementProgress::default() });
-    assert_eq!((rig.read_history(0, Seq(1), 1), rig.recall(0, 0, 1, 1), rig.released(0)), (None, None, None));
+    assert_eq!(
+        (rig.read_history(0, Seq(1), 1), rig.stream_range(0, 0, 1, 1), rig.released(0)),
+        (None, None, None)
+    );
 }
 
 #[test]
@@ -165,9 +168,9 @@ fn any_two_files_that_are_swapped_are_found_and_mended() {
         if restarts {
             rig.start(archive(0));
         }
-        // Until the damage is mended there may be no answer, but there may never be a wrong one.
+        // Until the damage is repaired there may be no answer, but there may never be a wrong one.
         rig.read_history(0, Seq(1), 700);
-        rig.recall(0, 0, 1, 10);
+        rig.stream_range(0, 0, 1, 10);
         rig.read_headers(0);
         rig.load(0, Shard::WHOLE);
         rig.world.run_for(SCRUB);
@@ -209,7 +212,7 @@ fn question(rig: &mut Rig) {
     let first = rig.world.rng().random_range(1..script.streams[number].len() as u64 - 10);
     let from = Seq(rig.world.rng().random_range(1..=end.seq.0));
     rig.read_history(index, from, 50);
-    rig.recall(index, number, first, 10);
+    rig.stream_range(index, number, first, 10);
     rig.read_headers(index);
     if let Some((mut state, position)) = rig.load(index, Shard { index, count: SHARDS }) {
         rig.follow((index + 1) % 3, &mut state, position.index);

@@ -13,7 +13,7 @@ use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard,
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Message, Node, Role,
-    archive::{ArchiveMessage, Looked, Lookup},
+    archive::{ArchiveMessage, Lookup, LookupResult},
     log::LogIndex,
     settlement::SettlementProgress,
 };
@@ -30,10 +30,13 @@ fn every_archive_answers_for_all_that_it_was_given() {
         rig.play_out();
         ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
         for header in rig.script.clone().headers.iter().step_by(7) {
-            let looked = rig.look_up(0, Lookup::HeaderOf(header.last));
-            assert!(matches!(looked, Some(Looked::HeaderOf(Some(found))) if found == *header));
+            let result = rig.look_up(0, Lookup::HeaderOf(header.last));
+            assert!(matches!(result, Some(LookupResult::HeaderOf(Some(found))) if found == *header));
         }
-        assert!(matches!(rig.look_up(0, Lookup::HeaderOf(Seq(u64::MAX))), Some(Looked::HeaderOf(None))));
+        assert!(matches!(
+            rig.look_up(0, Lookup::HeaderOf(Seq(u64::MAX))),
+            Some(LookupResult::HeaderOf(None))
+        ));
     }
 }
 
@@ -101,8 +104,8 @@ fn the_last_roots_come_back_after_a_restart() {
     rig.play_out();
     rig.start(archive(0));
     let expected = rig.script.roots.last().unwrap().clone();
-    let looked = rig.look_up(0, Lookup::Roots(expected.batch));
-    assert!(matches!(looked, Some(Looked::Roots(roots)) if *roots == expected));
+    let result = rig.look_up(0, Lookup::Roots(expected.batch));
+    assert!(matches!(result, Some(LookupResult::Roots(roots)) if *roots == expected));
 }
 
 #[test]
@@ -123,9 +126,9 @@ fn the_backlog_and_the_release_follow_the_ledger() {
     let (published, finalized) = (rig.script.headers[30].last, rig.script.headers[20].last);
     rig.post(&SettlementProgress { revision: 2, published, finalized, ..SettlementProgress::default() });
     rig.post(&SettlementProgress { revision: 1, ..SettlementProgress::default() });
-    let waiting: Packed<Transaction> =
+    let pending: Packed<Transaction> =
         rig.script.history[published.0 as usize..].iter().map(|(transaction, _)| transaction).collect();
-    assert_eq!(rig.metric(0, "backlog_bytes"), waiting.bytes().len() as u64);
+    assert_eq!(rig.metric(0, "backlog_bytes"), pending.bytes().len() as u64);
     assert!(rig.script.positions[rig.released(0).unwrap().0 as usize].seq <= finalized);
 }
 
@@ -152,8 +155,10 @@ fn history_is_pruned_only_when_every_limit_allows() {
     rig.settle();
     for index in [0, 1] {
         let history = Lookup::History { from: Seq(floor), limit: 1, min_seq: Seq(0) };
-        for lookup in [history, Lookup::Recall { stream: script::stream(0), first: 1, count: 1 }] {
-            assert!(matches!(rig.look_up(index, lookup), Some(Looked::Pruned(kept)) if kept.0 == floor + 1));
+        for lookup in [history, Lookup::StreamRange { stream: script::stream(0), first: 1, count: 1 }] {
+            assert!(
+                matches!(rig.look_up(index, lookup), Some(LookupResult::Pruned(kept)) if kept.0 == floor + 1)
+            );
         }
         rig.read_history(index, Seq(floor + 1), 10).unwrap();
     }
@@ -169,7 +174,7 @@ fn many_recalls_from_one_entry_read_it_once() {
         let before = [rig.metric(0, "answers_total"), rig.metric(0, "disk_read_bytes_total")];
         rig.world.call(archive, |node: &mut Archive, io| {
             for id in 0..count {
-                let lookup = Lookup::Recall { stream: script::stream(0), first: 1, count: 1 };
+                let lookup = Lookup::StreamRange { stream: script::stream(0), first: 1, count: 1 };
                 node.receive(gateway, ArchiveMessage::Lookup { id, lookup }.into(), io).unwrap();
             }
         });

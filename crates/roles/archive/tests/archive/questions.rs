@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_protocol::{
-    archive::{ArchiveMessage, CheckpointPage, Looked, Lookup, Position, Run},
+    archive::{ArchiveMessage, CheckpointPage, Lookup, LookupResult, Position, TransactionRange},
     log::LogIndex,
     settlement::BatchNumber,
 };
@@ -15,17 +15,17 @@ use crate::{
 };
 
 impl Rig {
-    pub fn look_up(&mut self, archive: u16, lookup: Lookup) -> Option<Looked> {
+    pub fn look_up(&mut self, archive: u16, lookup: Lookup) -> Option<LookupResult> {
         self.lookups += 1;
         let asked = self.lookups;
         self.ask(archive, ArchiveMessage::Lookup { id: asked, lookup }, |answer| match answer {
-            ArchiveMessage::Looked { id, looked } if id == asked => Some(looked),
+            ArchiveMessage::LookupResult { id, result } if id == asked => Some(result),
             _ => None,
         })
     }
 
     /// Checks a run, and gives its sequence numbers.
-    fn check_run(&self, run: &Run) -> Vec<Seq> {
+    fn check_run(&self, run: &TransactionRange) -> Vec<Seq> {
         let found: Vec<_> = run.transactions.iter().zip(run.outcomes.iter()).collect();
         assert_eq!(run.transactions.len(), run.outcomes.len());
         assert_eq!(found, self.script.history[run.first.0 as usize - 1..][..found.len()]);
@@ -34,15 +34,15 @@ impl Rig {
 
     /// Gives how many transactions came. The first must have been played.
     pub fn read_history(&mut self, archive: u16, from: Seq, limit: u32) -> Option<u64> {
-        let looked = self.look_up(archive, Lookup::History { from, limit, min_seq: from })?;
-        let Looked::History(run) = looked else { panic!("{looked:?}") };
+        let result = self.look_up(archive, Lookup::History { from, limit, min_seq: from })?;
+        let LookupResult::History(run) = result else { panic!("{result:?}") };
         assert!(run.first == from && (1..=limit as usize).contains(&self.check_run(&run).len()));
         Some(run.outcomes.len() as u64)
     }
 
-    pub fn recall(&mut self, archive: u16, number: usize, first: u64, count: u32) -> Option<()> {
-        let looked = self.look_up(archive, Lookup::Recall { stream: stream(number), first, count })?;
-        let Looked::Recall(runs) = looked else { panic!("{looked:?}") };
+    pub fn stream_range(&mut self, archive: u16, number: usize, first: u64, count: u32) -> Option<()> {
+        let result = self.look_up(archive, Lookup::StreamRange { stream: stream(number), first, count })?;
+        let LookupResult::StreamRange(runs) = result else { panic!("{result:?}") };
         let found: Vec<_> = runs.iter().flat_map(|run| self.check_run(run)).collect();
         assert_eq!(found, self.script.streams[number][first as usize - 1..][..count as usize]);
         Some(())
@@ -50,8 +50,8 @@ impl Rig {
 
     /// Gives how many headers came.
     pub fn read_headers(&mut self, archive: u16) -> Option<u64> {
-        let looked = self.look_up(archive, Lookup::Headers { from: BatchNumber(1), limit: u32::MAX })?;
-        let Looked::Headers(headers) = looked else { panic!("{looked:?}") };
+        let result = self.look_up(archive, Lookup::Headers { from: BatchNumber(1), limit: u32::MAX })?;
+        let LookupResult::Headers(headers) = result else { panic!("{result:?}") };
         assert_eq!(headers, self.script.headers[..headers.len()]);
         Some(headers.len() as u64)
     }
@@ -63,14 +63,11 @@ impl Rig {
         index: Option<LogIndex>,
         number: u32,
     ) -> Option<CheckpointPage> {
-        self.ask(
-            archive,
-            ArchiveMessage::WantCheckpoint { shard, index, page: number },
-            |answer| match answer {
-                ArchiveMessage::Checkpoint(of, page) if (of, page.page) == (shard, number) => Some(page),
-                _ => None,
-            },
-        )
+        self.ask(archive, ArchiveMessage::GetCheckpoint { shard, index, page: number }, |answer| match answer
+        {
+            ArchiveMessage::Checkpoint(of, page) if (of, page.page) == (shard, number) => Some(page),
+            _ => None,
+        })
     }
 
     /// Loads an archive's newest checkpoint, getting each further page from the next archive.
@@ -97,7 +94,7 @@ impl Rig {
     /// Applies one message of deltas, and gives how far it reached.
     pub fn follow(&mut self, archive: u16, state: &mut State, from: LogIndex) -> Option<LogIndex> {
         let own = state.shard();
-        let request = ArchiveMessage::WantDeltas { shard: own, after: from };
+        let request = ArchiveMessage::GetDeltas { shard: own, after: from };
         let deltas = self.ask(archive, request, |answer| match answer {
             ArchiveMessage::Deltas { shard, after, deltas } if (shard, after) == (own, from) => Some(deltas),
             _ => None,
@@ -122,7 +119,7 @@ impl Rig {
             next.0 += self.read_history(archive, next, 700)?;
         }
         for number in 0..STREAMS {
-            self.recall(archive, number, 1, script.streams[number].len() as u32)?;
+            self.stream_range(archive, number, 1, script.streams[number].len() as u32)?;
         }
         assert_eq!(self.read_headers(archive)?, end.batch.0);
         for shard in [Shard::WHOLE, Shard { index: archive, count: SHARDS }] {

@@ -62,10 +62,10 @@ impl StandIn {
 impl Node for StandIn {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
-            Message::Archive(ArchiveMessage::WantBlocks { after }) => {
+            Message::Archive(ArchiveMessage::GetBlocks { after }) => {
                 self.wants.insert(from, after.0 as usize);
             }
-            Message::Archive(ArchiveMessage::WantRoots(batch)) => {
+            Message::Archive(ArchiveMessage::GetRoots(batch)) => {
                 self.send_roots(from, batch.0 as usize - 1..self.hashed, io);
             }
             _ => {}
@@ -210,13 +210,13 @@ impl Rig {
     /// Waits until every archive that is up holds all that was played, and knows of no damage.
     pub fn settle(&mut self) {
         let end = self.position();
-        let settled = self.world.run_until(Duration::from_secs(30), |world| {
+        let settlement = self.world.run_until(Duration::from_secs(30), |world| {
             ARCHIVES.into_iter().filter_map(|index| world.report(archive(index))).all(|report| {
                 let seen = ["durable_index", "rooted_batch", "files_lacking"].map(|name| report.metric(name));
                 report.is_ready() && seen == [end.index.0, end.batch.0, 0]
             })
         });
-        assert!(settled, "{end:?} {:?}", ARCHIVES.map(|index| self.world.report(archive(index))));
+        assert!(settlement, "{end:?} {:?}", ARCHIVES.map(|index| self.world.report(archive(index))));
     }
 
     pub fn metric(&self, index: u16, name: &str) -> u64 {
@@ -224,9 +224,9 @@ impl Rig {
     }
 
     /// Speaks as a poster, and leaves time for what follows from it.
-    pub fn post(&mut self, settled: &SettlementProgress) {
+    pub fn post(&mut self, settlement: &SettlementProgress) {
         for index in ARCHIVES {
-            self.world.send(node(Role::Poster, 0), archive(index), Message::Settlement(settled.clone()));
+            self.world.send(node(Role::Poster, 0), archive(index), Message::Settlement(settlement.clone()));
         }
         self.world.run_for(Duration::from_millis(1100));
     }

@@ -11,7 +11,7 @@ use std::{
 use keelhaul_clearing::{Amount, Operation, Outcome, Seq, Status, Transaction};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    archive::{ArchiveMessage, Holding, Looked, Lookup, Run},
+    archive::{ArchiveMessage, ArchiveStatus, Lookup, LookupResult, TransactionRange},
     log::{Command, Committed, LogIndex, LogMessage, Proposal, Request, SequencerStatus, StreamId},
     results::{BundleResult, Disposition, Progress, Read, ReadResult, ResultMessage},
 };
@@ -97,10 +97,10 @@ impl Model {
         ));
     }
 
-    fn recall(&self, stream: &StreamId, first: u64, count: u32) -> Vec<Run> {
+    fn recall(&self, stream: &StreamId, first: u64, count: u32) -> Vec<TransactionRange> {
         let run = |&first: &Seq| {
             let mark = self.marks[first.0 as usize - 1];
-            Run {
+            TransactionRange {
                 first,
                 transactions: [crate::marked(mark)].iter().collect(),
                 outcomes: [outcome_of(mark)].iter().collect(),
@@ -170,15 +170,15 @@ impl Node for Part {
             }
             Message::Archive(ArchiveMessage::Lookup {
                 id,
-                lookup: Lookup::Recall { stream, first, count },
+                lookup: Lookup::StreamRange { stream, first, count },
             }) => {
                 let has_forgotten = model.forgetful.contains(&self.id.index);
-                let looked = if has_forgotten {
-                    Looked::Pruned(Seq(model.marks.len() as u64 + 1))
+                let result = if has_forgotten {
+                    LookupResult::Pruned(Seq(model.marks.len() as u64 + 1))
                 } else {
-                    Looked::Recall(model.recall(&stream, first, count))
+                    LookupResult::StreamRange(model.recall(&stream, first, count))
                 };
-                Message::Archive(ArchiveMessage::Looked { id, looked })
+                Message::Archive(ArchiveMessage::LookupResult { id, result })
             }
             _ => return Ok(()),
         };
@@ -201,8 +201,8 @@ impl Node for Part {
         let (message, period_ms) = match self.id.role {
             Role::Resolver => (Message::Results(ResultMessage::Progress(model.progress())), 50),
             Role::Archive => {
-                let holding = Holding { backlog_bytes: model.backlog_bytes, ..Holding::default() };
-                (Message::Archive(ArchiveMessage::Holding(holding)), 100)
+                let status = ArchiveStatus { backlog_bytes: model.backlog_bytes, ..ArchiveStatus::default() };
+                (Message::Archive(ArchiveMessage::Status(status)), 100)
             }
             _ => return Ok(now + Duration::from_millis(1)),
         };

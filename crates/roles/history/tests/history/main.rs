@@ -9,7 +9,7 @@ use book::Book;
 use keelhaul_clearing::{AccountId, BrokerId, Date, Operation, Seq, Transaction};
 use keelhaul_history::{Destination, Historian};
 use keelhaul_protocol::{
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
     history::{Statement, StatementQuery},
     log::StreamId,
 };
@@ -37,7 +37,7 @@ fn book(seed: u64, length: usize, rng: &mut ChaCha8Rng) -> Book {
 }
 
 fn statement(rig: &mut Rig, rank: usize, query: StatementQuery) -> Option<Statement> {
-    let Looked::Statement(statement) = rig.ask(rank, &Lookup::Statement(query))? else {
+    let LookupResult::Statement(statement) = rig.ask(rank, &Lookup::Statement(query))? else {
         panic!("another answer")
     };
     Some(statement)
@@ -118,7 +118,7 @@ fn every_answer_is_right_and_no_row_is_missing_or_repeated_whatever_fails() {
             let expected = number.checked_sub(1).and_then(|place| seqs.get(place)).filter(|&&seq| seq <= to);
             let lookup = Lookup::Reference { stream: stream.clone(), number: number as u64, min_seq: to };
             assert!(
-                matches!(rig.ask(rank, &lookup), Some(Looked::Reference(found)) if found.as_ref() == expected)
+                matches!(rig.ask(rank, &lookup), Some(LookupResult::Reference(found)) if found.as_ref() == expected)
             );
         }
         rig.run_for(10 * SLOT);
@@ -145,7 +145,7 @@ fn every_entry_comes_back_from_the_store_as_it_went_in() {
             && from <= rig.book.end().0
         {
             let lookup = Lookup::Entries { from: Seq(from), limit: 150, min_seq: Seq(from) };
-            let Some(Looked::Entries(bundles)) = rig.ask(0, &lookup) else {
+            let Some(LookupResult::Entries(bundles)) = rig.ask(0, &lookup) else {
                 panic!("no entries from {from}")
             };
             read.extend(bundles);

@@ -6,7 +6,7 @@ use keelhaul_clearing::Seq;
 use keelhaul_history::{Destination, Historian};
 use keelhaul_protocol::{
     NodeId, Role, Time,
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
 };
 use keelhaul_store::{MemoryStore, Store};
 use parquet::{
@@ -80,14 +80,14 @@ impl Rig {
     }
 
     /// Asks as a gateway does: again and again, for a few seconds.
-    pub fn ask(&mut self, rank: usize, lookup: &Lookup) -> Option<Looked> {
+    pub fn ask(&mut self, rank: usize, lookup: &Lookup) -> Option<LookupResult> {
         self.question_count += 1;
         for _ in 0..3_000 {
             self.historians[rank].ask((GATEWAY, self.question_count), lookup.clone(), self.now);
             self.tick();
             let mut answers = self.historians[rank].take_answers().into_iter();
-            if let Some((_, looked)) = answers.find(|((_, id), _)| *id == self.question_count) {
-                return Some(looked);
+            if let Some((_, result)) = answers.find(|((_, id), _)| *id == self.question_count) {
+                return Some(result);
             }
         }
         None

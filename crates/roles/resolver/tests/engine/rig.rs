@@ -8,7 +8,7 @@ use keelhaul_disk::SimulatedDisk;
 use keelhaul_executor::Executor;
 use keelhaul_protocol::{
     Fatal, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    archive::{ArchiveMessage, Looked, Lookup},
+    archive::{ArchiveMessage, Lookup, LookupResult},
     log::{Bundle, Channel, LogIndex, LogMessage, Proposal, Request},
     results::ResultMessage,
 };
@@ -61,7 +61,10 @@ impl Node for Feeder {
                     assert_eq!(*first, answer.outcomes, "resolvers agree");
                 }
             }
-            Message::Archive(ArchiveMessage::Looked { looked: Looked::HeaderOf(Some(header)), .. }) => {
+            Message::Archive(ArchiveMessage::LookupResult {
+                result: LookupResult::HeaderOf(Some(header)),
+                ..
+            }) => {
                 self.root = Some((header.last, header.root));
             }
             _ => {}

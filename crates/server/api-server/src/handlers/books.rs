@@ -6,7 +6,7 @@ use keelhaul_api_types as rpc;
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
     history::{Line, StatementQuery},
     results::{AccountDetails, Read, ReadResult},
 };
@@ -64,7 +64,7 @@ pub async fn statement(
     check_carrier(caller, request.account, carriers[0])?;
 
     let query = StatementQuery { account, from, to: wanted.min(end), date, limit };
-    let Looked::Statement(page) = service.look_up(Lookup::Statement(query)).await? else {
+    let LookupResult::Statement(page) = service.look_up(Lookup::Statement(query)).await? else {
         wrong_reply_kind()
     };
     // An archive whose storing lags far behind may cover less than it was asked for.

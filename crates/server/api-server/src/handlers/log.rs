@@ -6,7 +6,7 @@ use keelhaul_api_types as rpc;
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
 };
 
 use super::status::{executed, stage};
@@ -111,7 +111,9 @@ pub async fn transaction(
     }
     let service = &service.with_permit(caller.broker, Work::Lookup).await?;
     let entry = entry(service, caller, seq).await?.ok_or_else(not_found)?;
-    let Looked::HeaderOf(header) = service.look_up(Lookup::HeaderOf(seq)).await? else { wrong_reply_kind() };
+    let LookupResult::HeaderOf(header) = service.look_up(Lookup::HeaderOf(seq)).await? else {
+        wrong_reply_kind()
+    };
     Ok(rpc::TransactionReply {
         entry: Some(entry),
         stage: stage(seq, &service.overview().await?.settled).to_owned(),
@@ -129,7 +131,7 @@ pub async fn by_reference(
     let service = &service.with_permit(caller.broker, Work::Lookup).await?;
     let find = async |min_seq| {
         let lookup = Lookup::Reference { stream: stream.clone(), number, min_seq };
-        let Looked::Reference(found) = service.look_up(lookup).await? else { wrong_reply_kind() };
+        let LookupResult::Reference(found) = service.look_up(lookup).await? else { wrong_reply_kind() };
         Ok::<_, Failure>(found)
     };
     let mut found = find(min_seq).await?;

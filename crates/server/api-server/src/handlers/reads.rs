@@ -5,7 +5,7 @@ use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_protocol::{
     api::{Code, Failure, QUERY_BALANCES_MAX},
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
     results::{Read, ReadResult},
 };
 use keelhaul_state::BalanceProof;
@@ -98,7 +98,7 @@ pub async fn proof(
     if batch.0 == 0 {
         return Err(Code::Unavailable.because("no batch has been sealed yet"));
     }
-    let Looked::Roots(roots) = service.look_up(Lookup::Roots(batch)).await? else { wrong_reply_kind() };
+    let LookupResult::Roots(roots) = service.look_up(Lookup::Roots(batch)).await? else { wrong_reply_kind() };
     let header = header(service, batch).await?;
     let path = postcard::from_bytes(&path).expect("executors encode whole paths");
     let proof = BalanceProof::new(path, &roots.partitions, roots.catalog);

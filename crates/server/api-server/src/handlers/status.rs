@@ -7,7 +7,7 @@ use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, NodeView, Reply};
 use keelhaul_protocol::{
     api::{Code, Failure},
-    archive::{Looked, Lookup},
+    archive::{Lookup, LookupResult},
     results::Read,
     settlement::{BatchNumber, Header, SettlementProgress},
     timing::READ_BARRIER_TIMEOUT,
@@ -102,7 +102,8 @@ pub async fn header(service: &Service, number: BatchNumber) -> Result<Option<Hea
     if number.0 == 0 {
         return Ok(None);
     }
-    let Looked::Headers(headers) = service.look_up(Lookup::Headers { from: number, limit: 1 }).await? else {
+    let LookupResult::Headers(headers) = service.look_up(Lookup::Headers { from: number, limit: 1 }).await?
+    else {
         wrong_reply_kind()
     };
     Ok(headers.into_iter().find(|header| header.number == number))

@@ -6,7 +6,7 @@ use keelhaul_base_ledger::Chain;
 use keelhaul_clearing::{Packer, Seq};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time,
-    archive::{ArchiveMessage, Looked, Lookup, Run},
+    archive::{ArchiveMessage, Lookup, LookupResult, TransactionRange},
     ledger::{Author, LedgerMessage},
     settlement::SettlementProgress,
 };
@@ -34,18 +34,18 @@ pub struct StandIn {
 }
 
 impl StandIn {
-    fn look_up(&self, lookup: &Lookup) -> Looked {
+    fn look_up(&self, lookup: &Lookup) -> LookupResult {
         let Shared { sealed, ref settled, .. } = *self.shared.borrow();
         match *lookup {
             Lookup::Headers { from, limit } => {
                 let headers = self.history.headers[..sealed].iter().skip(from.0 as usize - 1);
-                Looked::Headers(headers.take(limit as usize).copied().collect())
+                LookupResult::Headers(headers.take(limit as usize).copied().collect())
             }
-            Lookup::HeaderOf(seq) => Looked::HeaderOf(
+            Lookup::HeaderOf(seq) => LookupResult::HeaderOf(
                 self.history.headers[..sealed].iter().find(|header| header.last >= seq).copied(),
             ),
             Lookup::History { from, .. } if from <= settled.released => {
-                Looked::Pruned(Seq(settled.released.0 + 1))
+                LookupResult::Pruned(Seq(settled.released.0 + 1))
             }
             Lookup::History { from, limit, .. } => {
                 let transactions = self.history.transactions[from.0 as usize - 1..].iter();
@@ -56,7 +56,11 @@ impl StandIn {
                     }
                     page.push(transaction);
                 }
-                Looked::History(Run { first: from, transactions: page.take(), ..Run::default() })
+                LookupResult::History(TransactionRange {
+                    first: from,
+                    transactions: page.take(),
+                    ..TransactionRange::default()
+                })
             }
             _ => panic!("a poster has no use for {lookup:?}"),
         }
@@ -67,7 +71,10 @@ impl Node for StandIn {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Archive(ArchiveMessage::Lookup { id, lookup }) => {
-                io.send(from, Message::Archive(ArchiveMessage::Looked { id, looked: self.look_up(&lookup) }));
+                io.send(
+                    from,
+                    Message::Archive(ArchiveMessage::LookupResult { id, result: self.look_up(&lookup) }),
+                );
             }
             Message::Ledger(LedgerMessage::Request { id, request }) => {
                 let author = if from.role == Role::Poster { Author::Venue } else { Author::Referee };

@@ -1,19 +1,15 @@
 //! Everything that the archive holds: a checkpoint, the blocks before and after it, and the batches.
 //!
-//! Blocks are kept in stretches, each a `segment`, and the one that is still growing is the *tail*. Its new
-//! bytes reach the `files` through the `scribe`. `history` reads segments back, `split` sorts their writes by
-//! shard, and `retention` says when they may go. The *floor* is where the history that is still kept begins.
-//! `batches` makes each batch's header.
+//! Blocks are kept in stretches, each a `segment`, and the one that is still growing is the *tail*. The *floor* is
+//! where the history that is still kept begins. `batches` makes each batch's header, and `split` sorts writes by
+//! shard.
 //!
 //! A restart loads the newest checkpoint's manifest and takes in the later blocks again, from its own
 //! files, up to the first that is missing or damaged. The rest is fetched like any new block.
 
 pub(crate) mod batches;
-pub(crate) mod files;
-pub(crate) mod history;
-mod recent_bundles;
-mod retention;
-pub(crate) mod scribe;
+pub(crate) mod checkpoint;
+pub(crate) mod recent_bundles;
 pub(crate) mod segment;
 pub(crate) mod split;
 
@@ -29,14 +25,15 @@ use keelhaul_sequencing::{Admitted, Registry};
 
 use self::{
     batches::Batches,
-    files::{Extent, Files},
+    checkpoint::{Checkpoints, Manifest},
     recent_bundles::RecentBundles,
-    scribe::POLL_PERIOD,
-    segment::{Change, Entry, Segment, Tail},
+    segment::{HistoryRecord, Segment, Tail, WritesRecord},
 };
 use crate::{
-    Settings,
-    checkpoint::{Checkpoints, Manifest},
+    block_writer::POLL_PERIOD,
+    files::Files,
+    records::{self, Extent},
+    settings::Settings,
 };
 
 /// Blocks are synced this often, or sooner once they reach [`SYNC_BYTES`].
@@ -46,53 +43,53 @@ pub(crate) const SYNC_BYTES: u64 = 4 << 20;
 /// How much of each file a restart reads at a time.
 const REPLAY_BYTES: u64 = 1 << 20;
 /// How many ends of segments are remembered while they wait for their roots.
-const CUTS_MAX: usize = 4;
+const CANDIDATES_MAX: usize = 4;
 /// The file that says where the history starts, so that what was pruned is not taken for lost.
 pub(crate) const FLOOR: &str = "floor";
 
 /// The end of a segment, where a checkpoint can be taken.
 #[derive(Clone)]
-pub(crate) struct Cut {
+pub(crate) struct Candidate {
     pub position: Position,
     pub registry: Registry,
 }
 
-pub(crate) struct Store {
+pub(crate) struct Storage {
     pub settings: Settings,
     pub registry: Registry,
     pub batches: Batches,
     pub checkpoints: Checkpoints,
     /// The finished segments that are not pruned, oldest first and without gaps.
     pub finished: VecDeque<Segment>,
-    pub cuts: VecDeque<Cut>,
+    pub candidates: VecDeque<Candidate>,
     pub tail: Tail,
     /// The newest blocks' changes, up to half a segment of them, so that executors are fed without the disk.
-    pub recent: VecDeque<Change>,
+    pub recent: VecDeque<WritesRecord>,
     recent_bytes: u64,
-    recent_bundles: RecentBundles,
+    pub recent_bundles: RecentBundles,
     /// The last block that is synced.
     pub durable: LogIndex,
-    /// The same once the scribe is idle.
+    /// The same once the block writer is idle.
     syncing: LogIndex,
     /// The size of the blocks after that one.
     unsynced_bytes: u64,
     synced_at: Time,
 }
 
-impl Store {
+impl Storage {
     pub fn open(files: &mut Files, settings: Settings, now: Time) -> io::Result<Self> {
-        files.scribe.catch_up(files.disk.as_mut())?;
+        files.block_writer.catch_up(files.disk.as_mut())?;
         let (manifest, registry) = Manifest::load_newest(files)?;
         let floor: LogIndex = files.load(FLOOR)?.unwrap_or_default();
         let kept = manifest.segments.iter().filter(|segment| segment.start.index >= floor);
         let mut finished: VecDeque<_> = kept.cloned().collect();
         finished.iter_mut().for_each(|segment| segment.finished_at = now);
-        let mut store = Self {
+        let mut storage = Self {
             settings,
             registry,
             batches: Batches::new(manifest.batch, manifest.published_bytes),
             finished,
-            cuts: VecDeque::new(),
+            candidates: VecDeque::new(),
             tail: Tail::new(manifest.position),
             recent: VecDeque::new(),
             recent_bytes: 0,
@@ -103,13 +100,15 @@ impl Store {
             synced_at: now,
             checkpoints: Checkpoints::new(manifest),
         };
-        while store.replay(files, now)? {}
-        store.batches.recover(files)?;
-        files.scribe.catch_up(files.disk.as_mut())?;
-        store.begin_sync(now).into_iter().try_for_each(|file| files.sync(file))?;
-        store.durable = store.syncing;
-        store.sweep(files)?;
-        Ok(store)
+        while storage.replay(files, now)? {}
+        storage.batches.recover(files)?;
+        files.block_writer.catch_up(files.disk.as_mut())?;
+        storage.begin_sync(now).into_iter().try_for_each(|file| files.sync(file))?;
+        storage.durable = storage.syncing;
+        storage.sweep(files)?;
+        let (checkpoint, stored) = (storage.checkpoints.newest.position.index.0, storage.durable.0);
+        tracing::info!(checkpoint, stored, "opened its files");
+        Ok(storage)
     }
 
     /// Takes in some of the blocks that the files hold beyond the tail. False if there are none.
@@ -119,7 +118,7 @@ impl Store {
         let changes = files.intact(beyond(segment.changes(0)), REPLAY_BYTES)?;
         let entries = files.intact(beyond(segment.history()), REPLAY_BYTES)?;
         // The changes come first, so that the history's footer is never read as an entry.
-        for (change, entry) in files::decode(changes).zip(files::decode(entries)) {
+        for (change, entry) in records::decode(changes).zip(records::decode(entries)) {
             let ends_segment = self.take(join(entry, change));
             self.tail.assume_flushed();
             if ends_segment {
@@ -185,9 +184,10 @@ impl Store {
         let dispositions =
             if let Admitted::Bundle(dispositions) = &admitted { &dispositions[..] } else { &[] };
         let sequenced = dispositions.iter().map(|one| matches!(one, Disposition::Sequenced { .. })).collect();
-        let entry = Entry { end, time: self.registry.time(), command, sequenced, outcomes, particulars };
+        let entry =
+            HistoryRecord { end, time: self.registry.time(), command, sequenced, outcomes, particulars };
         let sealed = end.batch > before.batch;
-        let (change, bytes_before) = (Change { end, sealed, writes }, self.tail.segment.block_bytes());
+        let (change, bytes_before) = (WritesRecord { end, sealed, writes }, self.tail.segment.block_bytes());
         self.tail.push(&entry, &change);
         self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
         self.remember(change);
@@ -199,7 +199,7 @@ impl Store {
                 || end.batch.0 - segment.start.batch.0 >= self.settings.segment_batches)
     }
 
-    fn remember(&mut self, change: Change) {
+    fn remember(&mut self, change: WritesRecord) {
         self.recent_bytes += change.size_bytes();
         self.recent.push_back(change);
         while self.recent_bytes > self.settings.segment_bytes / 2
@@ -211,16 +211,17 @@ impl Store {
 
     fn finish_segment(&mut self, files: &mut Files, now: Time) -> io::Result<()> {
         self.finished.push_back(self.tail.finish(files, now)?);
-        self.cuts.truncate(CUTS_MAX - 1);
-        self.cuts.push_back(Cut { position: self.position(), registry: self.registry.clone() });
+        self.candidates.truncate(CANDIDATES_MAX - 1);
+        self.candidates.push_back(Candidate { position: self.position(), registry: self.registry.clone() });
         Ok(())
     }
 
-    /// Keeps the scribe at work, learns from it what is durable, and says when to look again.
+    /// Keeps the block writer at work, learns from it what is durable, and says when to look again.
     pub fn write_behind(&mut self, files: &mut Files, now: Time) -> io::Result<Time> {
-        if !files.scribe.is_idle()? {
+        if !files.block_writer.is_idle()? {
             return Ok(now + POLL_PERIOD);
         }
+        assert!(self.syncing >= self.durable, "what is durable stays so");
         self.durable = self.syncing;
         let sync_due = match self.unsynced_bytes {
             0 => Time::MAX,
@@ -228,7 +229,7 @@ impl Store {
             _ => now,
         };
         let to_sync = if now >= sync_due { self.begin_sync(now) } else { Vec::new() };
-        Ok(if files.scribe.start(files.disk.as_ref(), to_sync)? { now + POLL_PERIOD } else { sync_due })
+        Ok(if files.block_writer.start(files.disk.as_ref(), to_sync)? { now + POLL_PERIOD } else { sync_due })
     }
 
     /// The files that must be synced for all blocks so far to be durable.
@@ -241,7 +242,7 @@ impl Store {
     /// Deletes the files that a checkpoint or pruning has left behind.
     pub fn sweep(&self, files: &mut Files) -> io::Result<()> {
         for name in files.disk.list()? {
-            let Some((kind, index)) = files::parse_name(&name) else { continue };
+            let Some((kind, index)) = records::parse_name(&name) else { continue };
             let floor = if kind == "history" { self.floor() } else { self.checkpoints.oldest().position };
             if index < floor.index {
                 files.disk.remove(&name)?;
@@ -252,7 +253,7 @@ impl Store {
 }
 
 /// Puts a block together again.
-pub(crate) fn join(entry: Entry, change: Change) -> Block {
+pub(crate) fn join(entry: HistoryRecord, change: WritesRecord) -> Block {
     assert_eq!(entry.end, change.end, "the history and the writes keep in step");
     Block {
         index: entry.end.index,

@@ -1,4 +1,4 @@
-//! The archive's folder: what its files are called, and how their records are read and written.
+//! What the archive's files are called, and how their records are encoded and checked.
 //!
 //! Every [`ArchiveFile`] is a row of checksummed records, and a pure function of the log. So nothing is
 //! ever truncated: whatever is written again, after a crash or from a peer, lands on the same bytes.
@@ -12,18 +12,16 @@ use keelhaul_disk::{Disk, record};
 use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::scribe::Scribe;
-
 /// Why a read gave nothing.
 #[derive(Debug)]
-pub(crate) enum Fault {
+pub(crate) enum ReadError {
     /// A record is missing or fails its checksum. A peer can put that right.
     Damaged(ArchiveFile),
     /// The disk itself failed.
     Fatal(io::Error),
 }
 
-impl From<io::Error> for Fault {
+impl From<io::Error> for ReadError {
     fn from(error: io::Error) -> Self {
         Self::Fatal(error)
     }
@@ -74,7 +72,7 @@ pub(crate) fn encode(buffer: &mut Vec<u8>, value: &impl Serialize) {
 
 type Tag = [u8; 4];
 
-fn tag(name: &str, offset: u64) -> Tag {
+pub(crate) fn tag(name: &str, offset: u64) -> Tag {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(name.as_bytes());
     hasher.update(&offset.to_le_bytes());
@@ -121,98 +119,12 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: Vec<u8>) -> impl Iterator<Item 
     })
 }
 
-/// The disk, with a meter on it.
-pub(crate) struct Files {
-    pub disk: Box<dyn Disk>,
-    pub scribe: Scribe,
-    /// Nearly all of an archive's work is in proportion to this, so slices of work are measured by it.
-    pub read_bytes: u64,
-}
-
-impl Files {
-    pub fn new(disk: Box<dyn Disk>) -> Self {
-        Self { disk, scribe: Scribe::new(), read_bytes: 0 }
-    }
-
-    /// The records that begin within the first `reach_bytes` of an extent, up to any damage.
-    pub fn intact(&mut self, extent: Extent, reach_bytes: u64) -> io::Result<Vec<u8>> {
-        let available = extent.end.saturating_sub(extent.offset);
-        let reach = reach_bytes.min(available) as usize;
-        let length = available.min((reach + record::HEADER_BYTES) as u64) as usize;
-        let mut bytes = self.read_at(extent.file, extent.offset, length)?;
-        let mut wanted = 0;
-        while wanted < reach
-            && let Some(Ok(size)) = bytes.get(wanted..).map(record::size)
-        {
-            wanted += size;
-        }
-        if wanted > bytes.len() {
-            let offset = extent.offset + bytes.len() as u64;
-            bytes.extend(self.read_at(extent.file, offset, wanted - bytes.len())?);
-        }
-        bytes.truncate(wanted);
-        self.read_bytes += bytes.len() as u64;
-        bytes.truncate(intact_bytes(extent.file, extent.offset, &bytes));
-        Ok(bytes)
-    }
-
-    fn read_at(&mut self, file: ArchiveFile, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        if self.scribe.owes(file, offset + length as u64) {
-            self.scribe.catch_up(self.disk.as_mut())?;
-        }
-        or_missing(self.disk.read(&name(file), offset, length))
-    }
-
-    /// The values of all the records that begin within the first `reach_bytes` of an extent.
-    pub fn read<T: DeserializeOwned>(
-        &mut self,
-        extent: Extent,
-        reach_bytes: u64,
-    ) -> Result<impl Iterator<Item = T> + use<T>, Fault> {
-        let bytes = self.intact(extent, reach_bytes)?;
-        if (bytes.len() as u64) < reach_bytes.min(extent.end - extent.offset) {
-            return Err(Fault::Damaged(extent.file));
-        }
-        Ok(decode(bytes))
-    }
-
-    /// The value of an extent that is one record.
-    pub fn read_one<T: DeserializeOwned>(&mut self, extent: Extent) -> Result<T, Fault> {
-        self.read(extent, u64::MAX)?.next().ok_or(Fault::Damaged(extent.file))
-    }
-
-    pub fn write(&mut self, file: ArchiveFile, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if bytes.is_empty() { Ok(()) } else { self.disk.write(&name(file), offset, bytes) }
-    }
-
-    pub fn sync(&mut self, file: ArchiveFile) -> io::Result<()> {
-        sync(self.disk.as_mut(), file)
-    }
-
-    pub fn length(&mut self, file: ArchiveFile) -> io::Result<u64> {
-        or_missing(self.disk.length(&name(file)))
-    }
-
-    /// Reads a file that holds one value, unless it is missing or damaged.
-    pub fn load<T: DeserializeOwned>(&mut self, name: &str) -> io::Result<Option<T>> {
-        let payload = or_missing(record::read(self.disk.as_mut(), name, 0).map(Result::ok))?;
-        Ok(payload.and_then(|payload| postcard::from_bytes(payload.strip_prefix(&tag(name, 0))?).ok()))
-    }
-
-    /// Makes one value the whole of a file, atomically and durably.
-    pub fn save(&mut self, name: &str, value: &impl Serialize) -> io::Result<()> {
-        let mut payload = tag(name, 0).to_vec();
-        encode(&mut payload, value);
-        record::replace(self.disk.as_mut(), name, &payload)
-    }
-}
-
 pub(crate) fn sync(disk: &mut dyn Disk, file: ArchiveFile) -> io::Result<()> {
     or_missing(disk.sync(&name(file)))
 }
 
 /// Treats a missing file as an empty one.
-fn or_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
+pub(crate) fn or_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
         other => other,

@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{AccountId, AssetId, Packed, Packer, Shard, Write};
 
-use super::segment::Change;
+use super::segment::WritesRecord;
 
 /// Balances set lately are looked up in a table of this many places, which stays in the cache. Two that
 /// share a place only miss a saving.
@@ -19,17 +19,20 @@ pub(crate) struct Split {
 impl Split {
     /// Divides the writes of consecutive blocks among `count` shards. Most balances that a later one
     /// replaces are left out, so a hot account costs one write.
-    pub fn new(changes: &[Change], count: u16) -> Self {
-        let mut dealer = Dealer::new(count);
-        dealer.balances.reserve(changes.iter().map(|change| change.writes.len()).sum());
+    pub fn new(changes: &[WritesRecord], count: u16) -> Self {
+        let mut splitter = Splitter::new(count);
+        splitter.balances.reserve(changes.iter().map(|change| change.writes.len()).sum());
         for change in changes {
             let mut rest = &change.writes.bytes()[..];
             while !rest.is_empty() {
-                rest = dealer.deal_first(rest).expect("a packed list holds whole items");
+                rest = splitter.split_first(rest).expect("a packed list holds whole items");
             }
         }
-        dealer.deal_balances();
-        Self { catalog: dealer.catalog.take(), shards: dealer.shards.iter_mut().map(Packer::take).collect() }
+        splitter.flush_balances();
+        Self {
+            catalog: splitter.catalog.take(),
+            shards: splitter.shards.iter_mut().map(Packer::take).collect(),
+        }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -37,7 +40,7 @@ impl Split {
     }
 }
 
-struct Dealer<'a> {
+struct Splitter<'a> {
     catalog: Packer<Write>,
     shards: Vec<Packer<Write>>,
     /// Balances that are held back in case a later one replaces them, still encoded.
@@ -46,14 +49,14 @@ struct Dealer<'a> {
     recent: Vec<u32>,
 }
 
-impl<'a> Dealer<'a> {
+impl<'a> Splitter<'a> {
     fn new(count: u16) -> Self {
         let shards = (0..count).map(|_| Packer::default()).collect();
         Self { catalog: Packer::default(), shards, balances: Vec::new(), recent: vec![0; 1 << RECENT_BITS] }
     }
 
     /// Deals the first of some encoded writes, and gives the others.
-    fn deal_first(&mut self, bytes: &'a [u8]) -> postcard::Result<&'a [u8]> {
+    fn split_first(&mut self, bytes: &'a [u8]) -> postcard::Result<&'a [u8]> {
         // Nearly all are balances, whose fields are much quicker to read than a whole `Write`.
         if let [BALANCE_TAG, fields @ ..] = bytes {
             let (account, asset, fields_bytes) = skim_balance(fields);
@@ -66,11 +69,11 @@ impl<'a> Dealer<'a> {
             Write::Balance { .. } => unreachable!("a balance begins with its tag"),
             Write::Authority { account, .. } => self.shard(account).push(&write),
             Write::Credit { first, count, asset, amount } => {
-                self.deal_balances();
-                self.deal_range(first, count, |first, count| Write::Credit { first, count, asset, amount });
+                self.flush_balances();
+                self.split_range(first, count, |first, count| Write::Credit { first, count, asset, amount });
             }
             Write::Accounts { first, count, record } => {
-                self.deal_range(first, count, |first, count| Write::Accounts { first, count, record });
+                self.split_range(first, count, |first, count| Write::Accounts { first, count, record });
             }
             Write::Asset { .. } | Write::Rule { .. } | Write::Date(_) | Write::DateLimit(_) => {
                 self.catalog.push(&write)
@@ -93,7 +96,7 @@ impl<'a> Dealer<'a> {
     }
 
     /// Only a credit must wait for the balances before it. No other write depends on them.
-    fn deal_balances(&mut self) {
+    fn flush_balances(&mut self) {
         let count = self.shards.len() as u16;
         for (account, _, encoded) in self.balances.drain(..) {
             self.shards[usize::from(Shard::of(account, count).index)].push_encoded(encoded);
@@ -101,7 +104,7 @@ impl<'a> Dealer<'a> {
     }
 
     /// Cuts a range wherever it passes from one shard to another.
-    fn deal_range(&mut self, first: AccountId, count: u32, write: impl Fn(AccountId, u32) -> Write) {
+    fn split_range(&mut self, first: AccountId, count: u32, write: impl Fn(AccountId, u32) -> Write) {
         let (shards, accounts) = (self.shards.len() as u16, Vec::from_iter(first.range(count)));
         for run in accounts.chunk_by(|&one, &next| Shard::of(one, shards).contains(next)) {
             self.shard(run[0]).push(&write(run[0], run.len() as u32));
@@ -176,7 +179,7 @@ mod tests {
         let credit =
             |first, count| Write::Credit { first: AccountId(first), count, asset, amount: Amount(9) };
         let writes = [balance(1), balance(2), credit(10, 10), balance(3), balance(4)].iter().collect();
-        let split = Split::new(&[Change { end: Default::default(), sealed: false, writes }], 2);
+        let split = Split::new(&[WritesRecord { end: Default::default(), sealed: false, writes }], 2);
         let shards: Vec<Vec<_>> = split.shards.iter().map(|writes| writes.iter().collect()).collect();
         assert_eq!(shards, [vec![credit(10, 6)], vec![balance(2), credit(16, 4), balance(4)]]);
     }

@@ -17,7 +17,10 @@ use keelhaul_protocol::{
 use keelhaul_sequencing::StreamKey;
 use serde::{Deserialize, Serialize};
 
-use super::files::{self, Extent, Fault, Files};
+use crate::{
+    files::Files,
+    records::{self, Extent, ReadError},
+};
 
 /// The most that is read in vain to reach a block.
 pub(crate) const MARK_SPAN_BYTES: u64 = 64 << 10;
@@ -32,7 +35,7 @@ const BUCKETS: usize = 64;
 
 /// A block without its writes: one record of the history.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Entry {
+pub(crate) struct HistoryRecord {
     /// The log's position after it.
     pub end: Position,
     /// When it was sequenced.
@@ -51,7 +54,7 @@ pub(crate) struct Submission<'a> {
     pub transactions: &'a Packed<Transaction>,
 }
 
-impl Entry {
+impl HistoryRecord {
     /// The number of its first transaction, if it has any.
     pub fn first(&self) -> Seq {
         Seq(self.end.seq.0 + 1 - self.outcomes.len() as u64)
@@ -71,7 +74,7 @@ impl Entry {
 
 /// What a block changed: one record of the writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Change {
+pub(crate) struct WritesRecord {
     /// The log's position after it.
     pub end: Position,
     /// Whether it is the seal of a batch.
@@ -79,7 +82,7 @@ pub(crate) struct Change {
     pub writes: Packed<Write>,
 }
 
-impl Change {
+impl WritesRecord {
     /// The memory that it takes.
     pub fn size_bytes(&self) -> u64 {
         (size_of::<Self>() + self.writes.bytes().len()) as u64
@@ -146,9 +149,9 @@ impl Segment {
     }
 
     /// What some of the blocks after an entry changed. The next block must be one of this segment's.
-    pub fn changes_after(&self, files: &mut Files, after: LogIndex) -> Result<Vec<Change>, Fault> {
+    pub fn changes_after(&self, files: &mut Files, after: LogIndex) -> Result<Vec<WritesRecord>, ReadError> {
         let mark = self.mark(files, |position| position.index <= after)?;
-        let changes = files.read::<Change>(self.changes(mark.writes_offset), CHANGES_BYTES)?;
+        let changes = files.read::<WritesRecord>(self.changes(mark.writes_offset), CHANGES_BYTES)?;
         Ok(changes.skip_while(|change| change.end.index <= after).collect())
     }
 
@@ -158,7 +161,7 @@ impl Segment {
     }
 
     /// The last mark that is `early` enough. The segment's start must be.
-    pub fn mark(&self, files: &mut Files, early: impl Fn(Position) -> bool) -> Result<Mark, Fault> {
+    pub fn mark(&self, files: &mut Files, early: impl Fn(Position) -> bool) -> Result<Mark, ReadError> {
         let find = |marks: &[Mark]| marks[marks.partition_point(|mark| early(mark.position)) - 1];
         Ok(match &self.indexes {
             Some(indexes) => find(&indexes.marks),
@@ -168,7 +171,12 @@ impl Segment {
 
     /// Where to look for a number of a stream, unless the stream had passed it before this segment or
     /// does not occur in it.
-    pub fn locate(&self, files: &mut Files, stream: &StreamId, number: u64) -> Result<Option<u64>, Fault> {
+    pub fn locate(
+        &self,
+        files: &mut Files,
+        stream: &StreamId,
+        number: u64,
+    ) -> Result<Option<u64>, ReadError> {
         let bucket = bucket_of(stream);
         Ok(match &self.indexes {
             Some(indexes) => offset_in(&indexes.buckets[bucket], stream, number),
@@ -198,19 +206,19 @@ impl Tail {
         Self { segment, history: Vec::new(), writes: Vec::new() }
     }
 
-    pub fn push(&mut self, entry: &Entry, change: &Change) {
+    pub fn push(&mut self, entry: &HistoryRecord, change: &WritesRecord) {
         self.index(entry);
         let before = (self.history.len(), self.writes.len());
         let (history, writes) = (self.segment.history(), self.segment.changes(0));
-        files::append(&mut self.history, history.file, history.end - before.0 as u64, entry);
-        files::append(&mut self.writes, writes.file, writes.end - before.1 as u64, change);
+        records::append(&mut self.history, history.file, history.end - before.0 as u64, entry);
+        records::append(&mut self.writes, writes.file, writes.end - before.1 as u64, change);
         let end = &mut self.segment.end;
         end.position = entry.end;
         end.history_offset += (self.history.len() - before.0) as u64;
         end.writes_offset += (self.writes.len() - before.1) as u64;
     }
 
-    fn index(&mut self, entry: &Entry) {
+    fn index(&mut self, entry: &HistoryRecord) {
         let (here, block_bytes) = (self.segment.end, self.segment.block_bytes());
         let Indexes { marks, buckets } = self.segment.indexes.as_mut().expect("the tail has its indexes");
         let last = marks.last().expect("the start is marked");
@@ -226,14 +234,19 @@ impl Tail {
         }
     }
 
-    /// Hands what was pushed to the scribe.
+    /// Hands what was pushed to the block writer.
     pub fn flush(&mut self, files: &mut Files) -> io::Result<()> {
         let pending =
             [(self.segment.history(), &mut self.history), (self.segment.changes(0), &mut self.writes)];
         for (extent, buffer) in pending {
             // The next blocks are likely to need about as much room.
             let bytes = std::mem::replace(buffer, Vec::with_capacity(buffer.len() * 3 / 2));
-            files.scribe.append(files.disk.as_mut(), extent.file, extent.end - bytes.len() as u64, bytes)?;
+            files.block_writer.append(
+                files.disk.as_mut(),
+                extent.file,
+                extent.end - bytes.len() as u64,
+                bytes,
+            )?;
         }
         Ok(())
     }
@@ -249,10 +262,10 @@ impl Tail {
         self.flush(files)?;
         let Indexes { marks, buckets } = self.segment.indexes.take().expect("the tail has its indexes");
         let Extent { file, end: start, .. } = self.segment.history();
-        files::append(&mut self.history, file, start, &marks);
+        records::append(&mut self.history, file, start, &marks);
         self.segment.footer.push(start + self.history.len() as u64);
         for bucket in &buckets {
-            files::append(&mut self.history, file, start, bucket);
+            records::append(&mut self.history, file, start, bucket);
             self.segment.footer.push(start + self.history.len() as u64);
         }
         self.flush(files)?;

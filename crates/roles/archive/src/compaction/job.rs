@@ -15,12 +15,15 @@ use keelhaul_protocol::{
 use keelhaul_state::State;
 use serde::Serialize;
 
-use super::{Chunk, Manifest, Section};
-use crate::store::{
-    SYNC_BYTES, Store,
-    files::{self, Fault, Files},
-    segment::Segment,
-    split::Split,
+use crate::{
+    files::Files,
+    records::{self, ReadError},
+    storage::{
+        SYNC_BYTES, Storage,
+        checkpoint::{Chunk, Manifest, Section},
+        segment::Segment,
+        split::Split,
+    },
 };
 
 /// About 12,000 writes, which take under a millisecond to apply.
@@ -60,28 +63,28 @@ pub(crate) struct Compaction {
 }
 
 impl Compaction {
-    /// Begins one at the latest cut that is durable and has its root, if it is time to.
-    pub fn begin_if_due(store: &mut Store) -> Option<Self> {
-        let is_ready = |end: Position| end.index <= store.durable && end.batch <= store.batches.rooted();
-        let ready_count = store.cuts.partition_point(|cut| is_ready(cut.position));
-        store.cuts.drain(..ready_count.checked_sub(1)?);
-        let (base, end) = (&store.checkpoints.newest, store.cuts[0].position);
+    /// Begins one at the latest end of a segment that is durable and has its root, if it is time to.
+    pub fn begin_if_due(storage: &mut Storage) -> Option<Self> {
+        let is_ready = |end: Position| end.index <= storage.durable && end.batch <= storage.batches.rooted();
+        let ready_count = storage.candidates.partition_point(|candidate| is_ready(candidate.position));
+        storage.candidates.drain(..ready_count.checked_sub(1)?);
+        let (base, end) = (&storage.checkpoints.newest, storage.candidates[0].position);
         let covered = base.position.index..end.index;
-        let segments = || store.finished.iter().filter(|segment| covered.contains(&segment.start.index));
+        let segments = || storage.finished.iter().filter(|segment| covered.contains(&segment.start.index));
         let block_bytes: u64 = segments().map(|segment| segment.block_bytes()).sum();
         let due = block_bytes >= base.state().end.min(BLOCK_BYTES_MAX)
-            || end.batch.0 - base.position.batch.0 >= store.settings.segment_batches;
-        if !due || covered.is_empty() || store.checkpoints.all().count() > 1 {
+            || end.batch.0 - base.position.batch.0 >= storage.settings.segment_batches;
+        if !due || covered.is_empty() || storage.checkpoints.all().count() > 1 {
             return None;
         }
         let writes_bytes: u64 = segments().map(|segment| segment.end.writes_offset).sum();
-        let passes = writes_bytes.div_ceil(store.settings.compaction_bytes.max(1)).max(1);
+        let passes = writes_bytes.div_ceil(storage.settings.compaction_bytes.max(1)).max(1);
         let parts: VecDeque<_> = Part::all(base).collect();
         Some(Self {
             base: base.clone(),
             segments: segments().cloned().collect(),
             end,
-            registry_pages: Some(Box::new(store.cuts[0].registry.clone().into_pages())),
+            registry_pages: Some(Box::new(storage.candidates[0].registry.clone().into_pages())),
             parts_per_pass: parts.len().div_ceil(passes as usize),
             parts,
             parts_in_pass: 0,
@@ -97,7 +100,7 @@ impl Compaction {
     }
 
     /// Does one step, if any is left. A failed step can be repeated.
-    pub fn step(&mut self, files: &mut Files) -> Result<(), Fault> {
+    pub fn step(&mut self, files: &mut Files) -> Result<(), ReadError> {
         let Some(registry_pages) = &mut self.registry_pages else { return Ok(()) };
         if self.parts.is_empty() {
             if let Some(page) = registry_pages.next() {
@@ -113,7 +116,7 @@ impl Compaction {
         if self.gathered < self.end.index { self.gather(files) } else { self.fold(files) }
     }
 
-    fn gather(&mut self, files: &mut Files) -> Result<(), Fault> {
+    fn gather(&mut self, files: &mut Files) -> Result<(), ReadError> {
         let passed = self.segments.partition_point(|segment| segment.end.position.index <= self.gathered);
         let changes = self.segments[passed].changes_after(files, self.gathered)?;
         self.gathered = changes.last().expect("the cut lies ahead").end.index;
@@ -128,7 +131,7 @@ impl Compaction {
         Ok(())
     }
 
-    fn fold(&mut self, files: &mut Files) -> Result<(), Fault> {
+    fn fold(&mut self, files: &mut Files) -> Result<(), ReadError> {
         let part = &mut self.parts[0];
         let section = part.section();
         if let Some(chunk) = part.old.front() {
@@ -155,9 +158,14 @@ impl Compaction {
         ArchiveFile::State(self.end.index)
     }
 
-    fn write(&mut self, files: &mut Files, section: Section, contents: &impl Serialize) -> Result<(), Fault> {
+    fn write(
+        &mut self,
+        files: &mut Files,
+        section: Section,
+        contents: &impl Serialize,
+    ) -> Result<(), ReadError> {
         let (offset, mut bytes) = (self.chunks.last().map_or(0, |last| last.end), Vec::new());
-        files::append(&mut bytes, self.file(), offset, contents);
+        records::append(&mut bytes, self.file(), offset, contents);
         files.write(self.file(), offset, &bytes)?;
         let end = offset + bytes.len() as u64;
         self.chunks.push(Chunk { section, offset, end });
@@ -169,14 +177,14 @@ impl Compaction {
     }
 
     /// Makes the checkpoint count, once it is written.
-    pub fn finish(&mut self, store: &Store, files: &mut Files) -> Result<Manifest, Fault> {
+    pub fn finish(&mut self, storage: &Storage, files: &mut Files) -> Result<Manifest, ReadError> {
         let position = self.end;
-        let batch = store.batches.read(files, position.batch, u32::from(position.batch.0 > 0))?.pop();
-        let before = store.finished.iter().take_while(|segment| segment.start.index < position.index);
+        let batch = storage.batches.read(files, position.batch, u32::from(position.batch.0 > 0))?.pop();
+        let before = storage.finished.iter().take_while(|segment| segment.start.index < position.index);
         let manifest = Manifest {
             position,
             batch,
-            published_bytes: store.batches.published_bytes,
+            published_bytes: storage.batches.published_bytes,
             chunks: std::mem::take(&mut self.chunks),
             segments: before.cloned().collect(),
         };

@@ -3,11 +3,6 @@
 //! The state file is a row of [`Chunk`]s of writes, which have nothing to do with an executor's chunks: first the
 //! catalog's, then each partition's, and last the registry's pages. It is the same on every archive, so a reader may get each page from a
 //! different one. The manifest is written last, and makes the checkpoint count.
-//!
-//! Making the next checkpoint is called `compaction`, and the `compactor` is the worker that does it.
-
-mod compaction;
-pub(crate) mod compactor;
 
 use std::{io, time::Duration};
 
@@ -21,10 +16,10 @@ use keelhaul_protocol::{
 use keelhaul_sequencing::Registry;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::store::{
-    batches::Batch,
-    files::{self, Extent, Fault, Files},
-    segment::Segment,
+use super::{batches::Batch, segment::Segment};
+use crate::{
+    files::Files,
+    records::{self, Extent, ReadError},
 };
 
 /// A page is the chunks that begin within this many bytes of a shard's chunks. No chunk is larger.
@@ -63,23 +58,23 @@ pub(crate) struct Manifest {
 
 impl Manifest {
     /// The newest from which the archive can start, and its registry. Damage anywhere else in the state file can
-    /// be mended while the archive runs.
+    /// be repaired while the archive runs.
     pub fn load_newest(files: &mut Files) -> io::Result<(Self, Registry)> {
         for name in files.disk.list()?.iter().rev() {
-            if let Some((MANIFEST, index)) = files::parse_name(name)
-                && let Some(manifest) = files.load::<Self>(&files::numbered(MANIFEST, index))?
+            if let Some((MANIFEST, index)) = records::parse_name(name)
+                && let Some(manifest) = files.load::<Self>(&records::numbered(MANIFEST, index))?
             {
                 match manifest.read_registry(files) {
                     Ok(registry) => return Ok((manifest, registry)),
-                    Err(Fault::Damaged(_)) => tracing::warn!(name, "passing over a damaged checkpoint"),
-                    Err(Fault::Fatal(error)) => return Err(error),
+                    Err(ReadError::Damaged(_)) => tracing::warn!(name, "passing over a damaged checkpoint"),
+                    Err(ReadError::Fatal(error)) => return Err(error),
                 }
             }
         }
         Ok(Default::default())
     }
 
-    fn read_registry(&self, files: &mut Files) -> Result<Registry, Fault> {
+    fn read_registry(&self, files: &mut Files) -> Result<Registry, ReadError> {
         let mut registry = Registry::default();
         for chunk in self.chunks.iter().filter(|chunk| chunk.section == Section::Registry) {
             registry
@@ -91,7 +86,7 @@ impl Manifest {
     }
 
     pub fn name(&self) -> String {
-        files::numbered(MANIFEST, self.position.index)
+        records::numbered(MANIFEST, self.position.index)
     }
 
     /// The whole state file.
@@ -99,11 +94,11 @@ impl Manifest {
         Extent::whole(ArchiveFile::State(self.position.index), self.chunks.last().map_or(0, |last| last.end))
     }
 
-    pub fn read<T: DeserializeOwned>(&self, files: &mut Files, chunk: &Chunk) -> Result<T, Fault> {
+    pub fn read<T: DeserializeOwned>(&self, files: &mut Files, chunk: &Chunk) -> Result<T, ReadError> {
         files.read_one(Extent { offset: chunk.offset, end: chunk.end, ..self.state() })
     }
 
-    pub fn page(&self, files: &mut Files, shard: Shard, page: u32) -> Result<CheckpointPage, Fault> {
+    pub fn page(&self, files: &mut Files, shard: Shard, page: u32) -> Result<CheckpointPage, ReadError> {
         let is_wanted = |chunk: &&Chunk| match chunk.section {
             Section::Catalog => true,
             Section::Partition(partition) => partition % shard.count == shard.index,

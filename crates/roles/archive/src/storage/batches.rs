@@ -17,9 +17,10 @@ use keelhaul_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    files::{self, Extent, Fault, Files},
-    segment::Entry,
+use super::segment::HistoryRecord;
+use crate::{
+    files::Files,
+    records::{self, Extent, ReadError},
 };
 
 /// Room for five hashes, four numbers, and a record's framing and tag.
@@ -114,7 +115,7 @@ impl Batches {
     }
 
     /// Takes in the next entry of the log.
-    pub fn take(&mut self, entry: &Entry, sealed: bool) {
+    pub fn take(&mut self, entry: &HistoryRecord, sealed: bool) {
         for submission in entry.submissions() {
             self.transactions.update(submission.transactions.bytes());
             self.total_bytes += submission.transactions.bytes().len() as u64;
@@ -183,7 +184,7 @@ impl Batches {
     /// Finishes the drafts that an earlier life finished.
     pub fn recover(&mut self, files: &mut Files) -> io::Result<()> {
         while let Some(number) = self.unrooted()
-            && let Some(batch) = files::decode::<Batch>(files.intact(slots(number, 1), u64::MAX)?).next()
+            && let Some(batch) = records::decode::<Batch>(files.intact(slots(number, 1), u64::MAX)?).next()
         {
             self.finish_as(&batch.header);
         }
@@ -209,7 +210,7 @@ impl Batches {
     }
 
     /// Up to `limit` finished batches.
-    pub fn read(&self, files: &mut Files, from: BatchNumber, limit: u32) -> Result<Vec<Batch>, Fault> {
+    pub fn read(&self, files: &mut Files, from: BatchNumber, limit: u32) -> Result<Vec<Batch>, ReadError> {
         let from = from.max(BatchNumber(1));
         match (self.rooted().0 + 1).saturating_sub(from.0).min(limit.min(HEADERS_MAX).into()) {
             0 => Ok(Vec::new()),
@@ -218,7 +219,7 @@ impl Batches {
     }
 
     /// The finished batch that holds a transaction.
-    pub fn containing(&self, files: &mut Files, seq: Seq) -> Result<Option<Batch>, Fault> {
+    pub fn containing(&self, files: &mut Files, seq: Seq) -> Result<Option<Batch>, ReadError> {
         let mut candidates = 1..self.rooted().0 + 1;
         while !candidates.is_empty() {
             let middle = candidates.start.midpoint(candidates.end - 1);
@@ -235,7 +236,7 @@ impl Batches {
     }
 
     /// Learns the last transaction that is on the base ledger.
-    pub fn publish(&mut self, files: &mut Files, published: Seq) -> Result<(), Fault> {
+    pub fn publish(&mut self, files: &mut Files, published: Seq) -> Result<(), ReadError> {
         let newest = self.drafts.iter().rev().chain(&self.last);
         let batch = match newest.copied().find(|batch| batch.header.last <= published) {
             Some(batch) => Some(batch),
@@ -262,8 +263,8 @@ fn save(files: &mut Files, batches: &[Batch]) -> io::Result<()> {
     let Some(first) = batches.first() else { return Ok(()) };
     let (offset, mut bytes) = (slots(first.header.number, 1).offset, Vec::new());
     for (batch, count) in batches.iter().zip(1..) {
-        files::append_with(&mut bytes, ArchiveFile::Headers, offset, |bytes| {
-            files::encode(bytes, batch);
+        records::append_with(&mut bytes, ArchiveFile::Headers, offset, |bytes| {
+            records::encode(bytes, batch);
             bytes.resize(count * SLOT_BYTES as usize, 0);
         });
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use keelhaul_clearing::{Packer, Seq};
 use keelhaul_protocol::history::ExecutedBundle;
 
-use super::segment::Entry;
+use super::segment::HistoryRecord;
 
 pub(crate) struct RecentBundles {
     bundles: VecDeque<ExecutedBundle>,
@@ -22,7 +22,7 @@ impl RecentBundles {
     }
 
     /// Takes in the log's next entry.
-    pub fn push(&mut self, entry: &Entry) {
+    pub fn push(&mut self, entry: &HistoryRecord) {
         if entry.outcomes.is_empty() {
             return;
         }
@@ -44,7 +44,7 @@ impl RecentBundles {
 }
 
 /// What brokers may be shown of an entry that has transactions.
-pub(crate) fn executed_bundle(entry: &Entry) -> ExecutedBundle {
+pub(crate) fn executed_bundle(entry: &HistoryRecord) -> ExecutedBundle {
     let (mut requests, mut transactions) = (Packer::default(), Packer::default());
     for submission in entry.submissions() {
         requests.push_alike(&(submission.transactions.len() as u32, submission.stream));

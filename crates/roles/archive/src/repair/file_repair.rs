@@ -1,22 +1,23 @@
-//! The one tool of repair: walk along a file, step over each intact record, and fetch the others from a
+//! Repairing one file: it walks along the file, steps over each intact record, and fetches the others from a
 //! peer's identical copy. So three copies that are damaged in different places all recover, and a file that
-//! is missing is simply mended from nothing.
+//! is missing is simply repaired from nothing.
 
 use std::{io, time::Duration};
 
 use keelhaul_protocol::{Io, NodeId, Time, archive::ArchiveMessage};
 
 use crate::{
-    peers, send,
-    store::files::{Extent, Files},
+    files::Files,
+    peers::{self, send},
+    records::Extent,
 };
 
 /// How much of a file is checked in one step, or sent in one message.
 pub(crate) const STEP_BYTES: u64 = 1 << 20;
 /// How long a peer has to answer before the next is asked.
-const PATIENCE: Duration = Duration::from_millis(150);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(150);
 
-pub(crate) struct Mend {
+pub(crate) struct FileRepair {
     /// What is not known to be intact yet.
     pub rest: Extent,
     /// Until when an answer is awaited.
@@ -27,7 +28,7 @@ pub(crate) struct Mend {
     pub failures: usize,
 }
 
-impl Mend {
+impl FileRepair {
     pub fn new(rest: Extent, turn: usize) -> Self {
         Self { rest, waiting_until: None, turn, failures: 0 }
     }
@@ -37,14 +38,17 @@ impl Mend {
         let now = io.now();
         match self.waiting_until {
             Some(until) if now < until => return Ok(until),
-            Some(_) => (self.turn, self.failures) = (self.turn + 1, self.failures + 1),
+            Some(_) => {
+                self.turn += 1;
+                self.failures += 1;
+            }
             None => {}
         }
         let intact_bytes = files.intact(self.rest, STEP_BYTES)?.len() as u64;
         self.rest.offset += intact_bytes;
-        self.waiting_until = (intact_bytes == 0 && !self.rest.is_empty()).then_some(now + PATIENCE);
-        if let Some(peer) = peers::in_turn(peers, self.turn).filter(|_| self.waiting_until.is_some()) {
-            send(io, peer, ArchiveMessage::WantRecords { file: self.rest.file, offset: self.rest.offset });
+        self.waiting_until = (intact_bytes == 0 && !self.rest.is_empty()).then_some(now + REQUEST_TIMEOUT);
+        if let Some(peer) = peers::round_robin(peers, self.turn).filter(|_| self.waiting_until.is_some()) {
+            send(io, peer, ArchiveMessage::GetRecords { file: self.rest.file, offset: self.rest.offset });
         }
         Ok(self.waiting_until.unwrap_or(now))
     }
@@ -53,7 +57,8 @@ impl Mend {
         files.write(self.rest.file, self.rest.offset, bytes)?;
         files.sync(self.rest.file)?;
         self.rest.offset += bytes.len() as u64;
-        (self.waiting_until, self.failures) = (None, 0);
+        self.waiting_until = None;
+        self.failures = 0;
         Ok(())
     }
 }

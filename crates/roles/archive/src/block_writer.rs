@@ -1,0 +1,107 @@
+//! The *block writer* writes and syncs blocks, so that the archive's thread need not wait for the disk.
+//!
+//! Finding pages for new bytes and syncing them are the slowest things that an archive does, and nothing
+//! waits for them but the word that a block is durable. So a [`Worker`] does both. Only a read of bytes that
+//! are not in their file yet has to wait.
+
+use std::{io, time::Duration};
+
+use keelhaul_disk::{Disk, Worker};
+use keelhaul_protocol::archive::ArchiveFile;
+
+use crate::records;
+
+/// How soon to look again whether a worker has finished.
+pub(crate) const POLL_PERIOD: Duration = Duration::from_millis(2);
+/// With a second of blocks at the top rate queued, the archive waits for its disk.
+const QUEUED_BYTES_MAX: usize = 64 << 20;
+
+struct QueuedWrite {
+    file: ArchiveFile,
+    offset: u64,
+    bytes: Vec<u8>,
+}
+
+pub(crate) struct BlockWriter {
+    worker: Worker<io::Result<()>>,
+    /// What the worker has not been given yet.
+    queued: Vec<QueuedWrite>,
+    queued_bytes: usize,
+    /// For each file that waits for the worker or the queue, the offset from which it does.
+    unwritten: Vec<(ArchiveFile, u64)>,
+}
+
+impl BlockWriter {
+    pub fn new() -> Self {
+        Self { worker: Worker::new("scribe"), queued: Vec::new(), queued_bytes: 0, unwritten: Vec::new() }
+    }
+
+    /// Queues bytes that follow all that was queued for their file before.
+    pub fn append(
+        &mut self,
+        disk: &mut dyn Disk,
+        file: ArchiveFile,
+        offset: u64,
+        bytes: Vec<u8>,
+    ) -> io::Result<()> {
+        if !bytes.is_empty() {
+            self.note_unwritten(file, offset);
+            self.queued_bytes += bytes.len();
+            self.queued.push(QueuedWrite { file, offset, bytes });
+        }
+        if self.queued_bytes > QUEUED_BYTES_MAX { self.catch_up(disk) } else { Ok(()) }
+    }
+
+    /// Whether some of a file before `end` may not be written yet.
+    pub fn has_unwritten(&self, file: ArchiveFile, end: u64) -> bool {
+        self.unwritten.iter().any(|&(unwritten, offset)| unwritten == file && offset < end)
+    }
+
+    /// Whether all that was [started](Self::start) is done.
+    pub fn is_idle(&mut self) -> io::Result<bool> {
+        if self.worker.poll().transpose()?.is_some() {
+            self.unwritten.clear();
+            for place in 0..self.queued.len() {
+                self.note_unwritten(self.queued[place].file, self.queued[place].offset);
+            }
+        }
+        Ok(!self.worker.is_busy())
+    }
+
+    /// Has all that is queued written, and then some files synced. It must be idle. False if that is nothing.
+    pub fn start(&mut self, disk: &dyn Disk, to_sync: Vec<ArchiveFile>) -> io::Result<bool> {
+        if self.queued.is_empty() && to_sync.is_empty() {
+            return Ok(false);
+        }
+        let writes = self.take_queued();
+        self.worker.start(disk, move |mut disk| {
+            write(disk.as_mut(), writes)?;
+            to_sync.into_iter().try_for_each(|file| records::sync(disk.as_mut(), file))
+        })?;
+        Ok(true)
+    }
+
+    /// Waits for the worker, and writes the rest itself.
+    pub fn catch_up(&mut self, disk: &mut dyn Disk) -> io::Result<()> {
+        self.worker.wait().transpose()?;
+        self.unwritten.clear();
+        write(disk, self.take_queued())
+    }
+
+    fn note_unwritten(&mut self, file: ArchiveFile, offset: u64) {
+        if !self.has_unwritten(file, u64::MAX) {
+            self.unwritten.push((file, offset));
+        }
+    }
+
+    fn take_queued(&mut self) -> Vec<QueuedWrite> {
+        self.queued_bytes = 0;
+        std::mem::take(&mut self.queued)
+    }
+}
+
+fn write(disk: &mut dyn Disk, writes: Vec<QueuedWrite>) -> io::Result<()> {
+    writes
+        .into_iter()
+        .try_for_each(|piece| disk.write(&records::name(piece.file), piece.offset, &piece.bytes))
+}

@@ -1,0 +1,242 @@
+//! Reading the segments: by block, by sequence number, and by a stream's numbers.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use keelhaul_clearing::{Outcome, Packed, Packer, Seq, Transaction};
+use keelhaul_protocol::{
+    archive::{Block, TransactionRange},
+    history::ExecutedBundle,
+    log::{LogIndex, StreamId},
+};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    files::Files,
+    records::{Extent, ReadError},
+    storage::{
+        self, Storage,
+        recent_bundles::executed_bundle,
+        segment::{CHANGES_BYTES, HistoryRecord, MARK_SPAN_BYTES, STREAM_SPAN_BYTES, WritesRecord},
+    },
+};
+
+/// How much of a file goes into one answer.
+const ANSWER_BYTES: u64 = 512 << 10;
+/// More than most transactions take of a history file.
+const TRANSACTION_BYTES: u64 = 128;
+
+/// About five seconds of history at the market close.
+const CACHE_BYTES_MAX: u64 = 16 << 20;
+
+/// The entries that recent lookups of repeats have read, by segment and extent. After an outage one entry may hold
+/// thousands of requests, and each of them is looked up.
+#[derive(Default)]
+pub(crate) struct RecordCache {
+    entries: BTreeMap<(LogIndex, u64, u64), Vec<HistoryRecord>>,
+    size_bytes: u64,
+}
+
+impl RecordCache {
+    fn read(
+        &mut self,
+        files: &mut Files,
+        segment: LogIndex,
+        extent: Extent,
+    ) -> Result<&[HistoryRecord], ReadError> {
+        let key = (segment, extent.offset, extent.end.min(extent.offset + STREAM_SPAN_BYTES));
+        if !self.entries.contains_key(&key) {
+            if self.size_bytes > CACHE_BYTES_MAX {
+                *self = Self::default();
+            }
+            let began = files.read_bytes;
+            self.entries.insert(key, files.read(extent, STREAM_SPAN_BYTES)?.collect());
+            self.size_bytes += files.read_bytes - began;
+        }
+        Ok(&self.entries[&key])
+    }
+}
+
+/// At least one of the blocks after an entry, which must have a successor whose writes are kept.
+pub(crate) fn blocks(storage: &Storage, files: &mut Files, after: LogIndex) -> Result<Vec<Block>, ReadError> {
+    let segment = storage.segment(|end| end.index <= after);
+    let mark = segment.mark(files, |position| position.index <= after)?;
+    let entries = files.read(segment.entries(mark.history_offset), ANSWER_BYTES)?;
+    let changes = files.read(segment.changes(mark.writes_offset), ANSWER_BYTES)?;
+    let blocks = entries.zip(changes).map(|(entry, change)| storage::join(entry, change));
+    Ok(blocks.skip_while(|block| block.index <= after).collect())
+}
+
+/// As [`blocks`], but only what they changed. The newest come from memory.
+pub(crate) fn changes(
+    storage: &Storage,
+    files: &mut Files,
+    after: LogIndex,
+) -> Result<Vec<WritesRecord>, ReadError> {
+    if storage.recent.front().is_none_or(|oldest| oldest.end.index > after.next()) {
+        return storage.segment(|end| end.index <= after).changes_after(files, after);
+    }
+    let later = storage.recent.range(storage.recent.partition_point(|change| change.end.index <= after)..);
+    // They are metered all the same, as the work on them is to come.
+    let limit = files.read_bytes + CHANGES_BYTES;
+    let taken = later.take_while(|change| {
+        let has_room = files.read_bytes < limit;
+        files.read_bytes += if has_room { change.size_bytes() } else { 0 };
+        has_room
+    });
+    Ok(taken.cloned().collect())
+}
+
+/// Up to `limit` transactions from one that is not pruned, and at least one if there is any.
+pub(crate) fn history(
+    storage: &Storage,
+    files: &mut Files,
+    from: Seq,
+    limit: u32,
+) -> Result<TransactionRange, ReadError> {
+    let mut run = RangeBuilder::new(from.0..from.0.saturating_add(limit.into()));
+    let began = files.read_bytes;
+    while run.wanted.start <= storage.position().seq.0
+        && !run.wanted.is_empty()
+        && files.read_bytes - began < ANSWER_BYTES
+    {
+        let next = Seq(run.wanted.start);
+        let segment = storage.segment(|end| end.seq < next);
+        let mark = segment.mark(files, |position| position.seq < next)?;
+        let entries = files.read(segment.entries(mark.history_offset), ANSWER_BYTES)?;
+        for entry in entries {
+            run.take(&entry);
+            if run.wanted.is_empty() {
+                break;
+            }
+        }
+    }
+    Ok(run.finish())
+}
+
+/// Whole bundles from the one that holds a transaction that is not pruned: at least one if there is any, and
+/// no more than it takes to reach `limit` transactions.
+pub(crate) fn bundles(
+    storage: &Storage,
+    files: &mut Files,
+    from: Seq,
+    limit: u32,
+) -> Result<Vec<ExecutedBundle>, ReadError> {
+    let (mut bundles, mut next) = (Vec::new(), from);
+    let end = Seq(from.0.saturating_add(limit.max(1).into()).min(storage.position().seq.0 + 1));
+    if let Some(recent) = storage.recent_bundles.since(from) {
+        // They are metered all the same, so that the archive's other work has its turn.
+        let limit = files.read_bytes + ANSWER_BYTES;
+        for bundle in recent.take_while(|bundle| bundle.first < end) {
+            bundles.push(bundle.clone());
+            files.read_bytes += bundle.size_bytes() as u64;
+            if files.read_bytes >= limit {
+                break;
+            }
+        }
+        return Ok(bundles);
+    }
+    // A few transactions need not be paid for with a whole answer's worth of reading.
+    let wanted_bytes = (MARK_SPAN_BYTES + u64::from(limit) * TRANSACTION_BYTES).min(ANSWER_BYTES);
+    let began = files.read_bytes;
+    while next < end && (bundles.is_empty() || files.read_bytes - began < ANSWER_BYTES) {
+        let segment = storage.segment(|end| end.seq < next);
+        let mark = segment.mark(files, |position| position.seq < next)?;
+        for entry in files.read::<HistoryRecord>(segment.entries(mark.history_offset), wanted_bytes)? {
+            if entry.end.seq >= next && next < end {
+                next = Seq(entry.end.seq.0 + 1);
+                bundles.push(executed_bundle(&entry));
+            }
+        }
+    }
+    Ok(bundles)
+}
+
+/// What the first few of some used numbers of a stream stand for. Nothing means that it was pruned.
+pub(crate) fn stream_range(
+    storage: &Storage,
+    files: &mut Files,
+    record_cache: &mut RecordCache,
+    stream: &StreamId,
+    mut numbers: Range<u64>,
+) -> Result<Vec<TransactionRange>, ReadError> {
+    let mut runs = Vec::new();
+    for segment in storage.segments().rev() {
+        let Some(offset) = segment.locate(files, stream, numbers.start)? else { continue };
+        for entry in record_cache.read(files, segment.start.index, segment.entries(offset))? {
+            take_numbers(entry, stream, &mut numbers, &mut runs);
+            if numbers.is_empty() {
+                break;
+            }
+        }
+        assert!(!runs.is_empty(), "a stream's index leads to each of its numbers");
+        break;
+    }
+    Ok(runs)
+}
+
+/// Moves the first of `numbers` to `runs`, as far as one entry holds them.
+fn take_numbers(
+    entry: &HistoryRecord,
+    stream: &StreamId,
+    numbers: &mut Range<u64>,
+    runs: &mut Vec<TransactionRange>,
+) {
+    for submission in entry.submissions() {
+        let Some(&(_, first)) = submission.stream.filter(|(id, _)| id == stream) else { continue };
+        let end = numbers.end.min(first + submission.transactions.len() as u64);
+        if (first..end).contains(&numbers.start) {
+            let seq = |number| submission.first.0 + number - first;
+            let mut run = RangeBuilder::new(seq(numbers.start)..seq(end));
+            run.take(entry);
+            runs.push(run.finish());
+            numbers.start = end;
+        }
+    }
+}
+
+/// Gathers a range of sequence numbers from consecutive entries.
+struct RangeBuilder {
+    first: Seq,
+    wanted: Range<u64>,
+    transactions: Packer<Transaction>,
+    outcomes: Packer<Outcome>,
+}
+
+impl RangeBuilder {
+    fn new(wanted: Range<u64>) -> Self {
+        let first = Seq(wanted.start);
+        Self { first, wanted, transactions: Packer::default(), outcomes: Packer::default() }
+    }
+
+    fn take(&mut self, entry: &HistoryRecord) {
+        for submission in entry.submissions() {
+            copy(submission.transactions, submission.first, &self.wanted, &mut self.transactions);
+        }
+        self.wanted.start += copy(&entry.outcomes, entry.first(), &self.wanted, &mut self.outcomes);
+    }
+
+    fn finish(mut self) -> TransactionRange {
+        TransactionRange {
+            first: self.first,
+            transactions: self.transactions.take(),
+            outcomes: self.outcomes.take(),
+        }
+    }
+}
+
+/// Copies the wanted ones of some items numbered from `first`, and says how many they were.
+fn copy<T: Serialize + DeserializeOwned>(
+    items: &Packed<T>,
+    first: Seq,
+    wanted: &Range<u64>,
+    to: &mut Packer<T>,
+) -> u64 {
+    let skipped = wanted.start.saturating_sub(first.0);
+    let count = wanted.end.saturating_sub(first.0).min(items.len() as u64).saturating_sub(skipped);
+    if count == items.len() as u64 {
+        to.append(items);
+    } else if count > 0 {
+        items.iter().skip(skipped as usize).take(count as usize).for_each(|item| to.push(&item));
+    }
+    count
+}

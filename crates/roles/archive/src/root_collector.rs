@@ -1,0 +1,69 @@
+//! Asking for the state root of a batch that lacks it: from the executors, or in a peer's finished header.
+//!
+//! Executors send their shards' roots unasked, so this matters only when a message was lost or a node was away.
+
+use std::time::Duration;
+
+use keelhaul_protocol::{
+    Io, NodeId, Role, Time, Topology,
+    archive::{ArchiveMessage, Lookup},
+    settlement::BatchNumber,
+    timing::Periodic,
+};
+
+use crate::{
+    peers::{self, Peers, send},
+    storage::batches::HEADERS_MAX,
+};
+
+/// How often a peer that has finished more headers is asked for them.
+const HEADERS_PERIOD: Duration = Duration::from_millis(50);
+/// How long a batch waits for its roots before all executors are asked, and between two such requests.
+const ROOTS_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(crate) struct RootCollector {
+    executors: Vec<NodeId>,
+    /// The batch that waits for its root.
+    awaited: Option<BatchNumber>,
+    peer_turn: usize,
+    headers_timer: Periodic,
+    ask_executors_at: Time,
+}
+
+impl RootCollector {
+    pub fn new(topology: &Topology) -> Self {
+        Self {
+            executors: topology.of(Role::Executor).collect(),
+            awaited: None,
+            peer_turn: 0,
+            headers_timer: Periodic::new(HEADERS_PERIOD),
+            ask_executors_at: Time::ZERO,
+        }
+    }
+
+    /// Asks for the root of the oldest batch that lacks it, if that has waited too long.
+    pub fn advance(&mut self, awaited: Option<BatchNumber>, peers: &Peers, io: &mut dyn Io) {
+        if self.awaited != awaited {
+            self.awaited = awaited;
+            self.ask_executors_at = io.now() + ROOTS_TIMEOUT;
+        }
+        let Some(from) = awaited else { return };
+        if let Some(peer) = peers::round_robin(&peers.matching(|peer| peer.rooted >= from), self.peer_turn)
+            && self.headers_timer.due(io.now())
+        {
+            self.peer_turn += 1;
+            let lookup = Lookup::Headers { from, limit: HEADERS_MAX };
+            send(io, peer, ArchiveMessage::Lookup { id: from.0, lookup });
+        }
+        // Even a peer that is ahead may have nothing but a damaged copy.
+        self.ask_executors(from, io);
+    }
+
+    /// Asks all executors for their roots, unless they were asked lately.
+    pub fn ask_executors(&mut self, batch: BatchNumber, io: &mut dyn Io) {
+        if io.now() >= self.ask_executors_at {
+            self.ask_executors_at = io.now() + ROOTS_TIMEOUT;
+            self.executors.iter().for_each(|&executor| send(io, executor, ArchiveMessage::GetRoots(batch)));
+        }
+    }
+}

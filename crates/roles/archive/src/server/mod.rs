@@ -1,0 +1,76 @@
+//! Answering other nodes: with blocks, pages of a checkpoint, an executor's deltas, or a look into the past.
+//!
+//! Requests are taken from their queues in turn, and worked on a bounded amount at a time. One that runs into
+//! damage is dropped: the sender turns to another archive, while this one repairs the file.
+
+mod delta_cache;
+mod request_queue;
+mod responder;
+
+use keelhaul_protocol::{Fatal, Io, NodeId, Time, archive::ArchiveMessage};
+
+pub(crate) use self::responder::Context;
+use self::{
+    delta_cache::DeltaCache,
+    request_queue::{Priority, RequestQueues},
+    responder::Responder,
+};
+use crate::{peers::send, reader::RecordCache};
+
+/// The most answers that are given before other work has its turn, even if they all come from memory.
+const SLICE_ANSWERS: u64 = 32;
+
+#[derive(Default)]
+pub(crate) struct Server {
+    queues: RequestQueues,
+    record_cache: RecordCache,
+    delta_cache: DeltaCache,
+    pub answered_count: u64,
+}
+
+impl Server {
+    pub fn enqueue(&mut self, from: NodeId, request: ArchiveMessage, now: Time) {
+        self.queues.take(from, request, now);
+    }
+
+    /// Works on each queue for one slice, and says when there may be more to do.
+    pub fn advance(&mut self, context: &mut Context, io: &mut dyn Io) -> Result<Time, Fatal> {
+        // The cache pays only during a burst of repeats, so its memory is given back after one.
+        if self.queues.len(Priority::Brokers) == 0 {
+            self.record_cache = RecordCache::default();
+        }
+        let now = io.now();
+        let has_more =
+            self.serve(Priority::Cluster, context, io)? | self.serve(Priority::Brokers, context, io)?;
+        Ok(match self.delta_cache.gathering_until {
+            _ if has_more => now,
+            until if until > now => until,
+            _ => Time::MAX,
+        })
+    }
+
+    fn serve(&mut self, priority: Priority, context: &mut Context, io: &mut dyn Io) -> Result<bool, Fatal> {
+        let (now, mut has_unfinished) = (io.now(), false);
+        let read_bytes_max = context.files.read_bytes + responder::SLICE_BYTES;
+        let answers_max = self.answered_count + SLICE_ANSWERS;
+        for _ in 0..self.queues.len(priority) {
+            if context.files.read_bytes >= read_bytes_max || self.answered_count == answers_max {
+                return Ok(true);
+            }
+            let Some(mut pending) = self.queues.next(priority, now) else { break };
+            let mut responder = Responder::new(context, &mut self.record_cache, &mut self.delta_cache);
+            match responder.answer(&mut pending, io) {
+                Ok(Some(answer)) => {
+                    self.answered_count += 1;
+                    send(io, pending.from, answer);
+                }
+                Ok(None) => {
+                    has_unfinished |= pending.is_begun();
+                    self.queues.requeue(pending, now);
+                }
+                Err(error) => context.repair.on_read_error(context.storage, error)?,
+            }
+        }
+        Ok(has_unfinished)
+    }
+}

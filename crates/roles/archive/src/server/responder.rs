@@ -1,0 +1,287 @@
+//! Making the answer to one request.
+
+use bytes::Bytes;
+use keelhaul_clearing::{Seq, Shard};
+use keelhaul_history::Historian;
+use keelhaul_protocol::{
+    Io, Time,
+    api::REQUEST_BYTES_MAX,
+    archive::{ArchiveFile, ArchiveMessage, Delta, Lookup, LookupResult, TransactionRange},
+    log::{LogIndex, StreamId},
+    settlement::BatchNumber,
+};
+
+use super::{delta_cache::DeltaCache, request_queue::PendingRequest};
+use crate::{
+    files::Files,
+    peers::Peers,
+    reader::{self, RecordCache},
+    records::{self, Extent, ReadError},
+    repair::{Repair, file_repair},
+    root_collector::RootCollector,
+    storage::{Storage, checkpoint::Manifest},
+};
+
+/// How much is read for requests before other work has its turn.
+pub(super) const SLICE_BYTES: u64 = 256 << 10;
+/// A message of deltas is full at this size, or at [`DELTAS_MAX`] of them.
+const DELTAS_BYTES: usize = 1 << 20;
+const DELTAS_MAX: usize = 128;
+
+/// An answer, or `None` for not yet.
+type Answer<T> = Result<Option<T>, ReadError>;
+
+/// The parts of the archive from which answers are made.
+pub(crate) struct Context<'a> {
+    pub storage: &'a mut Storage,
+    pub files: &'a mut Files,
+    pub peers: &'a Peers,
+    pub repair: &'a mut Repair,
+    pub root_collector: &'a mut RootCollector,
+    pub historian: &'a Historian,
+}
+
+pub(super) struct Responder<'a> {
+    storage: &'a mut Storage,
+    files: &'a mut Files,
+    peers: &'a Peers,
+    repair: &'a Repair,
+    root_collector: &'a mut RootCollector,
+    historian: &'a Historian,
+    record_cache: &'a mut RecordCache,
+    delta_cache: &'a mut DeltaCache,
+}
+
+impl<'a> Responder<'a> {
+    pub fn new(
+        context: &'a mut Context,
+        record_cache: &'a mut RecordCache,
+        delta_cache: &'a mut DeltaCache,
+    ) -> Self {
+        let Context { storage, files, peers, repair, root_collector, historian } = context;
+        Self { storage, files, peers, repair, root_collector, historian, record_cache, delta_cache }
+    }
+
+    pub fn answer(&mut self, pending: &mut PendingRequest, io: &mut dyn Io) -> Answer<ArchiveMessage> {
+        let now = io.now();
+        Ok(match pending.request {
+            ArchiveMessage::GetBlocks { after } if after >= self.storage.position().index => None,
+            ArchiveMessage::GetBlocks { after } => {
+                let kept = self.storage.checkpoints.claim(after, now);
+                let blocks = if kept { reader::blocks(self.storage, self.files, after)? } else { Vec::new() };
+                Some(ArchiveMessage::Blocks(blocks))
+            }
+            ArchiveMessage::GetDeltas { shard, after } => {
+                let done = self.gather_deltas(shard, after, &mut pending.deltas, now)?;
+                done.then(|| ArchiveMessage::Deltas {
+                    shard,
+                    after,
+                    deltas: std::mem::take(&mut pending.deltas),
+                })
+            }
+            ArchiveMessage::GetCheckpoint { shard, index, page } => self.page(shard, index, page, now)?,
+            ArchiveMessage::Lookup { id, lookup: Lookup::Entries { from, limit, min_seq } } => self
+                .entries(from.max(Seq(1)), limit, min_seq, pending.is_half_over(now))?
+                .map(|result| ArchiveMessage::LookupResult { id, result }),
+            ArchiveMessage::Lookup { id, ref lookup } => self
+                .look_up(lookup, &mut pending.runs, io)?
+                .map(|result| ArchiveMessage::LookupResult { id, result }),
+            ArchiveMessage::GetRecords { file, offset } => {
+                self.records(file, offset, now)?.map(|bytes| ArchiveMessage::Records { file, offset, bytes })
+            }
+            ArchiveMessage::GetManifest { beyond, offset } => {
+                let manifest = &self.storage.checkpoints.newest;
+                (manifest.position.index > beyond).then(|| manifest_piece(manifest, offset))
+            }
+            _ => None,
+        })
+    }
+
+    /// Adds to a message of deltas, and says whether it is ready to go.
+    fn gather_deltas(
+        &mut self,
+        shard: Shard,
+        after: LogIndex,
+        deltas: &mut Vec<Delta>,
+        now: Time,
+    ) -> Result<bool, ReadError> {
+        let began = self.files.read_bytes;
+        let mut size_bytes: usize = deltas.iter().map(|delta| delta.writes.bytes().len()).sum();
+        while size_bytes < DELTAS_BYTES && deltas.len() < DELTAS_MAX {
+            let reached = deltas.last().map_or(after, |last| last.end.index);
+            if !self.storage.checkpoints.claim(reached, now) {
+                break;
+            }
+            if self.files.read_bytes >= began + SLICE_BYTES {
+                return Ok(false);
+            }
+            let Some(delta) = self.delta_cache.delta(self.storage, self.files, shard, reached, now)? else {
+                return Ok(!deltas.is_empty());
+            };
+            size_bytes += delta.writes.bytes().len();
+            deltas.push(delta);
+        }
+        Ok(true)
+    }
+
+    fn page(
+        &mut self,
+        shard: Shard,
+        index: Option<LogIndex>,
+        page: u32,
+        now: Time,
+    ) -> Answer<ArchiveMessage> {
+        let checkpoints = &mut self.storage.checkpoints;
+        let asked = checkpoints.all().find(|manifest| Some(manifest.position.index) == index);
+        if asked.is_none() && self.repair.is_transferring() {
+            return Ok(None);
+        }
+        let (manifest, page) = asked.map_or((&checkpoints.newest, 0), |manifest| (manifest, page));
+        let page = manifest.page(self.files, shard, page)?;
+        checkpoints.claim(page.position.index, now);
+        Ok(Some(ArchiveMessage::Checkpoint(shard, page)))
+    }
+
+    /// Records for a peer's repair, or no bytes if the file is gone for good.
+    fn records(&mut self, file: ArchiveFile, offset: u64, now: Time) -> Answer<Bytes> {
+        let extent = self.storage.extent(file);
+        let superseded = match file {
+            ArchiveFile::State(index) | ArchiveFile::Writes(index) => {
+                self.storage.checkpoints.claim(index, now);
+                index < self.storage.checkpoints.newest.position.index
+            }
+            ArchiveFile::History(index) => index < self.storage.floor().index,
+            ArchiveFile::Headers => false,
+        };
+        let Some(extent) = extent.filter(|extent| offset < extent.end) else {
+            return Ok((superseded && extent.is_none()).then(Bytes::new));
+        };
+        let bytes = self.files.intact(Extent { offset, ..extent }, file_repair::STEP_BYTES)?;
+        if bytes.is_empty() { Err(ReadError::Damaged(file)) } else { Ok(Some(bytes.into())) }
+    }
+
+    /// While a peer is known to have more, "there is none" is not said.
+    fn look_up(
+        &mut self,
+        lookup: &Lookup,
+        runs: &mut Vec<TransactionRange>,
+        io: &mut dyn Io,
+    ) -> Answer<LookupResult> {
+        let (batches, files) = (&self.storage.batches, &mut *self.files);
+        Ok(match *lookup {
+            Lookup::History { from, limit, min_seq } => self.history(from.max(Seq(1)), limit, min_seq)?,
+            Lookup::StreamRange { ref stream, first, count } => {
+                self.stream_range(stream, first, count, runs)?
+            }
+            Lookup::Headers { from, .. }
+                if from > batches.rooted() && self.peers.any(|peer| peer.rooted >= from) =>
+            {
+                None
+            }
+            Lookup::Headers { from, limit } => {
+                let found = batches.read(files, from, limit)?;
+                Some(LookupResult::Headers(found.iter().map(|batch| batch.header).collect()))
+            }
+            Lookup::HeaderOf(seq)
+                if seq > batches.rooted_seq() && self.peers.any(|peer| peer.rooted > batches.rooted()) =>
+            {
+                None
+            }
+            Lookup::HeaderOf(seq) => {
+                Some(LookupResult::HeaderOf(batches.containing(files, seq)?.map(|batch| batch.header)))
+            }
+            Lookup::Roots(batch) => self.roots(batch, io),
+            Lookup::Reference { ref stream, number, min_seq } => self.reference(stream, number, min_seq)?,
+            Lookup::Entries { .. } | Lookup::Statement(_) => None,
+        })
+    }
+
+    fn history(&mut self, from: Seq, limit: u32, min_seq: Seq) -> Answer<LookupResult> {
+        let stored = self.storage.position().seq;
+        if from <= self.storage.floor().seq {
+            return Ok(Some(self.pruned()));
+        }
+        if stored < min_seq || (stored < from && self.peers.any(|peer| peer.stored.seq >= from)) {
+            return Ok(None);
+        }
+        Ok(Some(LookupResult::History(reader::history(self.storage, self.files, from, limit)?)))
+    }
+
+    /// Whoever follows the log asks for what is yet to come, and hears that there is none once it `has_waited`.
+    fn entries(&mut self, from: Seq, limit: u32, min_seq: Seq, has_waited: bool) -> Answer<LookupResult> {
+        let stored = self.storage.position().seq;
+        if from <= self.storage.floor().seq {
+            return Ok(self.historian.lacks(from).then(|| self.pruned()));
+        }
+        let may_come = !has_waited || self.peers.any(|peer| peer.stored.seq >= from);
+        if stored < min_seq || (stored < from && may_come) {
+            return Ok(None);
+        }
+        Ok(Some(LookupResult::Entries(reader::bundles(self.storage, self.files, from, limit)?)))
+    }
+
+    /// Finds a reference in the archive's own files, for when the historian cannot look.
+    fn reference(&mut self, stream: &StreamId, number: u64, min_seq: Seq) -> Answer<LookupResult> {
+        if self.storage.position().seq < min_seq {
+            return Ok(None);
+        }
+        if !(1..self.storage.registry.stream_next(stream)).contains(&number) {
+            // The registry forgets a temporary stream, so of that only the historian can say that it has no such number.
+            return Ok(stream.opened_at().is_none().then_some(LookupResult::Reference(None)));
+        }
+        let runs =
+            reader::stream_range(self.storage, self.files, self.record_cache, stream, number..number + 1)?;
+        Ok(runs.first().map(|run| LookupResult::Reference(Some(run.first))))
+    }
+
+    fn stream_range(
+        &mut self,
+        stream: &StreamId,
+        first: u64,
+        count: u32,
+        runs: &mut Vec<TransactionRange>,
+    ) -> Answer<LookupResult> {
+        let end = first.saturating_add(count.into());
+        if first == 0 || self.storage.registry.stream_next(stream) < end {
+            return Ok(None);
+        }
+        let next =
+            |runs: &[TransactionRange]| first + runs.iter().map(|run| run.outcomes.len() as u64).sum::<u64>();
+        if next(runs) < end {
+            let found =
+                reader::stream_range(self.storage, self.files, self.record_cache, stream, next(runs)..end)?;
+            if found.is_empty() {
+                return Ok(Some(self.pruned()));
+            }
+            runs.extend(found);
+        }
+        // A repeat cannot be larger than a request, so that much is enough to show that it conflicts.
+        let size_bytes: usize = runs.iter().map(|run| run.transactions.bytes().len()).sum();
+        Ok((next(runs) == end || size_bytes > REQUEST_BYTES_MAX)
+            .then(|| LookupResult::StreamRange(std::mem::take(runs))))
+    }
+
+    fn pruned(&self) -> LookupResult {
+        LookupResult::Pruned(Seq(self.storage.floor().seq.0 + 1))
+    }
+
+    fn roots(&mut self, batch: BatchNumber, io: &mut dyn Io) -> Option<LookupResult> {
+        let rooted = self.storage.batches.rooted();
+        let roots = self.storage.batches.roots(batch).filter(|_| batch <= rooted);
+        // Roots are not stored, but executors that still stand at this batch will send them again.
+        if roots.is_none() && batch == rooted {
+            self.root_collector.ask_executors(batch, io);
+        }
+        roots.map(|roots| LookupResult::Roots(Box::new(roots)))
+    }
+}
+
+/// A manifest lists every segment of the history, so it has no bound on its size.
+fn manifest_piece(manifest: &Manifest, offset: u64) -> ArchiveMessage {
+    let mut whole = Vec::new();
+    records::encode(&mut whole, manifest);
+    let [start, end] =
+        [offset, offset.saturating_add(file_repair::STEP_BYTES)].map(|at| whole.len().min(at as usize));
+    let bytes = Bytes::copy_from_slice(&whole[start..end]);
+    ArchiveMessage::Manifest { index: manifest.position.index, offset, bytes, last: end == whole.len() }
+}
