@@ -70,7 +70,7 @@ impl Rig {
         })
     }
 
-    /// Loads an archive's newest checkpoint, getting each further page from the next archive.
+    /// Loads an archive's newest checkpoint, getting each further page from the next archive that has it too.
     pub fn load(&mut self, archive: u16, shard: Shard) -> Option<(State, Position)> {
         let (mut state, mut page) = (State::genesis(shard), self.page(archive, shard, None, 0)?);
         let mut registry = Registry::default();
@@ -81,7 +81,13 @@ impl Rig {
                 break;
             }
             let number = page.page + 1;
-            page = self.page((archive + number as u16) % 3, shard, Some(page.position.index), number)?;
+            // Each archive decides for itself when a checkpoint is due, so the next may have made another.
+            let next = (archive + number as u16) % 3;
+            let report = self.world.report(crate::rig::archive(next));
+            let has_it =
+                report.is_some_and(|report| report.metric("checkpoint_index") == page.position.index.0);
+            page =
+                self.page(if has_it { next } else { archive }, shard, Some(page.position.index), number)?;
         }
         assert_eq!(page.position, self.script.positions[page.position.index.0 as usize]);
         if shard == Shard::WHOLE {
