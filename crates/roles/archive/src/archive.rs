@@ -92,8 +92,8 @@ impl Archive {
 
     /// Has it copy some of its checkpoints to the store of the venue with this name.
     #[must_use]
-    pub fn with_snapshots(mut self, storage: keelhaul_store::SharedStore, venue: String) -> Self {
-        self.snapshots = Some(SnapshotUploader::new(self.id, storage, venue));
+    pub fn with_snapshots(mut self, store: keelhaul_store::SharedStore, venue: String) -> Self {
+        self.snapshots = Some(SnapshotUploader::new(self.id, store, venue));
         self
     }
 
