@@ -9,7 +9,13 @@ use std::{
 
 use keelhaul_rules::Module;
 
-use crate::{meter, native::Code, program::Program, step::Step};
+use crate::{
+    meter,
+    native::Code,
+    program::{Program, Signature},
+    step::{Kind, Step},
+    watchdog,
+};
 
 /// A module heavier than this is never compiled. See journal/running-rules.md for what the worst take.
 pub(crate) const WEIGHT_MAX: u64 = 100_000;
@@ -49,7 +55,7 @@ fn serve(jobs: mpsc::Receiver<Job>) {
         let known = remembered.iter().position(|(known, _)| *known == module);
         let (module, code) = known.and_then(|index| remembered.remove(index)).unwrap_or_else(|| {
             let metered = meter::rewrite(&module.0, &program).expect("the module was parsed before");
-            (module, Code::compile(&metered).ok())
+            (module, Code::compile(&metered, watchdog::must_watch(&program)).ok())
         });
         ticket.get_or_init(|| code.clone());
         remembered.truncate(REMEMBERED_MAX - 1);
@@ -67,27 +73,36 @@ pub(crate) fn weight(program: &Program) -> u64 {
     /// A junction is a block or two, and a check of the fuel.
     const JUNCTION_WEIGHT: usize = 10;
 
-    let signature = |ty: &wasmparser::FuncType| ITEM_WEIGHT + 4 * (ty.params().len() + ty.results().len());
-    let types = program.types.iter();
+    let signature = |ty: Signature| ITEM_WEIGHT + 4 * (ty.parameters() + ty.results());
+    let types = program.types.iter().copied();
     let functions = (0..program.function_types.len()).map(|function| program.signature(function as u32));
     let signatures: usize = types.chain(functions).map(signature).sum();
     let segments = ITEM_WEIGHT * (program.data.len() + program.elements.len());
     let elements: usize = program.elements.iter().map(|segment| segment.items.len()).sum();
     let bodies = program.bodies.iter().map(|body| {
-        let junctions = body.labels.len() + body.steps.iter().map(junctions).sum::<usize>();
-        let carried = body.locals + body.operands_max + body.loop_depth_max;
+        let junctions = body.labels + program.steps_of(body).iter().map(junctions).sum::<usize>();
+        let carried = body.height_max + body.loop_depth_max;
         body.steps.len() + junctions * (JUNCTION_WEIGHT + carried)
     });
-    (signatures + segments + JUNCTION_WEIGHT * (elements + program.globals.len()) + bodies.sum::<usize>())
-        as u64
+    // Unreachable code has left no steps, but the compiler validates it.
+    (program.module_bytes / 4
+        + signatures
+        + segments
+        + JUNCTION_WEIGHT * (elements + program.globals.len())
+        + bodies.sum::<usize>()) as u64
 }
 
 fn junctions(step: &Step) -> usize {
     match step {
-        Step::BrTable(branches) => branches.len(),
-        Step::Br(_) | Step::BrIf(_) | Step::Call(_) | Step::Division(_) | Step::MemoryGrow => 1,
-        Step::Load { .. } | Step::Store { .. } | Step::DataDrop(_) | Step::ElemDrop(_) => 1,
+        Step::BrTable { count, .. } => *count as usize + 1,
+        Step::Br(_)
+        | Step::BrIf(_)
+        | Step::Call(_)
+        | Step::MemoryGrow
+        | Step::DataDrop(_)
+        | Step::ElemDrop(_) => 1,
         Step::CallIndirect { .. } | Step::Bulk(_) => 4,
-        _ => 0,
+        // These can trap.
+        _ => matches!(step.kind(), Some(Kind::Division | Kind::Load | Kind::Store)).into(),
     }
 }

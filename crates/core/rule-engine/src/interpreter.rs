@@ -1,39 +1,28 @@
 //! Runs a rule one instruction at a time, with the limits applied just as the contract words them.
 //!
-//! Every call builds its own memory, table and globals, and keeps its frames on the heap.
+//! Each step does a bounded amount of work for what it costs, which no optimising compiler promises. So the
+//! interpreter is what bounds a rule's time, and native code is used only as long as it is no slower.
+//! Every call builds its own memory, table and globals.
 
-use std::ops::Range;
+use std::cell::Cell;
 
 use keelhaul_rules::{
-    Arguments, Failure, Host, Returned,
-    limits::{FRAMES_MAX, HOST_CALLS_MAX, PAGE_COST},
+    Arguments, Failure, Host, Returned, Trap,
+    limits::{FRAMES_MAX, HOST_CALLS_MAX, LOCALS_MAX, OPERANDS_MAX, PAGE_COST},
 };
 
 use crate::{
-    program::{PAGE_BYTES, Program, Segment},
-    step::{Body, Branch, Bulk, Step},
+    program::{PAGE_BYTES, Program},
+    space::Space,
+    step::{Branch, Bulk, Compute, Step},
 };
 
-/// A function that has been called and has not returned.
-#[derive(Clone, Copy)]
-struct Frame<'a> {
-    body: &'a Body,
-    next_step: usize,
-    /// Where on the stack its locals begin. Its operands follow them.
-    base: usize,
-}
+/// Room for the locals and operands of as many of the largest frames as a call may have.
+type Values = [u64; FRAMES_MAX * (LOCALS_MAX + OPERANDS_MAX) as usize];
 
-struct Machine<'a> {
-    program: &'a Program,
-    host: &'a mut dyn Host,
-    stack: Vec<u64>,
-    frames: Vec<Frame<'a>>,
-    globals: Vec<u64>,
-    memory: Space<'a, u8>,
-    table: Space<'a, Option<u32>>,
-    cost: u64,
-    cost_max: u64,
-    host_calls: usize,
+thread_local! {
+    /// Kept from call to call, as no call pays for a mebibyte. Valid code reads only values that it has written.
+    static SPARE_VALUES: Cell<Option<Box<Values>>> = const { Cell::new(None) };
 }
 
 pub(crate) fn call(
@@ -42,136 +31,258 @@ pub(crate) fn call(
     host: &mut dyn Host,
 ) -> Result<Returned, Failure> {
     // The start is paid for first, so that a call which cannot afford its memory does not make us build it.
-    let (cost, cost_max) = (program.start_cost(), arguments.cost_max.into());
-    if cost > cost_max {
-        return Err(Failure::Cost);
-    }
-    let mut machine = Machine {
+    let cost_max = u64::from(arguments.cost_max);
+    let fuel = cost_max.checked_sub(program.start_cost()).ok_or(Failure::Cost)?;
+    let mut instance = Instance {
         program,
         host,
-        stack: arguments.in_order().map(i64::cast_unsigned).to_vec(),
-        frames: Vec::new(),
+        host_calls: 0,
         globals: program.globals.iter().map(|&(_, value)| value).collect(),
         memory: Space::new(program.memory_bytes(), &program.data)?,
         table: Space::new(program.table_elements, &program.elements)?,
-        cost,
-        cost_max,
-        host_calls: 0,
+        callers: [(0, 0); FRAMES_MAX],
     };
-    machine.enter(program.check)?;
-    while let Some(frame) = machine.frames.pop() {
-        machine.resume(frame)?;
-    }
-    Ok(Returned { result: machine.pop() as i64, cost: machine.cost })
+    let mut values = SPARE_VALUES.take().unwrap_or_else(|| {
+        vec![0; size_of::<Values>() / size_of::<u64>()].try_into().expect("it has that length")
+    });
+    let ending = run(&mut instance, &mut values, arguments, fuel);
+    SPARE_VALUES.set(Some(values));
+    ending.map(|(result, fuel_left)| Returned { result, cost: cost_max - fuel_left })
 }
 
-impl<'a> Machine<'a> {
-    /// Runs a function until it returns or calls.
-    fn resume(&mut self, mut frame: Frame<'a>) -> Result<(), Failure> {
-        let Body { steps, labels, results, .. } = frame.body;
-        loop {
-            let step = &steps[frame.next_step];
-            frame.next_step += 1;
-            self.charge(u64::from(!matches!(step, Step::Else { .. } | Step::End)))?;
-            match *step {
-                Step::End => {
-                    self.unwind(frame.base, *results);
-                    return Ok(());
-                }
-                Step::Else { end_label } => frame.next_step = labels[end_label as usize] as usize,
-                Step::If { else_label } => {
-                    if self.pop() == 0 {
-                        frame.next_step = labels[else_label as usize] as usize;
-                    }
-                }
-                Step::Br(branch) => self.take(branch, &mut frame),
-                Step::BrIf(branch) => {
-                    if self.pop() != 0 {
-                        self.take(branch, &mut frame);
-                    }
-                }
-                Step::BrTable(ref branches) => {
-                    let chosen = (self.pop() as usize).min(branches.len() - 1);
-                    self.take(branches[chosen], &mut frame);
-                }
-                Step::Call(function) => {
-                    self.frames.push(frame);
-                    return self.enter(function);
-                }
-                Step::CallIndirect { canonical_type } => {
-                    self.frames.push(frame);
-                    return self.enter_through_table(canonical_type);
-                }
-                _ => self.compute(step, frame.base)?,
-            }
-        }
-    }
+/// What one call has besides its stack.
+struct Instance<'a> {
+    program: &'a Program,
+    host: &'a mut dyn Host,
+    host_calls: usize,
+    globals: Vec<u64>,
+    memory: Space<'a, u8>,
+    table: Space<'a, Option<u32>>,
+    /// For each function on the stack, the `next_step` and the `base` to go back to.
+    callers: [(usize, usize); FRAMES_MAX],
+}
 
-    /// Does a step after which the next one follows.
-    fn compute(&mut self, step: &Step, base: usize) -> Result<(), Failure> {
+/// What changes at every step. Its methods are all inlined, so that it can live in the processor's registers.
+struct Machine<'a> {
+    values: &'a mut Values,
+    /// How many values there are.
+    height: usize,
+    /// Where the running function's locals begin. Its operands follow them.
+    base: usize,
+    next_step: usize,
+    frames: usize,
+    /// What the call may still spend.
+    fuel: u64,
+}
+
+/// Gives what `check` returned, and the fuel that is left.
+fn run(
+    instance: &mut Instance<'_>,
+    values: &mut Values,
+    arguments: &Arguments,
+    fuel: u64,
+) -> Result<(i64, u64), Failure> {
+    let program = instance.program;
+    let (steps, labels) = (&program.steps[..], &program.labels[..]);
+    let mut machine = Machine { values, height: 0, base: 0, next_step: 0, frames: 0, fuel };
+    for argument in arguments.in_order() {
+        machine.push(argument as u64);
+    }
+    machine.enter(program.check, instance)?;
+    loop {
+        let step = &steps[machine.next_step];
+        machine.next_step += 1;
+        machine.charge(u64::from(!matches!(step, Step::Else { .. } | Step::End { .. })))?;
         match *step {
-            Step::Unreachable => return Err(Failure::Trap("`unreachable` was reached")),
-            Step::Drop => drop(self.pop()),
+            Step::End { results } => {
+                machine.unwind(machine.base, results as usize);
+                machine.frames -= 1;
+                if machine.frames == 0 {
+                    return Ok((machine.pop() as i64, machine.fuel));
+                }
+                (machine.next_step, machine.base) = instance.callers[machine.frames];
+            }
+            Step::Else { end_label } => machine.next_step = labels[end_label as usize] as usize,
+            Step::If { else_label } => {
+                if machine.pop() == 0 {
+                    machine.next_step = labels[else_label as usize] as usize;
+                }
+            }
+            Step::Br(branch) => machine.take(branch, labels),
+            Step::BrIf(branch) => {
+                if machine.pop() != 0 {
+                    machine.take(branch, labels);
+                }
+            }
+            Step::BrTable { first, count } => {
+                let chosen = first + (machine.pop() as u32).min(count);
+                machine.take(program.table_branches[chosen as usize], labels);
+            }
+            Step::Call(function) => machine.enter(function, instance)?,
+            Step::CallIndirect { ty } => {
+                let function = instance.function_in_table(machine.pop(), ty)?;
+                machine.enter(function, instance)?;
+            }
+            Step::Unreachable => return Err(Failure::Trap(Trap::Unreachable)),
+            Step::Drop => _ = machine.pop(),
             Step::Select => {
-                let [first, second, condition] = self.pop_three();
-                self.stack.push(if condition != 0 { first } else { second });
+                let [first, second, condition] = machine.pop_three();
+                machine.push(if condition != 0 { first } else { second });
             }
-            Step::LocalGet(local) => self.stack.push(self.stack[base + local as usize]),
-            Step::LocalSet(local) => self.stack[base + local as usize] = self.pop(),
-            Step::LocalTee(local) => self.stack[base + local as usize] = *self.top(),
-            Step::GlobalGet(global) => self.stack.push(self.globals[global as usize]),
-            Step::GlobalSet(global) => self.globals[global as usize] = self.pop(),
-            Step::Const(value) => self.stack.push(value),
-            Step::Unary(compute) => *self.top() = compute(*self.top()),
-            Step::Binary(compute) => {
-                let second = self.pop();
-                *self.top() = compute(*self.top(), second);
-            }
-            Step::Division(divide) => {
-                let divisor = self.pop();
-                let quotient = divide(*self.top(), divisor);
-                *self.top() = quotient.ok_or(Failure::Trap("a division was by 0, or overflowed"))?;
-            }
-            _ => self.access(step)?,
-        }
-        Ok(())
-    }
-
-    /// Does a step that concerns the memory or the table.
-    fn access(&mut self, step: &Step) -> Result<(), Failure> {
-        let pages = (self.memory.cells.len() / PAGE_BYTES) as u64;
-        match *step {
-            Step::Load { offset, bytes, extend } => {
-                let (address, mut value) = (self.pop() + offset, [0; 8]);
-                value[..bytes.into()].copy_from_slice(self.memory.at(address, bytes.into())?);
-                self.stack.push(extend(u64::from_le_bytes(value)));
-            }
-            Step::Store { offset, bytes } => {
-                let (value, address) = (self.pop().to_le_bytes(), self.pop() + offset);
-                self.memory.at(address, bytes.into())?.copy_from_slice(&value[..bytes.into()]);
-            }
-            Step::MemorySize => self.stack.push(pages),
+            Step::LocalGet(local) => machine.push(machine.values[machine.base + local as usize]),
+            Step::LocalSet(local) => machine.values[machine.base + local as usize] = machine.pop(),
+            Step::LocalTee(local) => machine.values[machine.base + local as usize] = *machine.top(),
+            Step::GlobalGet(global) => machine.push(instance.globals[global as usize]),
+            Step::GlobalSet(global) => instance.globals[global as usize] = machine.pop(),
+            Step::Const(value) => machine.push(value),
+            Step::MemorySize => machine.push(instance.pages()),
             Step::MemoryGrow => {
-                let asked = self.pop();
-                self.charge(asked * PAGE_COST)?;
-                let wanted = pages + asked;
-                let allowed = self.program.memory.is_some_and(|memory| wanted <= memory.max);
-                if allowed {
-                    self.memory.cells.resize(wanted as usize * PAGE_BYTES, 0);
-                }
-                self.stack.push(if allowed { pages } else { u32::MAX.into() });
+                let pages = machine.pop();
+                machine.charge(pages * PAGE_COST)?;
+                machine.push(instance.grow_memory(pages));
             }
-            Step::Bulk(bulk) => self.bulk(bulk)?,
-            Step::DataDrop(segment) => self.memory.segments[segment as usize] = &[],
-            Step::ElemDrop(segment) => self.table.segments[segment as usize] = &[],
-            _ => unreachable!("the callers do all other steps"),
+            Step::Bulk(bulk) => {
+                let [to, source, length] = machine.pop_three();
+                machine.charge(length)?;
+                instance.bulk(bulk, to, source, length)?;
+            }
+            Step::DataDrop(segment) => instance.memory.segments[segment as usize] = &[],
+            Step::ElemDrop(segment) => instance.table.segments[segment as usize] = &[],
+            _ => step.compute((&mut machine, &mut instance.memory)).expect("all other steps only compute")?,
+        }
+    }
+}
+
+impl Machine<'_> {
+    #[inline(always)]
+    fn enter(&mut self, function: u32, instance: &mut Instance<'_>) -> Result<(), Failure> {
+        let program = instance.program;
+        let Some(own) = (function as usize).checked_sub(program.imports.len()) else {
+            let first = self.height - program.imports[function as usize].operands;
+            let answer = instance.call_host(function, &self.values[first..self.height])?;
+            self.height = first;
+            self.push(answer);
+            return Ok(());
+        };
+        *instance.callers.get_mut(self.frames).ok_or(Failure::Frames)? = (self.next_step, self.base);
+        self.frames += 1;
+        let body = &program.bodies[own];
+        self.charge(body.locals as u64)?;
+        self.base = self.height - body.parameters;
+        self.next_step = body.steps.start;
+        if body.locals > body.parameters {
+            self.values[self.height..self.base + body.locals].fill(0);
+            self.height = self.base + body.locals;
         }
         Ok(())
     }
 
-    fn bulk(&mut self, bulk: Bulk) -> Result<(), Failure> {
-        let [to, source, length] = self.pop_three();
-        self.charge(length)?;
+    #[inline(always)]
+    fn charge(&mut self, cost: u64) -> Result<(), Failure> {
+        self.fuel = self.fuel.checked_sub(cost).ok_or(Failure::Cost)?;
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn take(&mut self, branch: Branch, labels: &[u32]) {
+        self.unwind(self.base + usize::from(branch.height), branch.carried.into());
+        self.next_step = labels[branch.label as usize] as usize;
+    }
+
+    /// Removes what lies between the lowest `height` values and the top `carried`.
+    #[inline(always)]
+    fn unwind(&mut self, height: usize, carried: usize) {
+        // Nearly all branches carry one value or none, for which a call to `memmove` would be most of the work.
+        match carried {
+            0 => {}
+            1 => self.values[height] = *self.top(),
+            _ => self.values.copy_within(self.height - carried..self.height, height),
+        }
+        self.height = height + carried;
+    }
+
+    #[inline(always)]
+    fn push(&mut self, value: u64) {
+        self.values[self.height] = value;
+        self.height += 1;
+    }
+
+    #[inline(always)]
+    fn top(&mut self) -> &mut u64 {
+        &mut self.values[self.height.wrapping_sub(1)]
+    }
+
+    #[inline(always)]
+    fn pop(&mut self) -> u64 {
+        self.height = self.height.wrapping_sub(1);
+        self.values[self.height]
+    }
+
+    #[inline(always)]
+    fn pop_three(&mut self) -> [u64; 3] {
+        let (third, second) = (self.pop(), self.pop());
+        [self.pop(), second, third]
+    }
+}
+
+impl Compute for (&mut Machine<'_>, &mut Space<'_, u8>) {
+    type Output = Result<(), Failure>;
+
+    #[inline(always)]
+    fn unary(self, compute: impl FnOnce(u64) -> u64) -> Self::Output {
+        let (machine, _) = self;
+        *machine.top() = compute(*machine.top());
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn binary(self, compute: impl FnOnce(u64, u64) -> u64) -> Self::Output {
+        self.division(|first, second| Some(compute(first, second)))
+    }
+
+    #[inline(always)]
+    fn division(self, divide: impl FnOnce(u64, u64) -> Option<u64>) -> Self::Output {
+        let (machine, _) = self;
+        let second = machine.pop();
+        let result = divide(*machine.top(), second);
+        *machine.top() = result.ok_or(Failure::Trap(Trap::Division))?;
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn load<const BYTES: usize>(self, offset: u32, extend: impl FnOnce(u64) -> u64) -> Self::Output {
+        let (machine, memory) = self;
+        let mut value = [0; 8];
+        value[..BYTES].copy_from_slice(memory.at(*machine.top() + u64::from(offset), BYTES as u64)?);
+        *machine.top() = extend(u64::from_le_bytes(value));
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn store<const BYTES: usize>(self, offset: u32) -> Self::Output {
+        let (machine, memory) = self;
+        let (value, address) = (machine.pop().to_le_bytes(), machine.pop() + u64::from(offset));
+        memory.at(address, BYTES as u64)?.copy_from_slice(&value[..BYTES]);
+        Ok(())
+    }
+}
+
+impl Instance<'_> {
+    fn pages(&self) -> u64 {
+        (self.memory.cells.len() / PAGE_BYTES) as u64
+    }
+
+    /// Gives what `memory.grow` does: the size before, or -1.
+    fn grow_memory(&mut self, more_pages: u64) -> u64 {
+        let pages = self.pages();
+        if self.program.memory.is_none_or(|memory| pages + more_pages > memory.max) {
+            return u32::MAX.into();
+        }
+        self.memory.cells.resize((pages + more_pages) as usize * PAGE_BYTES, 0);
+        pages
+    }
+
+    fn bulk(&mut self, bulk: Bulk, to: u64, source: u64, length: u64) -> Result<(), Failure> {
         match bulk {
             Bulk::MemoryFill => self.memory.at(to, length).map(|cells| cells.fill(source as u8)),
             Bulk::MemoryCopy => self.memory.copy(to, source, length),
@@ -181,115 +292,21 @@ impl<'a> Machine<'a> {
         }
     }
 
-    fn enter(&mut self, function: u32) -> Result<(), Failure> {
-        let Some(own) = (function as usize).checked_sub(self.program.imports.len()) else {
-            return self.ask(function);
-        };
-        if self.frames.len() == FRAMES_MAX {
-            return Err(Failure::Frames);
+    fn function_in_table(&mut self, element: u64, ty: u32) -> Result<u32, Failure> {
+        let function = self.table.at(element, 1)?[0].ok_or(Failure::Trap(Trap::EmptyElement))?;
+        if self.program.signature(function) != self.program.types[ty as usize] {
+            return Err(Failure::Trap(Trap::IndirectCallType));
         }
-        let body = &self.program.bodies[own];
-        self.charge(body.locals as u64)?;
-        let base = self.stack.len() - body.parameters;
-        self.stack.resize(base + body.locals, 0);
-        self.frames.push(Frame { body, next_step: 0, base });
-        Ok(())
+        Ok(function)
     }
 
-    fn enter_through_table(&mut self, canonical_type: u32) -> Result<(), Failure> {
-        let element = self.pop();
-        let function = self.table.at(element, 1)?[0].ok_or(Failure::Trap("an empty element was called"))?;
-        let its_type = self.program.function_types[function as usize];
-        if self.program.canonical_types[its_type as usize] != canonical_type {
-            return Err(Failure::Trap("a function of another type was called through the table"));
-        }
-        self.enter(function)
-    }
-
-    fn ask(&mut self, import: u32) -> Result<(), Failure> {
+    fn call_host(&mut self, import: u32, operands: &[u64]) -> Result<u64, Failure> {
         if self.host_calls == HOST_CALLS_MAX {
             return Err(Failure::HostCalls);
         }
         self.host_calls += 1;
-        let import = self.program.imports[import as usize];
-        let mut operands = [0; 3];
-        for operand in operands[..import.operands].iter_mut().rev() {
-            *operand = self.pop() as i64;
-        }
-        let answer = self.host.answer((import.host_call)(&operands)).ok_or(Failure::Abandoned)?;
-        self.stack.push(answer as u64);
-        Ok(())
+        let operands: [i64; 3] = std::array::from_fn(|place| operands.get(place).map_or(0, |&it| it as i64));
+        let host_call = (self.program.imports[import as usize].host_call)(&operands);
+        self.host.answer(host_call).map(i64::cast_unsigned).ok_or(Failure::Abandoned)
     }
-
-    fn charge(&mut self, cost: u64) -> Result<(), Failure> {
-        self.cost += cost;
-        if self.cost > self.cost_max { Err(Failure::Cost) } else { Ok(()) }
-    }
-
-    fn take(&mut self, branch: Branch, frame: &mut Frame<'_>) {
-        self.unwind(frame.base + frame.body.locals + usize::from(branch.height), branch.carried.into());
-        frame.next_step = frame.body.labels[branch.label as usize] as usize;
-    }
-
-    /// Removes what lies between the lowest `height` values and the top `carried`.
-    fn unwind(&mut self, height: usize, carried: usize) {
-        self.stack.drain(height..self.stack.len() - carried);
-    }
-
-    fn top(&mut self) -> &mut u64 {
-        self.stack.last_mut().expect("valid code has its operands")
-    }
-
-    fn pop(&mut self) -> u64 {
-        self.stack.pop().expect("valid code has its operands")
-    }
-
-    fn pop_three(&mut self) -> [u64; 3] {
-        let (third, second) = (self.pop(), self.pop());
-        [self.pop(), second, third]
-    }
-}
-
-/// The memory or the table, and the segments that it can be filled from. A dropped segment is empty.
-struct Space<'a, T> {
-    cells: Vec<T>,
-    segments: Vec<&'a [T]>,
-}
-
-impl<'a, T: Copy + Default> Space<'a, T> {
-    fn new(size: usize, segments: &'a [Segment<T>]) -> Result<Self, Failure> {
-        let mut space = Self { cells: vec![T::default(); size], segments: Vec::new() };
-        for Segment { items, offset } in segments {
-            if let Some(offset) = *offset {
-                let outside = Failure::Trap("a segment does not fit in the memory or the table");
-                space.at(offset, items.len() as u64).or(Err(outside))?.copy_from_slice(items);
-            }
-            space.segments.push(if offset.is_some() { &[] } else { items });
-        }
-        Ok(space)
-    }
-
-    fn at(&mut self, start: u64, length: u64) -> Result<&mut [T], Failure> {
-        let range = within(self.cells.len(), start, length)?;
-        Ok(&mut self.cells[range])
-    }
-
-    fn copy(&mut self, to: u64, from: u64, length: u64) -> Result<(), Failure> {
-        let size = self.cells.len();
-        self.cells.copy_within(within(size, from, length)?, within(size, to, length)?.start);
-        Ok(())
-    }
-
-    fn init(&mut self, segment: u32, to: u64, from: u64, length: u64) -> Result<(), Failure> {
-        let items = self.segments[segment as usize];
-        self.at(to, length)?.copy_from_slice(&items[within(items.len(), from, length)?]);
-        Ok(())
-    }
-}
-
-fn within(size: usize, start: u64, length: u64) -> Result<Range<usize>, Failure> {
-    if start + length > size as u64 {
-        return Err(Failure::Trap("an access was out of bounds"));
-    }
-    Ok(start as usize..(start + length) as usize)
 }

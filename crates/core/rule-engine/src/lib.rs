@@ -8,17 +8,19 @@
 //! - *Native code* comes from a copy of the module that has been rewritten to count for itself.
 //!
 //! A [`Runner`] interprets a rule until it has proved busy, and has it compiled in the background. A module
-//! that would cost the compiler too much, or that it refuses, is interpreted for ever.
+//! that would cost the compiler too much, or that it refuses, is interpreted for ever. So is one whose native code
+//! turns out to take longer than its cost allows.
 
 mod compiler;
 mod interpreter;
 mod lower;
 mod meter;
 mod native;
-mod numeric;
 mod program;
 mod runner;
+mod space;
 mod step;
+mod watchdog;
 
 use keelhaul_rules::{Arguments, Failure, Host, InvalidRule, Returned};
 pub use runner::Runner;
@@ -29,5 +31,6 @@ pub fn explain(
     arguments: &Arguments,
     host: &mut dyn Host,
 ) -> Result<Result<Returned, Failure>, InvalidRule> {
-    Ok(interpreter::call(&lower::module(wasm)?, arguments, host))
+    keelhaul_rules::validate(wasm)?;
+    Ok(interpreter::call(&lower::module(wasm), arguments, host))
 }

@@ -17,11 +17,11 @@ use wasm_encoder::{
     BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection, GlobalSection,
     GlobalType, InstructionSink, MemorySection, MemoryType, RawSection, TypeSection, ValType,
 };
-use wasmparser::{FunctionBody, Operator, Parser, Payload};
+use wasmparser::{FunctionBody, Operator, Parser, Payload, TypeSectionReader};
 
 use crate::{
-    program::Program,
-    step::{Body, Step},
+    program::{Body, Program},
+    step::Step,
 };
 
 /// The name under which the rewritten module exports its memory.
@@ -36,12 +36,12 @@ pub(crate) fn rewrite(wasm: &[u8], program: &Program) -> wasmparser::Result<Vec<
             Payload::CodeSectionEntry(body) => {
                 let lowered = &program.bodies[code.len() as usize];
                 let meter = Meter::new(program, lowered.locals as u32);
-                code.function(&meter.function(wasm, &body, looks_at_fuel(lowered))?);
+                code.function(&meter.function(wasm, &body, looks_at_fuel(program, lowered))?);
                 if code.len() as usize == program.bodies.len() {
                     module.section(code.function(&entry(program)));
                 }
             }
-            Payload::TypeSection(_) => drop(module.section(&types(program))),
+            Payload::TypeSection(own) => drop(module.section(&types(own)?)),
             Payload::FunctionSection(_) => drop(module.section(&functions(program))),
             // Every rule has exports, and the two sections that may be missing come just before them.
             Payload::ExportSection(_) => {
@@ -61,21 +61,22 @@ pub(crate) fn rewrite(wasm: &[u8], program: &Program) -> wasmparser::Result<Vec<
     Ok(module.finish())
 }
 
-fn looks_at_fuel(body: &Body) -> bool {
+fn looks_at_fuel(program: &Program, body: &Body) -> bool {
     let looks = |step: &Step| {
         matches!(step, Step::Call(_) | Step::CallIndirect { .. } | Step::Bulk(_) | Step::MemoryGrow)
     };
-    body.loop_depth_max > 0 || body.steps.iter().any(looks)
+    body.loop_depth_max > 0 || program.steps_of(body).iter().any(looks)
 }
 
 /// The module's types, and then that of the new entry: the arguments and the fuel in, the result and what was spent out.
-fn types(program: &Program) -> TypeSection {
+fn types(own: TypeSectionReader<'_>) -> wasmparser::Result<TypeSection> {
     let mut section = TypeSection::new();
-    for ty in &program.types {
+    for ty in own.into_iter_err_on_gc_types() {
+        let ty = ty?;
         section.ty().function(ty.params().iter().map(value_type), ty.results().iter().map(value_type));
     }
     section.ty().function([ValType::I64; ARGUMENTS as usize + 1], [ValType::I64; 2]);
-    section
+    Ok(section)
 }
 
 fn value_type(ty: &wasmparser::ValType) -> ValType {

@@ -15,13 +15,14 @@ use keelhaul_rules::{
 };
 use wasmtime::{
     Caller, Config, Engine, InstancePre, Linker, Memory, Store, StoreLimits, StoreLimitsBuilder, Trap,
-    TypedFunc,
+    TypedFunc, UpdateDeadline,
 };
 
 use crate::{
     meter,
     program::{PAGE_BYTES, Program},
-    step::{Bulk, Step},
+    step::{Bulk, Kind, Step},
+    watchdog::{Stopwatch, Ticker, TimeBudget},
 };
 
 /// Native frames may take this much. A call that needs more is finished by the interpreter.
@@ -38,18 +39,26 @@ scoped_tls_hkt::scoped_thread_local! {
 
 /// What the imports know of the call under way.
 #[derive(Default)]
-struct Asked {
+struct CallState {
     answers: Vec<i64>,
     abandoned: bool,
+    stopwatch: Stopwatch,
     /// Kept here because Wasmtime looks for them nowhere else.
     limits: StoreLimits,
 }
 
-static LINKER: LazyLock<Linker<Asked>> = LazyLock::new(|| linker().expect("the engine's settings are valid"));
+/// Code from the first cannot be stopped. Code from the second looks at its engine's epoch in every loop and
+/// function, which costs a small hot loop up to a quarter of its speed.
+static UNWATCHED: LazyLock<Linker<CallState>> =
+    LazyLock::new(|| linker(false).expect("the settings are valid"));
+static WATCHED: LazyLock<Linker<CallState>> = LazyLock::new(|| linker(true).expect("the settings are valid"));
 
-fn linker() -> wasmtime::Result<Linker<Asked>> {
+static TICKER: LazyLock<Ticker> = LazyLock::new(|| Ticker::start(WATCHED.engine().clone(), &TICKER));
+
+fn linker(is_watched: bool) -> wasmtime::Result<Linker<CallState>> {
     let mut config = Config::new();
     config.max_wasm_stack(WASM_STACK_BYTES).wasm_backtrace_max_frames(None);
+    config.epoch_interruption(is_watched);
     config.native_unwind_info(false).generate_address_map(false);
     // The defaults would give each instance 4 GiB of addresses, and each module a file descriptor.
     config.memory_reservation(MEMORY_PAGES_MAX * PAGE_BYTES as u64).memory_may_move(false);
@@ -57,40 +66,41 @@ fn linker() -> wasmtime::Result<Linker<Asked>> {
 
     let mut linker = Linker::new(&Engine::new(&config)?);
     for import in &IMPORTS {
-        type Call<'a> = Caller<'a, Asked>;
+        type Call<'a> = Caller<'a, CallState>;
         let (module, name) = (imports::MODULE, import.name);
         match import.operands {
-            0 => linker.func_wrap(module, name, |call: Call| ask(call, import, &[])),
-            1 => linker.func_wrap(module, name, |call: Call, a| ask(call, import, &[a])),
-            2 => linker.func_wrap(module, name, |call: Call, a, b| ask(call, import, &[a, b])),
-            _ => linker.func_wrap(module, name, |call: Call, a, b, c| ask(call, import, &[a, b, c])),
+            0 => linker.func_wrap(module, name, |call: Call| call_host(call, import, &[])),
+            1 => linker.func_wrap(module, name, |call: Call, a| call_host(call, import, &[a])),
+            2 => linker.func_wrap(module, name, |call: Call, a, b| call_host(call, import, &[a, b])),
+            _ => linker.func_wrap(module, name, |call: Call, a, b, c| call_host(call, import, &[a, b, c])),
         }?;
     }
     Ok(linker)
 }
 
-fn ask(mut call: Caller<'_, Asked>, import: &Import, operands: &[i64]) -> wasmtime::Result<i64> {
-    let asked = call.data_mut();
-    if asked.answers.len() == HOST_CALLS_MAX {
+fn call_host(mut call: Caller<'_, CallState>, import: &Import, operands: &[i64]) -> wasmtime::Result<i64> {
+    let state = call.data_mut();
+    if state.answers.len() == HOST_CALLS_MAX {
         return Err(Trap::Interrupt.into());
     }
     let answer = HOST.with(|host| host.answer((import.host_call)(operands)));
-    asked.answers.extend(answer);
-    asked.abandoned = answer.is_none();
+    state.answers.extend(answer);
+    state.abandoned = answer.is_none();
     answer.ok_or_else(|| Trap::Interrupt.into())
 }
 
 /// A compiled rule, which any thread may make instances of.
 #[derive(Clone)]
-pub(crate) struct Code(InstancePre<Asked>);
+pub(crate) struct Code(InstancePre<CallState>);
 
 impl Code {
-    pub fn compile(metered: &[u8]) -> wasmtime::Result<Self> {
-        LINKER.instantiate_pre(&wasmtime::Module::new(LINKER.engine(), metered)?).map(Self)
+    pub fn compile(metered: &[u8], is_watched: bool) -> wasmtime::Result<Self> {
+        let linker = if is_watched { &WATCHED } else { &UNWATCHED };
+        linker.instantiate_pre(&wasmtime::Module::new(linker.engine(), metered)?).map(Self)
     }
 }
 
-/// Native code could not finish the call, through no fault of the rule's.
+/// Native code could not finish the call, which the interpreter must make again.
 pub(crate) struct Unfinished {
     /// What the host has answered so far.
     pub answers: Vec<i64>,
@@ -106,12 +116,14 @@ enum Changes {
 }
 
 impl Changes {
-    fn of(step: &Step, memory_bytes: usize) -> Self {
+    fn of(step: Step, memory_bytes: usize) -> Self {
+        let writes_memory = matches!(step, Step::Bulk(_)) || step.kind() == Some(Kind::Store);
         match step {
             Step::DataDrop(_) | Step::ElemDrop(_) => Self::TooMuch,
             Step::Bulk(Bulk::TableCopy | Bulk::TableInit(_)) => Self::TooMuch,
-            Step::Bulk(_) | Step::Store { .. } if memory_bytes > RESTORED_BYTES_MAX => Self::TooMuch,
-            Step::Bulk(_) | Step::Store { .. } | Step::MemoryGrow => Self::Memory,
+            Step::MemoryGrow => Self::Memory,
+            _ if writes_memory && memory_bytes > RESTORED_BYTES_MAX => Self::TooMuch,
+            _ if writes_memory => Self::Memory,
             _ => Self::Nothing,
         }
     }
@@ -122,6 +134,7 @@ pub(crate) struct Native {
     code: Code,
     changes: Changes,
     start_cost: u64,
+    time_budget: TimeBudget,
     /// In its initial state, if there is one.
     instance: Option<Box<Instance>>,
 }
@@ -129,7 +142,7 @@ pub(crate) struct Native {
 type Check = TypedFunc<(i64, i64, i64, i64, i64, i64, i64, i64), (i64, i64)>;
 
 struct Instance {
-    store: Store<Asked>,
+    store: Store<CallState>,
     check: Check,
     /// A memory that can change, and its initial contents.
     memory: Option<(Memory, Vec<u8>)>,
@@ -137,30 +150,42 @@ struct Instance {
 
 impl Native {
     pub fn new(code: Code, program: &Program) -> Self {
-        let steps = program.bodies.iter().flat_map(|body| &body.steps);
-        let changes = steps.map(|step| Changes::of(step, program.memory_bytes())).max();
+        let changes = program.steps.iter().map(|&step| Changes::of(step, program.memory_bytes())).max();
         Self {
             code,
             changes: changes.unwrap_or(Changes::Nothing),
             start_cost: program.start_cost(),
+            time_budget: TimeBudget::new(),
             instance: None,
         }
+    }
+
+    /// Whether it has taken longer than its calls' costs allow, and must not be used again.
+    pub fn is_too_slow(&self) -> bool {
+        self.time_budget.is_overrun()
     }
 
     pub fn call(&mut self, arguments: &Arguments, host: &mut dyn Host) -> Result<Run, Unfinished> {
         if self.start_cost > arguments.cost_max.into() {
             return Ok(Run::failed(arguments));
         }
-        stacker::maybe_grow(STACK_BYTES, 2 * STACK_BYTES, || {
+        let mut stopwatch = self.time_budget.begin_call(arguments.cost_max, &TICKER);
+        let run = stacker::maybe_grow(STACK_BYTES, 2 * STACK_BYTES, || {
             let instance = self.instance.take().map_or_else(|| Instance::new(&self.code, self.changes), Ok);
             // The interpreter can tell a segment that does not fit from a machine short of memory.
             let mut instance = instance.or(Err(Unfinished { answers: Vec::new() }))?;
+            instance.store.data_mut().stopwatch = stopwatch;
             let run = instance.call(arguments, self.start_cost, host);
+            stopwatch = instance.store.data().stopwatch;
             if self.changes < Changes::TooMuch && instance.restore() {
                 self.instance = Some(instance);
             }
             run
-        })
+        });
+        // The interpreter will take its own time over an unfinished call, so that one earns native code nothing.
+        let cost = run.as_ref().map_or(0, |run| run.cost as u32);
+        self.time_budget.end_call(stopwatch, cost, &TICKER);
+        run
     }
 }
 
@@ -168,8 +193,17 @@ impl Instance {
     fn new(code: &Code, changes: Changes) -> wasmtime::Result<Box<Self>> {
         // A machine short of memory must not make `memory.grow` give -1. So the interpreter decides every refusal.
         let limits = StoreLimitsBuilder::new().trap_on_grow_failure(true).build();
-        let mut store = Store::new(LINKER.engine(), Asked { limits, ..Asked::default() });
-        store.limiter(|asked| &mut asked.limits);
+        let mut store = Store::new(code.0.module().engine(), CallState { limits, ..CallState::default() });
+        store.limiter(|state| &mut state.limits);
+        // Instantiating runs code too, but only as much as the module's size, so the watchdog need not interrupt it.
+        store.set_epoch_deadline(u32::MAX.into());
+        store.epoch_deadline_callback(|mut store| {
+            if store.data_mut().stopwatch.has_time(&TICKER) {
+                Ok(UpdateDeadline::Continue(1))
+            } else {
+                Err(wasmtime::Error::msg("the call has overrun its time"))
+            }
+        });
         let instance = code.0.instantiate(&mut store)?;
         let check = instance.get_typed_func(&mut store, ENTRY)?;
         let memory = instance.get_memory(&mut store, meter::MEMORY).filter(|_| changes == Changes::Memory);
@@ -185,6 +219,7 @@ impl Instance {
     ) -> Result<Run, Unfinished> {
         self.store.data_mut().answers.clear();
         self.store.data_mut().abandoned = false;
+        self.store.set_epoch_deadline(1);
         let Arguments { op, from, to, asset, quantity, price, param, cost_max } = *arguments;
         let fuel = i64::from(cost_max) - start_cost.cast_signed();
         match HOST.set(host, || {
@@ -197,6 +232,7 @@ impl Instance {
             }
             Err(_) if self.store.data().abandoned => Ok(Run::ABANDONED),
             Err(error) => match error.downcast_ref::<Trap>() {
+                // It ran out of time, memory or native stack, none of which is a limit of the contract.
                 None | Some(Trap::StackOverflow) => {
                     Err(Unfinished { answers: self.store.data().answers.clone() })
                 }

@@ -1,19 +1,18 @@
 //! A valid module, taken apart into what running it needs.
 
-use std::collections::HashMap;
+use std::ops::Range;
 
 use keelhaul_rules::{
-    InvalidRule,
     imports::{self, Import},
     limits::{MEMORY_PAGES_MAX, PAGE_COST, TABLE_ELEMENT_COST},
     validation::ENTRY,
 };
 use wasmparser::{
     ConstExpr, Data, DataKind, Element, ElementItems, ElementKind, FuncType, Global, Operator, Payload,
-    TypeRef,
+    Result, TypeRef, ValType,
 };
 
-use crate::step::Body;
+use crate::step::{Branch, Step, from_i32};
 
 pub(crate) const PAGE_BYTES: usize = 65_536;
 
@@ -31,17 +30,67 @@ pub(crate) struct Pages {
     pub max: u64,
 }
 
+/// A function type. Two are equal if they take and give the same types of values.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Signature {
+    parameters: u8,
+    results: u8,
+    /// A bit for each parameter and then each result, which is set if it is an i64.
+    wide_values: u32,
+}
+
+impl Signature {
+    /// One of which only the numbers of values matter.
+    pub fn new(parameters: usize, results: usize) -> Self {
+        Self { parameters: parameters as u8, results: results as u8, wide_values: 0 }
+    }
+
+    fn of(ty: &FuncType) -> Self {
+        let values = ty.params().iter().chain(ty.results());
+        let wide_values = values.fold(0, |bits, &value| bits << 1 | u32::from(value == ValType::I64));
+        Self { wide_values, ..Self::new(ty.params().len(), ty.results().len()) }
+    }
+
+    pub fn parameters(self) -> usize {
+        self.parameters.into()
+    }
+
+    pub fn results(self) -> usize {
+        self.results.into()
+    }
+}
+
+/// One of the module's own functions.
+#[derive(Default)]
+pub(crate) struct Body {
+    pub steps: Range<usize>,
+    pub parameters: usize,
+    /// Parameters included.
+    pub locals: usize,
+    /// The most locals and operands that its frame holds at once.
+    pub height_max: usize,
+    /// How many places it can branch to.
+    pub labels: usize,
+    /// How many of its instructions lie within a loop, the free ones included.
+    pub looped_instructions: usize,
+    /// How many loops lie one within another.
+    pub loop_depth_max: usize,
+}
+
 /// A valid rule. An i32 is kept in a `u64`, with its upper half 0.
 #[derive(Default)]
 pub(crate) struct Program {
-    module_bytes: usize,
-    pub types: Vec<FuncType>,
-    /// For each type, the first that equals it.
-    pub canonical_types: Vec<u32>,
+    pub module_bytes: usize,
+    pub types: Vec<Signature>,
     /// The type of each function. Imports come first, and then `bodies`.
     pub function_types: Vec<u32>,
     pub imports: Vec<&'static Import>,
     pub bodies: Vec<Body>,
+    /// The code of all the bodies, one after another.
+    pub steps: Vec<Step>,
+    /// The step at which each label stands.
+    pub labels: Vec<u32>,
+    pub table_branches: Vec<Branch>,
     pub check: u32,
     pub globals: Vec<(wasmparser::GlobalType, u64)>,
     pub memory: Option<Pages>,
@@ -55,12 +104,25 @@ impl Program {
         Self { module_bytes, ..Self::default() }
     }
 
-    pub fn signature(&self, function: u32) -> &FuncType {
-        self.type_at(self.function_types[function as usize])
+    pub fn signature(&self, function: u32) -> Signature {
+        self.types[self.function_types[function as usize] as usize]
     }
 
-    pub fn type_at(&self, index: u32) -> &FuncType {
-        &self.types[index as usize]
+    pub fn steps_of(&self, body: &Body) -> &[Step] {
+        &self.steps[body.steps.clone()]
+    }
+
+    /// About how much memory it takes.
+    pub fn size_bytes(&self) -> usize {
+        fn bytes<T>(items: &Vec<T>) -> usize {
+            items.capacity() * size_of::<T>()
+        }
+        let code =
+            bytes(&self.steps) + bytes(&self.labels) + bytes(&self.table_branches) + bytes(&self.bodies);
+        let declarations =
+            bytes(&self.types) + bytes(&self.globals) + bytes(&self.data) + bytes(&self.elements);
+        // One byte of the module can be an element of a segment.
+        code + declarations + self.module_bytes * size_of::<Option<u32>>()
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -74,14 +136,11 @@ impl Program {
     }
 
     /// Takes in a section that has passed validation.
-    pub fn add_section(&mut self, section: Payload<'_>) -> Result<(), InvalidRule> {
+    pub fn add_section(&mut self, section: Payload<'_>) -> Result<()> {
         match section {
             Payload::TypeSection(types) => {
-                self.types = types.into_iter_err_on_gc_types().collect::<Result<_, _>>()?;
-                let mut first = HashMap::new();
-                let numbered = self.types.iter().zip(0..);
-                self.canonical_types =
-                    numbered.map(|(ty, index)| *first.entry(ty).or_insert(index)).collect();
+                let types = types.into_iter_err_on_gc_types();
+                self.types = types.map(|ty| Ok(Signature::of(&ty?))).collect::<Result<_>>()?;
             }
             Payload::ImportSection(section) => {
                 for import in section.into_imports().flatten() {
@@ -103,8 +162,7 @@ impl Program {
             }
             Payload::ExportSection(exports) => {
                 let entry = exports.into_iter().flatten().find(|export| export.name == ENTRY);
-                // A module with no entry is refused once all of it has been read.
-                self.check = entry.map_or(0, |entry| entry.index);
+                self.check = entry.expect("a valid rule has its entry").index;
             }
             Payload::GlobalSection(globals) => {
                 for global in globals {
@@ -113,10 +171,10 @@ impl Program {
                 }
             }
             Payload::ElementSection(segments) => {
-                self.elements = segments.into_iter().map(|each| elements(each?)).collect::<Result<_, _>>()?;
+                self.elements = segments.into_iter().map(|each| elements(each?)).collect::<Result<_>>()?;
             }
             Payload::DataSection(segments) => {
-                self.data = segments.into_iter().map(|each| data(&each?)).collect::<Result<_, _>>()?;
+                self.data = segments.into_iter().map(|each| data(&each?)).collect::<Result<_>>()?;
             }
             _ => {}
         }
@@ -125,15 +183,15 @@ impl Program {
 }
 
 /// With no global to import, a constant expression is one literal.
-fn constant(expression: &ConstExpr<'_>) -> Result<u64, InvalidRule> {
+fn constant(expression: &ConstExpr<'_>) -> Result<u64> {
     match expression.get_operators_reader().read()? {
-        Operator::I32Const { value } => Ok(u64::from(value as u32)),
+        Operator::I32Const { value } => Ok(from_i32(value)),
         Operator::I64Const { value } => Ok(value as u64),
-        other => Err(InvalidRule::Wasm(format!("{other:?} is not an integer constant"))),
+        other => unreachable!("{other:?} does not pass validation as a constant"),
     }
 }
 
-fn data(segment: &Data<'_>) -> Result<Segment<u8>, InvalidRule> {
+fn data(segment: &Data<'_>) -> Result<Segment<u8>> {
     let offset = match &segment.kind {
         DataKind::Active { offset_expr, .. } => Some(constant(offset_expr)?),
         DataKind::Passive => None,
@@ -141,7 +199,7 @@ fn data(segment: &Data<'_>) -> Result<Segment<u8>, InvalidRule> {
     Ok(Segment { items: segment.data.to_vec(), offset })
 }
 
-fn elements(segment: Element<'_>) -> Result<Segment<Option<u32>>, InvalidRule> {
+fn elements(segment: Element<'_>) -> Result<Segment<Option<u32>>> {
     let items = match segment.items {
         ElementItems::Functions(functions) => functions.into_iter().map(Result::ok).collect(),
         ElementItems::Expressions(_, expressions) => {

@@ -11,7 +11,6 @@ use crate::{
     interpreter, lower,
     native::{Native, Unfinished},
     program::Program,
-    step::Step,
 };
 
 /// Roughly the most memory that one runner's rules may take: over 500 like rules/stress-charge.wat, compiled.
@@ -54,7 +53,7 @@ impl Runner {
     /// # Panics
     /// If the module has not passed [`validate`](keelhaul_rules::validate).
     pub fn run(&mut self, id: u32, module: &Module, arguments: &Arguments, host: &mut dyn Host) -> Run {
-        self.rule(id, module).run(module, arguments, host)
+        self.rule(id, module).run(id, module, arguments, host)
     }
 
     /// Waits until a rule is compiled, and says whether it could be. Only measurements and tests need this.
@@ -104,26 +103,38 @@ impl Rule {
     fn new(module: &Module) -> Self {
         /// An instance, and the least that its code takes.
         const INSTANCE_BYTES: usize = 32 << 10;
-        let program = lower::module(&module.0).expect("a rule is validated before it is installed");
+        let program = lower::module(&module.0);
         let weight = compiler::weight(&program);
         let tier = match weight {
             ..=compiler::WEIGHT_MAX => Tier::Warming { cost_left: weight * COST_PER_WEIGHT },
             _ => Tier::Interpreted,
         };
-        // Each byte may become a step, and as much again in native code. The memory is kept twice.
-        let bytes = INSTANCE_BYTES
-            + 2 * (module.0.len() * size_of::<Step>() + program.memory_bytes())
-            + program.table_elements * size_of::<usize>();
+        let mut bytes = program.size_bytes();
+        if let Tier::Warming { .. } = tier {
+            // Native code takes about as much as the steps do. An instance keeps its memory twice, to put it back.
+            bytes += INSTANCE_BYTES
+                + bytes
+                + 2 * program.memory_bytes()
+                + program.table_elements * size_of::<usize>();
+        }
         Self { program: Arc::new(program), tier, bytes, last_call: 0 }
     }
 
-    fn run(&mut self, module: &Module, arguments: &Arguments, host: &mut dyn Host) -> Run {
+    fn run(&mut self, id: u32, module: &Module, arguments: &Arguments, host: &mut dyn Host) -> Run {
         let Tier::Native(native) = &mut self.tier else {
             let run = Run::of(interpreter::call(&self.program, arguments, host), arguments);
             self.promote(module, run.cost);
             return run;
         };
-        native.call(arguments, host).unwrap_or_else(|Unfinished { answers }| {
+        let ending = native.call(arguments, host);
+        if native.is_too_slow() {
+            tracing::warn!(
+                rule = id,
+                "a rule's native code takes longer than its cost allows, so it is now interpreted"
+            );
+            self.tier = Tier::Interpreted;
+        }
+        ending.unwrap_or_else(|Unfinished { answers }| {
             // The rule will ask the same again, and the host must hear each host call only once.
             let mut answers = answers.into_iter();
             let mut replay = |host_call| answers.next().or_else(|| host.answer(host_call));

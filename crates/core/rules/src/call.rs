@@ -127,7 +127,25 @@ pub enum Failure {
     #[error("it called imports more than {HOST_CALLS_MAX} times")]
     HostCalls,
     #[error("it trapped: {0}")]
-    Trap(&'static str),
+    Trap(Trap),
     #[error("a host call of its went unanswered")]
     Abandoned,
+}
+
+/// What WebAssembly itself forbids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Trap {
+    #[error("`unreachable` was reached")]
+    Unreachable,
+    #[error("a division was by 0, or overflowed")]
+    Division,
+    #[error("an empty element was called")]
+    EmptyElement,
+    #[error("a function of another type was called through the table")]
+    IndirectCallType,
+    #[error("a segment does not fit in the memory or the table")]
+    SegmentOutOfBounds,
+    #[error("an access was out of bounds")]
+    OutOfBounds,
 }

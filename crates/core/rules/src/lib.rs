@@ -10,7 +10,7 @@ pub mod limits;
 mod timing;
 pub mod validation;
 
-pub use call::{Arguments, Failure, Host, HostCall, Module, Returned, Run, Verdict};
+pub use call::{Arguments, Failure, Host, HostCall, Module, Returned, Run, Trap, Verdict};
 pub use imports::import_names;
 pub use timing::worst_case_time;
 pub use validation::{InvalidRule, validate};

@@ -1,7 +1,7 @@
 //! Which modules are rules.
 //!
 //! `wasmparser` checks that the bytes are WebAssembly with the allowed features, and the contract's further demands
-//! are checked here, section by section. An engine prepares a module in the same pass, as a [`Visitor`].
+//! are checked here, section by section.
 
 use wasmparser::{
     ExternalKind, FuncToValidate, FuncType, FuncValidator, FunctionBody, Operator, Parser, Payload, TypeRef,
@@ -71,29 +71,8 @@ impl From<wasmparser::BinaryReaderError> for InvalidRule {
     }
 }
 
-/// Hears of each part of a module, in order, once that part has passed validation.
-pub trait Visitor {
-    /// Any section but the code.
-    fn section(&mut self, _section: Payload<'_>) -> Result<(), InvalidRule> {
-        Ok(())
-    }
-
-    /// The start of a function's code, after its locals.
-    fn function(&mut self, _validator: &FuncValidator<ValidatorResources>) {}
-
-    /// An instruction of that function, which `validator` has just accepted.
-    fn instruction(&mut self, _operator: &Operator<'_>, _validator: &FuncValidator<ValidatorResources>) {}
-}
-
-impl Visitor for () {}
-
 /// Checks everything that the contract asks of a rule's module.
 pub fn validate(wasm: &[u8]) -> Result<(), InvalidRule> {
-    visit(wasm, &mut ())
-}
-
-/// As [`validate`], showing each part to `visitor` on the way.
-pub fn visit(wasm: &[u8], visitor: &mut impl Visitor) -> Result<(), InvalidRule> {
     if wasm.len() > MODULE_BYTES_MAX {
         return Err(InvalidRule::TooLarge(wasm.len()));
     }
@@ -105,10 +84,9 @@ pub fn visit(wasm: &[u8], visitor: &mut impl Visitor) -> Result<(), InvalidRule>
         let payload = payload?;
         if let ValidPayload::Func(function, code) = validator.payload(&payload)? {
             let function = FuncToValidate { features: FEATURES, ..function };
-            check_function(function.into_validator(Default::default()), &code, visitor)?;
+            check_function(function.into_validator(Default::default()), &code)?;
         } else {
             outline.check_section(&payload)?;
-            visitor.section(payload)?;
         }
     }
     if outline.has_entry { Ok(()) } else { Err(InvalidRule::Check) }
@@ -117,14 +95,12 @@ pub fn visit(wasm: &[u8], visitor: &mut impl Visitor) -> Result<(), InvalidRule>
 fn check_function(
     mut validator: FuncValidator<ValidatorResources>,
     code: &FunctionBody<'_>,
-    visitor: &mut impl Visitor,
 ) -> Result<(), InvalidRule> {
     let function = validator.index();
     validator.read_locals(&mut code.get_binary_reader())?;
     if validator.len_locals() > LOCALS_MAX {
         return Err(InvalidRule::Locals(function));
     }
-    visitor.function(&validator);
 
     let mut operators = code.get_operators_reader()?;
     while !operators.eof() {
@@ -136,7 +112,6 @@ fn check_function(
         if converts_from_float(&operator) {
             return Err(InvalidRule::Instruction { function, instruction: format!("{operator:?}") });
         }
-        visitor.instruction(&operator, &validator);
     }
     Ok(operators.finish()?)
 }

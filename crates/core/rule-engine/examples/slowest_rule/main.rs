@@ -3,7 +3,7 @@
 //!     cargo run --release -p keelhaul-rule-engine --example slowest_rule [ROUNDS OF RANDOM SEARCH]
 //!
 //! Every rule is timed in three ways: its first call, which prepares the module and interprets it; calls once it is
-//! compiled; and its compilation, which is spread over the cost that a rule must spend before it is compiled.
+//! compiled; and its compilation, which happens in the background, and only after the rule has been busy for long.
 //! journal/slowest-rule.md has the findings.
 
 mod shapes;
@@ -46,7 +46,7 @@ fn main() {
     show("plain loop", &plain);
     let honest = shapes::stress_charge();
     show("rules/stress-charge.wat", &measure(&honest, least_cost_max(&honest)));
-    for (name, module) in shapes::slow_to_run() {
+    for (name, module) in shapes::slow_to_run().into_iter().chain(shapes::slow_once_compiled()) {
         show(name, &measure(&module, LONG_CALL_COST));
     }
     for (name, module) in shapes::slow_to_start() {

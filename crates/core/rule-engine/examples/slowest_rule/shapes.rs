@@ -31,119 +31,73 @@ pub fn stress_charge() -> Module {
     )
 }
 
-/// Rules that spend their cost on instructions.
+/// Rules that spend their cost on instructions that the processor or the interpreter is slow at.
 pub fn slow_to_run() -> Vec<(&'static str, Module)> {
     let (values, push) = ("i64 ".repeat(16), "(local.get $x)".repeat(16));
+    let divide = format!("(i64.const -1) {} (local.set $a)", "(i64.div_u (local.get 0))".repeat(50));
+
     let random_byte = "(i32.wrap_i64 (i64.shr_u (local.get $x) (i64.const 56)))";
     let targets: String = (0..256).map(|depth| format!("{depth} ")).collect();
+    let arms: String = (0..256).rev().map(|depth| format!("end (br {depth}) ")).collect();
+    let switch = format!("{STIR} {} (br_table {targets} {random_byte}) {arms}", "block ".repeat(256));
     let callees: String = (0..256).map(|n| format!("(func (result i32) (i32.const {n}))")).collect();
-    let thrice = |length: u32| format!("(i32.const 1) (i32.const 0) (i32.const {length})");
-    let rotate: String = (9..400).map(|n| format!("(local.set {n} (local.get {}))", n + 1)).collect();
-    let load_all: String =
-        (9..=400).map(|n| format!("(local.set {n} (i64.rotl (local.get $x) (i64.const {n})))")).collect();
+    let table = format!("(table funcref (elem {targets})) {callees}");
+    let dispatch = format!("{STIR} (drop (call_indirect (result i32) {random_byte}))");
+
+    // This links every cache line of the memory into one cycle, in an order that cannot be prefetched.
     let scatter = "(loop (i32.store (local.get $p) (local.tee $p (i32.and (i32.const 0xfffc0)
         (i32.add (i32.mul (local.get $p) (i32.const 1664525)) (i32.const 64))))) (br_if 0 (local.get $p)))";
+    let chase = format!("{scatter} (loop (local.set $p (local.get $p) {}) (br 0))", "(i32.load)".repeat(200));
+
+    let wide = format!("(func $f (param {values}) (result {values}) {})", "(local.get 1)".repeat(16));
+    let wide_calls = format!("{push} {} (br 0)", "(call $f)".repeat(100));
+    let chain: String =
+        (1..=60).map(|n| format!("(func (result {values}) (local i32) (call {n}))")).collect();
+    let chain = format!("{chain} (func (result {values}) {})", "(i64.const 1)".repeat(16));
+    let blocks = format!("(i32.const 0) block (result {values}) ").repeat(300);
+    let wide_branches = format!("{blocks} {push} {} (br 0)", "(br 0) end ".repeat(300));
+
+    let bulk = |name: &str, length: u32| format!("({name} (i32.const 1) (i32.const 0) (i32.const {length}))");
+    let full_table = "(table 65536 funcref) (elem (i32.const 0) 0)";
+    let segment = format!("(table 5000 funcref) (elem $e func {})", "0 ".repeat(4000));
     vec![
-        (
-            "divisions",
-            endless("", &format!("(i64.const -1) {} (local.set $a)", "(i64.div_u (local.get 0))".repeat(50))),
-        ),
-        (
-            "unpredictable br_table",
-            endless(
-                "",
-                &format!(
-                    "{STIR} {} (br_table {targets} {random_byte}) {}",
-                    "block ".repeat(256),
-                    (0..256).rev().map(|depth| format!("end (br {depth}) ")).collect::<String>()
-                ),
-            ),
-        ),
-        (
-            "unpredictable call_indirect",
-            endless(
-                &format!("(table funcref (elem {targets})) {callees}"),
-                &format!("{STIR} (drop (call_indirect (result i32) {random_byte}))"),
-            ),
-        ),
-        (
-            "chasing pointers through 1 MiB",
-            module(
-                "(memory 16)",
-                &format!(
-                    "{scatter} (loop (local.set $p (local.get $p) {}) (br 0))",
-                    "(i32.load)".repeat(200)
-                ),
-            ),
-        ),
+        ("divisions", endless("", &divide)),
+        ("unpredictable br_table", endless("", &switch)),
+        ("unpredictable call_indirect", endless(&table, &dispatch)),
+        ("chasing pointers through 1 MiB", module("(memory 16)", &chase)),
         ("empty calls", endless("(func $f)", &"(call $f)".repeat(200))),
-        (
-            "calls that pass 16 values",
-            endless(
-                &format!("(func $f (param {values}) (result {values}) {})", "(local.get 1)".repeat(16)),
-                &format!("{push} {} (br 0)", "(call $f)".repeat(100)),
-            ),
-        ),
-        ("returns of 16 values through 60 frames", {
-            let chain: String =
-                (0..60).map(|n| format!("(func (result {values}) (local i32) (call {}))", n + 1)).collect();
-            endless(
-                &format!("{chain} (func (result {values}) {})", "(i64.const 1)".repeat(16)),
-                "(call 0) (br 0)",
-            )
-        }),
-        (
-            "branches that carry 16 values",
-            endless(
-                "",
-                &format!(
-                    "{} {push} {} (br 0)",
-                    format!("(i32.const 0) block (result {values}) ").repeat(300),
-                    "(br 0) end ".repeat(300)
-                ),
-            ),
-        ),
-        (
-            "bulk copies of one byte",
-            endless("(memory 1)", &format!("(memory.copy {})", thrice(1)).repeat(50)),
-        ),
-        (
-            "copies of the table",
-            endless(
-                "(table 65536 funcref) (elem (i32.const 0) 0)",
-                &format!("(table.copy {})", thrice(65_535)),
-            ),
-        ),
-        (
-            "table.init",
-            endless(
-                &format!("(table 5000 funcref) (elem $e func {})", "0 ".repeat(4000)),
-                &format!("(table.init $e {})", thrice(4000)),
-            ),
-        ),
+        ("calls that pass 16 values", endless(&wide, &wide_calls)),
+        ("returns of 16 values through 60 frames", endless(&chain, "(call 0) (br 0)")),
+        ("branches that carry 16 values", endless("", &wide_branches)),
+        ("bulk copies of one byte", endless("(memory 1)", &bulk("memory.copy", 1).repeat(50))),
+        ("copies of the table", endless(full_table, &bulk("table.copy", 65_535))),
+        ("table.init", endless(&segment, &bulk("table.init $e", 4000))),
         ("memory.grow by nothing", endless("(memory 1)", "(drop (memory.grow (i32.const 0)))")),
         ("dropping a segment again", endless("(elem $e func 0)", &"(elem.drop $e)".repeat(100))),
+    ]
+}
+
+/// Rules whose native code does work that the rule never pays for.
+pub fn slow_once_compiled() -> Vec<(&'static str, Module)> {
+    let hoisted = |code: String| {
+        let skipped = format!("(if {NEVER} (then (global.set 0 (local.get $x) {code})))");
+        let turn = format!("{STIR} (loop {skipped} (br_if 0 (i64.eqz (local.get 1))))");
+        endless("(global (mut i64) (i64.const 0))", &turn)
+    };
+    let fill: String =
+        (9..=400).map(|n| format!("(local.set {n} (i64.rotl (local.get $x) (i64.const {n})))")).collect();
+    let rotate: String = (9..400).map(|n| format!("(local.set {n} (local.get {}))", n + 1)).collect();
+    let shuffle = format!(
+        "(local {}) {fill}
+         (loop (if {NEVER} (then (local.set 400 (local.get 9)) {rotate} (i64.store (i32.const 0) (local.get 9))))
+               (br 0))",
+        "i64 ".repeat(400)
+    );
+    vec![
         ("free loops in a row", endless("", &"(loop)".repeat(5000))),
-        (
-            "code that the compiler hoists",
-            endless(
-                "(global (mut i64) (i64.const 0))",
-                &format!(
-                    "{STIR} (loop (if {NEVER} (then (global.set 0 (local.get $x) {}))) (br_if 0 (i64.eqz (local.get 1))))",
-                    "(i64.popcnt (i64.mul (local.get $x)))".repeat(5000)
-                ),
-            ),
-        ),
-        (
-            "locals that the compiler shuffles",
-            module(
-                "(memory 1)",
-                &format!(
-                    "(local {}) {load_all} (loop (if {NEVER} (then (local.set 400 (local.get 9)) {rotate} (i64.store (i32.const 0) (local.get 9)))) (br 0))",
-                    "i64 ".repeat(400)
-                ),
-            ),
-        ),
+        ("as much hoisting as goes unwatched", hoisted("(i64.clz) (i64.popcnt)".repeat(30))),
+        ("code that the compiler hoists", hoisted("(i64.popcnt (i64.mul (local.get $x)))".repeat(5000))),
+        ("locals that the compiler shuffles", module("(memory 1)", &shuffle)),
     ]
 }
 

@@ -167,3 +167,19 @@ fn a_module_too_heavy_to_compile_still_runs() {
     assert!(!runner.compile(1, &module));
     assert_eq!(runner.run(1, &module, &arguments(0), &mut |_| None), charge(3, module.0.len() as u64 + 8));
 }
+
+/// The compiler hoists the 10,000 instructions out of the inner loop, and so runs them on every turn of the outer one.
+#[test]
+fn a_rule_whose_native_code_outruns_its_cost_gives_the_same_result_and_goes_back_to_the_interpreter() {
+    let body = format!(
+        "(loop (loop (if (i64.eqz (local.get 0)) (then (global.set 0 (local.get $n) {})))
+                     (br_if 0 (i64.eqz (local.get 1))))
+               {AGAIN})
+         (call $date)",
+        "(i64.popcnt (i64.mul (local.get $n)))".repeat(5000)
+    );
+    let fields = format!("{DATE} (global (mut i64) (i64.const 0))");
+    let mut rule = Both::new(module(&fields, &format!("(drop (call $date)) {body}")));
+    assert_eq!(rule.call(700_000), charge(2, 13 * 700_000 + 3));
+    assert!(!rule.runner.compile(1, &rule.module), "it is still native code");
+}
