@@ -50,7 +50,7 @@ pub const SEQUENCER_TIMEOUT: Duration = missed(3, SEQUENCER_STATUS_PERIOD);
 pub const LOG_HEDGE_DELAY: Duration = millis(20);
 
 /// A resolver tells the gateways this often how far it has executed.
-pub const RESOLVER_PROGRESS_PERIOD: Duration = millis(50);
+pub const RESOLVER_PROGRESS_PERIOD: Duration = millis(25);
 /// A gateway stops counting on a resolver after three missed reports of progress.
 pub const RESOLVER_TIMEOUT: Duration = missed(3, RESOLVER_PROGRESS_PERIOD);
 

@@ -28,7 +28,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             heartbeat_ms: 10,
-            election_ms: 100,
+            election_ms: 60,
             batch_gap_us: 2000,
             segment_bytes: 4 << 20,
             tail_cache_bytes_max: 64 << 20,

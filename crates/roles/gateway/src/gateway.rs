@@ -11,9 +11,9 @@ use keelhaul_protocol::{
     Fatal, Hash, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     api::{Code, Failure},
     archive::{ArchiveMessage, Lookup, LookupResult},
-    log::{KeyChange, LogIndex, LogMessage},
+    log::{KeyChange, LogIndex, LogMessage, StreamId},
     results::{BundleResult, Disposition, Read, ReadResult, ResultMessage},
-    timing::GATEWAY_CALL_TIMEOUT,
+    timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT, Periodic},
 };
 
 use crate::{
@@ -38,6 +38,8 @@ const DUPLICATE_LOOKUP_TIME: Duration = Duration::from_millis(600);
 const TICK: Duration = Duration::from_millis(50);
 /// Admission bounds the submissions. This bounds the reads that wait for a barrier.
 const UNSENT_JOBS_MAX: usize = 131_072;
+/// Several probes may be lost before the gateway says that it cannot serve reads.
+const PROBE_PERIOD: Duration = FAILOVER_MAX.checked_div(5).unwrap();
 
 /// What to do with the answer to a hedged request.
 enum Continuation<Ticket> {
@@ -49,6 +51,8 @@ enum Continuation<Ticket> {
     Refusal(Job<Ticket>, Failure),
     /// The keys have changed.
     Keys,
+    /// That it is answered is all that matters.
+    Probe,
 }
 
 /// A gateway whose callers mark their calls with a `Ticket`.
@@ -68,6 +72,10 @@ pub struct Gateway<Ticket = u64> {
     stages: StageTimer,
     duplicate_lookups: DuplicateLookups,
     is_ready: bool,
+    /// When a resolver last answered a read, and whether that was lately.
+    read_answered_at: Time,
+    can_read: bool,
+    probe_timer: Periodic,
 }
 
 impl<Ticket> Gateway<Ticket> {
@@ -96,6 +104,9 @@ impl<Ticket> Gateway<Ticket> {
             stages: StageTimer::new(Duration::from_millis(settings.slow_request_ms)),
             duplicate_lookups: DuplicateLookups::default(),
             is_ready: false,
+            read_answered_at: Time::ZERO,
+            can_read: false,
+            probe_timer: Periodic::new(PROBE_PERIOD),
         }
     }
 
@@ -411,6 +422,18 @@ impl<Ticket> Gateway<Ticket> {
         }
     }
 
+    /// Results come unasked, so only a read shows that the resolvers hear this gateway. An idle one makes its own.
+    fn probe_resolvers(&mut self, io: &mut dyn Io) {
+        let now = io.now();
+        let silence = now.saturating_sub(self.read_answered_at);
+        self.can_read = silence < FAILOVER_MAX;
+        if silence >= PROBE_PERIOD && self.probe_timer.due(now) {
+            let read = Read::Stream(StreamId { broker: BrokerId::VENUE, name: String::new() });
+            let query = Query::Read { read, min_seq: Seq(0), min_index: LogIndex(0) };
+            self.request(query, Continuation::Probe, now + PROBE_PERIOD, io);
+        }
+    }
+
     fn advance_requests(&mut self, io: &mut dyn Io) -> Time {
         let (expired, due) = self.requests.advance(&self.cluster.topology, io);
         expired.into_iter().for_each(|continuation| self.give_up(continuation));
@@ -425,11 +448,13 @@ impl<Ticket> Gateway<Ticket> {
             Continuation::Duplicate(job, _) => self.give_up_duplicate(job),
             Continuation::Refusal(job, failure) => self.fail(job.ticket, failure),
             Continuation::Keys => self.keys.is_asking = false,
+            Continuation::Probe => {}
         }
     }
 
     fn on_read_result(&mut self, from: NodeId, id: u64, seq: Seq, found: ReadResult, io: &mut dyn Io) {
         let Some(continuation) = self.requests.close(id, from) else { return };
+        self.read_answered_at = io.now();
         if let ReadResult::Keys(version, changes) = &found {
             self.keys.learn(*version, changes);
         }
@@ -541,6 +566,7 @@ impl<Ticket> Node for Gateway<Ticket> {
         self.cluster.log_outage(io.now());
         self.stages.log_slowest(io.now());
         self.refresh_keys(io);
+        self.probe_resolvers(io);
         let ping_due = self.cluster.sequencers.ping(io);
         let proposer_due = self.advance_proposer(io);
         Ok(proposer_due.min(ping_due).min(self.advance_requests(io)))
@@ -558,6 +584,7 @@ impl<Ticket> Node for Gateway<Ticket> {
                 !self.is_ready,
                 self.cluster.known_outage().unwrap_or("it cannot reach a leader and a resolver"),
             )
+            .not_ready_if(!self.can_read, "no resolver answers its reads")
             .counter("transactions_confirmed_total", "Transactions answered with a result.", self.confirmed)
             .counter(
                 "duplicate_lookups_total",

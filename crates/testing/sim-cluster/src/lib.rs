@@ -4,6 +4,8 @@
 //! and settings of the `cluster`), what the `clients` do, and the faults that the `nemesis` injects. A `run` then
 //! lets the cluster heal, and the history checker holds what the clients saw against the promises. Meanwhile the
 //! `fork_detector` watches every message for two nodes that disagree about the past. See docs/testing.md.
+//!
+//! [`partial_failures`] runs the same cluster through every single cut of the network, and times its answers.
 
 mod clients;
 mod cluster;
@@ -13,6 +15,7 @@ mod faulty_disk;
 mod fork_detector;
 mod gateway_host;
 mod nemesis;
+pub mod partial_failures;
 mod reading;
 mod run;
 mod scenario;

@@ -9,7 +9,7 @@ use keelhaul_clearing::{AccountId, Transaction};
 use keelhaul_protocol::{NodeId, Role, Topology};
 use keelhaul_resolver::{Reads, Workers};
 use keelhaul_workload::{Params, Workload, conflict};
-use rand::{Rng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
 
 use crate::SeededRng;
 
@@ -95,6 +95,21 @@ impl Scenario {
             accounts: if rng.random_ratio(1, 30) { ACCOUNTS_MANY } else { ACCOUNTS_FEW },
             request_gap: Duration::from_millis(pick(rng, &[5, 10, 10, 20, 100])),
             has_floods,
+        }
+    }
+
+    /// A cluster whose timing is as it is in service, on the main workload.
+    pub fn with_default_settings(topology: Topology) -> Self {
+        Self {
+            topology,
+            gateway: keelhaul_gateway::Settings::default(),
+            sequencer: keelhaul_sequencer::Settings::default(),
+            // The workload's rules are cheap here, and would otherwise never reach an executor.
+            resolver: keelhaul_resolver::Settings { speculation_cost_min: 0, ..Default::default() },
+            archive: keelhaul_archive::Settings::default(),
+            traffic: "close",
+            accounts: ACCOUNTS_FEW,
+            ..Self::draw(&mut SeededRng::seed_from_u64(0))
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_protocol::NodeId;
+use keelhaul_replicated_log::Settings;
 use keelhaul_sim_world::{Delivery, NetworkConditions};
 
 use crate::{
@@ -174,7 +175,8 @@ fn timeouts_grow_until_a_starved_cluster_commits_and_shrink_again_afterwards() {
 
     cluster.world.set_network_conditions(NetworkConditions::RELIABLE);
     cluster.all().for_each(|index| cluster.world.set_slow(node(index), None));
+    let usual = Duration::from_millis(Settings::default().election_ms).as_secs_f64();
     cluster.until("timeouts shrank", |cluster| {
-        cluster.world.report(node(0)).unwrap().fractional_metric("election_timeout_seconds") == 0.1
+        cluster.world.report(node(0)).unwrap().fractional_metric("election_timeout_seconds") == usual
     });
 }
