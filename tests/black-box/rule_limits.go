@@ -235,7 +235,7 @@ func (r *run) ruleLimits() {
 	const claim = "the executors, `replay` and `audit` agree on every limit"
 	last := r.readStatus().Executed
 	r.observe(claim, eventually(serviceLimit, func() bool { return r.readStatus().Final >= last }), "%d is not final", last)
-	r.observe(claim, r.record.Peaks["traces_upheld_total"] > 0, "no executor's trace was used")
+	r.observe(claim, r.record.Peaks["traces_validated_total"] > 0, "no executor's trace was used")
 	r.command(claim, 0, fmt.Sprintf(`"transactions":%d`, last), "audit", "--json", "--cluster", r.path)
 	file := func(name string) string { return filepath.Join(*folder, name) }
 	r.command(claim, 0, "", "export", "log", file("log"), "--cluster", r.path)

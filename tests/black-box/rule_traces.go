@@ -24,7 +24,7 @@ func (r *run) metrics(role, name string) (values []uint64) {
 // upheldBy waits until the resolvers' figures include a transaction, and gives how many traces each has upheld.
 func (r *run) upheldBy(claim string, seq uint64) []uint64 {
 	r.awaitRole(claim, "resolver", "executed_seq", seq)
-	return r.metrics("resolver", "traces_upheld_total")
+	return r.metrics("resolver", "traces_validated_total")
 }
 
 func (r *run) awaitRole(claim, role, name string, seq uint64) {

@@ -9,6 +9,7 @@ use keelhaul_protocol::{
     Io, NodeId, Time,
     archive::{ArchiveMessage, Block},
     log::{Command, LogIndex, Request},
+    timing::LogLimiter,
 };
 
 /// With this much that no archive has safe, the resolver stops and gateways come to refuse.
@@ -32,11 +33,18 @@ pub(crate) struct BlockBuffer {
     blocks: VecDeque<(Block, usize)>,
     bytes: usize,
     readers: BTreeMap<NodeId, Reader>,
+    log: LogLimiter,
 }
 
 impl BlockBuffer {
     pub fn new(after: LogIndex) -> Self {
-        Self { after, blocks: VecDeque::new(), bytes: 0, readers: BTreeMap::new() }
+        Self {
+            after,
+            blocks: VecDeque::new(),
+            bytes: 0,
+            readers: BTreeMap::new(),
+            log: LogLimiter::default(),
+        }
     }
 
     pub fn after(&self) -> LogIndex {
@@ -51,7 +59,7 @@ impl BlockBuffer {
         self.bytes > FULL_BYTES
     }
 
-    pub fn push(&mut self, block: Block) {
+    pub fn push(&mut self, block: Block, now: Time) {
         let requests = if let Command::Bundle(bundle) = &block.command { &bundle.requests[..] } else { &[] };
         let size = |request: &Request| match request {
             Request::Submit { transactions, .. } => REQUEST_OVERHEAD_BYTES + transactions.bytes().len(),
@@ -60,6 +68,15 @@ impl BlockBuffer {
         let results = block.outcomes.bytes().len() + block.writes.bytes().len();
         let bytes = BLOCK_OVERHEAD_BYTES + results + requests.iter().map(size).sum::<usize>();
         self.bytes += bytes;
+        if self.is_full()
+            && let Some(suppressed) = self.log.admit(now)
+        {
+            tracing::warn!(
+                bytes = self.bytes,
+                suppressed,
+                "no archive has the latest blocks safe: executing no more"
+            );
+        }
         self.blocks.push_back((block, bytes));
     }
 

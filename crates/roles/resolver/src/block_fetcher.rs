@@ -25,6 +25,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
 const SOURCES_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(3);
 /// No more is asked for while this many blocks wait to be applied.
 const WAITING_BLOCKS_MAX: u64 = 2048;
+/// A quarter of a second of a busy log.
+const FAR_BEHIND_ENTRIES: u64 = 1024;
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -80,12 +82,22 @@ impl BlockFetcher {
     pub fn made_elsewhere(&mut self, executed: Seq, now: Time) -> Seq {
         let stored = self.archives(now).map(|(_, status)| status.stored.seq);
         let furthest = stored.chain(self.peers(now).map(|(_, peer)| peer.executed)).max().unwrap_or_default();
-        if furthest <= executed {
+        if furthest > executed {
+            self.waiting_since.get_or_insert(now);
+        } else if self.behind.is_none() {
             self.waiting_since = None;
-        } else if now > *self.waiting_since.get_or_insert(now) + SOURCES_TIMEOUT {
-            return executed;
         }
-        furthest
+        if self.has_given_up(now) { executed } else { furthest }
+    }
+
+    /// Whether blocks are coming for many more entries than those through `taken`.
+    pub fn is_far_behind(&self, taken: LogIndex, now: Time) -> bool {
+        self.furthest(now).is_some_and(|furthest| furthest.0 > taken.0 + FAR_BEHIND_ENTRIES)
+            && !self.has_given_up(now)
+    }
+
+    fn has_given_up(&self, now: Time) -> bool {
+        self.waiting_since.is_some_and(|since| now > since + SOURCES_TIMEOUT)
     }
 
     /// Whether a reply from this node is about what the pipeline lacks now.
@@ -93,12 +105,13 @@ impl BlockFetcher {
         self.request.is_some_and(|request| request.source == node && request.after >= pipeline.finished())
     }
 
-    /// Asks for the next blocks if this resolver is behind. True if it takes an archive to catch up.
-    pub fn poll(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> bool {
+    /// Asks for the next blocks if this resolver is behind.
+    pub fn poll(&mut self, pipeline: &Pipeline, io: &mut dyn Io) {
         let (now, after) = (io.now(), pipeline.made_through());
         if !self.is_behind(after, now) {
-            return false;
+            return;
         }
+        self.waiting_since.get_or_insert(now);
         let is_passed_over =
             |source| self.silent.is_some_and(|(silent, until)| silent == source && now < until);
         let is_new = |source| self.request.is_none_or(|request| request.source != source);
@@ -111,7 +124,7 @@ impl BlockFetcher {
             self.peers(now).filter(|(_, peer)| peer.buffered_after <= after && after < peer.finished);
         let peer = peers.find(|&(peer, _)| archive.is_none() || !is_passed_over(peer)).map(|(peer, _)| peer);
         drop(peers);
-        let Some(source) = peer.or(archive) else { return false };
+        let Some(source) = peer.or(archive) else { return };
         match self.request.filter(|request| (request.source, request.after) == (source, after)) {
             Some(request) if now < request.sent_at + REQUEST_TIMEOUT => {}
             Some(_) if archive.is_some() => {
@@ -124,7 +137,6 @@ impl BlockFetcher {
                 self.request = Some(Request { source, after, sent_at: now });
             }
         }
-        peer.is_none()
     }
 
     /// Whether this resolver, with the blocks through `made` at hand, should copy more.

@@ -1,11 +1,8 @@
-//! Serving gateways: answers to their bundles, and reads.
+//! Serving gateways: results to their bundles, and reads.
 //!
 //! Reads are served between two transactions, from the one exact state, so they always show a prefix.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use keelhaul_clearing::{AccountId, Seq, View};
 use keelhaul_protocol::{
@@ -13,14 +10,14 @@ use keelhaul_protocol::{
     api::QUERY_BALANCES_MAX,
     log::{Channel, LogIndex},
     results::{AccountDetails, BundleResult, Holdings, Read, ReadResult, ResultMessage},
+    timing,
 };
 
 use super::pipeline::Pipeline;
 
-/// Answers are kept for asking again, up to about this many bytes a gateway.
+/// Results are kept for a gateway that asks again, up to about this many bytes a gateway.
 const KEPT_BYTES: usize = 8 << 20;
 const READS_WAITING_MAX: usize = 16_384;
-const READ_LIFE: Duration = Duration::from_secs(5);
 
 pub(crate) struct PendingRead {
     pub gateway: NodeId,
@@ -28,12 +25,12 @@ pub(crate) struct PendingRead {
     pub min_seq: Seq,
     pub min_index: LogIndex,
     pub read: Read,
-    pub asked: Time,
+    pub asked_at: Time,
 }
 
 #[derive(Default)]
 struct Outbox {
-    answers: VecDeque<BundleResult>,
+    results: VecDeque<BundleResult>,
     bytes: usize,
     unsent: usize,
 }
@@ -46,43 +43,43 @@ pub(crate) struct GatewayService {
     served_at: Option<(Seq, LogIndex)>,
 }
 
-fn size(answer: &BundleResult) -> usize {
-    256 + answer.outcomes.bytes().len() + size_of_val(&answer.dispositions[..])
+fn size(result: &BundleResult) -> usize {
+    256 + result.outcomes.bytes().len() + size_of_val(&result.dispositions[..])
 }
 
 impl GatewayService {
-    /// Keeps an answer, and sends it unasked if it is `fresh`.
-    pub fn file(&mut self, answer: BundleResult, fresh: bool) {
-        let outbox = self.outboxes.entry(answer.channel.gateway).or_default();
-        outbox.bytes += size(&answer);
-        outbox.answers.push_back(answer);
-        outbox.unsent = if fresh { outbox.unsent + 1 } else { 0 };
-        while outbox.bytes > KEPT_BYTES && outbox.answers.len() > outbox.unsent {
-            outbox.bytes -= outbox.answers.pop_front().as_ref().map_or(0, size);
+    /// Keeps a result, and sends it unasked if it is `is_fresh`.
+    pub fn push_result(&mut self, result: BundleResult, is_fresh: bool) {
+        let outbox = self.outboxes.entry(result.channel.gateway).or_default();
+        outbox.bytes += size(&result);
+        outbox.results.push_back(result);
+        outbox.unsent = if is_fresh { outbox.unsent + 1 } else { 0 };
+        while outbox.bytes > KEPT_BYTES && outbox.results.len() > outbox.unsent {
+            outbox.bytes -= outbox.results.pop_front().as_ref().map_or(0, size);
         }
     }
 
-    pub fn repeat(&self, channel: Channel, from: u64, io: &mut dyn Io) {
-        let kept = self.outboxes.get(&channel.gateway).into_iter().flat_map(|outbox| &outbox.answers);
-        let answers: Vec<_> = kept.filter(|it| it.channel == channel && it.number >= from).cloned().collect();
-        if !answers.is_empty() {
-            io.send(channel.gateway, ResultMessage::Results(answers).into());
+    pub fn resend(&self, channel: Channel, from: u64, io: &mut dyn Io) {
+        let kept = self.outboxes.get(&channel.gateway).into_iter().flat_map(|outbox| &outbox.results);
+        let results: Vec<_> = kept.filter(|it| it.channel == channel && it.number >= from).cloned().collect();
+        if !results.is_empty() {
+            io.send(channel.gateway, ResultMessage::Results(results).into());
         }
     }
 
-    pub fn ask(&mut self, reading: PendingRead) {
+    pub fn push_read(&mut self, pending: PendingRead) {
         if self.reads.len() == READS_WAITING_MAX {
             self.reads.pop_front();
         }
-        self.reads.push_back(reading);
+        self.reads.push_back(pending);
         self.served_at = None;
     }
 
     /// Sends what is ready. The results of one turn share a message, so messages grow with the load.
     pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) {
         for (&gateway, outbox) in self.outboxes.iter_mut().filter(|(_, outbox)| outbox.unsent > 0) {
-            let answers = outbox.answers.range(outbox.answers.len() - outbox.unsent..).cloned().collect();
-            io.send(gateway, ResultMessage::Results(answers).into());
+            let results = outbox.results.range(outbox.results.len() - outbox.unsent..).cloned().collect();
+            io.send(gateway, ResultMessage::Results(results).into());
             outbox.unsent = 0;
         }
         self.serve_reads(pipeline, io.now(), io);
@@ -93,13 +90,13 @@ impl GatewayService {
         if self.served_at.replace((seq, index)) == Some((seq, index)) {
             return;
         }
-        self.reads.retain(|reading| {
-            let ready = reading.min_seq <= seq && reading.min_index <= index;
+        self.reads.retain(|pending| {
+            let ready = pending.min_seq <= seq && pending.min_index <= index;
             if ready {
-                let found = find(&reading.read, pipeline);
-                io.send(reading.gateway, ResultMessage::ReadResult { id: reading.id, seq, found }.into());
+                let found = find(&pending.read, pipeline);
+                io.send(pending.gateway, ResultMessage::ReadResult { id: pending.id, seq, found }.into());
             }
-            !ready && now < reading.asked + READ_LIFE
+            !ready && now < pending.asked_at + timing::REQUEST_DEADLINE
         });
     }
 }

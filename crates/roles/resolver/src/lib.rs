@@ -58,7 +58,7 @@ use self::{
     pipeline::Pipeline,
     state_loader::StateLoader,
     subscription::Subscription,
-    turn::{Readiness, Rhythm},
+    turn::{Readiness, Timers},
     validator::Validator,
 };
 use keelhaul_speculation::Rotation;
@@ -72,7 +72,7 @@ pub struct Resolver {
     /// Whether it has finished what the sequencers' leader has committed.
     catch_up: CatchUp<LogIndex>,
     archive_watch: ArchiveWatch,
-    rhythm: Rhythm,
+    timers: Timers,
     subscription: Subscription,
     block_fetcher: BlockFetcher,
     pipeline: Pipeline,
@@ -94,7 +94,7 @@ impl Resolver {
             readiness: Readiness::Loading(Box::new(StateLoader::new(archives, Time::ZERO))),
             catch_up: CatchUp::default(),
             archive_watch: ArchiveWatch::new(id, topology),
-            rhythm: Rhythm::new(),
+            timers: Timers::new(),
             subscription: Subscription::new(id, topology),
             block_fetcher: BlockFetcher::default(),
             pipeline: Pipeline::new(State::genesis(Shard::WHOLE), Registry::default()),
@@ -150,6 +150,7 @@ impl Resolver {
                 }
                 if status.leader == Some(from) {
                     self.archive_watch.hear_pruned(status.pruned, now);
+                    self.dispatcher.on_log_leader(from, &self.topology);
                 }
             }
             push if self.is_loaded() => {
@@ -207,15 +208,15 @@ impl Resolver {
 
     fn on_gateway(&mut self, gateway: NodeId, message: ResultMessage, io: &mut dyn Io) {
         match message {
-            ResultMessage::Resend { channel, from } => self.gateway_service.repeat(channel, from, io),
+            ResultMessage::Resend { channel, from } => self.gateway_service.resend(channel, from, io),
             ResultMessage::Read { id, min_seq, min_index, read } => {
-                self.gateway_service.ask(PendingRead {
+                self.gateway_service.push_read(PendingRead {
                     gateway,
                     id,
                     min_seq,
                     min_index,
                     read,
-                    asked: io.now(),
+                    asked_at: io.now(),
                 });
             }
             _ => {}
@@ -284,7 +285,11 @@ impl Node for Resolver {
             )
             .gauge("sequenced_seq", "The last transaction seen committed.", self.pipeline.sequenced().0)
             .gauge("executed_seq", "The last transaction that has its result.", self.pipeline.executed().0)
-            .gauge("shelf_bytes", "Size of the blocks held for the archives.", self.block_buffer.bytes())
+            .gauge(
+                "block_buffer_bytes",
+                "Size of the blocks held for the archives.",
+                self.block_buffer.bytes(),
+            )
             .counter("log_hedges_total", "Times that entries were overdue.", self.subscription.hedges)
             .counter("executions_total", "Executions of transactions, repeats included.", executions);
         self.dispatcher.report(self.validator.report(report))

@@ -50,7 +50,7 @@ pub struct Settings {
     /// What is done about conflicts.
     pub reruns: Reruns,
     /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind.
-    pub shelf_bytes: usize,
+    pub block_buffer_bytes: usize,
 }
 
 impl Settings {
@@ -76,7 +76,7 @@ impl Default for Settings {
             cores: None,
             wave_transactions_min: 4096,
             reruns: Reruns::Parallel,
-            shelf_bytes: 32 << 20,
+            block_buffer_bytes: 32 << 20,
         }
     }
 }

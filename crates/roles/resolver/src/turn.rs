@@ -27,15 +27,15 @@ pub(crate) enum Readiness {
     Current,
 }
 
-pub(crate) struct Rhythm {
-    beat: Periodic,
+pub(crate) struct Timers {
+    heartbeat: Periodic,
     progress: Periodic,
 }
 
-impl Rhythm {
+impl Timers {
     pub fn new() -> Self {
         Self {
-            beat: Periodic::new(timing::RESOLVER_HEARTBEAT_PERIOD),
+            heartbeat: Periodic::new(timing::RESOLVER_HEARTBEAT_PERIOD),
             progress: Periodic::new(timing::RESOLVER_PROGRESS_PERIOD),
         }
     }
@@ -45,11 +45,8 @@ impl Resolver {
     pub(crate) fn turn(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
         self.entry_timer.begin_turn(self.pipeline.finished(), self.pipeline.taken(), now);
-        let is_copying_archive = self.block_fetcher.poll(&self.pipeline, io);
-        // One that has just started is far behind, and the sequencers have better things to do than to feed it.
-        if self.is_current() || !is_copying_archive {
-            self.subscription.poll(self.pipeline.taken(), self.has_room(), io);
-        }
+        self.block_fetcher.poll(&self.pipeline, io);
+        self.subscription.poll(self.pipeline.taken(), self.wants_entries(now), io);
         self.dispatcher.look_ahead(self.subscription.tentative(self.pipeline.taken()), &self.pipeline, now);
         let mut wake = Time::MAX;
         // Blocks that are at hand would overtake any chunk.
@@ -64,20 +61,23 @@ impl Resolver {
         } else if self.pipeline.executed() < self.pipeline.sequenced() {
             self.entry_timer.wait_for_executors(io.now());
         }
+        // One that is still catching up has only results that were given long ago, and a stale state to read.
         if self.is_current() {
             self.gateway_service.serve(&self.pipeline, io);
             io.flush();
         }
         wake = wake.min(self.block_buffer.serve(io));
-        if self.rhythm.beat.due(now) {
-            self.beat(io);
+        if self.timers.heartbeat.due(now) {
+            self.on_heartbeat_timer(io);
         }
-        wake.min(self.rhythm.beat.next())
+        wake.min(self.timers.heartbeat.next())
     }
 
     /// Whether to ask the sequencers for more.
-    fn has_room(&self) -> bool {
-        self.pipeline.sequenced().0 - self.pipeline.executed().0 <= WAITING_TRANSACTIONS_MAX
+    fn wants_entries(&self, now: Time) -> bool {
+        // The leader would have to read old entries from its disk, while every commit waited.
+        !self.block_fetcher.is_far_behind(self.pipeline.taken(), now)
+            && self.pipeline.sequenced().0 - self.pipeline.executed().0 <= WAITING_TRANSACTIONS_MAX
             && self.pipeline.taken().0 - self.pipeline.finished().0 <= WAITING_ENTRIES_MAX
     }
 
@@ -85,11 +85,11 @@ impl Resolver {
     fn work(&mut self, deadline: Time, io: &mut dyn Io) -> bool {
         let mut worked = false;
         while !self.block_buffer.is_full() && (!worked || io.now() < deadline) {
-            if let Some((block, answer)) = self.pipeline.finish() {
-                self.block_buffer.push(block);
-                if let Some(mut answer) = answer {
-                    answer.timing = self.entry_timer.timing(answer.index, io.now());
-                    self.gateway_service.file(answer, self.is_current());
+            if let Some((block, result)) = self.pipeline.finish() {
+                self.block_buffer.push(block, io.now());
+                if let Some(mut result) = result {
+                    result.timing = self.entry_timer.timing(result.index, io.now());
+                    self.gateway_service.push_result(result, self.is_current());
                 }
             } else {
                 let through = self.dispatcher.release(&self.pipeline, &mut self.validator);
@@ -102,23 +102,24 @@ impl Resolver {
         worked
     }
 
-    fn beat(&mut self, io: &mut dyn Io) {
+    /// Does all that need not be done in every turn, and tells the other nodes how far this one has come.
+    fn on_heartbeat_timer(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.dispatcher.executor_pool().review(io);
         self.block_buffer.trim(
             self.block_fetcher.archives(now).map(|(_, holding)| holding.durable),
-            self.settings.shelf_bytes,
+            self.settings.block_buffer_bytes,
         );
         self.review_readiness(now);
         for other in self.topology.of(Role::Resolver).filter(|&other| other != self.id) {
-            let beat = Heartbeat {
+            let heartbeat = Heartbeat {
                 finished: self.pipeline.finished(),
                 executed: self.pipeline.executed(),
                 buffered_after: self.block_buffer.after(),
             };
-            io.send(other, SpeculationMessage::Heartbeat(beat).into());
+            io.send(other, SpeculationMessage::Heartbeat(heartbeat).into());
         }
-        if self.is_current() && self.rhythm.progress.due(now) {
+        if self.is_current() && self.timers.progress.due(now) {
             let progress = Progress {
                 sequenced: self.pipeline.sequenced(),
                 executed: self.pipeline.executed(),
@@ -151,6 +152,7 @@ impl Resolver {
         let Readiness::CatchingUp(lap) = &mut self.readiness else { return };
         match *lap {
             Some((end, began)) if now < began + CATCH_UP_LAP && self.pipeline.finished() >= end => {
+                tracing::info!(finished = end.0, "caught up: answering gateways");
                 self.readiness = Readiness::Current;
             }
             Some((_, began)) if now < began + CATCH_UP_LAP => {}

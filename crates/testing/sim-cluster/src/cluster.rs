@@ -42,7 +42,7 @@ const COVERAGE_METRICS: [(Role, &str, &str); 18] = [
     (Role::Sequencer, "log_repairs_total", "log entries repaired"),
     (Role::Sequencer, "log_pruned_index", "log entries pruned"),
     (Role::Resolver, "peer_chunks_total", "chunks shared between resolvers"),
-    (Role::Resolver, "traces_upheld_total", "traces upheld"),
+    (Role::Resolver, "traces_validated_total", "traces validated"),
     (Role::Resolver, "reruns_balance_total", "traces that failed validation"),
     (Role::Resolver, "chunks_hedged_total", "chunks hedged"),
     (Role::Executor, "remote_reads_total", "reads of other shards"),

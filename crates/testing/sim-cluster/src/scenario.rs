@@ -79,7 +79,7 @@ impl Scenario {
             resolver: keelhaul_resolver::Settings {
                 speculation_cost_min: pick(rng, &[0, 0, 0, 2_000]),
                 chunk_cost_min: pick(rng, &[1_000, 100_000, 10_000_000]),
-                shelf_bytes: pick(rng, &[0, 16 << 10, 32 << 20]),
+                block_buffer_bytes: pick(rng, &[0, 16 << 10, 32 << 20]),
                 reads: pick(rng, &[Reads::Inlined, Reads::Inlined, Reads::Fetched]),
                 cross_check: rng.random_ratio(1, 4),
                 wave_transactions_min: 2,

@@ -273,3 +273,6 @@ impl ExecutorPool {
         self.members[&executor].status.head.unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests;

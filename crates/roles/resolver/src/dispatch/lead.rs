@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::{NodeId, Time, speculation::ChunkHeader, timing::LogLimiter};
+use keelhaul_protocol::{NodeId, Role, Time, Topology, speculation::ChunkHeader, timing::LogLimiter};
 
 /// A claim comes one round trip after the entry, or a millisecond more if its executor is busy.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(6);
@@ -22,6 +22,8 @@ const CLAIM_TIMEOUT_STEP: Duration = Duration::from_millis(3);
 pub(super) struct Lead {
     id: NodeId,
     is_held: bool,
+    /// The resolver that goes on when two lead side by side.
+    preferred: NodeId,
     /// The last transaction of the furthest chunk, whoever sent it.
     frontier: Seq,
     log: LogLimiter,
@@ -29,7 +31,18 @@ pub(super) struct Lead {
 
 impl Lead {
     pub fn new(id: NodeId) -> Self {
-        Self { id, is_held: false, frontier: Seq(0), log: LogLimiter::default() }
+        Self {
+            id,
+            is_held: false,
+            preferred: NodeId { index: 0, ..id },
+            frontier: Seq(0),
+            log: LogLimiter::default(),
+        }
+    }
+
+    /// Prefers the first resolver in the site of the sequencers' leader, which has each entry soonest.
+    pub fn on_log_leader(&mut self, leader: NodeId, topology: &Topology) {
+        self.preferred = topology.nearest_first(Role::Resolver, leader)[0];
     }
 
     pub fn is_held(&self) -> bool {
@@ -65,7 +78,7 @@ impl Lead {
     pub fn on_claim(&mut self, header: &ChunkHeader, now: Time) {
         let is_ahead = header.first > self.frontier;
         // Two that lead side by side each see the other's claims late, so neither would ever seem to be ahead.
-        let wins_tie = header.is_leading && header.resolver < self.id;
+        let wins_tie = header.is_leading && header.resolver == self.preferred;
         if self.is_held && (is_ahead || wins_tie) {
             self.is_held = false;
             if let Some(suppressed) = self.log.admit(now) {

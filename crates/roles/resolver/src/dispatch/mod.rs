@@ -88,6 +88,10 @@ impl Dispatcher {
         &mut self.sender.pool
     }
 
+    pub fn on_log_leader(&mut self, leader: NodeId, topology: &Topology) {
+        self.lead.on_log_leader(leader, topology);
+    }
+
     /// Forgets every chunk, and will go on from whatever is executed by then.
     pub fn forget(&mut self) {
         self.released = Seq(0);

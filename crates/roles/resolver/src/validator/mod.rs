@@ -154,7 +154,7 @@ impl Validator {
             )
             .counter("lookahead_runs_total", "Rule calls that were run side by side.", engine.lookahead_runs)
             .counter(
-                "rule_cost_upheld_total",
+                "rule_cost_validated_total",
                 "The cost of rule calls taken from traces.",
                 self.costs.validated,
             )
@@ -163,7 +163,7 @@ impl Validator {
                 "The cost of rule calls made by the resolver.",
                 self.cost_run,
             )
-            .counter("traces_upheld_total", "Traces whose read set was still valid.", calls.validated)
+            .counter("traces_validated_total", "Traces whose read set was still valid.", calls.validated)
             .counter("rules_unspeculated_total", "Rule calls that had no trace.", calls.untraced)
             .counter("reruns_arguments_total", "Traces with other arguments.", calls.other_arguments)
             .counter("reruns_balance_total", "Traces with a stale balance.", calls.stale_balance)

@@ -76,11 +76,11 @@ fn with_it_no_wrong_verdict_is_used_and_each_is_counted() {
         (0..8).zip([NetworkConditions::RELIABLE, NetworkConditions::LOSSY].into_iter().cycle())
     {
         let rig = trade_with_a_liar(seed / 2, 4, true, network);
-        assert!(rig.total("verdicts_contradicted_total") > 0 && rig.total("traces_upheld_total") > 0);
+        assert!(rig.total("verdicts_contradicted_total") > 0 && rig.total("traces_validated_total") > 0);
     }
 }
 
 #[test]
 fn a_lone_executor_confirms_nothing() {
-    assert_eq!(trade_with_a_liar(2, 1, true, NetworkConditions::RELIABLE).total("traces_upheld_total"), 0);
+    assert_eq!(trade_with_a_liar(2, 1, true, NetworkConditions::RELIABLE).total("traces_validated_total"), 0);
 }

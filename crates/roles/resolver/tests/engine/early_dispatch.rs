@@ -42,7 +42,7 @@ fn the_round_trip_to_an_executor_is_hidden_behind_replication() {
 fn requests_that_the_log_turns_down_waste_few_chunks_and_change_no_result() {
     let (mut rig, workload) = venue(true);
     let counts = |rig: &Rig| {
-        ["speculated_total", "traces_upheld_total", "wrong_guesses_total"].map(|it| rig.total(it))
+        ["speculated_total", "traces_validated_total", "wrong_guesses_total"].map(|it| rig.total(it))
     };
     let before = counts(&rig);
     let channel = Channel { gateway: node(Role::Gateway, 1), nonce: 2, opened: LogIndex(0) };

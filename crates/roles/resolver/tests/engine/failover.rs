@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Transaction};
-use keelhaul_protocol::{NodeId, Role};
+use keelhaul_protocol::{NodeId, Role, Site};
 use keelhaul_sim_world::Delivery;
 use keelhaul_workload::{Params, Workload};
 
@@ -33,7 +33,7 @@ struct Market {
 impl Market {
     fn open(seed: u64) -> Self {
         let rig = Rig::with(seed, EXECUTORS, |settings| {
-            settings.shelf_bytes = 32 << 20;
+            settings.block_buffer_bytes = 32 << 20;
             settings.chunk_cost_min = 500_000;
         });
         let (rig, workload) = set_up(rig, Params { param: Some(20), ..Params::named("close", 2000, seed) });
@@ -77,7 +77,7 @@ impl Market {
     fn endure(mut self, what: &str, victim: NodeId) {
         let witness = node(Role::Resolver, u16::from(victim == node(Role::Resolver, 0)));
         let counts = |rig: &Rig| {
-            ["rules_unspeculated_total", "traces_upheld_total"].map(|name| rig.metric(witness, name))
+            ["rules_unspeculated_total", "traces_validated_total"].map(|name| rig.metric(witness, name))
         };
         let before = counts(&self.rig);
         self.trade(1_200);
@@ -116,7 +116,7 @@ fn on_either_resolver(what: &str, fault: impl Fn(&mut Market, NodeId)) {
 fn both_resolvers_execute_everything_and_each_rule_runs_once() {
     let mut market = Market::open(2);
     let counts = |rig: &Rig| {
-        ["transactions_total", "traces_upheld_total", "speculated_total", "dispatch_leads_total"]
+        ["transactions_total", "traces_validated_total", "speculated_total", "dispatch_leads_total"]
             .map(|name| rig.total(name))
     };
     let before = counts(&market.rig);
@@ -218,7 +218,7 @@ fn a_resolver_that_returns_moves_no_executor_to_another_shard() {
 #[test]
 fn answers_come_though_one_neither_reaches_the_gateway_nor_hears_the_other() {
     let (mut rig, workload) = venue(Params::named("plain", 2000, 2), 2);
-    rig.settings.shelf_bytes = 32 << 20;
+    rig.settings.block_buffer_bytes = 32 << 20;
     (0..2).for_each(|index| rig.start(node(Role::Resolver, index)));
     let (leader, other) = resolvers(&mut rig);
     rig.world.cut(leader, node(Role::Gateway, 0));
@@ -283,4 +283,31 @@ fn one_that_is_paused_in_the_middle_of_an_entry_takes_the_rest_from_the_others_b
     let sweep = Movement::Sweep { from: idle, to: AccountId(4), asset, keep: Amount(0) };
     rig.send([by_venue(Operation::Move(sweep))], 1);
     rig.check();
+}
+
+#[test]
+fn the_resolver_beside_the_sequencers_comes_to_send_the_chunks_to_its_own_site() {
+    let mut market = Market::open(2);
+    // The one that leads now is put 10 ms away, with half of the executors.
+    let (far, near) = resolvers(&mut market.rig);
+    let is_far = move |id: NodeId| id == far || (id.role == Role::Executor && id.index >= EXECUTORS / 2);
+    let mut topology = market.rig.topology.clone();
+    topology.sites = topology.nodes.iter().map(|&id| (id, Site(is_far(id).into()))).collect();
+    market.rig.world.reconfigure(&topology);
+    market.rig.world.set_filter(move |from, to, _| {
+        if is_far(from) == is_far(to) { Delivery::Pass } else { Delivery::Delay(Duration::from_millis(9)) }
+    });
+    market.trade(500);
+    market.rig.take_longest_wait();
+    let far_work = |rig: &Rig| {
+        (EXECUTORS / 2..EXECUTORS)
+            .map(|index| rig.metric(node(Role::Executor, index), "speculated_total"))
+            .sum::<u64>()
+    };
+    let before = far_work(&market.rig);
+    market.trade(1_000);
+    let wait = market.rig.take_longest_wait();
+    assert!(wait < Duration::from_millis(15), "{wait:?}");
+    assert_eq!((resolvers(&mut market.rig).0, far_work(&market.rig)), (near, before));
+    market.rig.check();
 }

@@ -59,7 +59,7 @@ fn conflicts_of_every_kind_are_caught_in_any_weather() {
         rig.send(transactions[300..].to_vec(), 25);
         rig.check();
         let names =
-            ["traces_upheld", "reruns_arguments", "reruns_balance", "reruns_predicate", "reruns_record"];
+            ["traces_validated", "reruns_arguments", "reruns_balance", "reruns_predicate", "reruns_record"];
         caught.iter_mut().zip(names).for_each(|(count, name)| *count += rig.total(&format!("{name}_total")));
     }
     assert!(caught.iter().all(|&count| count > 0), "some path was never taken: {caught:?}");

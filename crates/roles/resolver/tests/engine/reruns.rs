@@ -20,7 +20,7 @@ fn venue(name: &str, reruns: Reruns, seed: u64) -> (Rig, Workload) {
 /// The share of the rules' cost that fell on a resolver.
 fn percent_in_place(rig: &Rig) -> u64 {
     let in_place = rig.total("rule_cost_in_place_total");
-    in_place * 100 / (in_place + rig.total("rule_cost_upheld_total"))
+    in_place * 100 / (in_place + rig.total("rule_cost_validated_total"))
 }
 
 fn is_predicting(rig: &Rig) -> bool {

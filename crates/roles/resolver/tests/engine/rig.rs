@@ -134,7 +134,7 @@ impl Rig {
             chunk_cost_min: 100_000,
             reads: [Reads::Inlined, Reads::Fetched][seed as usize % 2],
             wave_transactions_min: 4,
-            shelf_bytes: 0,
+            block_buffer_bytes: 0,
             ..Settings::default()
         };
         adjust(&mut settings);

@@ -1,0 +1,86 @@
+use keelhaul_protocol::{Message, Role, Site};
+
+use super::*;
+
+const RESOLVER: NodeId = NodeId { role: Role::Resolver, index: 0 };
+/// What a machine of the first speed runs in 10 ms.
+const COST: u64 = 30_000_000;
+
+struct Silent;
+
+impl Io for Silent {
+    fn now(&self) -> Time {
+        Time::ZERO
+    }
+
+    fn send(&mut self, _: NodeId, _: Message) {}
+
+    fn random(&mut self) -> u64 {
+        0
+    }
+}
+
+fn executor(index: u16) -> NodeId {
+    NodeId { role: Role::Executor, index }
+}
+
+/// A pool of two executors, of which the second may be in another site.
+fn pool(second_site: Site) -> ExecutorPool {
+    let topology = Topology { shards: 1, sites: [(executor(1), second_site)].into(), ..Topology::default() };
+    let mut pool = ExecutorPool::new(RESOLVER, &topology);
+    let status = ExecutorStatus { shard: Shard::WHOLE, head: Some(Seq(0)), is_stalled: false };
+    (0..2).for_each(|index| pool.on_status(executor(index), status, Time::ZERO));
+    pool.review(&mut Silent);
+    pool
+}
+
+/// Runs 100 chunks on an executor, one at a time, and counts those that came back later than was allowed.
+fn count_overdue(pool: &mut ExecutorPool, executor: NodeId, work: Duration, round_trip: Duration) -> usize {
+    let is_overdue = |&second: &u64| {
+        let sent_at = Time::from_secs(second);
+        let (attempt, usual) = pool.book(executor, COST, true, sent_at).unwrap();
+        pool.on_returned(attempt, COST, work, sent_at + work + round_trip);
+        sent_at + work + round_trip > usual
+    };
+    (0..100).filter(is_overdue).count()
+}
+
+fn pick(pool: &ExecutorPool) -> Option<NodeId> {
+    pool.pick(COST, Urgency::Ordinary, |_| false, Time::ZERO)
+}
+
+#[test]
+fn a_slow_machine_is_given_the_time_that_it_needs_and_less_of_the_queue() {
+    let (mut pool, round_trip) = (pool(Site(0)), Duration::from_millis(2));
+    assert_eq!(count_overdue(&mut pool, executor(0), Duration::from_millis(30), round_trip), 1);
+    assert_eq!(count_overdue(&mut pool, executor(1), Duration::from_millis(10), round_trip), 0);
+    for index in 0..2 {
+        pool.book(executor(index), COST, true, Time::ZERO);
+    }
+    assert_eq!(pick(&pool), Some(executor(1)));
+}
+
+#[test]
+fn a_long_round_trip_is_learnt_and_does_not_slow_the_hedges_within_the_site() {
+    let mut pool = pool(Site(1));
+    let near_before = pool.lateness(false);
+    assert!(count_overdue(&mut pool, executor(1), Duration::from_millis(10), Duration::from_millis(20)) < 10);
+    assert_eq!(pool.lateness(false), near_before);
+}
+
+#[test]
+fn work_leaves_the_site_only_when_it_has_no_room() {
+    let mut pool = pool(Site(1));
+    let picked = [(); 3].map(|()| pick(&pool).inspect(|&it| _ = pool.book(it, COST, true, Time::ZERO)));
+    assert_eq!(picked, [0, 0, 1].map(|index| Some(executor(index))));
+}
+
+#[test]
+fn an_executor_that_was_late_gets_nothing_until_it_is_heard() {
+    let mut pool = pool(Site(1));
+    let (attempt, usual) = pool.book(executor(0), COST, true, Time::ZERO).unwrap();
+    pool.on_overdue(attempt, usual);
+    assert_eq!(pick(&pool), Some(executor(1)));
+    pool.hear(executor(0), usual);
+    assert_eq!(pick(&pool), Some(executor(0)));
+}
