@@ -10,7 +10,14 @@ LASTING = frozenset(
 
 
 class Error(Exception):
-    """Any failure of a call. `code` is the API's, and `next` the number that the API gave with it."""
+    """Any failure of a call. `code` is the API's, and `next` the number that the API gave with it.
+
+    With `too_large`, `fits` says how many of the first transactions would be taken. If this broker alone is
+    refused, `share` names the share that it is over.
+    """
+
+    fits: int | None = None
+    share: str | None = None
 
     def __init__(self, code: str, message: str, next: int | None = None) -> None:
         super().__init__(code, message, next)
@@ -45,4 +52,6 @@ def from_body(error: dict[str, Any]) -> Error:
     kind: type[Error] = Refused if code in PASSING | LASTING else OutcomeUnknown
     if code == "already_applied":
         kind = AlreadyApplied
-    return kind(code, error["message"], int(error["next"]) if "next" in error else None)
+    failure = kind(code, error["message"], int(error["next"]) if "next" in error else None)
+    failure.fits, failure.share = error.get("fits"), error.get("share")
+    return failure

@@ -111,9 +111,9 @@ async fn the_widest_rule_is_installed_and_charges(venue: &Caller) {
         ));
         json!({"op": "install_rule", "rule": 1, "wasm": BASE64_STANDARD.encode(wasm.unwrap())})
     };
-    assert_refused(venue.submit("wide", 1, json!([install(1025)])).await, 400, "malformed");
+    assert_refused(venue.submit("wide", 1, json!([install(17)])).await, 400, "malformed");
     let txs = json!([
-        install(1024),
+        install(16),
         {"op": "list_asset", "asset": 2, "symbol": "FUND", "kind": "fund", "cash": 1, "issuer": 29, "price": 1},
         {"op": "issue", "asset": 2, "first": 27, "amount": 50},
         {"op": "set_rule", "asset": 2, "rule": 1},

@@ -9,40 +9,28 @@ use reqwest::Method;
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use crate::{Caller, Refused, Venue, transfer, until};
+use crate::{Caller, Refused, Venue, transfer};
 
 #[tokio::test]
 async fn costly_calls_are_refused_to_the_broker_that_makes_too_many() {
     let venue = Venue::funded().await;
     let (flooder, other) = (venue.broker(1, 0), venue.broker(2, 0));
-    slow_modules_are_not_checked_for_ever(&flooder).await;
+    a_brokers_modules_are_never_checked(&flooder).await;
     reads_wait_behind_the_same_brokers_only(&flooder, &other).await;
 }
 
-/// A valid rule, in which each two bytes make the validator check 2,000 operands.
-fn slow_module() -> Vec<u8> {
-    let (values, calls) = ("i64 ".repeat(1_000), "call $wide ".repeat(27_000));
-    let check = r#"(func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) i64.const 0)"#;
-    wat::parse_str(format!(
-        "(module (func $wide (param {values}) (result {values}) unreachable {calls}) {check})"
-    ))
-    .unwrap()
-}
-
-async fn slow_modules_are_not_checked_for_ever(flooder: &Caller) {
+/// The modules are not valid, so had even one been checked, the answer would be `malformed`.
+async fn a_brokers_modules_are_never_checked(flooder: &Caller) {
     let mut client = KeelhaulClient::connect(flooder.url.clone()).await.unwrap();
-    let operation = Some(Operation::InstallRule(InstallRule { rule: 1, wasm: slow_module().into() }));
-    let mut install = async |count| {
+    let operation = Some(Operation::InstallRule(InstallRule { rule: 1, wasm: vec![0; 60_000].into() }));
+    let before = flooder.get("/v1/status").await.unwrap()["sequenced"].clone();
+    for count in [1, 100] {
         let txs = vec![Transaction { by: None, operation: operation.clone() }; count];
-        client.submit(flooder.grpc(SubmitRequest { txs, ..Default::default() })).await
-    };
-    let refusal = until(async || {
-        let failure = failure_of(&install(100).await.unwrap_err()).unwrap();
-        failure.message.contains("too long to check").then_some(failure.code)
-    });
-    assert_eq!(refusal.await, Code::Overloaded);
-    let reply = until(async || install(1).await.ok()).await.into_inner();
-    assert_eq!(reply.results[0].status, "not_permitted");
+        let refusal =
+            client.submit(flooder.grpc(SubmitRequest { txs, ..Default::default() })).await.unwrap_err();
+        assert_eq!(failure_of(&refusal).unwrap().code, Code::Forbidden);
+    }
+    assert_eq!(flooder.get("/v1/status").await.unwrap()["sequenced"], before);
 }
 
 async fn reads_wait_behind_the_same_brokers_only(flooder: &Caller, other: &Caller) {

@@ -3,6 +3,7 @@
 mod access;
 mod books;
 mod contract;
+mod door;
 mod faults;
 mod floods;
 

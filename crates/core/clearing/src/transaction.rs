@@ -135,6 +135,11 @@ pub(crate) fn ensure(holds: bool, otherwise: Status) -> Result<(), Status> {
 }
 
 impl Operation {
+    /// Whether it is one of the venue's operations, which end `not_permitted` for any other broker.
+    pub fn is_venue_only(&self) -> bool {
+        !matches!(self, Self::Move(_) | Self::Atomic(_) | Self::SetAuthority { .. })
+    }
+
     /// Its `op` in JSON.
     pub fn name(&self) -> &'static str {
         match self {

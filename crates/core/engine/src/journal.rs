@@ -12,8 +12,9 @@ use keelhaul_state::{Sink, WriteCoalescer};
 
 /// Something that a transaction did.
 pub(crate) enum Effect {
-    /// A leg, with the balance that it left the payer and the one that it brought the payee to.
-    Leg { from: AccountId, to: AccountId, asset: AssetId, left: Amount, reached: Amount },
+    /// A leg, with the balance that it left the payer and the one that it brought the payee to, and how many more
+    /// balances are above 0 for it.
+    Leg { from: AccountId, to: AccountId, asset: AssetId, left: Amount, reached: Amount, new_balances: i8 },
     /// Any other change. These are rare, so they are boxed to keep the legs small.
     Write(Box<Write>),
     /// Not a change, but what readers of the block need besides the outcome. It is its transaction's last effect.
@@ -22,8 +23,16 @@ pub(crate) enum Effect {
 
 impl Effect {
     #[inline]
-    pub(crate) fn leg(Leg { from, to, asset, .. }: Leg, left: Amount, reached: Amount) -> Self {
-        Self::Leg { from, to, asset, left, reached }
+    pub(crate) fn leg(Leg { from, to, asset, amount }: Leg, left: Amount, reached: Amount) -> Self {
+        let new_balances = i8::from(reached == amount) - i8::from(left == Amount(0));
+        Self::Leg {
+            from,
+            to,
+            asset,
+            left,
+            reached,
+            new_balances: if amount == Amount(0) { 0 } else { new_balances },
+        }
     }
 }
 
@@ -38,6 +47,8 @@ pub struct Executed {
     pub new_date: Option<Date>,
     /// Writes that take another copy of the state from before the run to after it.
     pub writes: Packed<Write>,
+    /// How many balances and authorities transactions added, by their places in the run. Blocks leave it out.
+    pub new_entries: Vec<(u32, i32)>,
 }
 
 /// One worker's buffers for packing.
@@ -46,6 +57,7 @@ pub(crate) struct Packers {
     outcomes: Packer<Outcome>,
     details: Packer<(u32, Detail)>,
     writes: WriteCoalescer,
+    new_entries: Vec<(u32, i32)>,
 }
 
 /// The transactions that are executed and not yet packed.
@@ -88,12 +100,13 @@ impl Journal {
     /// Packs a run of transactions.
     pub(crate) fn pack(&self, run: Range<usize>, packers: &mut Packers) -> Executed {
         let new_date = self.feed(run, packers);
-        let Packers { outcomes, details, writes } = packers;
+        let Packers { outcomes, details, writes, new_entries } = packers;
         Executed {
             outcomes: outcomes.take_copy(),
             details: details.take_copy(),
             new_date,
             writes: writes.take(),
+            new_entries: std::mem::take(new_entries),
         }
     }
 
@@ -122,9 +135,11 @@ impl Journal {
         let (mut start, mut new_date) = (self.effects_before(run.start), None);
         for (place, (outcome, end)) in (0u32..).zip(&self.outcomes[run]) {
             packers.outcomes.push(outcome);
+            let mut new_entries = 0;
             for effect in &self.effects[start..*end] {
                 match *effect {
-                    Effect::Leg { from, to, asset, left, reached } => {
+                    Effect::Leg { from, to, asset, left, reached, new_balances } => {
+                        new_entries += i32::from(new_balances);
                         packers.writes.push(&Write::Balance { account: from, asset, amount: left });
                         packers.writes.push(&Write::Balance { account: to, asset, amount: reached });
                     }
@@ -132,10 +147,17 @@ impl Journal {
                         if let Write::Date(date) = **write {
                             new_date = Some(date);
                         }
+                        // A trade rewrites the authority that it relies on, but only after its legs.
+                        if let Write::Authority { record: Some(_), .. } = **write {
+                            new_entries += i32::from(*end - start == 1);
+                        }
                         packers.writes.push(write);
                     }
                     Effect::Detail(ref detail) => packers.details.push_alike(&(place, detail)),
                 }
+            }
+            if new_entries != 0 {
+                packers.new_entries.push((place, new_entries));
             }
             start = *end;
         }

@@ -18,6 +18,7 @@ pub mod speculation;
 pub mod text;
 mod timestamp;
 mod topology;
+pub mod usage;
 
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,8 @@ pub enum Message {
     Report(Report),
     /// From a poster to gateways, at least twice a second once it has reached both the ledger and an archive.
     ForkCheck(settlement::ForkCheck),
+    /// Between gateways.
+    Usage(usage::GatewayUsage),
 }
 
 macro_rules! conversations {

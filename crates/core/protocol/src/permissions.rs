@@ -46,6 +46,7 @@ impl Message {
             Self::Ledger(message) => permits_ledger(message, link),
             Self::Settlement(_) => link.is(&[Poster], &[Gateway, Archive]),
             Self::ForkCheck(_) => link.is(&[Poster], &[Gateway]),
+            Self::Usage(_) => link.is(&[Gateway], &[Gateway]),
             Self::Report(_) => link.is(&Role::ALL, &[Gateway]),
         }
     }

@@ -9,6 +9,7 @@ use crate::{
     Hash,
     log::{Channel, LogIndex, StreamId},
     settlement::BatchNumber,
+    usage::RequestUsage,
 };
 
 /// What the log made of one request.
@@ -52,6 +53,8 @@ pub struct BundleResult {
     pub dispositions: Vec<Disposition>,
     /// One for each transaction that was sequenced.
     pub outcomes: Packed<Outcome>,
+    /// What each request took, or nothing if none took anything.
+    pub usage: Vec<RequestUsage>,
     /// How long it took the resolver that sends this.
     pub timing: ResolverTiming,
 }
@@ -74,6 +77,8 @@ pub enum Read {
     Stream(StreamId),
     /// Every change made to the keys that the cluster started with.
     Keys,
+    /// The `cost_max` of every asset that has a rule.
+    CostLimits,
     /// The broker of each account in these ranges, each given as its first account and a count.
     Brokers(Vec<(AccountId, u32)>),
     /// All about one account.
@@ -124,6 +129,8 @@ pub enum ReadResult {
     Account(Option<Box<AccountDetails>>),
     /// Those that are listed.
     Assets(Vec<(AssetId, Asset)>),
+    /// Their digest, and the limits.
+    CostLimits(u64, Vec<(AssetId, u32)>),
     /// The accounts that were asked for hold more balances than one answer may.
     TooLarge,
 }
@@ -139,6 +146,8 @@ pub struct Progress {
     pub index: LogIndex,
     /// Grows with every change to the keys.
     pub keys_version: u64,
+    /// Changes whenever the answer to [`Read::CostLimits`] does. It is 0 while no asset has a rule.
+    pub cost_limits_digest: u64,
     /// The batch whose challenge was upheld.
     pub halted: Option<BatchNumber>,
     /// The accounts most named of late, with their share of transactions in basis points.

@@ -1,6 +1,6 @@
 //! What gateways and clients agree on, over HTTP and gRPC alike: the limits and the errors.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -86,7 +86,44 @@ impl Code {
 
     /// A failure of this kind.
     pub fn because(self, message: impl fmt::Display) -> Failure {
-        Failure { code: self, message: message.to_string(), next: None }
+        Failure {
+            code: self,
+            message: message.to_string(),
+            next: None,
+            fits: None,
+            share: None,
+            retry_after: None,
+        }
+    }
+}
+
+/// A resource of which each broker has a share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Share {
+    /// The time that its transactions take to execute.
+    Execution,
+    /// The bytes of its transactions that wait to be published.
+    Ledger,
+    /// The balances and authorities that it adds to the state.
+    State,
+}
+
+impl Share {
+    /// Every share.
+    pub const ALL: [Self; 3] = [Self::Execution, Self::Ledger, Self::State];
+
+    /// Its name on the wire.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Execution => "execution",
+            Self::Ledger => "ledger",
+            Self::State => "state",
+        }
+    }
+
+    /// The share of that name.
+    pub fn from_name(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|share| share.name() == name)
     }
 }
 
@@ -100,6 +137,12 @@ pub struct Failure {
     pub message: String,
     /// The number that the stream expects, or after [`Code::Pruned`] the first sequence number kept.
     pub next: Option<u64>,
+    /// After [`Code::TooLarge`]: how many of the request's first transactions would be taken.
+    pub fits: Option<u32>,
+    /// The share that the broker is over, if it alone is refused.
+    pub share: Option<Share>,
+    /// How long to wait before trying again, if that is known.
+    pub retry_after: Option<Duration>,
 }
 
 impl Failure {
@@ -107,6 +150,18 @@ impl Failure {
     #[must_use]
     pub fn with_next(self, next: u64) -> Self {
         Self { next: Some(next), ..self }
+    }
+
+    /// Adds how much of the request would be taken.
+    #[must_use]
+    pub fn with_fits(self, fits: u32) -> Self {
+        Self { fits: Some(fits), ..self }
+    }
+
+    /// Adds which share the broker is over, and when it will no longer be.
+    #[must_use]
+    pub fn over_share(self, share: Share, retry_after: Option<Duration>) -> Self {
+        Self { share: Some(share), retry_after, ..self }
     }
 }
 

@@ -14,6 +14,7 @@ pub struct Catalog {
     /// Only the venue chooses these keys, so an unkeyed hash cannot be flooded.
     assets: FxHashMap<AssetId, Asset>,
     rules: BTreeMap<RuleId, Module>,
+    cost_limits_digest: u64,
 }
 
 impl Catalog {
@@ -51,12 +52,27 @@ impl Catalog {
         self.rules.iter().map(|(&rule, module)| (rule, module))
     }
 
+    /// The `cost_max` of every asset that has a rule, in order of id.
+    pub fn cost_limits(&self) -> Vec<(AssetId, u32)> {
+        let ruled = self.assets().filter(|(_, record)| record.rule != RuleId(0));
+        ruled.map(|(asset, record)| (asset, record.cost_max)).collect()
+    }
+
+    /// A digest of [`Self::cost_limits`], which does not depend on the order in which they were set.
+    pub fn cost_limits_digest(&self) -> u64 {
+        self.cost_limits_digest
+    }
+
     /// Makes a change, unless it is one to accounts.
     pub fn apply(&mut self, write: &Write) {
         match write {
             Write::Date(date) => self.date = *date,
             Write::DateLimit(days) => self.date_limit = *days,
-            Write::Asset { asset, record } => drop(self.assets.insert(*asset, Asset::clone(record))),
+            Write::Asset { asset, record } => {
+                let before = self.assets.insert(*asset, Asset::clone(record));
+                self.cost_limits_digest ^= before.map_or(0, |before| cost_limit_digest(*asset, &before));
+                self.cost_limits_digest ^= cost_limit_digest(*asset, record);
+            }
             Write::Rule { rule, module } => drop(self.rules.insert(*rule, Module::clone(module))),
             Write::Balance { .. }
             | Write::Credit { .. }
@@ -64,4 +80,12 @@ impl Catalog {
             | Write::Authority { .. } => {}
         }
     }
+}
+
+fn cost_limit_digest(asset: AssetId, record: &Asset) -> u64 {
+    if record.rule == RuleId(0) {
+        return 0;
+    }
+    let hash = blake3::hash([asset.0.to_le_bytes(), record.cost_max.to_le_bytes()].as_flattened());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

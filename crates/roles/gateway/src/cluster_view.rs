@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     NodeId, Report, Role, Time, Topology,
     archive::ArchiveStatus,
@@ -10,10 +10,11 @@ use keelhaul_protocol::{
     results::Progress,
     settlement::{BatchNumber, SettlementProgress},
     timing::{FAILOVER_MAX, REPORT_TIMEOUT, RESOLVER_TIMEOUT, SEQUENCER_TIMEOUT},
+    usage::BrokerUsage,
 };
 use tracing::{info, warn};
 
-use crate::{fork_guard::ForkGuard, sequencers::Sequencers};
+use crate::{admission::Backlog, fork_guard::ForkGuard, sequencers::Sequencers};
 
 /// The brake releases when the backlog is down to this share of its budget, so that it does not flutter.
 const RELEASE_PERCENT: u64 = 90;
@@ -39,6 +40,8 @@ pub struct Overview {
     pub backlog_bytes: u64,
     /// The size past which new transactions are refused.
     pub backlog_budget_bytes: u64,
+    /// What each broker has lately used, at all gateways together.
+    pub usage: Vec<(BrokerId, BrokerUsage)>,
 }
 
 /// One node, as a gateway sees it.
@@ -50,6 +53,8 @@ pub struct NodeView {
     pub is_up: bool,
     /// Its last report. One that is down is neither ready nor a leader.
     pub report: Report,
+    /// For a gateway that has told of it: the number of changes to the keys that it knows.
+    pub keys_version: Option<u64>,
 }
 
 pub(crate) struct ClusterView {
@@ -65,6 +70,7 @@ pub(crate) struct ClusterView {
     pub fork_guard: ForkGuard,
     holdings: BTreeMap<NodeId, (ArchiveStatus, Time)>,
     reports: BTreeMap<NodeId, (Report, Time)>,
+    keys_versions: BTreeMap<NodeId, u64>,
     backlog_bytes: u64,
     pub backlog_budget_bytes: u64,
     pub is_backlog_full: bool,
@@ -84,6 +90,7 @@ impl ClusterView {
             fork_guard: ForkGuard::new(topology),
             holdings: BTreeMap::new(),
             reports: BTreeMap::new(),
+            keys_versions: BTreeMap::new(),
             backlog_bytes: 0,
             backlog_budget_bytes,
             is_backlog_full: false,
@@ -151,6 +158,18 @@ impl ClusterView {
             }
             _ => {}
         }
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        Backlog {
+            bytes: self.backlog_bytes,
+            published: self.settled.published,
+            executed: self.progress.executed,
+        }
+    }
+
+    pub fn on_keys_version(&mut self, gateway: NodeId, version: u64) {
+        self.keys_versions.insert(gateway, version);
     }
 
     pub fn on_report(&mut self, from: NodeId, report: Report, now: Time) {
@@ -228,7 +247,7 @@ impl ClusterView {
             report = report.not_ready_if(!is_up, "it has stopped reporting");
             report.leader =
                 if id.role == Role::Sequencer { leader == Some(id) } else { report.leader && is_up };
-            NodeView { id, is_up, report }
+            NodeView { id, is_up, report, keys_version: self.keys_versions.get(&id).copied() }
         };
         Overview {
             nodes: self.topology.nodes.iter().map(view).collect(),
@@ -240,6 +259,7 @@ impl ClusterView {
             stored: self.holdings.values().map(|(status, _)| status.in_store).max().unwrap_or_default(),
             backlog_bytes: self.backlog_bytes,
             backlog_budget_bytes: self.backlog_budget_bytes,
+            usage: Vec::new(),
         }
     }
 }

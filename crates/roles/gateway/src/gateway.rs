@@ -14,12 +14,13 @@ use keelhaul_protocol::{
     log::{KeyChange, LogIndex, LogMessage, StreamId},
     results::{BundleResult, Disposition, Read, ReadResult, ResultMessage},
     timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT, Periodic},
+    usage::{GatewayUsage, RequestUsage},
 };
 
 use crate::{
-    admission::Admission,
+    admission::{Admission, Dequeued, is_urgent},
     call::{Call, Reply, Results, Submission, numbered},
-    cluster_view::ClusterView,
+    cluster_view::{ClusterView, Overview},
     duplicates::{self, DuplicateLookups},
     hedged_requests::{HedgedRequests, Query},
     job::{Job, Task, outcome_unknown},
@@ -30,8 +31,10 @@ use crate::{
     state_export::{StateCursor, StatePage, checkpoint_page, delta_page},
 };
 
-/// A connected gateway whose oldest request has waited this long is overloaded, whatever else it has seen.
-const WAIT_MAX: Duration = Duration::from_secs(1);
+/// A job is not sent, or asked about, with less than this left of its time.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
+/// How often gateways tell each other what brokers have used.
+const USAGE_PERIOD: Duration = Duration::from_millis(100);
 /// In an outage the channel is given up this much sooner, so that duplicates in it can still get their results.
 const DUPLICATE_LOOKUP_TIME: Duration = Duration::from_millis(600);
 /// How often the clock is looked at while jobs wait.
@@ -53,12 +56,16 @@ enum Continuation<Ticket> {
     Keys,
     /// That it is answered is all that matters.
     Probe,
+    /// The assets' limits on cost have changed.
+    CostLimits,
 }
 
 /// A gateway whose callers mark their calls with a `Ticket`.
 pub struct Gateway<Ticket = u64> {
+    id: NodeId,
     cluster: ClusterView,
-    admission: Admission,
+    admission: Admission<Job<Ticket>>,
+    usage_timer: Periodic,
     proposer: Proposer<Ticket>,
     requests: HedgedRequests<Continuation<Ticket>>,
     keys: Keys,
@@ -87,11 +94,10 @@ impl<Ticket> Gateway<Ticket> {
         keys: impl IntoIterator<Item = (Hash, BrokerId)>,
     ) -> Self {
         Self {
+            id,
             cluster: ClusterView::new(id, topology, settings.backlog_budget_bytes),
-            admission: Admission::new(
-                Duration::from_millis(settings.queue_delay_ms),
-                topology.of(Role::Gateway).count(),
-            ),
+            admission: Admission::new(&settings, topology.of(Role::Gateway).count()),
+            usage_timer: Periodic::new(USAGE_PERIOD),
             proposer: Proposer::new(id, Duration::from_micros(settings.bundle_period_us)),
             requests: HedgedRequests::default(),
             keys: Keys::new(keys),
@@ -129,7 +135,8 @@ impl<Ticket> Gateway<Ticket> {
             Call::Prove(account, asset) => return self.request_for(ticket, Query::Proof(account, asset), io),
             Call::State(cursor) => return self.request_for(ticket, Query::State(cursor), io),
             Call::Overview => {
-                return self.reply(ticket, Reply::Overview(Box::new(self.cluster.overview(now))));
+                let overview = Overview { usage: self.admission.usage(), ..self.cluster.overview(now) };
+                return self.reply(ticket, Reply::Overview(Box::new(overview)));
             }
             Call::Ping => {
                 let log_round_trip = self.cluster.sequencers.round_trip(now).unwrap_or_default();
@@ -139,7 +146,16 @@ impl<Ticket> Gateway<Ticket> {
         };
         let arrived_after = self.cluster.progress.executed;
         self.admit(
-            Job { ticket, task, arrived_at: now, sent_at: now, is_in_doubt: false, arrived_after },
+            Job {
+                ticket,
+                task,
+                arrived_at: now,
+                admitted_at: now,
+                reservation: None,
+                sent_at: now,
+                is_in_doubt: false,
+                arrived_after,
+            },
             io,
         );
     }
@@ -173,7 +189,7 @@ impl<Ticket> Gateway<Ticket> {
         let refusal = match (self.cluster.progress.halted, self.cluster.outage(now)) {
             (Some(_), _) if is_submission => Some(halted()),
             (_, Some(outage)) => Some(Code::Unavailable.because(outage)),
-            _ if is_submission && self.cluster.is_backlog_full => Some(
+            _ if self.cluster.is_backlog_full && job.submission().is_some_and(|it| !is_urgent(it)) => Some(
                 Code::SettlementBacklog.because("too much waits for the base ledger; it drains by itself"),
             ),
             _ => None,
@@ -181,60 +197,111 @@ impl<Ticket> Gateway<Ticket> {
         if let Some(failure) = refusal {
             return self.refuse_unless_duplicate(job, failure, io);
         }
-        let has_room = self.proposer.unsent.len() < UNSENT_JOBS_MAX
-            && match &job.task {
-                Task::Submit { submission, .. } => self.admission.admit(submission, now),
-                _ => true,
-            };
-        if has_room {
-            // A job that comes back from a lookup is older than the others, and so is its deadline.
-            let place = self.proposer.unsent.iter().rposition(|other| other.arrived_at <= job.arrived_at);
-            self.proposer.unsent.insert(place.map_or(0, |before| before + 1), job);
+        let Some(submission) = job.submission() else {
+            // A flood of reads must not keep the venue from revoking the key that sends it.
+            if self.proposer.unsent.len() < UNSENT_JOBS_MAX || matches!(job.task, Task::SetKey(_)) {
+                return self.send(job);
+            }
+            return self.fail(job.ticket, Code::Overloaded.because("too many reads wait for the log"));
+        };
+        match self.admission.reserve(submission, now) {
+            Ok(reservation) => {
+                self.admission.enqueue(job, reservation, Job::shares_stream_with, now);
+                self.advance_admission(io);
+            }
+            Err(failure) => self.refuse_at_the_door(job, failure, io),
+        }
+    }
+
+    /// Sends on or refuses whatever has waited long enough in its broker's queue.
+    fn advance_admission(&mut self, io: &mut dyn Io) {
+        let now = io.now();
+        while let Some(dequeued) = self.admission.next(now) {
+            match (dequeued, self.cluster.outage(now)) {
+                (Dequeued::Send(job, reservation), _) => {
+                    self.send(Job { admitted_at: now, reservation: Some(reservation), ..job });
+                }
+                // It was not the broker that kept its queue from moving.
+                (Dequeued::Refuse(job, _), Some(outage)) => {
+                    self.refuse_unless_duplicate(job, Code::Unavailable.because(outage), io);
+                }
+                (Dequeued::Refuse(job, failure), None) => self.refuse_at_the_door(job, failure, io),
+            }
+        }
+    }
+
+    fn send(&mut self, job: Job<Ticket>) {
+        // A job that was queued, or comes back from a lookup, is older than the others, and so is its deadline.
+        let place = self.proposer.unsent.iter().rposition(|other| other.arrived_at <= job.arrived_at);
+        self.proposer.unsent.insert(place.map_or(0, |before| before + 1), job);
+    }
+
+    fn refuse_at_the_door(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
+        // Overload passes in a moment, and asking about every request that it refuses would only add to it.
+        if failure.code == Code::Overloaded && failure.share.is_none() {
+            self.fail(job.ticket, failure);
         } else {
-            self.fail(job.ticket, Code::Overloaded.because("more is offered than the cluster can take"));
+            self.refuse_unless_duplicate(job, failure, io);
+        }
+    }
+
+    /// Tells the other gateways what brokers have used here, and asks for the limits on cost if they have changed.
+    fn share_usage(&mut self, io: &mut dyn Io) {
+        let (now, progress) = (io.now(), &self.cluster.progress);
+        let limits = &mut self.admission.cost_limits;
+        if limits.digest != progress.cost_limits_digest && !limits.is_asking {
+            limits.is_asking = true;
+            let query = Query::Read { read: Read::CostLimits, min_seq: Seq(0), min_index: progress.index };
+            self.request(query, Continuation::CostLimits, now + GATEWAY_CALL_TIMEOUT / 8, io);
+        }
+        if self.usage_timer.due(now) {
+            let brokers = self.admission.review(self.cluster.backlog(), now);
+            let usage = GatewayUsage { keys_version: self.keys.version(), brokers };
+            self.cluster.on_keys_version(self.id, usage.keys_version);
+            for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
+                io.send(other, Message::Usage(usage.clone()));
+            }
         }
     }
 
     /// A refusal that may last must not keep a broker from learning what became of an earlier attempt.
     fn refuse_unless_duplicate(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
-        match &job.task {
-            Task::Submit { submission: Submission { stream: Some((stream, _)), .. }, .. }
-                if self.cluster.has_resolver(io.now()) =>
-            {
-                let read = Read::Stream(stream.clone());
-                let query =
-                    Query::Read { read, min_seq: self.cluster.progress.executed, min_index: LogIndex(0) };
-                let deadline = (job.arrived_at + GATEWAY_CALL_TIMEOUT).min(io.now() + WAIT_MAX);
-                self.request(query, Continuation::Refusal(job, failure), deadline, io);
-            }
-            _ => self.fail(job.ticket, failure),
+        let Some(submission @ Submission { stream: Some((stream, _)), .. }) = job.submission() else {
+            return self.fail(job.ticket, failure);
+        };
+        if !self.cluster.has_resolver(io.now()) {
+            return self.fail(job.ticket, failure);
         }
+        if !self.duplicate_lookups.begin(submission) {
+            // A refusal for a share would let the broker think that these numbers are known to be unused.
+            let failure =
+                if failure.share.is_some() { job.unless_in_doubt(too_many_duplicates()) } else { failure };
+            return self.fail(job.ticket, failure);
+        }
+        let read = Read::Stream(stream.clone());
+        let query = Query::Read { read, min_seq: self.cluster.progress.executed, min_index: LogIndex(0) };
+        let deadline = (job.arrived_at + GATEWAY_CALL_TIMEOUT).min(io.now() + ROUND_TRIP_MAX);
+        self.request(query, Continuation::Refusal(job, failure), deadline, io);
     }
 
     /// Sends, repeats and gives up what is due, and says when more will be.
     fn advance_proposer(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
-        let is_connected = self.cluster.is_connected(now);
-        if !is_connected {
-            self.admission.note_failover(now);
-        }
         let can_only_look_up = self.cluster.outage(now).is_some() && self.cluster.has_resolver(now);
         let timeout = if can_only_look_up {
             GATEWAY_CALL_TIMEOUT - DUPLICATE_LOOKUP_TIME
         } else {
             GATEWAY_CALL_TIMEOUT
         };
-        match self.proposer.oldest_arrival().map(|arrived_at| now - arrived_at) {
-            Some(wait) if wait >= timeout => self.abandon_channel(io),
-            Some(wait) if wait >= WAIT_MAX && is_connected => self.admission.start_shedding(now),
-            _ => {}
+        if self.proposer.oldest_arrival().is_some_and(|arrived_at| now >= arrived_at + timeout) {
+            self.abandon_channel(io);
         }
         let outage = self.cluster.outage(now);
         let is_lost = |job: &mut Job<Ticket>| {
-            outage.is_some() || now >= job.arrived_at + GATEWAY_CALL_TIMEOUT - WAIT_MAX
+            outage.is_some() || now >= job.arrived_at + GATEWAY_CALL_TIMEOUT - ROUND_TRIP_MAX
         };
-        while let Some(job) = self.proposer.unsent.pop_front_if(is_lost) {
-            self.release(&job);
+        while let Some(mut job) = self.proposer.unsent.pop_front_if(is_lost) {
+            self.release(&mut job, None);
             let failure =
                 Code::Unavailable.because(outage.as_deref().unwrap_or("the cluster is not answering"));
             self.refuse_unless_duplicate(job, failure, io);
@@ -247,8 +314,8 @@ impl<Ticket> Gateway<Ticket> {
 
     fn abandon_channel(&mut self, io: &mut dyn Io) {
         self.cluster.await_resolvers();
-        for job in self.proposer.abandon() {
-            self.release(&job);
+        for mut job in self.proposer.abandon() {
+            self.release(&mut job, None);
             let failure = match job.task {
                 Task::Barrier(_) => Code::Unavailable.because("the cluster did not answer in time"),
                 _ => outcome_unknown(),
@@ -257,20 +324,24 @@ impl<Ticket> Gateway<Ticket> {
         }
     }
 
-    fn release(&mut self, job: &Job<Ticket>) {
-        if let Task::Submit { submission, .. } = &job.task {
-            self.admission.release(submission);
+    fn release(&mut self, job: &mut Job<Ticket>, usage: Option<RequestUsage>) {
+        if let Some(reservation) = job.reservation.take() {
+            self.admission.finish(reservation, usage);
         }
     }
 
     fn on_bundle_result(&mut self, answer: &BundleResult, io: &mut dyn Io) {
         let now = io.now();
         let jobs = self.proposer.take_answered(answer.channel, answer.number, now);
-        let Some(arrived_at) = jobs.first().map(|job| job.arrived_at) else { return };
+        let Some(admitted_at) = jobs.iter().map(|job| job.admitted_at).min() else { return };
+        if !answer.outcomes.is_empty() {
+            self.confirmed += answer.outcomes.len() as u64;
+            self.admission.on_results(answer.outcomes.len() as u64, now - admitted_at, now);
+        }
         self.cluster.note_executed(answer.seq);
         let (mut dispositions, mut outcomes) = ((0..).zip(&answer.dispositions), answer.outcomes.iter());
-        for job in jobs {
-            self.release(&job);
+        let mut usages = answer.usage.iter().copied();
+        for mut job in jobs {
             match job.task {
                 Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq)),
                 Task::Barrier(Some(read)) => {
@@ -284,14 +355,15 @@ impl<Ticket> Gateway<Ticket> {
                 }
                 Task::Submit { .. } | Task::SetKey(..) => {
                     let (place, &disposition) = dispositions.next().expect("every request has a disposition");
+                    let usage = usages.next().unwrap_or_default();
+                    self.release(
+                        &mut job,
+                        matches!(disposition, Disposition::Sequenced { .. }).then_some(usage),
+                    );
                     let timing = self.stages.timing(answer, place, job.arrived_at, job.sent_at, now);
                     self.finish_job(job, disposition, answer.seq, timing, &mut outcomes, io);
                 }
             }
-        }
-        if !answer.outcomes.is_empty() {
-            self.confirmed += answer.outcomes.len() as u64;
-            self.admission.note_answer(answer.outcomes.len() as u64, answer.seq, now - arrived_at, now);
         }
     }
 
@@ -340,6 +412,7 @@ impl<Ticket> Gateway<Ticket> {
 
     /// Goes on with a refusal, now that the stream is known to expect `next`.
     fn resume_refusal(&mut self, job: Job<Ticket>, failure: Failure, next: u64, io: &mut dyn Io) {
+        self.duplicate_lookups.end(duplicate(&job));
         match &job.task {
             Task::Submit { submission: Submission { stream: Some((_, first)), .. }, .. } if *first < next => {
                 self.look_up_original(job, next, io);
@@ -354,8 +427,7 @@ impl<Ticket> Gateway<Ticket> {
             panic!("only a submission on a stream can be a repeat");
         };
         if !self.duplicate_lookups.begin(submission) {
-            let failure =
-                job.unless_in_doubt(Code::Overloaded.because("this broker repeats too much at once"));
+            let failure = job.unless_in_doubt(too_many_duplicates());
             return self.fail(job.ticket, failure);
         }
         let count = (next - first).min(transactions.len() as u64) as u32;
@@ -446,17 +518,23 @@ impl<Ticket> Gateway<Ticket> {
                 self.fail(ticket, Code::Unavailable.because("no node could serve this read in time"))
             }
             Continuation::Duplicate(job, _) => self.give_up_duplicate(job),
-            Continuation::Refusal(job, failure) => self.fail(job.ticket, failure),
+            Continuation::Refusal(job, failure) => {
+                self.duplicate_lookups.end(duplicate(&job));
+                self.fail(job.ticket, failure);
+            }
             Continuation::Keys => self.keys.is_asking = false,
             Continuation::Probe => {}
+            Continuation::CostLimits => self.admission.cost_limits.is_asking = false,
         }
     }
 
     fn on_read_result(&mut self, from: NodeId, id: u64, seq: Seq, found: ReadResult, io: &mut dyn Io) {
         let Some(continuation) = self.requests.close(id, from) else { return };
         self.read_answered_at = io.now();
-        if let ReadResult::Keys(version, changes) = &found {
-            self.keys.learn(*version, changes);
+        match &found {
+            ReadResult::Keys(version, changes) => self.keys.learn(*version, changes),
+            ReadResult::CostLimits(digest, limits) => self.admission.cost_limits.learn(*digest, limits),
+            _ => {}
         }
         match (continuation, found) {
             (Continuation::Reply(ticket), found) => self.reply(ticket, Reply::Found(seq, found)),
@@ -473,7 +551,7 @@ impl<Ticket> Gateway<Ticket> {
             LogMessage::Committed(news) => {
                 let is_from_leader = self.cluster.sequencers.leader.is_some_and(|leader| leader.id == from);
                 if let Some(delay) = self.proposer.on_committed(news, is_from_leader, now) {
-                    self.admission.note_commit(delay);
+                    self.admission.on_commit(delay);
                     self.commits.observe(1, delay);
                     self.stages.on_committed(news.through, now);
                 }
@@ -554,6 +632,10 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Archive(message) => self.on_archive_message(from, message, io),
             Message::Settlement(settled) => self.cluster.on_settled(settled),
             Message::ForkCheck(check) => self.cluster.fork_guard.on_check(check),
+            Message::Usage(GatewayUsage { keys_version, brokers }) => {
+                self.cluster.on_keys_version(from, keys_version);
+                self.admission.on_peer_usage(from, brokers);
+            }
             Message::Report(report) => self.cluster.on_report(from, report, now),
             _ => {}
         }
@@ -567,6 +649,8 @@ impl<Ticket> Node for Gateway<Ticket> {
         self.stages.log_slowest(io.now());
         self.refresh_keys(io);
         self.probe_resolvers(io);
+        self.share_usage(io);
+        self.advance_admission(io);
         let ping_due = self.cluster.sequencers.ping(io);
         let proposer_due = self.advance_proposer(io);
         Ok(proposer_due.min(ping_due).min(self.advance_requests(io)))
@@ -588,7 +672,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             .counter("transactions_confirmed_total", "Transactions answered with a result.", self.confirmed)
             .counter(
                 "duplicate_lookups_total",
-                "Lookups of the results of a repeated request.",
+                "Lookups of whether a request is a duplicate, and of its results.",
                 self.duplicate_lookups.begun,
             )
             .gauge("keys_version", "The number of key changes that this gateway knows.", self.keys.version())
@@ -610,6 +694,10 @@ impl<Ticket> Node for Gateway<Ticket> {
 
 fn duplicate<Ticket>(job: &Job<Ticket>) -> &Submission {
     job.submission().expect("only a submission can be a duplicate")
+}
+
+fn too_many_duplicates() -> Failure {
+    Code::Overloaded.because("this broker has too many requests that may be duplicates under way")
 }
 
 fn halted() -> Failure {

@@ -8,7 +8,10 @@ use keelhaul_protocol::{
     results::Read,
 };
 
-use crate::call::{Results, Submission};
+use crate::{
+    admission::Reservation,
+    call::{Results, Submission},
+};
 
 /// A call that must pass through the log.
 pub(crate) struct Job<Ticket> {
@@ -21,6 +24,10 @@ pub(crate) struct Job<Ticket> {
     pub is_in_doubt: bool,
     /// What was known to be executed when it arrived. Whatever it adds comes after.
     pub arrived_after: Seq,
+    /// When it left its broker's queue, or else when it arrived.
+    pub admitted_at: Time,
+    /// What a submission holds from then until it ends.
+    pub reservation: Option<Reservation>,
 }
 
 impl<Ticket> Job<Ticket> {
@@ -30,6 +37,12 @@ impl<Ticket> Job<Ticket> {
             Task::Submit { submission, .. } => Some(submission),
             _ => None,
         }
+    }
+
+    pub fn shares_stream_with(&self, other: &Self) -> bool {
+        let [one, other] =
+            [self, other].map(|job| job.submission()?.stream.as_ref().map(|(stream, _)| stream));
+        one.is_some() && one == other
     }
 
     /// A refusal promises that the job added nothing to the sequence, which cannot be said of one in doubt.

@@ -25,7 +25,6 @@ mod hedged_requests;
 mod job;
 mod keys;
 mod proposer;
-mod rate_meter;
 mod sequencers;
 mod settings;
 mod stages;

@@ -121,7 +121,7 @@ impl<Ticket> Proposer<Ticket> {
         if now < self.bundle_at {
             return (!self.unsent.is_empty()).then_some(self.bundle_at);
         }
-        let horizon = self.unsent.front()?.arrived_at + CATCH_UP_STEP.max(4 * self.period);
+        let horizon = self.unsent.front()?.admitted_at + CATCH_UP_STEP.max(4 * self.period);
         while self.unsent.front().is_some_and(|job| job.arrived_at <= horizon) {
             let open = || Channel { gateway: self.gateway, nonce: io.random(), opened: committed };
             let channel = *self.channel.get_or_insert_with(open);

@@ -10,6 +10,14 @@ pub struct Settings {
     pub backlog_budget_bytes: u64,
     /// Under overload, the queue is held to about this wait.
     pub queue_delay_ms: u64,
+    /// One broker may have in flight what is expected to take this long to execute,
+    pub broker_window_ms: u64,
+    /// as long as it cannot cost more than this, by the `cost_max` of the assets that it names.
+    pub broker_cost_max: u64,
+    /// A broker's request that cannot cost more than this is never too large, nor is one with 16 calls to rules.
+    pub request_cost_max: u64,
+    /// A broker may add this many balances and authorities to the state. Half of them are forgotten each hour.
+    pub broker_new_entries_max: u64,
     /// A busy gateway proposes one bundle in this time.
     pub bundle_period_us: u64,
     /// A request that waits longer than this counts as slow, in the metrics and the log.
@@ -18,6 +26,15 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { backlog_budget_bytes: 3 << 30, queue_delay_ms: 90, bundle_period_us: 500, slow_request_ms: 20 }
+        Self {
+            backlog_budget_bytes: 3 << 30,
+            queue_delay_ms: 90,
+            broker_window_ms: 10,
+            broker_cost_max: 250_000_000,
+            request_cost_max: 20_000_000,
+            broker_new_entries_max: 1_000_000,
+            bundle_period_us: 500,
+            slow_request_ms: 20,
+        }
     }
 }

@@ -119,6 +119,10 @@ fn find(read: &Read, pipeline: &Pipeline) -> ReadResult {
     match read {
         Read::Accounts(accounts) => find_accounts(accounts, pipeline),
         Read::Stream(stream) => ReadResult::Stream(pipeline.registry.stream_next(stream)),
+        Read::CostLimits => {
+            let catalog = pipeline.state.catalog();
+            ReadResult::CostLimits(catalog.cost_limits_digest(), catalog.cost_limits())
+        }
         Read::Keys => ReadResult::Keys(pipeline.registry.keys_version(), pipeline.registry.keys()),
         Read::Brokers(ranges) => {
             let accounts = ranges.iter().flat_map(|&(first, count)| first.range(count));

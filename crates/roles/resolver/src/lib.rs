@@ -32,6 +32,7 @@ mod settings;
 mod state_loader;
 mod subscription;
 mod turn;
+mod usage_meter;
 mod validator;
 
 use keelhaul_engine::Engine;
@@ -195,6 +196,7 @@ impl Resolver {
                 self.dispatcher.on_claim(from, header, self.pipeline.executed(), now)
             }
             SpeculationMessage::Traces(traces) => {
+                self.validator.usage.on_traces(&traces);
                 self.dispatcher.on_traces(from, &traces, self.pipeline.executed(), now)
             }
             SpeculationMessage::Fetch { id, keys, .. } => {

@@ -16,7 +16,7 @@ use keelhaul_protocol::{
 use keelhaul_sequencing::{Admitted, Registry};
 use keelhaul_state::State;
 
-use super::validator::Validator;
+use super::{usage_meter::UsageMeter, validator::Validator};
 
 /// The most transactions that are decoded in one step, and the most that wait decoded.
 const UNPACK_STEP: u64 = 4 * WAVE_MAX as u64;
@@ -149,7 +149,8 @@ impl Pipeline {
         let place = block.index.0.checked_sub(self.finished.next().0);
         if let Some(entry) = place.and_then(|place| self.entries.get_mut(place as usize)) {
             let Block { outcomes, particulars, writes, .. } = block;
-            entry.made = Some(Executed { outcomes, details: particulars.details, writes, new_date: None });
+            entry.made =
+                Some(Executed { outcomes, details: particulars.details, writes, ..Executed::default() });
         }
     }
 
@@ -204,23 +205,27 @@ impl Pipeline {
     }
 
     /// Finishes the front entry, if it is all executed or its block is at hand.
-    pub fn finish(&mut self) -> Option<(Block, Option<BundleResult>)> {
+    pub fn finish(
+        &mut self,
+        meter: &mut UsageMeter,
+        executors: usize,
+    ) -> Option<(Block, Option<BundleResult>)> {
         let front = self.entries.front_mut()?;
-        let Executed { outcomes, details, writes, new_date } = if let Some(executed) = self.packed.pop_front()
-        {
-            executed
-        } else if front.length == 0 {
-            Executed::default()
-        } else {
-            let made = front.made.take()?;
-            assert_eq!(made.outcomes.len(), front.length, "a block fits its entry");
-            // Whatever was executed here already is the beginning of the block.
-            self.state.apply_all(made.writes.iter().skip(self.journal.abandon()));
-            let left = (front.last.0 - self.executed.0) as usize;
-            self.transactions.advance(left.min(self.transactions.waiting().len()));
-            self.executed = front.last;
-            Executed { new_date: Some(self.state.date()), ..made }
-        };
+        let Executed { outcomes, details, writes, new_date, new_entries } =
+            if let Some(executed) = self.packed.pop_front() {
+                executed
+            } else if front.length == 0 {
+                Executed::default()
+            } else {
+                let made = front.made.take()?;
+                assert_eq!(made.outcomes.len(), front.length, "a block fits its entry");
+                // Whatever was executed here already is the beginning of the block.
+                self.state.apply_all(made.writes.iter().skip(self.journal.abandon()));
+                let left = (front.last.0 - self.executed.0) as usize;
+                self.transactions.advance(left.min(self.transactions.waiting().len()));
+                self.executed = front.last;
+                Executed { new_date: Some(self.state.date()), ..made }
+            };
         let particulars = Particulars { date: self.date, details };
         self.date = new_date.unwrap_or(self.date);
         let Entry { index, command, admitted, last, .. } = self.entries.pop_front()?;
@@ -229,6 +234,7 @@ impl Pipeline {
             (Command::Bundle(bundle), Admitted::Bundle(dispositions)) => {
                 let (channel, number, outcomes) = (bundle.channel, bundle.number, outcomes.clone());
                 Some(BundleResult {
+                    usage: meter.take(&dispositions, &new_entries, executors),
                     channel,
                     number,
                     index,

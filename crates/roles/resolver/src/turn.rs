@@ -83,9 +83,9 @@ impl Resolver {
 
     /// Finishes entries until `deadline`. True if it got anything done.
     fn work(&mut self, deadline: Time, io: &mut dyn Io) -> bool {
-        let mut worked = false;
+        let (mut worked, executors) = (false, self.dispatcher.executor_pool().usable());
         while !self.block_buffer.is_full() && (!worked || io.now() < deadline) {
-            if let Some((block, result)) = self.pipeline.finish() {
+            if let Some((block, result)) = self.pipeline.finish(&mut self.validator.usage, executors) {
                 self.block_buffer.push(block, io.now());
                 if let Some(mut result) = result {
                     result.timing = self.entry_timer.timing(result.index, io.now());
@@ -93,9 +93,11 @@ impl Resolver {
                 }
             } else {
                 let through = self.dispatcher.release(&self.pipeline, &mut self.validator);
+                let began = io.now();
                 if !self.pipeline.execute(through, &mut self.validator) {
                     break;
                 }
+                self.validator.usage.end_step(io.now() - began);
             }
             worked = true;
         }
@@ -125,6 +127,7 @@ impl Resolver {
                 executed: self.pipeline.executed(),
                 index: self.pipeline.finished(),
                 keys_version: self.pipeline.registry.keys_version(),
+                cost_limits_digest: self.pipeline.state.catalog().cost_limits_digest(),
                 halted: self.pipeline.registry.halted(),
                 hottest: self.validator.hottest.accounts.clone(),
             };

@@ -1,16 +1,28 @@
 //! A [`Failure`] on the wire: as a message, or as the status of a gRPC call.
 
-use keelhaul_public_types::api::{Code, Failure};
+use std::time::Duration;
+
+use keelhaul_public_types::api::{Code, Failure, Share};
 use tonic::{Status, metadata::MetadataValue};
 
 use crate::Error;
 
 const CODE_TRAILER: &str = "keelhaul-code";
 const NEXT_TRAILER: &str = "keelhaul-next";
+const FITS_TRAILER: &str = "keelhaul-fits";
+const SHARE_TRAILER: &str = "keelhaul-share";
+const RETRY_AFTER_TRAILER: &str = "keelhaul-retry-after-ms";
 
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
-        Self { code: failure.code.name().to_owned(), message: failure.message, next: failure.next }
+        Self {
+            code: failure.code.name().to_owned(),
+            message: failure.message,
+            next: failure.next,
+            fits: failure.fits,
+            share: failure.share.map(|share| share.name().to_owned()),
+            retry_after_ms: failure.retry_after.map(|wait| wait.as_millis() as u32),
+        }
     }
 }
 
@@ -18,7 +30,14 @@ impl From<Error> for Failure {
     /// A code that this version does not know promises nothing.
     fn from(error: Error) -> Self {
         let code = Code::from_name(&error.code).unwrap_or(Code::OutcomeUnknown);
-        Self { code, message: error.message, next: error.next }
+        Self {
+            code,
+            message: error.message,
+            next: error.next,
+            fits: error.fits,
+            share: error.share.as_deref().and_then(Share::from_name),
+            retry_after: error.retry_after_ms.map(|wait| Duration::from_millis(wait.into())),
+        }
     }
 }
 
@@ -38,8 +57,18 @@ pub fn status_of(failure: Failure) -> Status {
     };
     let mut status = Status::new(code, failure.message);
     status.metadata_mut().insert(CODE_TRAILER, MetadataValue::from_static(failure.code.name()));
-    if let Some(next) = failure.next {
-        status.metadata_mut().insert(NEXT_TRAILER, next.into());
+    if let Some(share) = failure.share {
+        status.metadata_mut().insert(SHARE_TRAILER, MetadataValue::from_static(share.name()));
+    }
+    let numbers = [
+        (NEXT_TRAILER, failure.next),
+        (FITS_TRAILER, failure.fits.map(u64::from)),
+        (RETRY_AFTER_TRAILER, failure.retry_after.map(|wait| wait.as_millis() as u64)),
+    ];
+    for (trailer, number) in numbers {
+        if let Some(number) = number {
+            status.metadata_mut().insert(trailer, number.into());
+        }
     }
     status
 }
@@ -51,5 +80,10 @@ pub fn failure_of(status: &Status) -> Option<Failure> {
         code: Code::from_name(trailer(CODE_TRAILER)?)?,
         message: status.message().to_owned(),
         next: trailer(NEXT_TRAILER).and_then(|next| next.parse().ok()),
+        fits: trailer(FITS_TRAILER).and_then(|fits| fits.parse().ok()),
+        share: trailer(SHARE_TRAILER).and_then(Share::from_name),
+        retry_after: trailer(RETRY_AFTER_TRAILER)
+            .and_then(|wait| wait.parse().ok())
+            .map(Duration::from_millis),
     })
 }

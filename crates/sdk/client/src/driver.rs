@@ -15,7 +15,8 @@ use tokio::sync::mpsc;
 use crate::{
     Code, Failure, Shared, lag,
     link::{self, Event, Link},
-    pipeline::{Done, Pipeline},
+    pieces::Done,
+    pipeline::Pipeline,
 };
 
 /// How often gateways are pinged and timers looked at, while anything is in flight.

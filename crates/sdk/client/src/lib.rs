@@ -19,6 +19,7 @@ mod driver;
 mod feed;
 mod lag;
 mod link;
+mod pieces;
 mod pipeline;
 mod reads;
 mod stream;

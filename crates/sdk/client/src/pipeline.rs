@@ -4,6 +4,8 @@
 //! and all can give their numbers back. But once an attempt has gone unanswered the request is *in doubt*:
 //! that attempt may land at any time, and no later refusal says otherwise. So it keeps its numbers, as do
 //! all before it, and is sent again until its results come.
+//!
+//! A request that is too costly to be taken whole is split, and its pieces take its place and its numbers.
 
 use std::{
     collections::VecDeque,
@@ -12,20 +14,23 @@ use std::{
 
 use keelhaul_clearing::{Packed, Transaction};
 
-use crate::{Code, Failure, OnRefusal, Results};
+use crate::{
+    Code, Failure, OnRefusal, Results,
+    pieces::{self, Done},
+};
 
 /// Overload passes in about this time.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A settlement backlog takes seconds at least.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(500);
 
-pub type Done = Box<dyn FnOnce(Result<Results, Failure>) + Send>;
-
 struct Request {
     transactions: Packed<Transaction>,
     /// Gone once the caller has been told something.
     done: Option<Done>,
     deadline: Instant,
+    /// A piece is sent again after a refusal, as other pieces of its request may have been applied.
+    is_piece: bool,
 }
 
 struct Numbered {
@@ -75,7 +80,9 @@ impl Pipeline {
     pub fn push(&mut self, transactions: Packed<Transaction>, done: Done, deadline: Instant) {
         match &self.broken {
             Some(failure) => done(Err(failure.clone())),
-            None => self.waiting.push_back(Request { transactions, done: Some(done), deadline }),
+            None => {
+                self.waiting.push_back(Request { transactions, done: Some(done), deadline, is_piece: false })
+            }
         }
     }
 
@@ -131,7 +138,9 @@ impl Pipeline {
             self.next = first;
             match state {
                 State::Rejected(failure)
-                    if self.on_refusal == OnRefusal::Report && failure.code != Code::OutOfOrder =>
+                    if self.on_refusal == OnRefusal::Report
+                        && !request.is_piece
+                        && failure.code != Code::OutOfOrder =>
                 {
                     request.finish(Err(failure));
                 }
@@ -163,6 +172,8 @@ impl Pipeline {
                 }
             }
             (Err(failure), _) if failure.code != Code::AlreadyApplied => {}
+            // It answers the whole of a request that has since been split. Its pieces will get their own answers.
+            (Ok(results), _) if results.len() != entry.request.transactions.len() => {}
             // Results are good whichever attempt brings them.
             (result, _) => {
                 entry.request.finish(result);
@@ -174,15 +185,23 @@ impl Pipeline {
 
     fn reject(&mut self, place: usize, leads: bool, failure: Failure, now: Instant) {
         let entry = &mut self.numbered[place];
+        if let Some(fits) =
+            failure.fits.filter(|&fits| (1..entry.request.transactions.len()).contains(&(fits as usize)))
+        {
+            return self.split(place, fits as usize, now);
+        }
         entry.in_doubt |= failure.code == Code::OutcomeUnknown;
         entry.state = State::Rejected(failure.clone());
-        let retries = entry.in_doubt || self.on_refusal == OnRefusal::Retry;
+        let retries = entry.in_doubt || entry.request.is_piece || self.on_refusal == OnRefusal::Retry;
         let pause = match failure.code {
             Code::StreamConflict => return self.fail_all(&failure),
             Code::OutOfOrder if leads => return self.fail_all(&failure),
             Code::OutOfOrder => Duration::ZERO,
             code if retries && !code.is_retryable() => return self.fail_all(&failure),
             Code::SettlementBacklog if retries => BACKLOG_PAUSE,
+            _ if retries && failure.retry_after.is_some() => {
+                failure.retry_after.unwrap_or_default().min(BACKLOG_PAUSE)
+            }
             _ if retries || self.numbered.iter().any(|entry| entry.in_doubt) => RETRY_PAUSE,
             _ => Duration::ZERO,
         };
@@ -190,6 +209,30 @@ impl Pipeline {
         if failure.code != Code::OutOfOrder && failure.code != Code::OutcomeUnknown {
             self.refusal = Some(failure);
         }
+    }
+
+    /// Replaces a request by pieces of `size` transactions, which are all due to be sent.
+    fn split(&mut self, place: usize, size: usize, now: Instant) {
+        let Numbered { request, first, in_doubt, .. } =
+            self.numbered.remove(place).expect("it was just found");
+        let mut behind = self.numbered.split_off(place);
+        let transactions: Vec<_> = request.transactions.iter().collect();
+        let pieces = transactions.chunks(size);
+        let mut callbacks = request.done.map(|done| pieces::join(pieces.len(), done));
+        for (piece, first) in pieces.zip((first..).step_by(size)) {
+            let done = callbacks.as_mut().and_then(Iterator::next);
+            let request = Request {
+                transactions: piece.iter().collect(),
+                done,
+                deadline: request.deadline,
+                is_piece: true,
+            };
+            // This is how a request stands that only waits for its turn to be sent again.
+            let state = State::Rejected(Code::OutOfOrder.because("it was split"));
+            self.numbered.push_back(Numbered { request, first, state, in_doubt });
+        }
+        self.numbered.append(&mut behind);
+        self.retry_at = self.retry_at.max(Some(now));
     }
 
     /// Gives up on the attempts in flight, so that they are made again.

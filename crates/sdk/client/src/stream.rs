@@ -27,6 +27,9 @@ impl Stream {
     /// Submits up to 8,000 transactions, all or none. The request is on its way when this returns, so
     /// submit several before awaiting any.
     ///
+    /// If the venue finds the request too costly to take whole, it is split and sent in order. Other brokers'
+    /// transactions may then come between the pieces, and a failure after the first piece is `OutcomeUnknown`.
+    ///
     /// # Errors
     /// Two failures leave it open whether the transactions ran. Any other means that they never will.
     ///

@@ -28,6 +28,8 @@ pub(crate) fn check(record: &Record, log: &Log, seen: &Frontier, streams: &Strea
             (Code::AlreadyApplied, Some((stream, first)), _) => {
                 *first <= streams.of(stream).len() as u64 && is_old(record, attempt, stream, *first)
             }
+            // Whether it was too costly depends on the rules at that moment, but one transaction never is.
+            (Code::TooLarge, ..) => attempt.request.transactions.len() > 1,
             _ => code.is_retryable(),
         };
         let (stream, at) = (&attempt.request.stream, attempt.returned);

@@ -183,6 +183,9 @@ impl Clients {
     pub fn listen(&mut self, cluster: &mut Cluster) {
         for (call_id, reply) in cluster.take_replies() {
             if let Some(pending) = self.pending.remove(&call_id) {
+                if let Request::Submit(_, Some(place)) = pending.request {
+                    self.streams[place].fits = reply.as_ref().err().and_then(|error| error.fits);
+                }
                 let reply = reply.inspect_err(|error| self.last_error = error.to_string());
                 self.conclude(pending, reply.map_err(Failed::from), cluster);
             }

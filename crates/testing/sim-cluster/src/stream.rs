@@ -19,11 +19,13 @@ pub(crate) struct Stream {
     /// How many of them are known to be applied.
     applied: usize,
     pub in_flight: usize,
+    /// How much to send again at once, if the last answer was that a request was too large.
+    pub fits: Option<u32>,
 }
 
 impl Stream {
     pub fn new(broker: BrokerId, numbered: Vec<Transaction>) -> Self {
-        Self { id: StreamId { broker, name: "desk".into() }, numbered, applied: 0, in_flight: 0 }
+        Self { id: StreamId { broker, name: "desk".into() }, numbered, applied: 0, in_flight: 0, fits: None }
     }
 
     pub fn has_begun(&self) -> bool {
@@ -38,9 +40,10 @@ impl Stream {
         self.applied = self.applied.max(next as usize - 1).min(self.numbered.len());
     }
 
-    /// All that is not known to be applied.
+    /// All that is not known to be applied, or as much of it as fits.
     pub fn unsettled(&self) -> Submit {
-        self.request(self.applied..self.numbered.len())
+        let end = self.fits.map_or(usize::MAX, |fits| self.applied + fits as usize);
+        self.request(self.applied..self.numbered.len().min(end))
     }
 
     /// The next request, which may use up `fresh` transactions. It need not wait for those in flight.

@@ -2,72 +2,14 @@
 //! its figures.
 
 use keelhaul_gateway::Settings;
-use keelhaul_protocol::api::Code;
-use rand::Rng;
+use keelhaul_protocol::{Role, api::Code};
+use keelhaul_sim_world::Delivery;
 
-use crate::{GATEWAYS, Scene, submission};
-
-const SECONDS: u64 = 10;
-const BROKERS: u16 = 200;
-
-/// In transactions, but for the waits.
-#[derive(Debug, Default)]
-struct Tally {
-    within_200_ms: u64,
-    late: u64,
-    refused: u64,
-    unknown: u64,
-    wait_max_ms: u64,
-    refusal_wait_max_ms: u64,
-}
-
-/// Some brokers, who together offer `rate` in requests of `size`.
-struct Load {
-    brokers: std::ops::Range<u16>,
-    rate: u64,
-    size: u64,
-}
-
-fn market(rate: u64) -> Load {
-    Load { brokers: 0..BROKERS, rate, size: rate.div_ceil(10_000) }
-}
-
-fn offer<const N: usize>(
-    scene: &mut Scene,
-    loads: [Load; N],
-    mut each_ms: impl FnMut(&mut Scene, u64),
-) -> [Tally; N] {
-    let (mut tallies, mut offered, mut sent) =
-        (std::array::from_fn(|_| Tally::default()), [0; N], Vec::new());
-    for now_ms in 0..(SECONDS + 5) * 1_000 {
-        each_ms(scene, now_ms);
-        for (place, load) in loads.iter().enumerate() {
-            while offered[place] < load.rate * now_ms.min(SECONDS * 1_000) / 1_000 {
-                offered[place] += load.size;
-                let broker = scene.world.rng().random_range(load.brokers.clone());
-                scene.call(broker % GATEWAYS, sent.len() as u64, submission(broker, None, 0..load.size));
-                sent.push((place, now_ms));
-            }
-        }
-        for (ticket, reply) in scene.step() {
-            let (place, sent_ms) = sent[ticket as usize];
-            let (tally, size, wait_ms): (&mut Tally, _, _) =
-                (&mut tallies[place], loads[place].size, now_ms - sent_ms);
-            match reply.map_err(|failure| failure.code) {
-                Ok(_) => {
-                    *(if wait_ms <= 200 { &mut tally.within_200_ms } else { &mut tally.late }) += size;
-                    tally.wait_max_ms = tally.wait_max_ms.max(wait_ms);
-                }
-                Err(Code::OutcomeUnknown) => tally.unknown += size,
-                Err(_) => {
-                    tally.refused += size;
-                    tally.refusal_wait_max_ms = tally.refusal_wait_max_ms.max(wait_ms);
-                }
-            }
-        }
-    }
-    tallies
-}
+use crate::{
+    GATEWAYS, Scene,
+    load::{BROKERS, Load, SECONDS, market, offer},
+    ms, submission,
+};
 
 #[test]
 fn offered_twice_its_capacity_a_cluster_confirms_nine_tenths_of_it_quickly_and_refuses_the_rest_at_once() {
@@ -76,6 +18,7 @@ fn offered_twice_its_capacity_a_cluster_confirms_nine_tenths_of_it_quickly_and_r
             offer(&mut Scene::new(1, capacity, Settings::default()), [market(2 * capacity)], |_, _| {});
         println!("capacity {capacity}: {tally:?}");
         assert!(tally.within_200_ms >= capacity * SECONDS * 9 / 10, "{tally:?}");
+        assert!(tally.early_within_200_ms >= capacity * 9 / 10, "{tally:?}");
         assert_eq!((tally.unknown, tally.refusal_wait_max_ms), (0, 0));
     }
 }
@@ -105,7 +48,7 @@ fn a_failover_and_the_catching_up_after_it_cause_no_refusal() {
 
 #[test]
 fn a_flooding_broker_does_not_starve_the_rest() {
-    let flood = Load { brokers: 0..1, rate: 400_000, size: 1_000 };
+    let flood = Load { brokers: 0..1, size: 1_000, ..market(400_000) };
     let others = Load { brokers: 1..BROKERS, ..market(20_000) };
     let [flood, others] = offer(&mut Scene::new(1, 80_000, Settings::default()), [flood, others], |_, _| {});
     println!("the flooder: {flood:?}\nthe others: {others:?}");
@@ -150,4 +93,46 @@ fn streams_that_move_in_just_after_a_failover_cause_no_refusal() {
         }
         assert_eq!(refused, 0, "moved at {moved_ms} ms");
     }
+}
+
+#[test]
+fn a_cluster_that_slows_down_for_a_moment_refuses_nothing() {
+    let hiccup = |scene: &mut Scene, now_ms| {
+        scene.model.borrow_mut().rate =
+            if (3_000..3_100).contains(&(now_ms % 4_000)) { 36_000 } else { 160_000 };
+    };
+    let [tally] = offer(&mut Scene::new(1, 160_000, Settings::default()), [market(80_000)], hiccup);
+    println!("slow for a moment: {tally:?}");
+    assert_eq!((tally.refused, tally.unknown), (0, 0));
+}
+
+#[test]
+fn nine_tenths_of_the_capacity_is_never_refused() {
+    let [tally] = offer(&mut Scene::new(1, 100_000, Settings::default()), [market(90_000)], |_, _| {});
+    tally.assert_undisturbed();
+}
+
+/// Were the target not to grow with the distance, less would be let in than fills the path, and less each time.
+#[test]
+fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
+    let mut scene = Scene::new(1, 80_000, Settings::default());
+    scene.world.set_filter(|_, to, _| {
+        if to.role == Role::Sequencer { Delivery::Delay(ms(120)) } else { Delivery::Pass }
+    });
+    let load = Load { during_ms: 1_000..SECONDS * 1_000, ..market(160_000) };
+    let [_, tally] = offer(&mut scene, [market(5_000), load], |_, _| {});
+    println!("120 ms from the log: {tally:?}");
+    assert!(tally.confirmed() >= 75_000 * (SECONDS - 1) * 9 / 10 && tally.unknown == 0, "{tally:?}");
+}
+
+#[test]
+fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
+    let mut scene = Scene::new(1, 80_000, Settings::default());
+    // A gateway that has seen no results takes 16 such requests, and no more.
+    (0..16).for_each(|_| scene.call(0, 0, submission(0, None, 0..8_000)));
+    scene.call(0, 1, submission(0, Some(1), 0..8_000));
+    scene.call(0, 2, submission(0, Some(8_001), 0..1));
+    scene.call(0, 3, submission(2, Some(1), 0..1));
+    let refused = scene.step().into_iter().map(|(ticket, reply)| (ticket, reply.unwrap_err().code));
+    assert!(refused.filter(|&(ticket, _)| ticket > 0).eq([(1, Code::Overloaded), (2, Code::Overloaded)]));
 }

@@ -2,7 +2,9 @@
 
 mod admission;
 mod faults;
+mod load;
 mod model;
+mod shares;
 mod streams;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};

@@ -1,5 +1,6 @@
 //! The rest of the cluster, reduced to what a gateway can see: a log with the real registry, served at a
-//! fixed rate. Each transaction's result is its own price, so a misplaced result shows.
+//! fixed rate. Each transaction's result is its own mark, so a misplaced result shows. A transfer of any asset but
+//! the first calls a rule, which takes as many microseconds as the transfer's mark.
 
 use std::{
     cell::RefCell,
@@ -8,14 +9,20 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{Amount, Operation, Outcome, Seq, Status, Transaction};
+use keelhaul_clearing::{Amount, AssetId, Movement, Operation, Outcome, Seq, Status, Transaction};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, ArchiveStatus, Lookup, LookupResult, TransactionRange},
     log::{Command, Committed, LogIndex, LogMessage, Proposal, Request, SequencerStatus, StreamId},
     results::{BundleResult, Disposition, Progress, Read, ReadResult, ResultMessage},
+    usage::RequestUsage,
 };
 use keelhaul_sequencing::{Admitted, Registry};
+
+/// An asset whose issuer has declared what its rule costs, and one that is left at the default.
+pub const TIGHT: AssetId = AssetId(2);
+pub const LOOSE: AssetId = AssetId(3);
+const COST_LIMITS: [(AssetId, u32); 2] = [(TIGHT, 400_000), (LOOSE, 10_000_000)];
 
 #[derive(Default)]
 pub struct Model {
@@ -25,6 +32,8 @@ pub struct Model {
     pub is_doomed: bool,
     pub rate: u64,
     pub backlog_bytes: u64,
+    /// How many balances each transaction adds to the state.
+    pub new_entries_each: i32,
     /// The archives that have forgotten all history.
     pub forgetful: Vec<u16>,
     pub registry: Registry,
@@ -76,24 +85,38 @@ impl Model {
             return;
         };
         let before = self.marks.len();
-        for pair in bundle.requests.iter().zip(&dispositions) {
+        let mut usage = vec![RequestUsage::default(); dispositions.len()];
+        for (pair, usage) in bundle.requests.iter().zip(&dispositions).zip(&mut usage) {
             let (Request::Submit { stream, transactions }, Disposition::Sequenced { first, .. }) = pair
             else {
                 continue;
             };
             self.marks.extend(transactions.iter().map(|transaction| mark_of(&transaction)));
+            usage.rule_time = transactions.iter().map(|transaction| rule_time(&transaction)).sum();
+            usage.new_entries = self.new_entries_each * transactions.len() as i32;
+            self.backlog_bytes += transactions.bytes().len() as u64;
             if let Some((stream, _)) = stream {
                 let seqs = (first.0..).map(Seq).take(transactions.len());
                 self.streams.entry(stream.clone()).or_default().extend(seqs);
             }
         }
         let outcomes = self.marks[before..].iter().copied().map(outcome_of).collect();
-        let work = Duration::from_secs((self.marks.len() - before) as u64) / self.rate as u32;
+        let work = Duration::from_secs((self.marks.len() - before) as u64) / self.rate as u32
+            + usage.iter().map(|usage| usage.rule_time).sum::<Duration>();
         let due = self.queue.back().map_or(self.clock, |&(due, _)| due) + work;
         let (channel, number, seq) = (bundle.channel, bundle.number, self.registry.position().seq);
         self.queue.push_back((
             due,
-            BundleResult { channel, number, index, seq, dispositions, outcomes, timing: Default::default() },
+            BundleResult {
+                channel,
+                number,
+                index,
+                seq,
+                dispositions,
+                outcomes,
+                usage,
+                timing: Default::default(),
+            },
         ));
     }
 
@@ -116,6 +139,7 @@ impl Model {
             executed: self.answered.last().map_or(Seq(0), |answer| answer.seq),
             index: self.queue.front().map_or(position.index, |(_, answer)| LogIndex(answer.index.0 - 1)),
             keys_version: self.registry.keys_version(),
+            cost_limits_digest: 1,
             halted: self.registry.halted(),
             hottest: Vec::new(),
         }
@@ -124,14 +148,23 @@ impl Model {
     fn find(&self, read: &Read) -> ReadResult {
         match read {
             Read::Stream(stream) => ReadResult::Stream(self.registry.stream_next(stream)),
+            Read::CostLimits => ReadResult::CostLimits(1, COST_LIMITS.to_vec()),
             _ => ReadResult::Keys(self.registry.keys_version(), self.registry.keys()),
         }
     }
 }
 
 fn mark_of(transaction: &Transaction) -> u64 {
-    let Operation::SetPrice { price, .. } = transaction.operation else { panic!("tests only set prices") };
-    price.0
+    match transaction.operation {
+        Operation::SetPrice { price, .. } => price.0,
+        Operation::Move(Movement::Transfer { amount, .. }) => amount.0,
+        _ => 0,
+    }
+}
+
+fn rule_time(transaction: &Transaction) -> Duration {
+    let calls_rule = transaction.movements().iter().any(|movement| movement.asset() != AssetId(1));
+    Duration::from_micros(if calls_rule { mark_of(transaction) } else { 0 })
 }
 
 fn outcome_of(mark: u64) -> Outcome {

@@ -162,7 +162,7 @@ impl ExecutorPool {
         }
     }
 
-    pub(super) fn usable(&self) -> usize {
+    pub fn usable(&self) -> usize {
         self.copies.iter().map(Vec::len).sum()
     }
 

@@ -16,6 +16,7 @@ use keelhaul_speculation::AccessPatterns;
 use keelhaul_state::State;
 
 use self::{cost_estimator::CostEstimator, hot_accounts::HotAccounts};
+use crate::usage_meter::UsageMeter;
 
 /// Of a long run of valid traces, the cost estimator is shown only about so many. Looking at all of them would be
 /// a large part of what is left on the node's own thread.
@@ -58,6 +59,7 @@ pub(super) struct Validator {
     pub access_patterns: AccessPatterns,
     pub cost_estimator: CostEstimator,
     pub hottest: HotAccounts,
+    pub usage: UsageMeter,
     pub costs: Costs,
     /// The cost of all verdicts that were found on this node, in instructions.
     pub cost_run: u64,
@@ -71,6 +73,7 @@ impl Validator {
             access_patterns: AccessPatterns::default(),
             cost_estimator: CostEstimator::default(),
             hottest: HotAccounts::default(),
+            usage: UsageMeter::default(),
             costs: Costs::default(),
             cost_run: 0,
             calls: Calls::default(),
@@ -105,6 +108,7 @@ impl Validator {
         transactions: &[Transaction],
     ) -> usize {
         let (count, calls) = self.engine.execute(state, journal, first, transactions);
+        self.usage.on_calls(first, calls);
         let sample_period = 1 + calls.len() / ESTIMATOR_SAMPLE;
         for (place, call) in calls.iter().enumerate() {
             self.calls.count(call);

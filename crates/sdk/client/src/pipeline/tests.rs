@@ -1,4 +1,4 @@
-//! A pipeline against a stream that loses, delays, reorders and refuses attempts.
+//! A pipeline against a stream that loses, delays, reorders and refuses attempts, and has some split.
 
 use std::sync::{Arc, Mutex};
 
@@ -27,10 +27,11 @@ fn serve(log: &mut Vec<Transaction>, attempt: &Attempt) -> Result<Results, Failu
     let start = attempt.first as usize - 1;
     if start > log.len() {
         return Err(Code::OutOfOrder.because("a gap"));
-    } else if start == log.len() {
-        log.extend_from_slice(&attempt.transactions);
     }
-    assert!(log[start..].starts_with(&attempt.transactions), "numbers were used for two requests");
+    // A late attempt at a whole request may find that only its first pieces were applied.
+    let used = (log.len() - start).min(attempt.transactions.len());
+    assert_eq!(log[start..start + used], attempt.transactions[..used], "numbers were used for two requests");
+    log.extend_from_slice(&attempt.transactions[used..]);
     let outcome = Outcome { status: Status::Ok, amount: Amount(0) };
     Ok((attempt.first..).take(attempt.transactions.len()).map(|seq| (Seq(seq), outcome)).collect())
 }
@@ -72,6 +73,15 @@ fn run(seed: u64, on_refusal: OnRefusal, patience: Duration) -> (Vec<Transaction
                 5 => {
                     pipeline.abandon(now);
                     network.push(attempt);
+                }
+                6..12 if attempt.transactions.len() > 1 => {
+                    let fits = rng.random_range(1..attempt.transactions.len() as u32);
+                    pipeline.answer(
+                        attempt.first,
+                        attempt.id,
+                        Err(Code::TooLarge.because("").with_fits(fits)),
+                        now,
+                    );
                 }
                 _ => pipeline.answer(attempt.first, attempt.id, serve(&mut log, &attempt), now),
             }

@@ -18,7 +18,7 @@ use crate::{
     service::{Service, wrong_reply_kind},
 };
 
-/// Gateways report twice a second.
+/// Gateways tell each other ten times a second which changes they know, unless they are cut off.
 const SPREAD_WAIT_MAX: Duration = Duration::from_millis(1_200);
 const SPREAD_POLL: Duration = Duration::from_millis(20);
 
@@ -80,7 +80,7 @@ async fn set_key(
             wrong_reply_kind()
         };
         let lags = |node: &NodeView| {
-            node.id.role == Role::Gateway && node.is_up && node.report.metric("keys_version") < version
+            node.id.role == Role::Gateway && node.is_up && node.keys_version < Some(version)
         };
         while service.overview().await?.nodes.iter().any(lags) {
             sleep(SPREAD_POLL).await;

@@ -11,6 +11,7 @@ use keelhaul_protocol::{
     results::Read,
     settlement::{BatchNumber, Header, SettlementProgress},
     timing::READ_BARRIER_TIMEOUT,
+    usage::BrokerUsage,
 };
 use tokio::time::timeout;
 
@@ -72,6 +73,12 @@ pub async fn status(
         rewrites: settled.rewrites,
         halted: progress.halted.map(|batch| batch.0),
         batch: header.flatten().map(|header| describe(&header, settled)),
+        usage: overview
+            .usage
+            .iter()
+            .filter(|(user, _)| broker == BrokerId::VENUE || broker == *user)
+            .map(describe_usage)
+            .collect(),
         hottest: hottest
             .map(|&(account, share)| rpc::HotAccount { account: account.0, share_bps: share.into() })
             .collect(),
@@ -131,7 +138,13 @@ pub fn describe(header: &Header, settled: &SettlementProgress) -> rpc::Batch {
     }
 }
 
-fn describe_node(NodeView { id, is_up, report }: NodeView) -> rpc::NodeStatus {
+fn describe_usage(&(broker, usage): &(BrokerId, BrokerUsage)) -> rpc::BrokerUsage {
+    let BrokerUsage { throughput, execution, overrun_seconds, backlog_bytes, new_entries, refusals } = usage;
+    let broker = broker.0.into();
+    rpc::BrokerUsage { broker, throughput, execution, overrun_seconds, backlog_bytes, new_entries, refusals }
+}
+
+fn describe_node(NodeView { id, is_up, report, .. }: NodeView) -> rpc::NodeStatus {
     rpc::NodeStatus {
         name: id.to_string(),
         role: id.role.to_string(),

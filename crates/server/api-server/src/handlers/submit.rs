@@ -1,6 +1,6 @@
 //! From a request in any of its three forms to a checked, packed submission; and from results back.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use keelhaul_api_types::{PackedResults, RequestTiming, SubmitReply, SubmitRequest, TransactionResult};
 use keelhaul_clearing::{BrokerId, Malformed, Operation, Packer, Transaction, json::Draft};
@@ -16,8 +16,6 @@ use crate::{
 /// A gRPC request up to these sizes is checked in about a millisecond, and so on the spot.
 const QUICK_TYPED_MAX: usize = 64;
 const QUICK_PACKED_BYTES_MAX: usize = 256 << 10;
-/// Usual modules take a millisecond each, but one can be made to take half a second.
-const VALIDATION_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// A request that is checked, but for the transactions that install rules, each with its place.
 pub struct CheckedRequest {
@@ -56,6 +54,9 @@ pub fn pack(
             let message =
                 format!("txs[{index}]: field `by` may name another broker only with the venue's key");
             return Err(Code::Forbidden.because(message));
+        } else if transaction.operation.is_venue_only() && broker != BrokerId::VENUE {
+            let message = format!("txs[{index}]: only the venue's key may submit this operation");
+            return Err(Code::Forbidden.because(message));
         } else if index == REQUEST_TRANSACTIONS_MAX {
             return Err(too_large());
         }
@@ -89,13 +90,9 @@ fn unreadable(error: impl std::fmt::Display) -> Malformed {
 }
 
 fn validate(installations: &[(usize, Transaction)]) -> Result<(), Failure> {
-    let began = Instant::now();
-    installations.iter().try_for_each(|(index, transaction)| {
-        if began.elapsed() > VALIDATION_TIME_MAX {
-            return Err(Code::Overloaded.because("these modules take too long to check: send fewer at once"));
-        }
-        transaction.check().map_err(|fault| malformed(*index, &fault))
-    })
+    installations
+        .iter()
+        .try_for_each(|(index, transaction)| transaction.check().map_err(|fault| malformed(*index, &fault)))
 }
 
 fn unpack(mut bytes: &[u8]) -> impl Iterator<Item = Result<Transaction, Malformed>> {

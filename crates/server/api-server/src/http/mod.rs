@@ -2,12 +2,14 @@
 
 mod books;
 mod input;
+mod parameters;
 pub mod snapshots;
 
 use axum::{
     Extension, Json, Router,
     extract::State,
     http::{StatusCode, Uri},
+    middleware,
     response::{IntoResponse, Response},
     routing::{delete, get, post},
 };
@@ -34,6 +36,7 @@ use crate::{
     service::Service,
 };
 use input::{Body, Drafts, Name, Parameters, Whole};
+use parameters::KnownParameters;
 
 /// The routes that need a key.
 pub fn routes() -> Router<Service> {
@@ -53,6 +56,10 @@ pub fn routes() -> Router<Service> {
         .route("/v1/proof", get(proof))
         .route("/v1/keys", get(list_keys).post(add_key))
         .route("/v1/keys/{id}", delete(revoke_key))
+        .route_layer(middleware::from_fn_with_state(
+            KnownParameters::of(Description::openapi()),
+            parameters::refuse_unknown,
+        ))
         .method_not_allowed_fallback(async || {
             let failure = Code::NotFound.because("this path takes another method; /openapi.json says which");
             (StatusCode::METHOD_NOT_ALLOWED, ErrorResponse(failure))

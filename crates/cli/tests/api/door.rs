@@ -1,0 +1,89 @@
+//! What is refused before it is sequenced, and how clients get round a request that is too costly.
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use keelhaul_clearing::{BrokerId, Status, json::parse};
+use keelhaul_client::{Client, OnRefusal, Options};
+use serde_json::{Value, json};
+
+use crate::{Caller, PATIENCE, Refused, Venue, assert_refused, transfer, until};
+
+#[tokio::test]
+async fn the_door_refuses_what_could_harm_others_and_says_why() {
+    let venue = Venue::funded().await;
+    let broker = venue.broker(1, 0);
+    the_venues_operations_are_forbidden_to_brokers(&venue, &broker).await;
+    for path in ["/v1/log?form=3", "/v1/status?verbose", "/v1/streams/desk?x=1"] {
+        assert_refused(broker.get(path).await, 400, "malformed");
+    }
+    broker.get("/v1/log?from=3&limit=1").await.unwrap();
+    a_costly_request_is_split(&venue, &broker).await;
+    usage_is_shown_to_its_broker_and_the_venue(&venue).await;
+}
+
+async fn the_venues_operations_are_forbidden_to_brokers(venue: &Venue, broker: &Caller) {
+    let freeze = json!({"op": "set_frozen", "account": 20, "frozen": true, "by": 1});
+    let error = assert_refused(
+        broker.submit("desk", 1, json!([transfer(10, 11, 1), freeze])).await,
+        403,
+        "forbidden",
+    );
+    assert!(error["message"].as_str().unwrap().starts_with("txs[1]"), "{error}");
+    assert_eq!(broker.get("/v1/streams/desk").await.unwrap()["next"], 1);
+    let named = venue.broker(0, 0).submit("named", 1, json!([freeze])).await.unwrap();
+    assert_eq!(named["results"][0]["status"], "not_permitted", "the venue's key may name any broker");
+}
+
+fn bond_transfer(amount: u64) -> Value {
+    json!({"op": "transfer", "from": 10, "to": 11, "asset": 2, "amount": amount})
+}
+
+async fn a_costly_request_is_split(venue: &Venue, broker: &Caller) {
+    let check =
+        r#"(module (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) i64.const 0))"#;
+    let set_up = json!([
+        {"op": "list_asset", "asset": 2, "symbol": "F", "kind": "fund", "cash": 1, "issuer": 20, "price": 1},
+        {"op": "issue", "asset": 2, "first": 10, "amount": 1_000_000},
+        {"op": "install_rule", "rule": 1, "wasm": STANDARD.encode(wat::parse_str(check).unwrap())},
+        {"op": "set_rule", "asset": 2, "rule": 1},
+    ]);
+    venue.broker(0, 0).submit("rule", 1, set_up).await.unwrap();
+    let mut txs = vec![transfer(10, 11, 1); 10];
+    txs.extend(vec![bond_transfer(1); 100]);
+    // The gateway hears of the rule a moment after it is set.
+    let error = until(async || match broker.post("/v1/transactions", json!({"txs": txs})).await {
+        Err(Refused(413, _, error)) => Some(error),
+        _ => None,
+    });
+    assert_eq!(error.await["fits"], 26);
+    broker.post("/v1/transactions", json!({"txs": txs[..26]})).await.unwrap();
+
+    let options =
+        Options { patience: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
+    let stream = Client::new(options).unwrap().with_key(&broker.key).new_stream();
+    let parsed = |amount| parse(bond_transfer(amount).to_string().as_bytes(), Some(BrokerId(1))).unwrap();
+    let answers = [1..=200, 201..=400].map(|amounts| stream.submit(amounts.map(parsed).collect()));
+    let mut results = Vec::new();
+    for answer in answers {
+        results.extend(answer.await.unwrap());
+    }
+    assert!(results.is_sorted_by_key(|(seq, _)| *seq));
+    assert!(
+        results
+            .iter()
+            .map(|(_, outcome)| (outcome.status, outcome.amount.0))
+            .eq((1..=400).map(|n| (Status::Ok, n)))
+    );
+}
+
+async fn usage_is_shown_to_its_broker_and_the_venue(venue: &Venue) {
+    let users = async |broker| {
+        let status = venue.broker(broker, 1).get("/v1/status").await.unwrap();
+        status["usage"].as_array().unwrap().iter().map(|usage| usage["broker"].clone()).collect::<Vec<_>>()
+    };
+    until(async || {
+        venue.broker(1, 0).post("/v1/transactions", json!({"txs": [transfer(10, 11, 1)]})).await.unwrap();
+        (users(0).await.contains(&json!(1)) && users(1).await == [1]).then_some(())
+    })
+    .await;
+    assert!(users(2).await.is_empty());
+}

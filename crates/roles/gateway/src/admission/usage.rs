@@ -1,0 +1,250 @@
+//! What each broker has used at all gateways together, and whether that is more than its share.
+//!
+//! Each gateway counts what goes through it, and tells the others. Gateways that cannot hear each other go by what
+//! they last heard, so a broker may then get a share at each, and nobody is refused for it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_protocol::{
+    NodeId,
+    api::{Code, Failure, Share},
+    usage::BrokerUsage,
+};
+
+use crate::settings::Settings;
+
+/// The rates in [`BrokerUsage`] are averages over about this time.
+const RATE_MEMORY: Duration = Duration::from_secs(1);
+/// But a broker must be seen to be heavy sooner than that.
+const EXECUTION_MEMORY: Duration = Duration::from_millis(250);
+/// A broker may have kept others waiting for this long beyond its window, of which half is forgiven in each
+/// half-life. So it can keep them waiting for 0.7% of the time at most, which leaves their p99 alone.
+const OVERRUN_SECONDS_MAX: f64 = 0.15;
+const OVERRUN_HALF_LIFE: Duration = Duration::from_secs(15);
+const NEW_ENTRIES_HALF_LIFE: Duration = Duration::from_secs(3_600);
+/// A broker may fill the backlog by this fraction of what is still free, as a switch shares its buffer among its ports.
+/// One broker so gets a third of the budget and five get 71%, and there is always room for the rest.
+const BACKLOG_FRACTION_OF_FREE: f64 = 0.5;
+/// Any broker may use this fraction of what all the others do, so that no share binds when everybody is busy.
+/// Up to eight brokers that act together gain little by it.
+pub(super) const FRACTION_OF_OTHERS: f64 = 1.0 / 8.0;
+/// A broker is heavy if it takes more than this fraction of the cluster's time, and stays so down to a quarter of it.
+const HEAVY_EXECUTION: f64 = 0.06;
+/// More heavy brokers than this are the market, and no longer a few against the rest.
+const HEAVY_SHARERS_MAX: usize = 8;
+/// One transaction keeps a broker's throughput above this for three seconds.
+const ACTIVE_THROUGHPUT_MIN: f64 = 0.05;
+
+/// One broker's usage.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct UsageRecord {
+    pub here: BrokerUsage,
+    elsewhere: BrokerUsage,
+    /// Whether it was sending at the last review.
+    is_active: bool,
+    /// Whether it takes much of the cluster's time.
+    pub is_heavy: bool,
+}
+
+impl UsageRecord {
+    pub fn total(&self) -> BrokerUsage {
+        let mut total = self.here;
+        total += self.elsewhere;
+        total
+    }
+
+    /// The part of the broker's work that comes through this gateway, which is the part of its window that it gets here.
+    pub fn portion(&self, gateways: usize) -> f64 {
+        const IDLE: f64 = 1e-3;
+        ((self.here.execution + IDLE) / (self.total().execution + IDLE)).max(1.0 / gateways as f64)
+    }
+
+    /// Counts a request that was executed.
+    pub fn add(&mut self, transactions: u64, seconds: f64, overrun: Duration, new_entries: i32) {
+        self.here.throughput += transactions as f64 / RATE_MEMORY.as_secs_f64();
+        self.here.execution += seconds / EXECUTION_MEMORY.as_secs_f64();
+        self.here.overrun_seconds += overrun.as_secs_f64();
+        self.here.new_entries = (self.here.new_entries + f64::from(new_entries)).max(0.0);
+    }
+
+    /// Whether there is nothing worth remembering.
+    pub fn is_blank(&self) -> bool {
+        is_blank(&self.total())
+    }
+}
+
+fn is_blank(usage: &BrokerUsage) -> bool {
+    usage.throughput + usage.refusals < ACTIVE_THROUGHPUT_MIN
+        && usage.overrun_seconds < 0.001
+        && usage.backlog_bytes + usage.new_entries < 1.0
+}
+
+/// The other gateways' reports, and the limits that the sums are held against.
+pub(crate) struct Shares {
+    backlog_budget_bytes: f64,
+    new_entries_max: f64,
+    reports: BTreeMap<NodeId, Vec<(BrokerId, BrokerUsage)>>,
+    /// The usage of all brokers, as of the last review.
+    everybody: BrokerUsage,
+    /// How many of them were sending.
+    pub active: usize,
+    /// How many were heavy.
+    heavy: usize,
+    backlog_bytes: f64,
+    published: Seq,
+}
+
+/// How far settlement lags.
+#[derive(Clone, Copy)]
+pub(crate) struct Backlog {
+    pub bytes: u64,
+    pub published: Seq,
+    pub executed: Seq,
+}
+
+impl Shares {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            backlog_budget_bytes: settings.backlog_budget_bytes as f64,
+            new_entries_max: settings.broker_new_entries_max as f64,
+            reports: BTreeMap::new(),
+            everybody: BrokerUsage::default(),
+            active: 0,
+            heavy: 0,
+            backlog_bytes: 0.0,
+            published: Seq(0),
+        }
+    }
+
+    pub fn on_report(&mut self, gateway: NodeId, brokers: Vec<(BrokerId, BrokerUsage)>) {
+        self.reports.insert(gateway, brokers);
+    }
+
+    /// The brokers that other gateways have told of.
+    pub fn reported(&self) -> impl Iterator<Item = BrokerId> {
+        self.reports.values().flatten().map(|&(broker, _)| broker)
+    }
+
+    /// Lets all usage fade, and adds up what the gateways have reported. Returns by how much overruns have grown.
+    pub fn review<'a>(
+        &mut self,
+        records: impl Iterator<Item = (BrokerId, &'a mut UsageRecord)>,
+        elapsed: Duration,
+        backlog: Backlog,
+    ) -> Duration {
+        let overruns_before = self.everybody.overrun_seconds * kept(elapsed, OVERRUN_HALF_LIFE);
+        let unpublished = self.unpublished_fraction(backlog);
+        let mut elsewhere = BTreeMap::<BrokerId, BrokerUsage>::new();
+        for report in self.reports.values_mut() {
+            // A gateway that has gone silent has its last report fade like everything else.
+            report.retain_mut(|(broker, usage)| {
+                fade(usage, elapsed, unpublished);
+                *elsewhere.entry(*broker).or_default() += *usage;
+                !is_blank(usage)
+            });
+        }
+        // The time of checks and legs is only estimated, so on a fast cluster the parts add up to more than the whole.
+        let heavy_from = HEAVY_EXECUTION * self.everybody.execution.max(1.0);
+        self.everybody = BrokerUsage::default();
+        self.active = 0;
+        self.heavy = 0;
+        for (broker, record) in records {
+            fade(&mut record.here, elapsed, unpublished);
+            record.elsewhere = elsewhere.get(&broker).copied().unwrap_or_default();
+            record.is_active = record.total().throughput > ACTIVE_THROUGHPUT_MIN;
+            self.everybody += record.total();
+            self.active += usize::from(record.is_active);
+            let threshold = if record.is_heavy { heavy_from / 4.0 } else { heavy_from };
+            record.is_heavy = record.total().execution > threshold;
+            self.heavy += usize::from(record.is_heavy);
+        }
+        // The archives' figure comes late, and the gateways' own leaves out what was sent before they started.
+        self.backlog_bytes = self.everybody.backlog_bytes.max(backlog.bytes as f64);
+        Duration::from_secs_f64((self.everybody.overrun_seconds - overruns_before).max(0.0))
+    }
+
+    /// How much of what was unpublished at the last review still is. Each broker's part is taken to shrink alike.
+    fn unpublished_fraction(&mut self, backlog: Backlog) -> f64 {
+        let before = self.published;
+        self.published = backlog.published.max(before);
+        if self.published == before {
+            return 1.0;
+        }
+        let executed = backlog.executed.max(self.published);
+        (executed.0 - self.published.0) as f64 / (executed.0 - before.0) as f64
+    }
+
+    /// Whether any other broker has sent anything lately.
+    pub fn has_company(&self, record: &UsageRecord) -> bool {
+        self.active > usize::from(record.is_active)
+    }
+
+    /// Takes a broker to be heavy until the next review, which it would otherwise have to wait for.
+    pub fn mark_heavy(&mut self, record: &mut UsageRecord) {
+        self.heavy += usize::from(!record.is_heavy);
+        record.is_heavy = true;
+    }
+
+    /// The part of a whole window that a broker gets. Heavy brokers share one, so that five cannot hold up the rest
+    /// five times as long as one can.
+    pub fn part_of_window(&self, record: &UsageRecord) -> f64 {
+        if record.is_heavy { 1.0 / self.heavy.min(HEAVY_SHARERS_MAX) as f64 } else { 1.0 }
+    }
+
+    /// Refuses a request if its broker is over a share that the request would draw on.
+    pub fn check(&self, record: &UsageRecord, calls_rules: bool) -> Result<(), Failure> {
+        let usage = record.total();
+        let backlog_max =
+            (self.backlog_budget_bytes - self.backlog_bytes).max(0.0) * BACKLOG_FRACTION_OF_FREE;
+        if usage.backlog_bytes > backlog_max {
+            let message = format!(
+                "this broker is over its share of the ledger: {:.0} bytes of its transactions wait to be published, \
+                 and it may have {backlog_max:.0}",
+                usage.backlog_bytes
+            );
+            return Err(Code::SettlementBacklog.because(message).over_share(Share::Ledger, None));
+        }
+        let others = (self.everybody.new_entries - usage.new_entries).max(0.0);
+        let entries_max = self.new_entries_max + others * FRACTION_OF_OTHERS;
+        if usage.new_entries > entries_max {
+            let message = format!(
+                "this broker is over its share of new state: it has lately added {:.0} balances and authorities, \
+                 and may add {entries_max:.0}",
+                usage.new_entries
+            );
+            let wait = time_to_fade(usage.new_entries, entries_max, NEW_ENTRIES_HALF_LIFE);
+            return Err(Code::Overloaded.because(message).over_share(Share::State, Some(wait)));
+        }
+        // An overrun harms nobody while nobody else is sending.
+        if calls_rules && self.has_company(record) && usage.overrun_seconds > OVERRUN_SECONDS_MAX {
+            let message = format!(
+                "this broker is over its share of execution: its rules have kept others waiting for {:.2} s, so for \
+                 now only requests that call no rule are taken",
+                usage.overrun_seconds
+            );
+            let wait = time_to_fade(usage.overrun_seconds, OVERRUN_SECONDS_MAX, OVERRUN_HALF_LIFE);
+            return Err(Code::Overloaded.because(message).over_share(Share::Execution, Some(wait)));
+        }
+        Ok(())
+    }
+}
+
+/// How much is left after `elapsed` of something that fades.
+pub(super) fn kept(elapsed: Duration, half_life: Duration) -> f64 {
+    0.5_f64.powf(elapsed.div_duration_f64(half_life))
+}
+
+fn time_to_fade(level: f64, limit: f64, half_life: Duration) -> Duration {
+    half_life.mul_f64((level / limit).log2().min(16.0))
+}
+
+fn fade(usage: &mut BrokerUsage, elapsed: Duration, unpublished: f64) {
+    let rates_kept = (-elapsed.div_duration_f64(RATE_MEMORY)).exp();
+    usage.throughput *= rates_kept;
+    usage.execution *= (-elapsed.div_duration_f64(EXECUTION_MEMORY)).exp();
+    usage.refusals *= rates_kept;
+    usage.overrun_seconds *= kept(elapsed, OVERRUN_HALF_LIFE);
+    usage.new_entries *= kept(elapsed, NEW_ENTRIES_HALF_LIFE);
+    usage.backlog_bytes *= unpublished;
+}

@@ -1,0 +1,175 @@
+//! One broker, or five, against the rest. With `--nocapture` each test prints its figures.
+
+use keelhaul_clearing::{AccountId, BrokerId, Operation, Transaction};
+use keelhaul_gateway::{Call, Settings, key_hash};
+use keelhaul_protocol::api::{Code, Share};
+
+use crate::{
+    Scene,
+    load::{CASH, Load, SECONDS, market, offer, submit, transfers},
+    model::{LOOSE, TIGHT},
+    ms,
+};
+
+/// About what the real cluster does without rules.
+const CAPACITY: u64 = 1_500_000;
+
+fn scene() -> Scene {
+    Scene::new(1, CAPACITY, Settings::default())
+}
+
+fn honest(rate: u64) -> Load {
+    Load { brokers: 10..200, asset: TIGHT, ..market(rate) }
+}
+
+fn attackers(count: u16) -> Load {
+    Load { brokers: 1..1 + count, is_spread: true, during_ms: 1_000..SECONDS * 1_000, ..market(0) }
+}
+
+#[test]
+fn brokers_who_flood_with_costly_calls_keep_nobody_else_waiting() {
+    for (asset, rule_us, size) in [(CASH, 1, 8_000), (TIGHT, 40, 49), (TIGHT, 2_400, 1), (LOOSE, 2_000, 4)] {
+        for (count, honest_rate) in [(1, 2_000), (5, 80_000)] {
+            let flood = Load { asset, rule_us, size, rate: size * 1_000, ..attackers(count) };
+            let [flood, others] = offer(&mut scene(), [flood, honest(honest_rate)], |_, _| {});
+            println!("{count} with calls of {rule_us} us: {flood:?}\n    the others: {others:?}");
+            assert!(
+                flood.confirmed() > 0 && flood.over_share[&Share::Execution] == flood.refused,
+                "{flood:?}"
+            );
+            assert_eq!((others.refused, others.unknown, others.late), (0, 0, 0), "{others:?}");
+            // Until five are seen to be heavy, each has a whole window at each gateway.
+            assert!(
+                others.within_50_ms * 100 >= others.confirmed() * if count == 1 { 99 } else { 95 },
+                "{others:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn without_windows_one_broker_keeps_all_waiting() {
+    let settings =
+        Settings { broker_window_ms: 60_000, broker_cost_max: u64::MAX / 4, ..Settings::default() };
+    let flood = Load { asset: TIGHT, rule_us: 40, size: 49, rate: 100_000, ..attackers(1) };
+    let [_, others] = offer(&mut Scene::new(1, CAPACITY, settings), [flood, honest(2_000)], |_, _| {});
+    println!("without windows: {others:?}");
+    assert!(others.within_50_ms < others.confirmed() / 2, "{others:?}");
+}
+
+#[test]
+fn a_broker_that_earns_a_wide_window_and_then_abuses_it_does_so_only_once() {
+    let polite = Load { asset: LOOSE, rate: 4_000, size: 4, during_ms: 0..3_000, ..attackers(1) };
+    let abuse = Load { rule_us: 5_000, during_ms: 3_000..SECONDS * 1_000, ..polite.clone() };
+    let [polite, abuse, others] = offer(&mut scene(), [polite, abuse, honest(2_000)], |_, _| {});
+    println!("polite: {polite:?}\nthen: {abuse:?}\nthe others: {others:?}");
+    assert_eq!((polite.refused, others.refused, others.late), (0, 0, 0));
+    assert!(others.within_50_ms >= others.confirmed() * 97 / 100, "{others:?}");
+}
+
+#[test]
+fn a_broker_that_overran_at_one_gateway_is_told_at_all_when_it_may_call_rules_again() {
+    let mut scene = scene();
+    scene.ask(0, submit(2, transfers(CASH, 1, 1))).unwrap();
+    scene.ask(0, submit(1, transfers(LOOSE, 60_000, 4))).unwrap();
+    scene.world.run_for(ms(250));
+    let refusal = scene.ask(1, submit(1, transfers(TIGHT, 1, 1))).unwrap_err();
+    assert_eq!((refusal.code, refusal.share), (Code::Overloaded, Some(Share::Execution)));
+    scene.ask(1, submit(1, transfers(CASH, 1, 1))).expect("its payments call no rule");
+    let wait = refusal.retry_after.unwrap();
+    for second in 0..=wait.as_secs() + 1 {
+        scene.ask(0, submit(2, transfers(TIGHT, 1, 1))).expect("nobody else is refused");
+        let answer = scene.ask(1, submit(1, transfers(TIGHT, 1, 1)));
+        assert!(
+            second == wait.as_secs() || answer.is_ok() == (second > wait.as_secs()),
+            "{second} s of {wait:?}"
+        );
+        scene.world.run_for(ms(1_000));
+    }
+}
+
+#[test]
+fn one_honest_broker_can_send_half_the_peak_even_through_a_failover_and_an_attack() {
+    // Half of its transactions call a rule of 40 us, which four executors share.
+    let large = Load { brokers: 6..7, asset: TIGHT, rule_us: 10, rate: 20_000, size: 20, ..market(0) };
+    let payments = Load { asset: CASH, ..large.clone() };
+    let flood =
+        Load { asset: TIGHT, rule_us: 40, size: 49, rate: 100_000, during_ms: 6_000..9_000, ..attackers(1) };
+    let failover = |scene: &mut Scene, now_ms| match now_ms {
+        3_000 => scene.model.borrow_mut().leader = None,
+        3_130 => scene.model.borrow_mut().leader = Some((2, 1)),
+        _ => {}
+    };
+    let [large, payments, others, _] =
+        offer(&mut scene(), [large, payments, honest(40_000), flood], failover);
+    println!("the large broker: {large:?}\nthe others: {others:?}");
+    for tally in [large, payments, others] {
+        assert_eq!((tally.refused, tally.unknown, tally.late), (0, 0, 0), "{tally:?}");
+    }
+}
+
+#[test]
+fn a_request_that_is_too_costly_is_told_how_much_of_it_fits() {
+    let mut scene = scene();
+    for (asset, fits) in [(TIGHT, 49), (LOOSE, 16)] {
+        let refusal = scene.ask(0, submit(1, transfers(asset, 1, 8_000))).unwrap_err();
+        assert_eq!((refusal.code, refusal.fits), (Code::TooLarge, Some(fits)));
+        scene.ask(0, submit(1, transfers(asset, 1, fits.into()))).unwrap();
+        scene.ask(0, submit(0, transfers(asset, 1, 8_000))).expect("the venue is trusted");
+    }
+    let movements = transfers(LOOSE, 1, 16).iter().map(|transaction| transaction.movements()[0]).collect();
+    let group = Transaction { by: BrokerId(1), operation: Operation::Atomic(movements) };
+    assert_eq!(scene.ask(0, submit(1, [&group; 2].into_iter().collect())).unwrap_err().fits, Some(1));
+    scene.ask(0, submit(1, [&group].into_iter().collect())).expect("one transaction cannot be split");
+}
+
+#[test]
+fn brokers_who_fill_the_backlog_are_stopped_while_there_is_room_for_the_rest() {
+    for count in [1, 5] {
+        let settings = Settings { backlog_budget_bytes: 6 << 20, ..Settings::default() };
+        let mut scene = Scene::new(1, CAPACITY, settings);
+        let flood = Load { rate: 500_000, size: 500, ..attackers(count) };
+        let [flood, others] = offer(&mut scene, [flood, honest(2_000)], |_, _| {});
+        println!("{count} fill {} bytes: {flood:?}", scene.model.borrow().backlog_bytes);
+        others.assert_undisturbed();
+        assert!(flood.over_share[&Share::Ledger] > flood.confirmed(), "{flood:?}");
+    }
+}
+
+#[test]
+fn a_broker_adds_only_so_much_to_the_state_at_all_gateways_together() {
+    let mut scene = scene();
+    scene.model.borrow_mut().new_entries_each = 1;
+    let dust = Load { rate: 500_000, size: 500, ..attackers(1) };
+    let [dust, others] = offer(&mut scene, [dust, honest(2_000)], |_, _| {});
+    others.assert_undisturbed();
+    assert!(
+        (1_000_000..1_100_000).contains(&dust.confirmed()) && dust.over_share[&Share::State] > 0,
+        "{dust:?}"
+    );
+}
+
+#[test]
+fn the_venue_can_freeze_and_revoke_when_all_else_is_refused() {
+    let freeze = Operation::SetFrozen { account: AccountId(1), frozen: true };
+    let freeze = submit(0, [Transaction { by: BrokerId::VENUE, operation: freeze }].iter().collect());
+    let revoke = Call::SetKey { key: key_hash("first"), broker: None, author: key_hash("venue") };
+
+    let mut backlogged = scene();
+    backlogged.model.borrow_mut().backlog_bytes = u64::MAX / 2;
+    backlogged.world.run_for(ms(200));
+    assert_eq!(
+        backlogged.ask(0, submit(0, transfers(CASH, 1, 1))).unwrap_err().code,
+        Code::SettlementBacklog
+    );
+    backlogged.ask(0, freeze.clone()).unwrap();
+    backlogged.ask(0, revoke.clone()).unwrap();
+
+    let mut overloaded = scene();
+    (0..20).for_each(|_| overloaded.call(0, 0, submit(0, transfers(CASH, 1, 8_000))));
+    overloaded.call(0, 1, freeze);
+    overloaded.call(0, 1, revoke);
+    let replies: Vec<_> = (0..1_000).flat_map(|_| overloaded.step()).collect();
+    assert!(replies.iter().any(|(_, reply)| reply.is_err()));
+    assert_eq!(replies.iter().filter(|(ticket, reply)| *ticket == 1 && reply.is_ok()).count(), 2);
+}

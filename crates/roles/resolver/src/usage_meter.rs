@@ -1,0 +1,207 @@
+//! Measures for how long each request's rules held up the transactions behind it, so that gateways can charge its broker.
+//!
+//! A rule's cost says only roughly how long it takes, so times are measured, and then divided among the calls by
+//! their cost. No call is charged more than its cost can explain: the rest was a pause of the machine.
+
+use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+
+use keelhaul_clearing::Seq;
+use keelhaul_engine::{RuleCall, Source};
+use keelhaul_protocol::{results::Disposition, speculation::Traces, usage::RequestUsage};
+use keelhaul_rules::worst_case_time;
+
+/// An executor's work is taken to overlap with that of the others, unless one transaction takes longer than this,
+const BLOCKING_MIN: Duration = Duration::from_millis(5);
+/// or its chunk takes this much longer than a nanosecond for each unit of the cost that it was expected to have.
+const CHUNK_SLACK: Duration = Duration::from_millis(5);
+/// Far more chunks than can be waiting for their turn.
+const CHUNKS_MAX: usize = 4_096;
+
+/// How quickly an executor got through a chunk.
+struct ChunkSpeed {
+    seqs: RangeInclusive<Seq>,
+    unit_seconds: f32,
+    /// It was far slower than expected, so the log stood still for it.
+    is_blocking: bool,
+}
+
+/// The seconds that one transaction's rules took.
+#[derive(Clone, Copy, Default)]
+struct Spent {
+    /// While everything behind it waited.
+    serial: f32,
+    /// On one executor of many.
+    parallel: f32,
+}
+
+#[derive(Default)]
+pub(crate) struct UsageMeter {
+    /// In the order of their first transactions.
+    chunks: VecDeque<ChunkSpeed>,
+    /// From the transaction `first` on, as far as any has called a rule.
+    spent: VecDeque<Spent>,
+    first: Seq,
+    /// The calls that ran on this node in the present step, whose time is not known yet.
+    run_here: Vec<(Seq, u64)>,
+}
+
+impl UsageMeter {
+    pub fn on_traces(&mut self, Traces { header, traces, busy_us, .. }: &Traces) {
+        let busy = Duration::from_micros((*busy_us).into());
+        let is_blocking = busy > CHUNK_SLACK + Duration::from_nanos(header.cost);
+        // Decoding is too costly to do for every chunk, and one that took the expected time had about the expected cost.
+        let cost = if is_blocking { traces.iter().map(|trace| trace.cost).sum() } else { header.cost };
+        let unit_seconds = busy.as_secs_f32() / cost.max(1) as f32;
+        let place = self.chunks.partition_point(|chunk| *chunk.seqs.start() <= header.first);
+        self.chunks.insert(place, ChunkSpeed { seqs: header.first..=header.last, unit_seconds, is_blocking });
+        self.chunks.truncate(CHUNKS_MAX);
+    }
+
+    /// Counts the calls of one step of execution, which begins at `first`. [`Self::end_step`] must follow.
+    pub fn on_calls(&mut self, first: Seq, calls: &[RuleCall]) {
+        while self.chunks.pop_front_if(|chunk| *chunk.seqs.end() < first).is_some() {}
+        if self.spent.is_empty() {
+            self.first = first;
+        }
+        // Calls come in runs of the same chunk, so the last one found is tried first.
+        let mut place = 0;
+        for call in calls {
+            if call.source != Source::Validated {
+                self.run_here.push((call.seq, call.cost));
+                continue;
+            }
+            if self.chunks.get(place).is_none_or(|chunk| !chunk.seqs.contains(&call.seq)) {
+                place =
+                    self.chunks.partition_point(|chunk| *chunk.seqs.start() <= call.seq).saturating_sub(1);
+            }
+            let Some(chunk) = self.chunks.get(place).filter(|chunk| chunk.seqs.contains(&call.seq)) else {
+                continue;
+            };
+            let seconds = call.cost as f32 * chunk.unit_seconds;
+            if chunk.is_blocking {
+                self.spent_by(call.seq).serial += seconds.min(explicable(call.cost));
+            } else {
+                self.spent_by(call.seq).parallel += seconds;
+            }
+        }
+    }
+
+    /// Divides the time of a step among the calls that ran in it.
+    pub fn end_step(&mut self, elapsed: Duration) {
+        let mut calls = std::mem::take(&mut self.run_here);
+        let unit_seconds =
+            elapsed.as_secs_f32() / calls.iter().map(|&(_, cost)| cost).sum::<u64>().max(1) as f32;
+        for (seq, cost) in calls.drain(..) {
+            self.spent_by(seq).serial += (cost as f32 * unit_seconds).min(explicable(cost));
+        }
+        self.run_here = calls;
+    }
+
+    fn spent_by(&mut self, seq: Seq) -> &mut Spent {
+        let place = (seq.0 - self.first.0) as usize;
+        if place >= self.spent.len() {
+            self.spent.resize(place + 1, Spent::default());
+        }
+        &mut self.spent[place]
+    }
+
+    /// What each request of a finished bundle took. `new_entries` goes by its transactions' places in the bundle.
+    pub fn take(
+        &mut self,
+        requests: &[Disposition],
+        new_entries: &[(u32, i32)],
+        executors: usize,
+    ) -> Vec<RequestUsage> {
+        if self.spent.is_empty() && new_entries.is_empty() {
+            return Vec::new();
+        }
+        let (mut new_entries, mut end) = (new_entries.iter().peekable(), 0);
+        let usage = |disposition: &Disposition| {
+            let Disposition::Sequenced { first, count } = *disposition else {
+                return RequestUsage::default();
+            };
+            end += count;
+            let own = std::iter::from_fn(|| new_entries.next_if(|&&(place, _)| place < end));
+            let new_entries = own.map(|&(_, added)| added).sum();
+            RequestUsage {
+                rule_time: self.take_time(Seq(first.0 + u64::from(count)), executors),
+                new_entries,
+            }
+        };
+        requests.iter().map(usage).collect()
+    }
+
+    /// The time of all transactions before `end` that has not been taken yet.
+    fn take_time(&mut self, end: Seq, executors: usize) -> Duration {
+        let count = (end.0.saturating_sub(self.first.0) as usize).min(self.spent.len());
+        self.first.0 += count as u64;
+        let (blocking_min, overlap) = (BLOCKING_MIN.as_secs_f32(), 1.0 / executors.max(1) as f32);
+        let held_up = |Spent { serial, parallel }| {
+            serial + parallel * if parallel > blocking_min { 1.0 } else { overlap }
+        };
+        Duration::from_secs_f32(self.spent.drain(..count).map(held_up).sum())
+    }
+}
+
+/// The most seconds that a call of this cost can take on a machine that is running.
+fn explicable(cost: u64) -> f32 {
+    worst_case_time(u32::try_from(cost).unwrap_or(u32::MAX)).as_secs_f32()
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_clearing::{AssetId, RuleId};
+    use keelhaul_protocol::{
+        NodeId, Role,
+        speculation::{ChunkHeader, PackedTraces},
+    };
+
+    use super::*;
+
+    fn call(seq: u64, cost: u64, source: Source) -> RuleCall {
+        RuleCall { seq: Seq(seq), rule: RuleId(1), asset: AssetId(1), op: 1, cost, source }
+    }
+
+    /// The microseconds of two requests of two transactions each, on eight executors.
+    fn charges(meter: &mut UsageMeter) -> Vec<u128> {
+        let requests = [1, 3].map(|first| Disposition::Sequenced { first: Seq(first), count: 2 });
+        let usage = meter.take(&requests, &[(1, 1), (2, 2), (3, -1)], 8);
+        assert_eq!([usage[0].new_entries, usage[1].new_entries], [1, 1]);
+        usage.iter().map(|usage| (usage.rule_time.as_nanos() + 500) / 1_000).collect()
+    }
+
+    #[test]
+    fn time_on_this_node_is_divided_by_cost_but_a_pause_is_charged_to_nobody() {
+        let pause = [worst_case_time(1_000_000).as_micros(), worst_case_time(3_000_000).as_micros()];
+        for (elapsed_ms, expected) in [(2, [500, 1_500]), (900, pause)] {
+            let mut meter = UsageMeter::default();
+            meter.on_calls(
+                Seq(1),
+                &[call(4, 3_000_000, Source::Untraced), call(2, 1_000_000, Source::Untraced)],
+            );
+            meter.end_step(Duration::from_millis(elapsed_ms));
+            assert_eq!(charges(&mut meter), expected);
+        }
+    }
+
+    #[test]
+    fn time_on_executors_overlaps_unless_one_transaction_takes_long() {
+        let resolver = NodeId { role: Role::Resolver, index: 0 };
+        let header = ChunkHeader {
+            resolver,
+            number: 0,
+            first: Seq(1),
+            last: Seq(4),
+            count: 2,
+            cost: 44_000_000,
+            is_repair: false,
+            is_leading: true,
+        };
+        let mut meter = UsageMeter::default();
+        meter.on_traces(&Traces { header, traces: PackedTraces::default(), busy_us: 8_800, repeated: 0 });
+        let mut calls = vec![call(3, 10_000_000, Source::Validated); 4];
+        calls.push(call(1, 4_000_000, Source::Validated));
+        meter.on_calls(Seq(1), &calls);
+        assert_eq!(charges(&mut meter), [800 / 8, 8_000]);
+    }
+}
