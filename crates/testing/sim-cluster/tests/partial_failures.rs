@@ -2,8 +2,8 @@
 
 use std::{num::NonZeroUsize, thread, time::Duration};
 
-use keelhaul_protocol::{NodeId, Role};
-use keelhaul_sim_cluster::partial_failures::{Cut, Direction, Effects, Peers, Service};
+use keelhaul_protocol::{NodeId, Role, Site};
+use keelhaul_sim_cluster::partial_failures::{Cut, Direction, Effects, Peers, Service, lose_site};
 
 /// Of the 200 ms that are promised, what the protocol's own timeouts may use.
 const WAIT_MAX: Duration = Duration::from_millis(130);
@@ -82,6 +82,32 @@ fn service_goes_on_and_health_tells_the_truth_through_any_cut_on_the_way_to_a_re
 #[ignore = "over 1,000 cuts take some ten minutes of processor time"]
 fn service_goes_on_and_health_tells_the_truth_through_any_cut_at_all() {
     assert_harmless(&Cut::all());
+}
+
+#[test]
+fn the_other_sites_serve_through_the_loss_and_return_of_one_and_the_first_gets_the_lead_back() {
+    let sequencer = |index| Some(NodeId { role: Role::Sequencer, index });
+    // An election and the commit after it take five round trips between sites.
+    for (round_trip_ms, wait_max) in [(2, WAIT_MAX), (20, WAIT_MAX + Duration::from_millis(100))] {
+        for lost in 0..3 {
+            let effects = lose_site(Site(lost), Duration::from_millis(round_trip_ms));
+            let what = format!("site {lost}, {round_trip_ms} ms away: {effects:?}");
+            for (gateway, service) in &effects.service {
+                if gateway.index == lost {
+                    assert!(service.sent_clients_away_after.is_some_and(|after| after <= wait_max), "{what}");
+                } else {
+                    println!("site {lost} lost, {round_trip_ms} ms away: {gateway} {service:?}");
+                    assert!(service.longest_submit.max(service.longest_read) <= wait_max, "{what}");
+                }
+            }
+            assert!(effects.has_settled && effects.has_recovered, "{what}");
+            assert_eq!(
+                effects.leaders,
+                [sequencer(0), sequencer(u16::from(lost == 0)), sequencer(0)],
+                "{what}"
+            );
+        }
+    }
 }
 
 fn assert_harmless(cuts: &[Cut]) {

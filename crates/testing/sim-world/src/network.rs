@@ -1,6 +1,9 @@
 //! What happens to a message on its way.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use keelhaul_protocol::{Message, NodeId};
 use rand::Rng;
@@ -53,6 +56,8 @@ pub(crate) type Filter = Box<dyn FnMut(NodeId, NodeId, &Message) -> Delivery>;
 pub(crate) struct Network {
     pub conditions: NetworkConditions,
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// What some links take on top of the conditions.
+    pub distances: BTreeMap<(NodeId, NodeId), Duration>,
     pub filter: Filter,
 }
 
@@ -61,6 +66,7 @@ impl Network {
         Self {
             conditions: NetworkConditions::RELIABLE,
             cuts: BTreeSet::new(),
+            distances: BTreeMap::new(),
             filter: Box::new(|_, _, _| Delivery::Pass),
         }
     }
@@ -82,6 +88,7 @@ impl Network {
         if self.cuts.contains(&(from, to)) || rng.random_bool(conditions.loss) {
             return Vec::new();
         }
+        let extra = extra + self.distances.get(&(from, to)).copied().unwrap_or_default();
         let copies = 1 + usize::from(rng.random_bool(conditions.repeat));
         let draw = |_| {
             let spread = if rng.random_bool(conditions.straggle) { STRAGGLE_MAX } else { conditions.jitter };

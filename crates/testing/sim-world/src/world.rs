@@ -168,6 +168,11 @@ impl World {
         self.network.filter = Box::new(filter);
     }
 
+    /// Makes all that one node sends to another take this much longer.
+    pub fn set_distance(&mut self, from: NodeId, to: NodeId, extra: Duration) {
+        self.network.distances.insert((from, to), extra);
+    }
+
     /// Loses all that one node sends to another.
     pub fn cut(&mut self, from: NodeId, to: NodeId) {
         self.network.cuts.insert((from, to));

@@ -1,61 +1,20 @@
-//! Every partial failure of the network, one at a time: each link, and each node against each whole role, cut one
-//! way, the other way, and both.
-//!
-//! The seeded runs ask whether answers stay true under any faults. This asks whether they stay *quick* under one,
-//! whether settlement goes on, and whether every node's health says what is so.
+//! One fault, and what clients and operators saw of it.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Seq, Transaction};
 use keelhaul_gateway::{Call, Reply, Submission};
 use keelhaul_protocol::{NodeId, Role, Time, Topology, results::Read, timing::HEALTHY_LAG_MAX};
-use keelhaul_sim_world::World;
+use keelhaul_sim_world::{NetworkConditions, World};
 
 use crate::{cluster::Cluster, fork_detector::ForkDetector, gateway_host::CallId, scenario::Scenario};
 
-/// How many nodes each role has, in the order of `Role::ALL`: the fewest with which any one may fail.
-const COUNTS: [u16; 8] = [2, 3, 2, 4, 3, 2, 3, 1];
-const SHARDS: u16 = 2;
-const SLOT: Duration = Duration::from_millis(300);
 /// Each gateway gets a submission, a read and a ping this often.
 const STEP: Duration = Duration::from_millis(10);
 /// Long enough for every node to notice, and for a batch to become final meanwhile.
 const CUT_TIME: Duration = HEALTHY_LAG_MAX.saturating_add(Duration::from_millis(500));
-/// The time after the cut is healed counts as part of the fault.
-const RETURN_TIME: Duration = Duration::from_secs(1);
 /// How long the cluster may take to start, and to be healthy again.
 const RECOVERY_MAX: Duration = Duration::from_secs(10);
-
-/// Which messages of a [`Cut`] are lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
-    /// Those that its node sends.
-    Outgoing,
-    /// Those that its node should receive.
-    Incoming,
-    /// All.
-    Both,
-}
-
-/// The far side of a [`Cut`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Peers {
-    /// One node.
-    Node(NodeId),
-    /// Every node of a role.
-    Role(Role),
-}
-
-/// One node, cut off from some others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Cut {
-    /// The node.
-    pub node: NodeId,
-    /// The others.
-    pub peers: Peers,
-    /// What is lost between them.
-    pub direction: Direction,
-}
 
 /// What was seen at one gateway, from the cut until a while after it was healed.
 #[derive(Clone, Debug, Default)]
@@ -70,7 +29,7 @@ pub struct Service {
     pub last_error: Option<String>,
 }
 
-/// What came of one [`Cut`].
+/// What came of one fault.
 #[derive(Clone, Debug, Default)]
 pub struct Effects {
     /// At each gateway.
@@ -81,89 +40,13 @@ pub struct Effects {
     pub not_ready: BTreeMap<NodeId, String>,
     /// Whether every node was ready again afterwards.
     pub has_recovered: bool,
-}
-
-fn topology() -> Topology {
-    let nodes = Role::ALL.into_iter().zip(COUNTS);
-    let nodes = nodes.flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }));
-    Topology { nodes: nodes.collect(), shards: SHARDS, slot: SLOT, ..Topology::default() }
-}
-
-impl Cut {
-    /// Every cut of the cluster. Each runs from the same seed, so some are of the leader and some of its followers.
-    pub fn all() -> Vec<Self> {
-        let nodes = topology().nodes;
-        let mut cuts = Vec::new();
-        for &node in &nodes {
-            let later_nodes = nodes.iter().filter(|&&other| other > node).map(|&other| Peers::Node(other));
-            for peers in later_nodes.chain(Role::ALL.map(Peers::Role)) {
-                let directions = [Direction::Outgoing, Direction::Incoming, Direction::Both];
-                cuts.extend(directions.map(|direction| Self { node, peers, direction }));
-            }
-        }
-        cuts
-    }
-
-    /// Runs a cluster under load through this cut and its healing.
-    ///
-    /// # Panics
-    /// If the cluster does not start, a node stops, or two nodes disagree about the past.
-    pub fn simulate(&self) -> Effects {
-        let mut world = World::new(0);
-        let fork_detector = ForkDetector::install(&mut world);
-        let mut trial = Trial::new(Cluster::new(world, Scenario::with_default_settings(topology())));
-        assert!(trial.run_until_healthy(), "the cluster did not start");
-        trial.set_up();
-
-        self.apply(&mut trial.cluster);
-        trial.cut_at = Some(trial.cluster.world.now());
-        let acknowledged_before = trial.acknowledged;
-        trial.run_load(CUT_TIME);
-        let has_settled = trial.finalized > acknowledged_before;
-        let reason = |id| (id, trial.cluster.report(id).not_ready.unwrap_or_default());
-        let not_ready = trial.cluster.unhealthy().into_iter().map(reason).collect();
-
-        trial.cluster.world.heal();
-        trial.cut_at = None;
-        trial.run_load(RETURN_TIME);
-        let has_recovered = trial.run_until_healthy();
-        trial.cluster.check_failures().expect("no node stops");
-        assert_eq!(fork_detector.borrow().violation, None);
-        Effects { service: trial.service, has_settled, not_ready, has_recovered }
-    }
-
-    fn apply(&self, cluster: &mut Cluster) {
-        let peers = match self.peers {
-            Peers::Node(peer) => vec![peer],
-            Peers::Role(role) => cluster.of(role),
-        };
-        for peer in peers.into_iter().filter(|&peer| peer != self.node) {
-            if self.direction != Direction::Incoming {
-                cluster.world.cut(self.node, peer);
-            }
-            if self.direction != Direction::Outgoing {
-                cluster.world.cut(peer, self.node);
-            }
-        }
-    }
-}
-
-impl fmt::Display for Cut {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let lost = match self.direction {
-            Direction::Outgoing => "cannot send to",
-            Direction::Incoming => "cannot hear",
-            Direction::Both => "is cut from",
-        };
-        match self.peers {
-            Peers::Node(peer) => write!(formatter, "{} {lost} {peer}", self.node),
-            Peers::Role(role) => write!(formatter, "{} {lost} any {role}", self.node),
-        }
-    }
+    /// The sequencers' leader before the cut, at its end, and at the end of the trial.
+    pub leaders: [Option<NodeId>; 3],
 }
 
 /// A cluster, and clients that stay with their gateways whatever happens.
-struct Trial {
+pub(super) struct Trial {
+    fork_detector: Rc<RefCell<ForkDetector>>,
     cluster: Cluster,
     setup: Vec<Transaction>,
     traffic: Box<dyn Iterator<Item = Transaction>>,
@@ -178,10 +61,20 @@ struct Trial {
 }
 
 impl Trial {
-    fn new(mut cluster: Cluster) -> Self {
+    /// A cluster that is ready for the fault. Its sites are `round_trip` apart.
+    pub fn start(topology: Topology, round_trip: Duration) -> Self {
+        let mut world = World::new(0);
+        let extra = (round_trip / 2).saturating_sub(NetworkConditions::RELIABLE.delay);
+        for &from in &topology.nodes {
+            let distant = topology.nodes.iter().filter(|&&to| !topology.is_same_site(from, to));
+            distant.for_each(|&to| world.set_distance(from, to, extra));
+        }
+        let fork_detector = ForkDetector::install(&mut world);
+        let mut cluster = Cluster::new(world, Scenario::with_default_settings(topology));
         cluster.nodes().into_iter().for_each(|id| cluster.start(id));
         let traffic = cluster.scenario.traffic(0);
-        Self {
+        let mut trial = Self {
+            fork_detector,
             cluster,
             setup: traffic.setup,
             traffic: traffic.endless,
@@ -191,7 +84,36 @@ impl Trial {
             acknowledged: Seq(0),
             finalized: Seq(0),
             service: BTreeMap::new(),
-        }
+        };
+        assert!(trial.run_until_healthy(), "the cluster did not start");
+        trial.set_up();
+        trial
+    }
+
+    /// Runs under load while the links that `cut` cuts are down, and for `return_time` after they are healed.
+    pub fn run(mut self, cut: impl FnOnce(&mut Cluster), return_time: Duration) -> Effects {
+        let leader_before = self.leader();
+        let acknowledged_before = self.acknowledged;
+        cut(&mut self.cluster);
+        self.cut_at = Some(self.cluster.world.now());
+        self.run_load(CUT_TIME);
+        let leader_during = self.leader();
+        let has_settled = self.finalized > acknowledged_before;
+        let reason = |id| (id, self.cluster.report(id).not_ready.unwrap_or_default());
+        let not_ready = self.cluster.unhealthy().into_iter().map(reason).collect();
+
+        self.cluster.world.heal();
+        self.cut_at = None;
+        self.run_load(return_time);
+        let has_recovered = self.run_until_healthy();
+        self.cluster.check_failures().expect("no node stops");
+        assert_eq!(self.fork_detector.borrow().violation, None);
+        let leaders = [leader_before, leader_during, self.leader()];
+        Effects { service: self.service, has_settled, not_ready, has_recovered, leaders }
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        self.cluster.of(Role::Sequencer).into_iter().find(|&id| self.cluster.report(id).leader)
     }
 
     fn set_up(&mut self) {
