@@ -35,7 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let _lock = args.lock_file.as_deref().map(keelhaul_node::hold_lock).transpose()?;
     keelhaul_node::start_logging(args.log_format, args.log_file.as_deref())?;
-    let data_dir = args.data_dir.unwrap_or_else(|| Config::usual_data_dir(&args.config));
+    let data_dir = args.data_dir.unwrap_or_else(|| Config::default_data_dir(&args.config));
     let ending = keelhaul_node::run(&args.config, &data_dir);
     // Standard error gets it in any case.
     if let (Err(error), Some(_)) = (&ending, &args.log_file) {

@@ -15,8 +15,6 @@ use keelhaul_runtime::{ClusterView, Faults, Identity, Tls};
 use keelhaul_store::{Location, SharedStore};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::process::check_settings;
-
 /// A sixth of a slot is the batch period, and timers count in milliseconds.
 const SLOT_MS_MIN: u64 = 12;
 
@@ -90,7 +88,7 @@ impl Config {
     }
 
     /// Where a node keeps its files unless told otherwise: beside its configuration.
-    pub fn usual_data_dir(path: &Path) -> PathBuf {
+    pub fn default_data_dir(path: &Path) -> PathBuf {
         path.with_extension("data")
     }
 
@@ -199,6 +197,21 @@ impl Config {
             serde_ignored::deserialize(self.settings.clone(), |key| unknown = Some(key.to_string()));
         let settings = settings.map_err(|error| anyhow!(error.to_string().trim().replace('\n', " ")))?;
         unknown.map_or(Ok(settings), |key| bail!("there is no setting `{key}`"))
+    }
+}
+
+#[derive(Deserialize)]
+struct NoSettings {}
+
+/// Checks the settings against what the node's role takes.
+fn check_settings(config: &Config) -> anyhow::Result<()> {
+    match config.name.role {
+        Role::Gateway => config.settings::<keelhaul_gateway::Settings>().map(drop),
+        Role::Sequencer => config.settings::<keelhaul_sequencer::Settings>().map(drop),
+        Role::Resolver => config.settings::<keelhaul_resolver::Settings>().map(drop),
+        Role::Archive => config.settings::<keelhaul_archive::Settings>().map(drop),
+        Role::Ledger => config.settings::<keelhaul_base_ledger::Settings>().map(drop),
+        Role::Executor | Role::Poster | Role::Referee => config.settings::<NoSettings>().map(drop),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Small habits with files.
+//! Writing files atomically, and locking folders.
 
 use std::{
     fs::{self, File},
@@ -12,7 +12,7 @@ use std::{
 use anyhow::Context;
 
 /// How long a process that was just killed may take to let go of its locks and ports.
-const RELEASE_TIME_MAX: Duration = Duration::from_secs(5);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a condition is looked at while waiting for it.
 pub const POLL_PERIOD: Duration = Duration::from_millis(20);
 
@@ -22,12 +22,13 @@ pub fn write_private(path: &Path, contents: &str) -> anyhow::Result<()> {
         return Ok(());
     }
     let write = || {
-        let draft = path.with_extension("draft");
+        let temporary = path.with_extension("temporary");
         fs::create_dir_all(path.parent().unwrap_or(path))?;
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary)?;
         file.write_all(contents.as_bytes())?;
         file.sync_all()?;
-        fs::rename(draft, path)
+        fs::rename(temporary, path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -36,15 +37,15 @@ pub fn write_private(path: &Path, contents: &str) -> anyhow::Result<()> {
 pub fn lock_folder(path: &Path) -> anyhow::Result<File> {
     let folder = fs::create_dir_all(path).and_then(|()| File::open(path));
     let folder = folder.with_context(|| format!("cannot open the folder {}", path.display()))?;
-    patiently(|| folder.try_lock())
+    retry_until_released(|| folder.try_lock())
         .ok()
         .with_context(|| format!("{} is in use by another process", path.display()))?;
     Ok(folder)
 }
 
 /// Keeps trying to take something that a dying process may still hold.
-pub fn patiently<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
-    let deadline = Instant::now() + RELEASE_TIME_MAX;
+pub fn retry_until_released<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    let deadline = Instant::now() + RELEASE_TIMEOUT;
     loop {
         match attempt() {
             Err(_) if Instant::now() < deadline => thread::sleep(POLL_PERIOD),

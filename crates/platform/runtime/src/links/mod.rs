@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_protocol::{Message, NodeId, Time};
+use keelhaul_protocol::{Message, NodeId, Time, timing::LogLimiter};
 use mio::{
     Events, Interest, Registry, Token,
     event::Event,
@@ -44,8 +44,6 @@ const UNAUTHENTICATED_MAX: usize = 256;
 const ACCEPTS_PER_TURN_MAX: usize = 16;
 /// Two connections that start this close together come of both ends dialing at once.
 const CROSSED_DIALS: Duration = Duration::from_millis(100);
-/// Whoever can reach the port must not be able to fill the log.
-const REFUSAL_LOG_PERIOD: Duration = Duration::from_secs(1);
 
 /// What has passed over the links.
 #[derive(Clone, Copy, Default)]
@@ -72,7 +70,8 @@ pub struct Links {
     unflushed: BTreeSet<Token>,
     scratch: Box<[u8]>,
     next_timer: Time,
-    next_refusal_log: Time,
+    /// Whoever can reach the port must not be able to fill the log.
+    refusal_log: LogLimiter,
 }
 
 impl Links {
@@ -97,7 +96,7 @@ impl Links {
             unflushed: BTreeSet::new(),
             scratch: vec![0; READ_BYTES_MAX].into(),
             next_timer: Time::MAX,
-            next_refusal_log: Time::ZERO,
+            refusal_log: LogLimiter::default(),
         })
     }
 
@@ -264,10 +263,9 @@ impl Links {
 
     fn note_refusal(&mut self, token: Token, reason: &io::Error, now: Time) {
         self.traffic.connections_refused += 1;
-        if now >= self.next_refusal_log {
-            self.next_refusal_log = now + REFUSAL_LOG_PERIOD;
+        if let Some(suppressed) = self.refusal_log.admit(now) {
             let address = self.connections[&token].socket.peer_addr().ok().map(|address| address.to_string());
-            tracing::warn!(address, %reason, "refused a connection");
+            tracing::warn!(address, %reason, suppressed, "refused a connection");
         }
     }
 

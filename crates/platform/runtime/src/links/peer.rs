@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_protocol::{Message, Time};
+use keelhaul_protocol::{Message, Time, timing::Backoff};
 use mio::Token;
 
 use crate::frame::Frames;
@@ -20,7 +20,6 @@ const WAITING_TIME_MAX: Duration = Duration::from_secs(1);
 /// A name that leads to nobody is looked up again this often.
 const LOOKUP_PERIOD: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 pub struct Peer {
     /// The open connection that we send on.
     pub current: Option<Token>,
@@ -28,7 +27,7 @@ pub struct Peer {
     pub previous: Option<Token>,
     pub waiting: Waiting,
     next_dial: Time,
-    backoff: Duration,
+    backoff: Backoff,
     found: Vec<SocketAddr>,
     lookup: Option<JoinHandle<Vec<SocketAddr>>>,
     next_lookup: Time,
@@ -56,6 +55,21 @@ impl Waiting {
     }
 }
 
+impl Default for Peer {
+    fn default() -> Self {
+        Self {
+            current: None,
+            previous: None,
+            waiting: Waiting::default(),
+            next_dial: Time::ZERO,
+            backoff: Backoff::new(REDIAL_MIN, REDIAL_MAX),
+            found: Vec::new(),
+            lookup: None,
+            next_lookup: Time::ZERO,
+        }
+    }
+}
+
 impl Peer {
     /// When to dial next, if there is anything to say.
     pub fn dial_due(&self) -> Option<Time> {
@@ -64,14 +78,13 @@ impl Peer {
 
     /// Starts an attempt, and returns where to dial if that is known yet.
     pub fn attempt(&mut self, address: &str, now: Time) -> Option<SocketAddr> {
-        self.backoff = (self.backoff * 2).clamp(REDIAL_MIN, REDIAL_MAX);
-        self.next_dial = now + self.backoff;
+        self.next_dial = now + self.backoff.fail();
         address.parse().ok().or_else(|| self.look_up(address, now))
     }
 
     /// Sends on this connection from now on, or keeps it in reserve. Returns the one that is left over.
     pub fn adopt(&mut self, token: Token, preferred: bool) -> Option<Token> {
-        self.backoff = Duration::ZERO;
+        self.backoff.reset();
         let reserve = if preferred { self.current.replace(token) } else { Some(token) };
         std::mem::replace(&mut self.previous, reserve)
     }

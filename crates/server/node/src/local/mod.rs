@@ -33,7 +33,7 @@ use crate::{
     Plan,
     config::is_loopback,
     files::{POLL_PERIOD, lock_folder},
-    plan::{Place, free_name},
+    plan::{Endpoint, free_name},
 };
 pub use options::Options;
 use ports::Ports;
@@ -41,9 +41,9 @@ use reaper::{LOCKS_FOLDER, Reaper};
 pub use reaper::{hold_lock, interrupt_flag, reap};
 
 /// Enough to load a large checkpoint on a busy machine.
-const READY_TIME_MAX: Duration = Duration::from_secs(300);
+const READY_TIMEOUT: Duration = Duration::from_secs(300);
 /// Once the gateways take transactions, the other nodes get this long to be ready too.
-const STRAGGLER_TIME_MAX: Duration = Duration::from_secs(10);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A running cluster. Dropping it kills every node.
 pub struct LocalCluster {
@@ -63,7 +63,7 @@ impl LocalCluster {
         let folder_lock = lock_folder(dir)?;
         let (program, dir) = (std::path::absolute(program)?, fs::canonicalize(dir)?);
         let mut plan = Plan::open(&dir)?;
-        let is_local = plan.places().values().all(|place| is_loopback(&place.host));
+        let is_local = plan.endpoints().values().all(|place| is_loopback(&place.host));
         ensure!(is_local, "{} holds a cluster for other machines; use another folder", dir.display());
         ignore_missing(fs::remove_file(plan.manifest_path()))?;
         reaper::kill_all(&dir);
@@ -82,14 +82,14 @@ impl LocalCluster {
         let (gateways, others): (Vec<_>, _) =
             cluster.nodes().into_iter().partition(|id| id.role == Role::Gateway);
         cluster.wait_until_ready(&gateways)?;
-        cluster.wait_for(&others, STRAGGLER_TIME_MAX)?;
+        cluster.wait_for(&others, STRAGGLER_TIMEOUT)?;
         cluster.publish()?;
         Ok(cluster)
     }
 
     /// Every node, running or not.
     pub fn nodes(&self) -> Vec<NodeId> {
-        self.plan.places().into_keys().collect()
+        self.plan.endpoints().into_keys().collect()
     }
 
     /// What every node knows about the cluster.
@@ -130,7 +130,7 @@ impl LocalCluster {
 
     /// Waits for these nodes to be ready. It fails if any node ends by itself meanwhile.
     pub fn wait_until_ready(&mut self, nodes: &[NodeId]) -> anyhow::Result<()> {
-        match self.wait_for(nodes, READY_TIME_MAX)? {
+        match self.wait_for(nodes, READY_TIMEOUT)? {
             Some(id) => bail!("{id} did not become ready; see {}", self.log_path(id).display()),
             None => Ok(()),
         }
@@ -180,37 +180,37 @@ impl LocalCluster {
 
     /// Starts one more node of a role that does not vote.
     pub fn add(&mut self, role: Role) -> anyhow::Result<NodeId> {
-        let id = free_name(&self.plan.places(), role)?;
+        let id = free_name(&self.plan.endpoints(), role)?;
         self.replace(id).map(|()| id)
     }
 
     /// Puts a node of the same name, with an empty disk, at a new address.
     pub fn replace(&mut self, id: NodeId) -> anyhow::Result<()> {
-        let mut places = self.plan.places();
-        places.insert(id, self.ports.claim(None)?);
-        self.replan(places)?;
+        let mut endpoints = self.plan.endpoints();
+        endpoints.insert(id, self.ports.claim(None)?);
+        self.replan(endpoints)?;
         self.wipe(id)?;
         self.restart(id)
     }
 
     /// Takes a node out of the cluster for good.
     pub fn remove(&mut self, id: NodeId) -> anyhow::Result<()> {
-        let mut places = self.plan.places();
-        places.remove(&id);
-        self.replan(places)?;
+        let mut endpoints = self.plan.endpoints();
+        endpoints.remove(&id);
+        self.replan(endpoints)?;
         self.wipe(id)?;
         self.publish()
     }
 
-    /// Has every node mistreat its messages so, from within a fraction of a second. The default heals.
+    /// Has every node inject these faults into its messages, from within a fraction of a second. The default heals.
     pub fn set_faults(&mut self, faults: Faults) -> anyhow::Result<()> {
         self.plan.faults = faults;
         self.plan.write()
     }
 
-    fn replan(&mut self, places: BTreeMap<NodeId, Place>) -> anyhow::Result<()> {
+    fn replan(&mut self, endpoints: BTreeMap<NodeId, Endpoint>) -> anyhow::Result<()> {
         let mut plan = self.plan.clone();
-        plan.place(places)?;
+        plan.place(endpoints)?;
         plan.write()?;
         self.plan = plan;
         Ok(())
@@ -260,8 +260,8 @@ impl LocalCluster {
                 ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted before {id} was ready");
                 if let Some((id, status)) = self.ended().pop() {
                     let log = fs::read_to_string(self.log_path(id)).unwrap_or_default();
-                    let last_words = log.lines().last().unwrap_or_default().trim_start_matches("keelhaul: ");
-                    bail!("{id} ended with {status}: {last_words} (see {})", self.log_path(id).display());
+                    let last_line = log.lines().last().unwrap_or_default().trim_start_matches("keelhaul: ");
+                    bail!("{id} ended with {status}: {last_line} (see {})", self.log_path(id).display());
                 }
                 if Instant::now() > deadline {
                     return Ok(Some(id));

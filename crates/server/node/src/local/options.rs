@@ -11,7 +11,7 @@ use keelhaul_store::Location;
 use super::ports::Ports;
 use crate::{Plan, Tuning, plan::count};
 
-/// A local cluster's shape. Whatever is left out is as it was in that folder before, or else as usual.
+/// A local cluster's shape. Whatever is left out is as it was in that folder before, or else the default.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     /// How many nodes a role has.
@@ -33,7 +33,7 @@ pub struct Options {
 }
 
 /// The smallest cluster that loses nothing, and keeps serving, when any one node fails.
-fn usual_count(role: Role) -> u16 {
+fn default_count(role: Role) -> u16 {
     match role {
         Role::Executor => 4,
         Role::Sequencer | Role::Archive | Role::Ledger => 3,
@@ -45,23 +45,23 @@ fn usual_count(role: Role) -> u16 {
 impl Options {
     /// Applies these options to a plan, and puts every node on ports that were claimed for it.
     pub(super) fn apply(&self, plan: &mut Plan, ports: &mut Ports) -> anyhow::Result<()> {
-        let before = plan.places();
-        let mut places = BTreeMap::new();
+        let before = plan.endpoints();
+        let mut endpoints = BTreeMap::new();
         for role in Role::ALL {
             let numbered = |count| (0..count).map(|index| NodeId { role, index }).collect::<Vec<_>>();
             let nodes = match self.counts.get(&role) {
                 Some(&wanted) if wanted != count(&before, role) => numbered(wanted),
-                None if before.is_empty() => numbered(usual_count(role)),
+                None if before.is_empty() => numbered(default_count(role)),
                 _ => before.keys().copied().filter(|id| id.role == role).collect(),
             };
             for id in nodes {
-                places.insert(id, ports.claim(before.get(&id).filter(|_| self.base_port.is_none()))?);
+                endpoints.insert(id, ports.claim(before.get(&id).filter(|_| self.base_port.is_none()))?);
             }
         }
-        if count(&places, Role::Executor) != count(&before, Role::Executor) {
+        if count(&endpoints, Role::Executor) != count(&before, Role::Executor) {
             plan.forget_shards();
         }
-        plan.place(places)?;
+        plan.place(endpoints)?;
         let &Self { shards, slot_ms, tls, .. } = self;
         plan.keep_store_beside();
         plan.tune(&Tuning {

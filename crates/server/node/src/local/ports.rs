@@ -11,11 +11,11 @@ use std::{
 
 use anyhow::Context;
 
-use crate::plan::Place;
+use crate::plan::Endpoint;
 
 const HOST: &str = "127.0.0.1";
 /// Above most services, and below the ports that systems hand to outgoing connections.
-const USUAL_PORTS: Range<u16> = 10_000..20_000;
+const DEFAULT_PORTS: Range<u16> = 10_000..20_000;
 
 pub struct Ports {
     candidates: Box<dyn Iterator<Item = u16> + Send + Sync>,
@@ -25,25 +25,27 @@ pub struct Ports {
 impl Ports {
     /// Hands out ports from `base` on, or else from anywhere.
     pub fn new(base: Option<u16>) -> Self {
-        let places = |ports: Range<u16>| ports.step_by(Place::PORTS.into());
-        let start = rand::random_range(USUAL_PORTS) / Place::PORTS * Place::PORTS;
+        let endpoints = |ports: Range<u16>| ports.step_by(Endpoint::PORTS.into());
+        let start = rand::random_range(DEFAULT_PORTS) / Endpoint::PORTS * Endpoint::PORTS;
         let candidates: Box<dyn Iterator<Item = u16> + Send + Sync> = match base {
-            Some(base) => Box::new(places(base.max(1)..u16::MAX)),
-            None => Box::new(places(start..USUAL_PORTS.end).chain(places(USUAL_PORTS.start..start))),
+            Some(base) => Box::new(endpoints(base.max(1)..u16::MAX)),
+            None => {
+                Box::new(endpoints(start..DEFAULT_PORTS.end).chain(endpoints(DEFAULT_PORTS.start..start)))
+            }
         };
         Self { candidates, claims: Vec::new() }
     }
 
     /// Claims a node's ports: those that it had before if they are free, or else the next that are.
-    pub fn claim(&mut self, before: Option<&Place>) -> anyhow::Result<Place> {
+    pub fn claim(&mut self, before: Option<&Endpoint>) -> anyhow::Result<Endpoint> {
         let mut candidates = before.map(|place| place.port).into_iter().chain(&mut self.candidates);
         let found = candidates.find_map(|port| {
             let claim = UdpSocket::bind((HOST, port)).ok()?;
-            (0..Place::PORTS).all(|offset| is_free(port + offset)).then_some((port, claim))
+            (0..Endpoint::PORTS).all(|offset| is_free(port + offset)).then_some((port, claim))
         });
         let (port, claim) = found.context("there are too few free ports; try another --base-port")?;
         self.claims.push(claim);
-        Ok(Place { host: HOST.to_owned(), port })
+        Ok(Endpoint { host: HOST.to_owned(), port })
     }
 }
 

@@ -22,7 +22,7 @@ use rustix::{
 };
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use crate::files::{POLL_PERIOD, patiently};
+use crate::files::{POLL_PERIOD, retry_until_released};
 
 pub const LOCKS_FOLDER: &str = "run";
 
@@ -78,7 +78,7 @@ pub fn interrupt_flag() -> io::Result<Arc<AtomicBool>> {
 /// Lets a local cluster find this process, for as long as the result is open.
 pub fn hold_lock(path: &Path) -> anyhow::Result<File> {
     let file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
-    let locked = patiently(|| fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive));
+    let locked = retry_until_released(|| fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive));
     locked.ok().context("this node is already running")?;
     Ok(file)
 }

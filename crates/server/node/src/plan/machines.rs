@@ -10,7 +10,7 @@ use keelhaul_protocol::{NodeId, Role};
 use rustls::pki_types::ServerName;
 
 use super::{
-    Place, Plan, Tuning, free_name,
+    Endpoint, Plan, Tuning, free_name,
     sites::{self, Sites},
 };
 
@@ -33,9 +33,9 @@ pub fn init(machines: &Path, dir: &Path, base_port: u16, tuning: &Tuning) -> any
     let mut plan = Plan::open(&std::path::absolute(dir)?)?;
     let executors = list.nodes.iter().filter(|(_, role)| *role == Role::Executor).count();
     let shards = tuning.shards.unwrap_or(plan.shards_for(executors as u16));
-    let places = assign(&list, plan.places(), base_port, shards.max(1))?;
-    plan.sites = list.sites.members(places.iter().map(|(&id, place)| (id, place.host.as_str())))?;
-    plan.place(places)?;
+    let endpoints = assign(&list, plan.endpoints(), base_port, shards.max(1))?;
+    plan.sites = list.sites.members(endpoints.iter().map(|(&id, place)| (id, place.host.as_str())))?;
+    plan.place(endpoints)?;
     plan.tune(tuning)?;
     plan.write()?;
     plan.write_manifest(&plan.manifest())?;
@@ -92,36 +92,36 @@ fn expand_range(pattern: &str) -> Option<Vec<String>> {
     (!numbers.is_empty()).then(|| numbers.map(|number| format!("{prefix}{number:0width$}{suffix}")).collect())
 }
 
-/// Names the nodes and gives them ports. Those in `places` that are still listed keep theirs. A newcomer takes a
+/// Names the nodes and gives them ports. Those in `endpoints` that are still listed keep theirs. A newcomer takes a
 /// free name, so it takes over from a node of its role that has left.
 fn assign(
     list: &MachineList,
-    mut places: BTreeMap<NodeId, Place>,
+    mut endpoints: BTreeMap<NodeId, Endpoint>,
     base_port: u16,
     shards: u16,
-) -> anyhow::Result<BTreeMap<NodeId, Place>> {
+) -> anyhow::Result<BTreeMap<NodeId, Endpoint>> {
     let mut newcomers = list.nodes.clone();
-    places.retain(|id, place| {
+    endpoints.retain(|id, place| {
         let line = newcomers.iter().position(|(host, role)| *host == place.host && *role == id.role);
         line.map(|line| newcomers.remove(line)).is_some()
     });
     // Gateways come first, so that one has the base port wherever it runs.
     newcomers.sort_by_key(|&(_, role)| role);
     for (host, role) in newcomers {
-        let mut ports = (base_port..u16::MAX).step_by(Place::PORTS.into());
+        let mut ports = (base_port..u16::MAX).step_by(Endpoint::PORTS.into());
         let clashes =
-            |port: u16, other: &Place| other.host == host && other.port.abs_diff(port) < Place::PORTS;
-        let port = ports.find(|&port| !places.values().any(|other| clashes(port, other)));
+            |port: u16, other: &Endpoint| other.host == host && other.port.abs_diff(port) < Endpoint::PORTS;
+        let port = ports.find(|&port| !endpoints.values().any(|other| clashes(port, other)));
         let port = port.with_context(|| format!("{host} has too few ports from {base_port} on"))?;
         let id = if role == Role::Executor {
-            let executors = places.iter().filter(|(id, _)| id.role == role);
+            let executors = endpoints.iter().filter(|(id, _)| id.role == role);
             let named = executors.map(|(id, place)| (id.index, list.sites.of(&place.host))).collect();
             sites::executor_name(&named, list.sites.of(&host), shards)
                 .context("there are too many executors")?
         } else {
-            free_name(&places, role)?
+            free_name(&endpoints, role)?
         };
-        places.insert(id, Place { host, port });
+        endpoints.insert(id, Endpoint { host, port });
     }
-    Ok(places)
+    Ok(endpoints)
 }

@@ -37,12 +37,12 @@ const BROKERS_WITH_KEYS: u16 = 200;
 
 /// Where a node runs. It serves HTTP on `port`, and other nodes on the port after.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
+pub struct Endpoint {
     pub host: String,
     pub port: u16,
 }
 
-impl Place {
+impl Endpoint {
     /// How many ports a node takes.
     pub const PORTS: u16 = 2;
 
@@ -62,7 +62,7 @@ impl Place {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Member {
-    place: Place,
+    place: Endpoint,
     credential: Credential,
 }
 
@@ -123,22 +123,22 @@ impl Plan {
     }
 
     /// Every node, and where it runs.
-    pub(crate) fn places(&self) -> BTreeMap<NodeId, Place> {
+    pub(crate) fn endpoints(&self) -> BTreeMap<NodeId, Endpoint> {
         self.members.iter().map(|(&id, member)| (id, member.place.clone())).collect()
     }
 
     /// Makes these the cluster's nodes. One that stays on its host keeps its certificate.
-    pub(crate) fn place(&mut self, places: BTreeMap<NodeId, Place>) -> anyhow::Result<()> {
+    pub(crate) fn place(&mut self, endpoints: BTreeMap<NodeId, Endpoint>) -> anyhow::Result<()> {
         // Another set of members would have other majorities, which could forget what the old ones decided.
         for role in sites::VOTING_ROLES {
-            let (before, after) = (count(&self.members, role), count(&places, role));
+            let (before, after) = (count(&self.members, role), count(&endpoints, role));
             ensure!(
                 before == 0 || before == after,
                 "this cluster has {before} {role}s, not {after}; they can be replaced, but their number is fixed"
             );
         }
         let mut members = BTreeMap::new();
-        for (id, place) in places {
+        for (id, place) in endpoints {
             let credential = match self.members.get(&id) {
                 Some(member) if member.place.host == place.host => member.credential.clone(),
                 _ => self.authority.issue(id, &place.host)?,
@@ -233,13 +233,13 @@ impl Plan {
         }
     }
 
-    fn entry(&self, id: NodeId, place: &Place) -> NodeEntry {
+    fn entry(&self, id: NodeId, place: &Endpoint) -> NodeEntry {
         let config = self.config_path(id);
         NodeEntry {
             name: id.to_string(),
             role: id.role,
             pid: None,
-            data_dir: Config::usual_data_dir(&config),
+            data_dir: Config::default_data_dir(&config),
             command: ["keelhaul", "node", "--config", &config.to_string_lossy()].map(String::from).into(),
             url: format!("{}://{}", if self.tls { "https" } else { "http" }, place.http_address()),
             address: place.peer_address(),

@@ -6,11 +6,11 @@ use keelhaul_store::Location;
 
 use super::{Plan, count};
 
-const USUAL_SLOT_MS: u64 = 12_000;
+const DEFAULT_SLOT_MS: u64 = 12_000;
 /// A chunk's reads cost a message for each shard, so beyond this many, executors become copies instead.
-const USUAL_SHARDS_MAX: u16 = 16;
+const DEFAULT_SHARDS_MAX: u16 = 16;
 /// So that a shard survives the loss of any one executor.
-const USUAL_COPIES_MIN: u16 = 2;
+const DEFAULT_COPIES_MIN: u16 = 2;
 
 /// Changes to a plan. Whatever is left out stays as it was.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -67,11 +67,11 @@ impl Plan {
 
     /// The number of shards if it is settled, or else the default for so many executors.
     pub(super) fn shards_for(&self, executors: u16) -> u16 {
-        self.shards.unwrap_or((executors / USUAL_COPIES_MIN).clamp(1, USUAL_SHARDS_MAX))
+        self.shards.unwrap_or((executors / DEFAULT_COPIES_MIN).clamp(1, DEFAULT_SHARDS_MAX))
     }
 
     pub(super) fn slot_ms(&self) -> u64 {
-        self.slot_ms.unwrap_or(USUAL_SLOT_MS)
+        self.slot_ms.unwrap_or(DEFAULT_SLOT_MS)
     }
 
     fn set(&mut self, text: &str) -> anyhow::Result<()> {

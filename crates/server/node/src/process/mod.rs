@@ -25,10 +25,9 @@ use keelhaul_runtime::{Handle, Runtime, Sockets};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::{Config, files::patiently};
+use crate::{Config, files::retry_until_released};
 use data_dir::DataDir;
 pub use logging::{LogFormat, start_logging};
-pub use roles::check_settings;
 
 /// Rules run on the role's thread, to their full depth of frames. Untouched pages cost nothing.
 const ROLE_STACK_BYTES: usize = 256 << 20;
@@ -135,8 +134,8 @@ impl Process<'_> {
 
 fn listen(address: impl Into<SocketAddr>) -> anyhow::Result<TcpListener> {
     let address = address.into();
-    let listener =
-        patiently(|| TcpListener::bind(address)).with_context(|| format!("cannot listen on {address}"))?;
+    let listener = retry_until_released(|| TcpListener::bind(address))
+        .with_context(|| format!("cannot listen on {address}"))?;
     // The system cuts this down to its own limit, which is well above the standard library's 128.
     socket2::SockRef::from(&listener).listen(i32::MAX)?;
     Ok(listener)

@@ -14,25 +14,9 @@ use keelhaul_protocol::{Hash, Role};
 use keelhaul_resolver::Resolver;
 use keelhaul_runtime::Handle;
 use keelhaul_sequencer::Sequencer;
-use serde::Deserialize;
 
 use super::Process;
 use crate::Config;
-
-#[derive(Deserialize)]
-struct NoSettings {}
-
-/// Checks the settings against what the node's role takes.
-pub fn check_settings(config: &Config) -> anyhow::Result<()> {
-    match config.name.role {
-        Role::Gateway => config.settings::<keelhaul_gateway::Settings>().map(drop),
-        Role::Sequencer => config.settings::<keelhaul_sequencer::Settings>().map(drop),
-        Role::Resolver => config.settings::<keelhaul_resolver::Settings>().map(drop),
-        Role::Archive => config.settings::<keelhaul_archive::Settings>().map(drop),
-        Role::Ledger => config.settings::<keelhaul_base_ledger::Settings>().map(drop),
-        Role::Executor | Role::Poster | Role::Referee => config.settings::<NoSettings>().map(drop),
-    }
-}
 
 pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let Process { config, data, .. } = process;
