@@ -144,6 +144,21 @@ pub struct ArchiveStatus {
     pub is_current: bool,
     /// The last transaction that it knows to be in the object store.
     pub in_store: Seq,
+    /// How far it knows the backup in the object store to reach, unless the store is failing it.
+    pub backup: Option<BackupEnd>,
+    /// The newest snapshot that it knows to be in the object store.
+    pub snapshot: Position,
+}
+
+/// Where the backup of the archives' files ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupEnd {
+    /// The last entry of the log that it holds.
+    pub position: Position,
+    /// The history file that it goes on with, and the offset in that.
+    pub next: (LogIndex, u64),
+    /// The last batch whose header it holds. It holds that batch's transactions too.
+    pub headers: BatchNumber,
 }
 
 /// A file that has the same bytes on every archive that holds it, so that any copy can repair any other.

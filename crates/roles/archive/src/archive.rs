@@ -13,6 +13,7 @@ use keelhaul_protocol::{
 };
 
 use crate::{
+    backup::{Backup, Limits},
     block_fetcher::BlockFetcher,
     block_writer::POLL_PERIOD,
     compaction::Compactor,
@@ -24,7 +25,6 @@ use crate::{
     root_collector::RootCollector,
     server::{self, Server},
     settings::Settings,
-    snapshot_uploader::SnapshotUploader,
     storage::Storage,
 };
 
@@ -42,7 +42,10 @@ pub struct Archive {
     root_collector: RootCollector,
     server: Server,
     compactor: Compactor,
-    snapshots: Option<SnapshotUploader>,
+    /// Present if the venue has a store that all archives share.
+    backup: Option<Backup>,
+    /// The last entry that a sequencer has said to be pruned.
+    log_pruned: LogIndex,
     repair: Repair,
     history: HistoryService,
     /// The latest that any poster has reported in this life.
@@ -78,7 +81,8 @@ impl Archive {
             root_collector: RootCollector::new(topology),
             server: Server::default(),
             compactor: Compactor::new(),
-            snapshots: None,
+            backup: None,
+            log_pruned: LogIndex(0),
             repair,
             history: HistoryService::new(id, destination, topology.slot),
             settlement: None,
@@ -90,11 +94,15 @@ impl Archive {
         })
     }
 
-    /// Has it copy some of its checkpoints to the store of the venue with this name.
+    /// Has it keep a backup, with snapshots of the state, in the store of the venue with this name.
     #[must_use]
-    pub fn with_snapshots(mut self, store: keelhaul_store::SharedStore, venue: String) -> Self {
-        self.snapshots = Some(SnapshotUploader::new(self.id, store, venue));
+    pub fn with_backup(mut self, store: keelhaul_store::SharedStore, venue: String) -> Self {
+        self.backup = Some(Backup::new(self.id, store, venue, self.topology.slot));
         self
+    }
+
+    fn limits(&self) -> Limits {
+        self.backup.as_ref().map_or(Limits::NONE, Backup::limits)
     }
 
     /// How far it has come.
@@ -106,6 +114,8 @@ impl Archive {
             backlog_bytes: self.storage.batches.backlog_bytes(),
             is_current: self.catch_up.is_current(),
             in_store: self.history.historian.stored(),
+            backup: self.backup.as_ref().and_then(Backup::announced_end),
+            snapshot: self.backup.as_ref().map(Backup::newest_snapshot).unwrap_or_default(),
         }
     }
 
@@ -221,6 +231,7 @@ impl Archive {
         {
             self.storage.sweep(&mut self.files)?;
         }
+        let limits = self.limits();
         if let Some(settlement) = &self.settlement
             && self.release_timer.due(now)
         {
@@ -229,10 +240,11 @@ impl Archive {
                 &mut self.files,
                 settlement,
                 self.history.historian.stored(),
+                limits,
                 now,
             )?;
             if let Some(index) =
-                retention::releasable(&self.storage, settlement, |file| self.repair.lacks(file))
+                retention::releasable(&self.storage, settlement, limits, |file| self.repair.lacks(file))
             {
                 for sequencer in self.topology.of(Role::Sequencer) {
                     io.send(sequencer, Message::Log(LogMessage::Release(index)));
@@ -244,10 +256,13 @@ impl Archive {
 
     /// Answers some requests, and says when there may be more.
     fn serve(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let anchorable = self.limits().anchorable;
         let Self { storage, files, peers, repair, root_collector, .. } = self;
         let historian = &self.history.historian;
-        self.server
-            .advance(&mut server::Context { storage, files, peers, repair, root_collector, historian }, io)
+        self.server.advance(
+            &mut server::Context { storage, files, peers, repair, root_collector, historian, anchorable },
+            io,
+        )
     }
 
     /// Works towards storing history and answering from it, and says when to look again.
@@ -255,7 +270,7 @@ impl Archive {
         let fed = self.history.feed(&self.storage, &mut self.files, &self.peers, io);
         let feed_due =
             fed.or_else(|error| self.repair.on_read_error(&self.storage, error).map(|()| Time::MAX))?;
-        Ok(feed_due.min(self.history.advance(io)?))
+        Ok(feed_due.min(self.history.advance(self.limits().backed_up, io)?))
     }
 
     /// Works towards the next checkpoint, and says when to look again.
@@ -276,28 +291,49 @@ impl Archive {
         Ok(if self.compactor.is_busy() { now + POLL_PERIOD } else { Time::MAX })
     }
 
-    fn upload_snapshots(&mut self, now: Time) -> io::Result<Time> {
-        let Some(snapshots) = &mut self.snapshots else { return Ok(Time::MAX) };
-        snapshots.advance(&self.storage.checkpoints.newest, self.files.disk.as_ref(), now)
+    /// Adds to the backup, or begins to refill from it, and says when to look again.
+    fn back_up(&mut self, now: Time) -> io::Result<Time> {
+        let Some(backup) = &mut self.backup else { return Ok(Time::MAX) };
+        let stored = self.storage.position().index;
+        let has_source = stored >= self.log_pruned
+            || self.repair.is_transferring()
+            || self.peers.any(|peer| peer.stored.index > stored);
+        if backup.is_refill_due((!has_source).then_some(stored), now) {
+            self.compactor.abandon()?;
+            self.files.block_writer.catch_up(self.files.disk.as_mut())?;
+            backup.start_refill(stored, &self.files)?;
+            return Ok(now);
+        }
+        backup.advance(&self.storage, &self.files, &self.peers, now)
     }
 
-    /// Starts over from a peer's checkpoint, once all of it is here.
-    fn adopt_transfer(&mut self, now: Time) -> Result<(), Fatal> {
-        if let Some(transfer) = self.repair.take_transfer() {
+    fn is_refilling(&self) -> bool {
+        self.backup.as_ref().is_some_and(Backup::is_refilling)
+    }
+
+    /// Starts over from a checkpoint of a peer's or of the store's, once all of it is here.
+    fn adopt_checkpoint(&mut self, now: Time) -> Result<(), Fatal> {
+        if let Some(manifest) = self.backup.as_mut().and_then(Backup::poll_refill) {
+            self.files.save(&manifest.name(), &manifest)?;
+        } else if let Some(transfer) = self.repair.take_transfer() {
             transfer.complete(&mut self.files)?;
-            self.storage = Storage::open(&mut self.files, self.storage.settings, now)?;
-            self.repair.find_short_files(&self.storage, &mut self.files)?;
+        } else {
+            return Ok(());
         }
-        Ok(())
+        self.storage = Storage::open(&mut self.files, self.storage.settings, now)?;
+        self.repair.find_short_files(&self.storage, &mut self.files)
     }
 }
 
 impl Node for Archive {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
+            // The disk belongs to the refill's worker, and whoever sent this will send it again.
+            _ if self.is_refilling() => Ok(()),
             Message::Archive(message) => self.handle_message(from, message, io),
             Message::Settlement(settlement) => self.on_settlement(settlement),
-            Message::Log(LogMessage::Status(SequencerStatus { head: Some(head), .. })) => {
+            Message::Log(LogMessage::Status(SequencerStatus { head: Some(head), pruned, .. })) => {
+                self.log_pruned = self.log_pruned.max(pruned);
                 self.catch_up.hear(head, io.now());
                 Ok(())
             }
@@ -307,7 +343,10 @@ impl Node for Archive {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = io.now();
-        self.adopt_transfer(now)?;
+        self.adopt_checkpoint(now)?;
+        if self.is_refilling() {
+            return Ok(now + POLL_PERIOD);
+        }
         self.storage.batches.finish_rooted(&mut self.files)?;
         self.root_collector.advance(self.storage.batches.unrooted(), &self.peers, io);
         let due = [
@@ -317,7 +356,7 @@ impl Node for Archive {
             self.repair.step(&self.storage, &mut self.files, &self.peers.others, io)?,
             self.compact(now)?,
             self.keep_history(io)?,
-            self.upload_snapshots(now)?,
+            self.back_up(now)?,
         ];
         Ok(due.into_iter().fold(Time::MAX, Time::min))
     }
@@ -334,8 +373,8 @@ impl Node for Archive {
         let is_current = self.catch_up.is_current();
         let history_bytes: u64 = self.storage.segments().map(|segment| segment.history().end).sum();
         let mut report = self.history.historian.report(Report::healthy());
-        if let Some(snapshots) = &self.snapshots {
-            report = snapshots.report(report);
+        if let Some(backup) = &self.backup {
+            report = backup.report(report);
         }
         report
             .not_ready_if(self.repair.is_transferring(), "it is copying another archive's checkpoint")

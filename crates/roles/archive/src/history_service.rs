@@ -93,9 +93,10 @@ impl HistoryService {
         self.asked.1
     }
 
-    /// Lets the historian work, sends its answers, and says when to be called again.
-    pub fn advance(&mut self, io: &mut dyn Io) -> std::io::Result<Time> {
-        let due = self.historian.advance(Seq(u64::MAX), io.now())?;
+    /// Lets the historian work, sends its answers, and says when to be called again. It stores nothing after
+    /// `backed_up`, which a recovery could lose.
+    pub fn advance(&mut self, backed_up: Seq, io: &mut dyn Io) -> std::io::Result<Time> {
+        let due = self.historian.advance(backed_up, io.now())?;
         for ((asker, id), result) in self.historian.take_answers() {
             send(io, asker, ArchiveMessage::LookupResult { id, result });
         }

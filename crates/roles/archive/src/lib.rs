@@ -13,13 +13,15 @@
 //! | `retention` | says what may be pruned, here and in the log |
 //! | `repair` | finds damage, and copies what is lacking from the `peers`, which are the other archives |
 //! | `history_service` | has all history copied to the object store, and statements made from it |
-//! | `snapshot_uploader` | copies some checkpoints to the object store |
+//! | `backup`, `snapshot_uploader` | keep in the object store all that a recovery needs |
+//! | `salvage` | makes one whole archive from the backup and from old disks, for `keelhaul recover` |
 //!
 //! Archives do not vote or agree on anything. Their files are pure functions of the log, alike to the byte, so
 //! one that lacks something stays silent about it and copies it from another. Workers do all that is slow, such as
 //! syncing blocks and making checkpoints, so that the archive's own thread never waits for it.
 
 mod archive;
+mod backup;
 mod block_fetcher;
 mod block_writer;
 mod compaction;
@@ -31,11 +33,14 @@ mod records;
 mod repair;
 mod retention;
 mod root_collector;
+mod salvage;
 mod server;
 mod settings;
 mod snapshot_uploader;
 mod storage;
 
 pub use archive::Archive;
+pub use backup::{Downloaded, download_backup};
 pub use keelhaul_history::Destination;
+pub use salvage::{Salvage, SalvagedCheckpoint};
 pub use settings::Settings;

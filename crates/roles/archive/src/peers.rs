@@ -31,6 +31,11 @@ impl Peers {
         self.heard.retain(|_, &mut (_, at)| now < at + ARCHIVE_TIMEOUT);
     }
 
+    /// What each live peer last said.
+    pub fn statuses(&self) -> impl Iterator<Item = (NodeId, &ArchiveStatus)> {
+        self.heard.iter().map(|(&peer, (status, _))| (peer, status))
+    }
+
     /// The live peers whose status passes a test.
     pub fn matching(&self, test: impl Fn(&ArchiveStatus) -> bool) -> Vec<NodeId> {
         self.heard.iter().filter(|(_, (status, _))| test(status)).map(|(&peer, _)| peer).collect()

@@ -72,6 +72,9 @@ pub(crate) fn encode(buffer: &mut Vec<u8>, value: &impl Serialize) {
 
 type Tag = [u8; 4];
 
+/// Where in a record its value begins.
+const VALUE_OFFSET: usize = record::HEADER_BYTES + size_of::<Tag>();
+
 pub(crate) fn tag(name: &str, offset: u64) -> Tag {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(name.as_bytes());
@@ -110,12 +113,21 @@ pub(crate) fn intact_bytes(file: ArchiveFile, offset: u64, bytes: &[u8]) -> usiz
 }
 
 /// Decodes, one by one, records that are known to be intact.
-pub(crate) fn decode<T: DeserializeOwned>(bytes: Vec<u8>) -> impl Iterator<Item = T> {
+pub(crate) fn decode<T: DeserializeOwned>(bytes: impl AsRef<[u8]>) -> impl Iterator<Item = T> {
     let mut offset = 0;
     std::iter::from_fn(move || {
-        let start = offset + record::HEADER_BYTES + size_of::<Tag>();
-        offset += record::size(&bytes[offset..]).ok()?;
-        Some(postcard::from_bytes(&bytes[start..offset]).expect("an intact record holds what was written"))
+        let value = values(&bytes.as_ref()[offset..]).next()?;
+        offset += VALUE_OFFSET + value.len();
+        Some(postcard::from_bytes(value).expect("an intact record holds what was written"))
+    })
+}
+
+/// The encoded values of records that are known to be intact.
+pub(crate) fn values(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let record;
+        (record, bytes) = bytes.split_at(record::size(bytes).ok()?);
+        Some(&record[VALUE_OFFSET..])
     })
 }
 

@@ -6,17 +6,19 @@ use keelhaul_clearing::Seq;
 use keelhaul_protocol::{Time, archive::ArchiveFile, log::LogIndex, settlement::SettlementProgress};
 
 use crate::{
+    backup::Limits,
     files::Files,
     storage::{FLOOR, Storage},
 };
 
 /// Drops the oldest segments, as far as posters, brokers and the settings all allow, but nothing after the
-/// last transaction that is `in_store`.
+/// last transaction that is `in_store` as Parquet, and nothing that the backup lacks.
 pub(crate) fn prune(
     storage: &mut Storage,
     files: &mut Files,
     settlement: &SettlementProgress,
     in_store: Seq,
+    limits: Limits,
     now: Time,
 ) -> io::Result<()> {
     let mut later_bytes: u64 = storage.segments().map(|segment| segment.history().end).sum();
@@ -24,6 +26,7 @@ pub(crate) fn prune(
         let end = segment.end.position;
         later_bytes -= segment.history().end;
         end.seq <= settlement.released.min(in_store)
+            && end.index <= limits.prunable_history
             && later_bytes >= storage.settings.history_bytes
             && now.saturating_sub(segment.finished_at) >= Duration::from_millis(storage.settings.history_ms)
             && storage.position().batch.0 - end.batch.0 >= storage.settings.history_batches
@@ -52,6 +55,7 @@ pub(crate) fn prune_through(storage: &mut Storage, files: &mut Files, start: Log
 pub(crate) fn releasable(
     storage: &Storage,
     settlement: &SettlementProgress,
+    limits: Limits,
     lacks: impl Fn(ArchiveFile) -> bool,
 ) -> Option<LogIndex> {
     let checkpoint = &storage.checkpoints.newest;
@@ -64,6 +68,6 @@ pub(crate) fn releasable(
             && end.seq <= settlement.finalized
             && !lacks(segment.history().file)
     });
-    let released = held.last().map_or(storage.floor(), |segment| segment.end.position);
-    (released.index > LogIndex(0)).then_some(released.index)
+    let released = held.last().map_or(storage.floor(), |segment| segment.end.position).index;
+    Some(released.min(limits.prunable_log)).filter(|&index| index > LogIndex(0))
 }

@@ -7,7 +7,7 @@
 use std::{io, time::Duration};
 
 use keelhaul_disk::{Disk, Worker};
-use keelhaul_protocol::{NodeId, Report, Time, timing::Backoff};
+use keelhaul_protocol::{NodeId, Report, Time, archive::Position, log::LogIndex, timing::Backoff};
 use keelhaul_snapshot::{self as snapshot, SnapshotSource, Writer};
 use keelhaul_store::SharedStore;
 
@@ -21,6 +21,8 @@ use crate::{
 const BYTES_PER_TRANSACTION: u64 = 32;
 /// A quiet venue's is due after this many batches, which is two and a quarter hours.
 const INTERVAL_BATCHES: u64 = 4096;
+/// Reads add entries to the log too, and the log is pruned only up to a snapshot. This many take about 50 MB.
+const INTERVAL_ENTRIES: u64 = 1_000_000;
 /// One job copies this many chunks, which is a few megabytes. A node that stops waits for the job under way.
 const CHUNKS_PER_JOB: usize = 32;
 /// How often the worker is looked at. Nobody waits for it.
@@ -42,7 +44,8 @@ struct Upload {
 
 enum Step {
     Unfinished(Box<Upload>),
-    NotDue,
+    /// With the last snapshot that the store has.
+    NotDue(Position),
     Stored(Box<snapshot::Manifest>),
 }
 
@@ -51,11 +54,14 @@ impl Upload {
         let batch = self.checkpoint.batch.expect("only a checkpoint that follows a batch is uploaded");
         let mut writer = match self.writer.take() {
             Some(writer) => writer,
-            None if self.is_due()? => {
+            None => {
+                let last = self.last_snapshot()?;
+                if !self.is_due(last.as_ref()) {
+                    return Ok(Step::NotDue(last.as_ref().map(position_of).unwrap_or_default()));
+                }
                 let index = self.checkpoint.position.index;
                 Writer::new(snapshot::Manifest::new(batch.header, index, batch.total_bytes))
             }
-            None => return Ok(Step::NotDue),
         };
         for chunk in self.checkpoint.chunks.iter().skip(self.chunks_done).take(CHUNKS_PER_JOB) {
             let (checkpoint, files) = (&self.checkpoint, &mut self.files);
@@ -82,19 +88,30 @@ impl Upload {
         Ok(Step::Unfinished(self))
     }
 
-    fn is_due(&self) -> io::Result<bool> {
+    fn last_snapshot(&self) -> io::Result<Option<snapshot::Manifest>> {
         keelhaul_store::claim(&*self.store, &self.venue)?;
-        let position = self.checkpoint.position;
-        let last = match self.store.newest_through(position.batch) {
+        match self.store.newest_through(self.checkpoint.position.batch) {
             // A damaged manifest is no reason to stop making snapshots.
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
-            other => other?,
-        };
-        let (batch, seq) = last.map_or((0, 0), |last| (last.batch().0, last.header.last.0));
-        let interval_transactions = self.checkpoint.state().end.div_ceil(BYTES_PER_TRANSACTION);
-        Ok(position.seq.0.saturating_sub(seq) >= interval_transactions * self.intervals
-            || position.batch.0 - batch >= INTERVAL_BATCHES * self.intervals)
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+            other => other,
+        }
     }
+
+    fn is_due(&self, last: Option<&snapshot::Manifest>) -> bool {
+        let (position, before) = (self.checkpoint.position, last.map(position_of).unwrap_or_default());
+        let total_bytes = self.checkpoint.batch.map_or(0, |batch| batch.total_bytes);
+        let bytes_since = total_bytes.saturating_sub(last.map_or(0, |last| last.total_bytes));
+        let interval_bytes = self.checkpoint.state().end * self.intervals;
+        position.seq.0.saturating_sub(before.seq.0) >= interval_bytes.div_ceil(BYTES_PER_TRANSACTION)
+            // The log is pruned only up to a snapshot, so a few huge transactions call for one too.
+            || bytes_since >= interval_bytes
+            || position.index.0.saturating_sub(before.index.0) >= INTERVAL_ENTRIES * self.intervals
+            || position.batch.0 - before.batch.0 >= INTERVAL_BATCHES * self.intervals
+    }
+}
+
+fn position_of(snapshot: &snapshot::Manifest) -> Position {
+    Position { index: snapshot.log_index, seq: snapshot.header.last, batch: snapshot.batch() }
 }
 
 /// Looks at each new checkpoint, and uploads it if a snapshot is due. No failure of the store stops the archive.
@@ -103,8 +120,10 @@ pub(crate) struct SnapshotUploader {
     store: SharedStore,
     venue: String,
     worker: Worker<io::Result<Step>>,
-    /// The batch of the last checkpoint that was uploaded, is being uploaded or was not due.
-    considered_batch: u64,
+    /// The last checkpoint that was uploaded, is being uploaded or was not due.
+    considered: LogIndex,
+    /// The newest snapshot that it has seen in the store.
+    pub newest: Position,
     backoff: Backoff,
     retry_at: Time,
     stored_count: u64,
@@ -118,7 +137,8 @@ impl SnapshotUploader {
             store,
             venue,
             worker: Worker::new("snapshots"),
-            considered_batch: 0,
+            considered: LogIndex(0),
+            newest: Position::default(),
             backoff: Backoff::new(Duration::from_secs(1), Duration::from_secs(60)),
             retry_at: Time::ZERO,
             stored_count: 0,
@@ -131,10 +151,14 @@ impl SnapshotUploader {
         match self.worker.poll() {
             None => {}
             Some(Ok(Step::Unfinished(upload))) => self.start_job(upload)?,
-            Some(Ok(Step::NotDue)) => self.backoff.reset(),
+            Some(Ok(Step::NotDue(last))) => {
+                self.newest = last;
+                self.backoff.reset();
+            }
             Some(Ok(Step::Stored(manifest))) => {
                 let bytes: u64 = manifest.state.iter().chain(&manifest.registry).map(|part| part.bytes).sum();
                 tracing::info!(batch = manifest.batch().0, bytes, "stored a snapshot");
+                self.newest = position_of(&manifest);
                 self.stored_count += 1;
                 self.backoff.reset();
             }
@@ -142,12 +166,16 @@ impl SnapshotUploader {
                 let delay = self.backoff.fail();
                 tracing::warn!(%error, ?delay, "cannot store a snapshot: trying again later");
                 self.failure_count += 1;
-                self.considered_batch = 0;
+                self.considered = LogIndex(0);
                 self.retry_at = now + delay;
             }
         }
-        if !self.worker.is_busy() && newest.position.batch.0 > self.considered_batch && now >= self.retry_at {
-            self.considered_batch = newest.position.batch.0;
+        if !self.worker.is_busy()
+            && newest.batch.is_some()
+            && newest.position.index > self.considered
+            && now >= self.retry_at
+        {
+            self.considered = newest.position.index;
             self.start_job(Box::new(Upload {
                 store: self.store.clone(),
                 venue: self.venue.clone(),

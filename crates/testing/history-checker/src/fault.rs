@@ -70,6 +70,10 @@ kinds! {
     LostShard = "lost-shard",
     /// Every node of one role is killed, such as both resolvers.
     LostRole = "lost-role",
+    /// Every archive returns with an empty disk.
+    LostArchives = "lost-archives",
+    /// The object store is out of reach, full, or fails now and then.
+    StoreOutage = "store-outage",
     /// The base ledger takes back its newest entries.
     Rewrite = "rewrite",
     /// Every node is restarted in turn.

@@ -36,7 +36,7 @@ use crate::{
 };
 
 /// The metrics that show whether a run reached the code that it is meant to test.
-const COVERAGE_METRICS: [(Role, &str, &str); 18] = [
+const COVERAGE_METRICS: [(Role, &str, &str); 19] = [
     (Role::Gateway, "bundles_resent_total", "bundles resent"),
     (Role::Gateway, "duplicate_lookups_total", "results recalled"),
     (Role::Sequencer, "log_repairs_total", "log entries repaired"),
@@ -50,6 +50,7 @@ const COVERAGE_METRICS: [(Role, &str, &str); 18] = [
     (Role::Archive, "pruned_seq", "transactions pruned"),
     (Role::Archive, "damaged_files_total", "damaged files found"),
     (Role::Archive, "repair_bytes_total", "bytes copied between archives"),
+    (Role::Archive, "refills_total", "refills from the store"),
     (Role::Archive, "snapshots_total", "snapshots stored"),
     (Role::Referee, "snapshots_used_total", "verdicts from a snapshot"),
     (Role::Poster, "appends_rejected_total", "appends rejected"),
@@ -139,7 +140,7 @@ impl Cluster {
                 world.start(
                     id,
                     Archive::new(id, topology, scenario.archive, disk, destination)?
-                        .with_snapshots(store, venue),
+                        .with_backup(store, venue),
                 );
             }
             Role::Poster => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use keelhaul_history_checker::FaultKind;
 use keelhaul_protocol::{NodeId, Role, ledger::Rewrite};
 use keelhaul_sim_world::NetworkConditions;
+use keelhaul_store::Condition as StoreCondition;
 use rand::{
     Rng,
     seq::{IndexedRandom, SliceRandom},
@@ -45,6 +46,20 @@ impl ScriptBuilder<'_> {
             FaultKind::KillMinority | FaultKind::LostMajority => self.kill_sequencers(kind),
             FaultKind::LostShard => self.kill(self.copies(executor)),
             FaultKind::LostRole => self.kill(self.cluster.of(node.role)),
+            FaultKind::LostArchives => {
+                let archives = self.cluster.of(Role::Archive);
+                let (down, wipes) = (
+                    archives.iter().copied().map(Condition::Down),
+                    archives.iter().copied().map(Action::Wipe),
+                );
+                let phases = vec![phase(self.duration, down, wipes)];
+                Some((archives, phases))
+            }
+            FaultKind::StoreOutage => {
+                let condition =
+                    pick(self.rng, &[StoreCondition::Away, StoreCondition::Full, StoreCondition::Flaky(3)]);
+                self.hold(Vec::new(), vec![Condition::Store(condition)])
+            }
             FaultKind::Pause => self.hold(vec![node], vec![Condition::Paused(node)]),
             FaultKind::Slow => self.slow(node),
             FaultKind::Isolate => self.hold(vec![node], cut_both_ways(&[node], &rest)),

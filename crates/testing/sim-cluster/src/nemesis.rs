@@ -3,7 +3,8 @@
 //! A fault is a script of phases. While a phase lasts its *conditions* hold, whatever other faults overlap it,
 //! and any node that no condition keeps down is started again. Anything may be down at once. The one limit
 //! is on forgetting: of the sequencers, of the archives and of the ledger's replicas, only a minority may
-//! have a disk that lost something, until it has caught up.
+//! have a disk that lost something, until it has caught up. The one exception is the loss of all archives at once,
+//! which the backup in the store makes good.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -39,6 +40,7 @@ pub(crate) enum Condition {
     /// From the first to the second.
     Cut(NodeId, NodeId),
     Network(NetworkConditions),
+    Store(keelhaul_store::Condition),
     SyncFails(NodeId),
     Full(NodeId),
 }
@@ -206,6 +208,7 @@ impl Nemesis {
         let conditions: Vec<_> = self.scripts.iter().flat_map(|(_, phases)| &phases[0].conditions).collect();
         let holds = |condition| conditions.contains(&&condition);
         cluster.world.heal();
+        cluster.store.set_condition(Default::default());
         cluster.world.set_network_conditions(NetworkConditions::RELIABLE);
         for id in cluster.nodes() {
             let disk = &cluster.drive(id).disk;
@@ -225,6 +228,7 @@ impl Nemesis {
                 Condition::Slow(id, turn) => cluster.world.set_slow(id, Some(turn)),
                 Condition::Cut(from, to) => cluster.world.cut(from, to),
                 Condition::Network(network) => cluster.world.set_network_conditions(network),
+                Condition::Store(condition) => cluster.store.set_condition(condition),
                 Condition::Down(_) | Condition::SyncFails(_) | Condition::Full(_) => {}
             }
         }

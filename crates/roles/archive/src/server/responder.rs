@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_history::Historian;
 use keelhaul_protocol::{
-    Io, Time,
+    Io, Role, Time,
     api::REQUEST_BYTES_MAX,
     archive::{ArchiveFile, ArchiveMessage, Delta, Lookup, LookupResult, TransactionRange},
     log::{LogIndex, StreamId},
@@ -39,6 +39,8 @@ pub(crate) struct Context<'a> {
     pub repair: &'a mut Repair,
     pub root_collector: &'a mut RootCollector,
     pub historian: &'a Historian,
+    /// The last batch whose header a poster may be given.
+    pub anchorable: BatchNumber,
 }
 
 pub(super) struct Responder<'a> {
@@ -48,6 +50,7 @@ pub(super) struct Responder<'a> {
     repair: &'a Repair,
     root_collector: &'a mut RootCollector,
     historian: &'a Historian,
+    anchorable: BatchNumber,
     record_cache: &'a mut RecordCache,
     delta_cache: &'a mut DeltaCache,
 }
@@ -58,8 +61,18 @@ impl<'a> Responder<'a> {
         record_cache: &'a mut RecordCache,
         delta_cache: &'a mut DeltaCache,
     ) -> Self {
-        let Context { storage, files, peers, repair, root_collector, historian } = context;
-        Self { storage, files, peers, repair, root_collector, historian, record_cache, delta_cache }
+        let Context { storage, files, peers, repair, root_collector, historian, anchorable } = context;
+        Self {
+            storage,
+            files,
+            peers,
+            repair,
+            root_collector,
+            historian,
+            anchorable: *anchorable,
+            record_cache,
+            delta_cache,
+        }
     }
 
     pub fn answer(&mut self, pending: &mut PendingRequest, io: &mut dyn Io) -> Answer<ArchiveMessage> {
@@ -83,6 +96,14 @@ impl<'a> Responder<'a> {
             ArchiveMessage::Lookup { id, lookup: Lookup::Entries { from, limit, min_seq } } => self
                 .entries(from.max(Seq(1)), limit, min_seq, pending.is_half_over(now))?
                 .map(|result| ArchiveMessage::LookupResult { id, result }),
+            ArchiveMessage::Lookup { id, lookup: Lookup::Headers { from, limit } }
+                if pending.from.role == Role::Poster =>
+            {
+                let anchorable_count = self.anchorable.0.saturating_sub(from.0.saturating_sub(1));
+                let lookup = Lookup::Headers { from, limit: anchorable_count.min(limit.into()) as u32 };
+                self.look_up(&lookup, &mut pending.runs, io)?
+                    .map(|result| ArchiveMessage::LookupResult { id, result })
+            }
             ArchiveMessage::Lookup { id, ref lookup } => self
                 .look_up(lookup, &mut pending.runs, io)?
                 .map(|result| ArchiveMessage::LookupResult { id, result }),

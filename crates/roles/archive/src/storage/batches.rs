@@ -252,6 +252,16 @@ pub(crate) fn headers_through(last: BatchNumber) -> Extent {
     slots(BatchNumber(1), last.0)
 }
 
+/// The slots of the batches after one, as far as another.
+pub(crate) fn headers_between(after: BatchNumber, last: BatchNumber) -> Extent {
+    slots(BatchNumber(after.0 + 1), last.0 - after.0)
+}
+
+/// How many slots lie within so many bytes of the file.
+pub(crate) fn header_count(size_bytes: u64) -> u64 {
+    size_bytes / SLOT_BYTES
+}
+
 fn slots(first: BatchNumber, count: u64) -> Extent {
     let offset = (first.0 - 1) * SLOT_BYTES;
     Extent { file: ArchiveFile::Headers, offset, end: offset + count * SLOT_BYTES }

@@ -60,21 +60,30 @@ impl Manifest {
     /// The newest from which the archive can start, and its registry. Damage anywhere else in the state file can
     /// be repaired while the archive runs.
     pub fn load_newest(files: &mut Files) -> io::Result<(Self, Registry)> {
-        for name in files.disk.list()?.iter().rev() {
-            if let Some((MANIFEST, index)) = records::parse_name(name)
-                && let Some(manifest) = files.load::<Self>(&records::numbered(MANIFEST, index))?
-            {
-                match manifest.read_registry(files) {
-                    Ok(registry) => return Ok((manifest, registry)),
-                    Err(ReadError::Damaged(_)) => tracing::warn!(name, "passing over a damaged checkpoint"),
-                    Err(ReadError::Fatal(error)) => return Err(error),
+        for manifest in Self::load_all(files)? {
+            match manifest.read_registry(files) {
+                Ok(registry) => return Ok((manifest, registry)),
+                Err(ReadError::Damaged(_)) => {
+                    tracing::warn!(name = manifest.name(), "passing over a damaged checkpoint")
                 }
+                Err(ReadError::Fatal(error)) => return Err(error),
             }
         }
         Ok(Default::default())
     }
 
-    fn read_registry(&self, files: &mut Files) -> Result<Registry, ReadError> {
+    /// Every manifest that is intact, the newest first.
+    pub fn load_all(files: &mut Files) -> io::Result<Vec<Self>> {
+        let mut manifests = Vec::new();
+        for name in files.disk.list()?.iter().rev() {
+            if let Some((MANIFEST, index)) = records::parse_name(name) {
+                manifests.extend(files.load::<Self>(&records::numbered(MANIFEST, index))?);
+            }
+        }
+        Ok(manifests)
+    }
+
+    pub fn read_registry(&self, files: &mut Files) -> Result<Registry, ReadError> {
         let mut registry = Registry::default();
         for chunk in self.chunks.iter().filter(|chunk| chunk.section == Section::Registry) {
             registry

@@ -155,6 +155,11 @@ impl Segment {
         Ok(changes.skip_while(|change| change.end.index <= after).collect())
     }
 
+    /// A cheap copy, which says where its records lie but cannot search them while it is the tail.
+    pub fn without_indexes(&self) -> Self {
+        Self { footer: self.footer.clone(), indexes: None, ..*self }
+    }
+
     /// The size of its blocks.
     pub fn block_bytes(&self) -> u64 {
         self.end.history_offset + self.end.writes_offset

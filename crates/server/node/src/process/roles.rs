@@ -44,9 +44,9 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let venue = config.venue.clone();
             let open = move || {
                 let archive = Archive::new(id, &topology, settings, disk, destination)?;
-                // Snapshots in a private store would be of use to nobody.
+                // A backup in a private store would be of use to nobody.
                 Ok(match shared_store {
-                    Some(store) => archive.with_snapshots(store, venue),
+                    Some(store) => archive.with_backup(store, venue),
                     None => archive,
                 })
             };

@@ -1,0 +1,143 @@
+//! The backup: all that the venue needs, in the object store, to come back after losing every disk.
+//!
+//! It is a copy of an archive's history files and headers, which grows by a *piece* each second, together with the
+//! snapshots of the state. The writes are left out, since executing the log from a snapshot makes them again.
+//! Three rules keep it sufficient:
+//!
+//! 1. No header is given to a poster, and no transaction is stored as Parquet, before it is in the backup. So a
+//!    recovery never contradicts what the world has seen.
+//! 2. No history is pruned before it is in the backup.
+//! 3. The log is pruned only up to a snapshot that the backup has reached.
+
+mod download;
+mod layout;
+mod refill;
+mod upload;
+mod uploader;
+
+use std::{io, time::Duration};
+
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{
+    NodeId, Report, Time,
+    archive::{BackupEnd, Position},
+    log::LogIndex,
+    settlement::BatchNumber,
+};
+use keelhaul_store::SharedStore;
+
+pub use self::download::{Downloaded, download_backup};
+use self::{refill::Refill, uploader::Uploader};
+use crate::{
+    files::Files,
+    peers::Peers,
+    snapshot_uploader::SnapshotUploader,
+    storage::{Storage, checkpoint::Manifest},
+};
+
+/// How far the three rules let the archive go.
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    pub anchorable: BatchNumber,
+    pub backed_up: Seq,
+    /// The history files before this one are wholly in the backup.
+    pub prunable_history: LogIndex,
+    pub prunable_log: LogIndex,
+}
+
+impl Limits {
+    /// For a venue that has no shared store, and so no backup.
+    pub const NONE: Self = Self {
+        anchorable: BatchNumber(u64::MAX),
+        backed_up: Seq(u64::MAX),
+        prunable_history: LogIndex(u64::MAX),
+        prunable_log: LogIndex(u64::MAX),
+    };
+}
+
+pub(crate) struct Backup {
+    uploader: Uploader,
+    snapshots: SnapshotUploader,
+    refill: Refill,
+    /// A snapshot that the backup is yet to reach. A later one does not replace it, or it might never be reached.
+    awaited_snapshot: Option<Position>,
+    reached_snapshot: LogIndex,
+}
+
+impl Backup {
+    pub fn new(id: NodeId, store: SharedStore, venue: String, slot: Duration) -> Self {
+        Self {
+            uploader: Uploader::new(id, store.clone(), venue.clone(), slot),
+            snapshots: SnapshotUploader::new(id, store.clone(), venue.clone()),
+            refill: Refill::new(store, venue),
+            awaited_snapshot: None,
+            reached_snapshot: LogIndex(0),
+        }
+    }
+
+    pub fn limits(&self) -> Limits {
+        let end = self.uploader.end();
+        Limits {
+            anchorable: end.headers,
+            backed_up: end.position.seq,
+            prunable_history: end.next.0,
+            prunable_log: self.reached_snapshot,
+        }
+    }
+
+    pub fn announced_end(&self) -> Option<BackupEnd> {
+        self.uploader.announced_end()
+    }
+
+    pub fn newest_snapshot(&self) -> Position {
+        self.snapshots.newest
+    }
+
+    /// Keeps the uploads going, and says when to be called again.
+    pub fn advance(
+        &mut self,
+        storage: &Storage,
+        files: &Files,
+        peers: &Peers,
+        now: Time,
+    ) -> io::Result<Time> {
+        let snapshots = peers.statuses().map(|(_, status)| status.snapshot).chain([self.snapshots.newest]);
+        let newest =
+            snapshots.max_by_key(|snapshot| snapshot.index).filter(|it| it.index > self.reached_snapshot);
+        self.awaited_snapshot = self.awaited_snapshot.or(newest);
+        let end = self.uploader.end();
+        if let Some(snapshot) =
+            self.awaited_snapshot.take_if(|it| end.next.0 >= it.index && end.headers >= it.batch)
+        {
+            self.reached_snapshot = snapshot.index;
+        }
+        let snapshots_due = self.snapshots.advance(&storage.checkpoints.newest, files.disk.as_ref(), now)?;
+        Ok(snapshots_due.min(self.uploader.advance(storage, files, peers, now)?))
+    }
+
+    pub fn is_refilling(&self) -> bool {
+        self.refill.is_busy()
+    }
+
+    /// See [`Refill::is_due`].
+    pub fn is_refill_due(&mut self, stranded_at: Option<LogIndex>, now: Time) -> bool {
+        self.refill.is_due(stranded_at, now)
+    }
+
+    pub fn start_refill(&mut self, stored: LogIndex, files: &Files) -> io::Result<()> {
+        self.refill.start(stored, files.disk.as_ref())
+    }
+
+    pub fn poll_refill(&mut self) -> Option<Manifest> {
+        self.refill.poll()
+    }
+
+    pub fn report(&self, report: Report) -> Report {
+        let report = report.not_ready_if(self.is_refilling(), "it is refilling from the store").counter(
+            "refills_total",
+            "Times that this archive was refilled from the store.",
+            self.refill.refill_count,
+        );
+        self.snapshots.report(self.uploader.report(report))
+    }
+}
