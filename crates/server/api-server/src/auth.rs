@@ -15,6 +15,7 @@ use axum::{
 };
 use keelhaul_api_types::{MESSAGE_BYTES_MAX, status_of};
 use keelhaul_gateway::key_hash;
+use keelhaul_http_server::Connection;
 use keelhaul_protocol::{
     Hash,
     api::{Code, Failure},
@@ -35,7 +36,7 @@ const CALL_BYTES: usize = 64 << 10;
 /// or nearly 128 sessions, which count as this much in place of a body.
 const SESSION_BYTES: usize = 2 << 20;
 
-async fn identify(
+async fn identify(connection: Option<Connection>, 
     service: &Service,
     key: Option<Hash>,
     body_bytes: usize,
@@ -44,6 +45,9 @@ async fn identify(
     let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
     service.await_keys().await;
     let broker = service.authenticate(&key)?;
+    if let Some(connection) = connection {
+        connection.identify(broker.0);
+    }
     if body_bytes > MESSAGE_BYTES_MAX {
         return Err(body_too_large());
     }
@@ -83,8 +87,9 @@ pub async fn authenticate(State(service): State<Service>, request: Request, next
     let is_session = is_grpc && path.ends_with("/Session");
     let body_bytes = if is_session { SESSION_BYTES } else { request.body().size_hint().lower() as usize };
     let key = bearer(&request).map(key_hash);
+    let connection = request.extensions().get().cloned();
     let answer = async {
-        match identify(&service, key, body_bytes, if is_grpc { Form::Typed } else { Form::Json }).await {
+        match identify(connection, &service, key, body_bytes, if is_grpc { Form::Typed } else { Form::Json }).await {
             Ok(caller) => serve(caller, request, next, is_session).await,
             Err(failure) if is_grpc => Err(failure),
             Err(failure) => {

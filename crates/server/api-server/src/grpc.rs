@@ -13,6 +13,8 @@ use crate::{caller::Caller, handlers, service::Service, session};
 
 /// The largest packed request, and room for others beside it.
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
+/// Reflection needs no key, and a request for it holds only a name.
+const REFLECTION_BYTES_MAX: usize = 4 << 10;
 
 pub fn routes(service: Service) -> Router {
     let server = KeelhaulServer::new(Grpc(service)).max_decoding_message_size(MESSAGE_BYTES_MAX);
@@ -23,8 +25,8 @@ pub fn routes(service: Service) -> Router {
 pub fn reflection() -> Router {
     let builder =
         || tonic_reflection::server::Builder::configure().register_encoded_file_descriptor_set(DESCRIPTORS);
-    let current = builder().build_v1().expect("the descriptors were generated");
-    let older = builder().build_v1alpha().expect("the descriptors were generated");
+    let current = builder().build_v1().expect("the descriptors were generated").max_decoding_message_size(REFLECTION_BYTES_MAX);
+    let older = builder().build_v1alpha().expect("the descriptors were generated").max_decoding_message_size(REFLECTION_BYTES_MAX);
     Router::new().route_service(&path_of(&current), current).route_service(&path_of(&older), older)
 }
 

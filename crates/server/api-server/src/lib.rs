@@ -30,7 +30,7 @@ use axum::{Router, middleware};
 pub use gateway_node::{GatewayNode, KeyWatch};
 use keelhaul_runtime::Handle;
 use keelhaul_store::SharedStore;
-pub use metrics::prometheus_page;
+pub use metrics::{PrometheusPage, prometheus_page};
 
 use crate::service::Service;
 

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use axum::{http::header::CONTENT_TYPE, response::IntoResponse};
+use axum::{body::Bytes, http::{HeaderName, header::CONTENT_TYPE}};
 use keelhaul_protocol::{Metric, NodeId, Report, Value};
 use prometheus::{TEXT_FORMAT, TextEncoder, proto};
 
+/// An answer that is cheap to clone.
+pub type PrometheusPage = ([(HeaderName, &'static str); 1], Bytes);
+
 /// The `/metrics` page for these nodes.
-pub fn prometheus_page(reports: impl IntoIterator<Item = (NodeId, Report)>) -> impl IntoResponse {
+pub fn prometheus_page(reports: impl IntoIterator<Item = (NodeId, Report)>) -> PrometheusPage {
     let mut families = BTreeMap::new();
     for (id, report) in reports {
         let (is_ready, leader) = (report.is_ready(), report.leader);
@@ -23,7 +26,7 @@ pub fn prometheus_page(reports: impl IntoIterator<Item = (NodeId, Report)>) -> i
     }
     let families: Vec<_> = families.into_values().collect();
     let page = TextEncoder::new().encode_to_string(&families).expect("every family has a name and a series");
-    ([(CONTENT_TYPE, TEXT_FORMAT)], page)
+    ([(CONTENT_TYPE, TEXT_FORMAT)], page.into())
 }
 
 fn family(metric: &Metric) -> proto::MetricFamily {

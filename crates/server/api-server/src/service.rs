@@ -37,8 +37,6 @@ pub struct Service {
     gateway: Handle<GatewayNode>,
     keys: KeyWatch,
     quotas: BrokerQuotas,
-    /// The quota of all who show no key.
-    anonymous: Arc<BrokerQuota>,
     permit: Option<Permit>,
     bad_keys: Arc<Mutex<LogLimiter>>,
     started: Instant,
@@ -52,7 +50,6 @@ impl Service {
             gateway,
             keys,
             quotas: BrokerQuotas::default(),
-            anonymous: BrokerQuota::new(1),
             permit: None,
             bad_keys: Arc::default(),
             started: Instant::now(),
@@ -76,11 +73,6 @@ impl Service {
     /// This service, once the broker has a permit for some work. The permit covers all calls made through it.
     pub async fn with_permit(&self, broker: BrokerId, work: Work) -> Result<Self, Failure> {
         Ok(Self { permit: Some(self.quota(broker).permit(work).await?), ..self.clone() })
-    }
-
-    /// As [`Self::with_permit`], for strangers, who all share one permit.
-    pub async fn with_anonymous_permit(&self) -> Result<Self, Failure> {
-        Ok(Self { permit: Some(self.anonymous.permit(Work::Computing).await?), ..self.clone() })
     }
 
     pub async fn await_keys(&self) {

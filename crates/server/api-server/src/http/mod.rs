@@ -7,13 +7,15 @@ pub mod snapshots;
 
 use axum::{
     Extension, Json, Router,
+    body::Bytes,
     extract::State,
-    http::{StatusCode, Uri},
+    http::{StatusCode, Uri, header::CONTENT_TYPE},
     middleware,
     response::{IntoResponse, Response},
     routing::{delete, get, post},
 };
 use keelhaul_api_types as rpc;
+use keelhaul_http_server::Coalesced;
 use keelhaul_protocol::api::{Code, Failure};
 use serde::Deserialize;
 use utoipa::{
@@ -32,7 +34,7 @@ use crate::{
         legs::{LegsWanted, add_legs},
         submit,
     },
-    metrics::prometheus_page,
+    metrics::{PrometheusPage, prometheus_page},
     service::Service,
 };
 use input::{Body, Drafts, Name, Parameters, Whole};
@@ -68,12 +70,14 @@ pub fn routes() -> Router<Service> {
 
 /// The routes that need none.
 pub fn open_routes() -> Router<Service> {
+    let description = Bytes::from(Description::openapi().to_json().expect("the description is JSON"));
     Router::new()
-        .route("/openapi.json", get(async || Json(Description::openapi())))
-        .route("/metrics", get(metrics))
+        .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], description)))
+        .route("/metrics", get(metrics).layer(Extension(SharedMetrics::default())))
         .fallback(async || ErrorResponse(Code::NotFound.because("no such path; /openapi.json lists them")))
 }
 
+type SharedMetrics = Coalesced<Result<PrometheusPage, Failure>>;
 type Answer<T> = Result<Json<T>, ErrorResponse>;
 type ServiceState = State<Service>;
 type Authenticated = Extension<Caller>;
@@ -255,12 +259,15 @@ async fn revoke_key(
     answer(handlers::keys::revoke_key(&service, &caller, rpc::RevokeKeyRequest { id }).await)
 }
 
-async fn metrics(service: ServiceState) -> Result<impl IntoResponse, ErrorResponse> {
-    let service = service.with_anonymous_permit().await.map_err(ErrorResponse)?;
-    let nodes = service.overview().await.map_err(ErrorResponse)?.nodes;
-    Ok(prometheus_page(nodes.into_iter().map(|node| {
-        (node.id, node.report.gauge("up", "Whether the gateway hears from the node.", node.is_up))
-    })))
+/// Anyone may ask for this page, so however many do, it is made only now and then.
+async fn metrics(State(service): ServiceState, Extension(page): Extension<SharedMetrics>) -> Result<PrometheusPage, ErrorResponse> {
+    let make_page = async move {
+        let nodes = service.overview().await?.nodes;
+        Ok(prometheus_page(nodes.into_iter().map(|node| {
+            (node.id, node.report.gauge("up", "Whether the gateway hears from the node.", node.is_up))
+        })))
+    };
+    page.get(make_page).await.map_err(ErrorResponse)
 }
 
 #[derive(OpenApi)]

@@ -17,7 +17,7 @@ use keelhaul_snapshot::{Manifest, SnapshotSource};
 use keelhaul_store::SharedStore;
 use serde::Deserialize;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::Semaphore,
     task::spawn_blocking,
     time::timeout,
 };
@@ -26,7 +26,8 @@ use utoipa::IntoParams;
 use super::input::{Name, Parameters};
 use crate::{error_response::ErrorResponse, service::Service};
 
-/// Each holds a thread while it reads the store, and a few megabytes until they are sent.
+/// Each holds a thread while it reads the store. An answer that waits to be sent holds none, or a stranger could keep
+/// them all by not reading. The port's budget for strangers bounds those answers.
 const DOWNLOADS_MAX: usize = 4;
 /// A request that finds all of those taken waits this long.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,25 +46,13 @@ pub fn routes(service: Service, store: Option<SharedStore>) -> Router {
         .with_state(Snapshots { service, store, downloads: Arc::new(Semaphore::new(DOWNLOADS_MAX)) })
 }
 
-/// A response's body, which counts as a download until it has been sent.
-struct Download {
-    bytes: Bytes,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for Download {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
 impl Snapshots {
     /// Finds the newest public snapshot up to a batch, and has `read` make an answer of it on another thread.
     async fn with_newest<T: Send + 'static>(
         &self,
         through: BatchNumber,
         read: impl FnOnce(&SharedStore, Option<Manifest>) -> io::Result<T> + Send + 'static,
-    ) -> Result<(T, OwnedSemaphorePermit), Failure> {
+    ) -> Result<T, Failure> {
         let store = self.store.clone().ok_or_else(|| Code::NotFound.because("this venue has no store"))?;
         let Ok(Ok(permit)) = timeout(QUEUE_TIMEOUT, self.downloads.clone().acquire_owned()).await else {
             return Err(Code::Overloaded.because("too many snapshots are being downloaded"));
@@ -71,13 +60,14 @@ impl Snapshots {
         let overview = self.service.overview().await?;
         // The permit goes with the work, which goes on even if the request is given up.
         let work = spawn_blocking(move || {
+            let _permit = permit;
             let mut found = store.newest_through(through.min(overview.rooted))?;
             while let Some(early) =
                 found.take_if(|manifest| manifest.header.last > overview.settled.published)
             {
                 found = store.newest_through(BatchNumber(early.batch().0.saturating_sub(1)))?;
             }
-            io::Result::Ok((read(&store, found)?, permit))
+            read(&store, found)
         });
         match timeout(GATEWAY_CALL_TIMEOUT - QUEUE_TIMEOUT, work).await {
             Ok(Ok(Ok(done))) => Ok(done),
@@ -103,7 +93,7 @@ async fn manifest(
     Parameters(Through { through }): Parameters<Through>,
 ) -> Result<Json<Option<Manifest>>, ErrorResponse> {
     let through = BatchNumber(through.unwrap_or(u64::MAX));
-    let (manifest, _) = snapshots.with_newest(through, |_, found| Ok(found)).await.map_err(ErrorResponse)?;
+    let manifest = snapshots.with_newest(through, |_, found| Ok(found)).await.map_err(ErrorResponse)?;
     Ok(Json(manifest))
 }
 
@@ -125,7 +115,7 @@ async fn part(
             .transpose()
     };
     match snapshots.with_newest(batch, read).await.map_err(ErrorResponse)? {
-        (Some(bytes), permit) => Ok(Bytes::from_owner(Download { bytes, _permit: permit })),
-        (None, _) => Err(ErrorResponse(Code::NotFound.because("no published snapshot has that part"))),
+        Some(bytes) => Ok(bytes),
+        None => Err(ErrorResponse(Code::NotFound.because("no published snapshot has that part"))),
     }
 }

@@ -2,7 +2,6 @@
 //! configuration file. There is no orderly shutdown, as every role must survive a crash anyway.
 
 mod data_dir;
-mod http;
 mod logging;
 mod monitor;
 mod roles;
@@ -84,7 +83,7 @@ impl Process<'_> {
             let routes = monitor::routes(id, handle.clone()).fallback_service(api(handle.clone()));
             tokio::select! {
                 failure = stop => failure.context("the role panicked")?.with_context(|| format!("{id} stopped")),
-                failure = http::serve(clients, tls, routes) => failure.context("cannot serve HTTP"),
+                failure = keelhaul_http_server::serve(clients, tls, routes, Default::default()) => failure.context("cannot serve HTTP"),
                 () = self.follow_config(&handle) => Ok(()),
             }
         })

@@ -1,0 +1,111 @@
+//! A client that asks and does not read loses its connection, and nobody else loses theirs.
+
+use std::{
+    net::SocketAddr,
+    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+    time::Duration,
+};
+
+use axum::{Extension, Router, body::Bytes, routing::get};
+use keelhaul_http_server::{Budgets, Connection, serve};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+
+const PAGE_BYTES: usize = 1 << 20;
+const BUDGET_BYTES: usize = 16 * PAGE_BYTES;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How many pages exist, and the most that ever did.
+#[derive(Default)]
+struct Census {
+    alive: AtomicUsize,
+    peak: AtomicUsize,
+}
+
+struct Page(Vec<u8>, &'static Census);
+
+impl AsRef<[u8]> for Page {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Page {
+    fn drop(&mut self) {
+        self.1.alive.fetch_sub(1, SeqCst);
+    }
+}
+
+/// Serves a large page at `/`, and takes a request for `/key` as showing a key.
+fn start() -> (SocketAddr, &'static Census) {
+    let census: &Census = Box::leak(Box::default());
+    let page = async move || {
+        census.peak.fetch_max(census.alive.fetch_add(1, SeqCst) + 1, SeqCst);
+        Bytes::from_owner(Page(vec![0; PAGE_BYTES], census))
+    };
+    let key = async |Extension(connection): Extension<Connection>| connection.identify(7);
+    let routes = Router::new().route("/", get(page)).route("/key", get(key));
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let budgets = Budgets { stranger_connections: 16, stranger_bytes: BUDGET_BYTES, ..Budgets::default() };
+    tokio::spawn(serve(listener, None, routes, budgets));
+    (address, census)
+}
+
+/// Asks over HTTP/1.1, and reads the whole answer.
+async fn ask(socket: &mut TcpStream, path: &str, body_bytes: usize) {
+    socket.write_all(format!("GET {path} HTTP/1.1\r\nhost: a\r\n\r\n").as_bytes()).await.unwrap();
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(socket.read_u8().await.unwrap());
+    }
+    assert!(head.starts_with(b"HTTP/1.1 200"));
+    socket.read_exact(&mut vec![0; body_bytes]).await.unwrap();
+}
+
+/// Opens HTTP/2 with a window of 0, so that no answer's body can be sent, and asks for `/` on 1,000 streams.
+fn requests_that_are_never_read() -> Vec<u8> {
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    bytes.extend([0, 0, 6, 4, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0, 0]);
+    for stream in (1..2000_u32).step_by(2) {
+        bytes.extend([0, 0, 6, 1, 5]);
+        bytes.extend(stream.to_be_bytes());
+        bytes.extend([0x82, 0x86, 0x84, 0x01, 1, b'a']);
+    }
+    bytes
+}
+
+#[tokio::test]
+async fn a_stranger_who_reads_no_answers_is_cut_off_at_the_budget() {
+    let (address, census) = start();
+    let [mut broker, mut reader] = [TcpStream::connect(address).await.unwrap(), TcpStream::connect(address).await.unwrap()];
+    ask(&mut broker, "/key", 0).await;
+
+    let mut stranger = TcpStream::connect(address).await.unwrap();
+    stranger.write_all(&requests_that_are_never_read()).await.unwrap();
+    let hung_up = timeout(TIMEOUT, stranger.read_to_end(&mut Vec::new())).await;
+    assert!(hung_up.is_ok(), "the connection is still open");
+    assert!(census.peak.load(SeqCst) * PAGE_BYTES <= 2 * BUDGET_BYTES, "{} pages", census.peak.load(SeqCst));
+
+    // What is read is not held, so a stranger may take any amount in all.
+    for _ in 0..100 {
+        ask(&mut reader, "/", PAGE_BYTES).await;
+    }
+    ask(&mut broker, "/", PAGE_BYTES).await;
+}
+
+#[tokio::test]
+async fn a_crowd_of_strangers_pushes_out_its_oldest_and_no_broker() {
+    let (address, _) = start();
+    let mut broker = TcpStream::connect(address).await.unwrap();
+    ask(&mut broker, "/key", 0).await;
+    let mut strangers = Vec::new();
+    for _ in 0..100 {
+        strangers.push(TcpStream::connect(address).await.unwrap());
+    }
+    assert!(timeout(TIMEOUT, strangers[0].read_u8()).await.unwrap().is_err());
+    ask(&mut broker, "/", PAGE_BYTES).await;
+}
