@@ -227,7 +227,8 @@ impl Open {
         }
         let (busiest, count) = counts.into_iter().max_by_key(|&(_, count)| count)?;
         let is_crowding = count > self.strangers.len() / 8 && count > 1;
-        let mut candidates = self.strangers.values().filter(|it| !is_crowding || it.0.address.ip() == busiest);
+        let mut candidates =
+            self.strangers.values().filter(|it| !is_crowding || it.0.address.ip() == busiest);
         candidates.next().map(|connection| connection.0.number)
     }
 
@@ -298,7 +299,8 @@ mod tests {
     #[test]
     fn over_a_budget_of_memory_the_connection_that_holds_the_most_of_it_goes() {
         let table = table();
-        let holdings = [(Some(1), 1900), (Some(2), 1900), (None, 600), (None, 150), (None, 150), (Some(2), 150)];
+        let holdings =
+            [(Some(1), 1900), (Some(2), 1900), (None, 600), (None, 150), (None, 150), (Some(2), 150)];
         let connections = holdings.map(|(owner, bytes)| {
             let connection = connect(&table, 1, owner);
             connection.hold(bytes);

@@ -135,7 +135,11 @@ pub(crate) struct MeteredSocket<S> {
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         if self.meter.connection.is_strangers() {
@@ -146,7 +150,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.socket).poll_write(context, bytes)
     }
 

@@ -81,7 +81,8 @@ fn requests_that_are_never_read() -> Vec<u8> {
 #[tokio::test]
 async fn a_stranger_who_reads_no_answers_is_cut_off_at_the_budget() {
     let (address, census) = start();
-    let [mut broker, mut reader] = [TcpStream::connect(address).await.unwrap(), TcpStream::connect(address).await.unwrap()];
+    let [mut broker, mut reader] =
+        [TcpStream::connect(address).await.unwrap(), TcpStream::connect(address).await.unwrap()];
     ask(&mut broker, "/key", 0).await;
 
     let mut stranger = TcpStream::connect(address).await.unwrap();

@@ -10,7 +10,8 @@ use std::{
 };
 
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology, log::LogMessage, settlement::BatchNumber,
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    log::{LogIndex, LogMessage},
 };
 use keelhaul_runtime::{ClusterView, Cut, Faults, Handle, Identity, Runtime, Sockets, Tls};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
@@ -191,8 +192,8 @@ fn a_message_that_the_senders_role_may_not_send_never_reaches_the_node() {
     for network in Network::plain() {
         let (ann, ben) = (network.start(ANN), network.start(BEN));
         ann.reach(BEN, &ben, "hello");
-        let halt = LogMessage::ProposeHalt(BatchNumber(1));
-        ann.handle.cast(|_, io| io.send(BEN, halt.into())).unwrap();
+        let release = LogMessage::Release(LogIndex(1));
+        ann.handle.cast(|_, io| io.send(BEN, release.into())).unwrap();
         ann.reach(BEN, &ben, "still there?");
         assert_eq!(ben.metric("messages_denied_total"), 1);
     }

@@ -36,7 +36,8 @@ const CALL_BYTES: usize = 64 << 10;
 /// or nearly 128 sessions, which count as this much in place of a body.
 const SESSION_BYTES: usize = 2 << 20;
 
-async fn identify(connection: Option<Connection>, 
+async fn identify(
+    connection: Option<Connection>,
     service: &Service,
     key: Option<Hash>,
     body_bytes: usize,
@@ -89,7 +90,9 @@ pub async fn authenticate(State(service): State<Service>, request: Request, next
     let key = bearer(&request).map(key_hash);
     let connection = request.extensions().get().cloned();
     let answer = async {
-        match identify(connection, &service, key, body_bytes, if is_grpc { Form::Typed } else { Form::Json }).await {
+        match identify(connection, &service, key, body_bytes, if is_grpc { Form::Typed } else { Form::Json })
+            .await
+        {
             Ok(caller) => serve(caller, request, next, is_session).await,
             Err(failure) if is_grpc => Err(failure),
             Err(failure) => {

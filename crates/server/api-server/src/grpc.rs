@@ -25,8 +25,14 @@ pub fn routes(service: Service) -> Router {
 pub fn reflection() -> Router {
     let builder =
         || tonic_reflection::server::Builder::configure().register_encoded_file_descriptor_set(DESCRIPTORS);
-    let current = builder().build_v1().expect("the descriptors were generated").max_decoding_message_size(REFLECTION_BYTES_MAX);
-    let older = builder().build_v1alpha().expect("the descriptors were generated").max_decoding_message_size(REFLECTION_BYTES_MAX);
+    let current = builder()
+        .build_v1()
+        .expect("the descriptors were generated")
+        .max_decoding_message_size(REFLECTION_BYTES_MAX);
+    let older = builder()
+        .build_v1alpha()
+        .expect("the descriptors were generated")
+        .max_decoding_message_size(REFLECTION_BYTES_MAX);
     Router::new().route_service(&path_of(&current), current).route_service(&path_of(&older), older)
 }
 

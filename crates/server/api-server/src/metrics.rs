@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use axum::{body::Bytes, http::{HeaderName, header::CONTENT_TYPE}};
+use axum::{
+    body::Bytes,
+    http::{HeaderName, header::CONTENT_TYPE},
+};
 use keelhaul_protocol::{Metric, NodeId, Report, Value};
 use prometheus::{TEXT_FORMAT, TextEncoder, proto};
 

@@ -260,7 +260,10 @@ async fn revoke_key(
 }
 
 /// Anyone may ask for this page, so however many do, it is made only now and then.
-async fn metrics(State(service): ServiceState, Extension(page): Extension<SharedMetrics>) -> Result<PrometheusPage, ErrorResponse> {
+async fn metrics(
+    State(service): ServiceState,
+    Extension(page): Extension<SharedMetrics>,
+) -> Result<PrometheusPage, ErrorResponse> {
     let make_page = async move {
         let nodes = service.overview().await?.nodes;
         Ok(prometheus_page(nodes.into_iter().map(|node| {

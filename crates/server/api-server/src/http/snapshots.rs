@@ -16,11 +16,7 @@ use keelhaul_protocol::{
 use keelhaul_snapshot::{Manifest, SnapshotSource};
 use keelhaul_store::SharedStore;
 use serde::Deserialize;
-use tokio::{
-    sync::Semaphore,
-    task::spawn_blocking,
-    time::timeout,
-};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 use utoipa::IntoParams;
 
 use super::input::{Name, Parameters};

@@ -23,7 +23,12 @@ pub fn routes<N: Node + 'static>(id: NodeId, handle: Handle<N>) -> Router {
     let routes = Router::new().route("/health", get(health));
     // A gateway has its own page, with every node's metrics on it.
     let routes = if id.role == Role::Gateway { routes } else { routes.route("/metrics", get(metrics)) };
-    routes.with_state(Arc::new(Monitor { id, handle, report: Coalesced::default(), metrics_page: Coalesced::default() }))
+    routes.with_state(Arc::new(Monitor {
+        id,
+        handle,
+        report: Coalesced::default(),
+        metrics_page: Coalesced::default(),
+    }))
 }
 
 async fn report<N>(handle: Handle<N>) -> Report {
