@@ -36,9 +36,9 @@ class OutcomeUnknown(Error):
 
 
 class AlreadyApplied(Error):
-    """The request's numbers were used too long ago for the venue to say for what.
+    """The request's numbers were used for these transactions long ago, so its results are not returned.
 
-    That need not have been for these transactions: check your own records before you drop them.
+    If the venue cannot read its store, the message says that it could not compare them.
     """
 
 

@@ -1,5 +1,6 @@
 //! The commands. Each module has an `Args`, whose comment is the command's help, and a `run`.
 
+mod attack;
 mod audit;
 mod balance;
 mod bench;
@@ -54,6 +55,7 @@ pub enum Command {
     Verify(verify::Args),
     Prove(prove::Args),
     Bench(Box<bench::Args>),
+    Attack(attack::Args),
     Chaos(Box<chaos::Args>),
     Simulate(simulate::Args),
     Init(init::Args),
@@ -86,6 +88,7 @@ impl Command {
             Self::Verify(args) => conclude(verify::run(args)),
             Self::Prove(args) => conclude(prove::run(args)),
             Self::Bench(args) => conclude(bench::run(*args)),
+            Self::Attack(args) => conclude(attack::run(args)),
             Self::Chaos(args) => conclude(chaos::run(*args)),
             Self::Simulate(args) => conclude(simulate::run(args)),
             Self::Init(args) => conclude(init::run(args)),

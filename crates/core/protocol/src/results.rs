@@ -131,6 +131,8 @@ pub enum ReadResult {
     Assets(Vec<(AssetId, Asset)>),
     /// Their digest, and the limits.
     CostLimits(u64, Vec<(AssetId, u32)>),
+    /// The reader does not carry this one of the accounts that it asked for, so none was read.
+    NotCarried(AccountId),
     /// The accounts that were asked for hold more balances than one answer may.
     TooLarge,
 }
@@ -163,7 +165,8 @@ pub enum ResultMessage {
     /// Asks again for the answers to a channel's bundles from number `from` on.
     Resend { channel: Channel, from: u64 },
     /// Answered once `min_seq` is executed and `min_index` finished, or dropped if that takes 5 s.
-    Read { id: u64, min_seq: Seq, min_index: LogIndex, read: Read },
+    /// It counts against the `reader`, who gets only the accounts that it carries unless it is the venue.
+    Read { id: u64, reader: BrokerId, min_seq: Seq, min_index: LogIndex, read: Read },
     /// Accounts are as they stood after exactly `seq` transactions.
     ReadResult { id: u64, seq: Seq, found: ReadResult },
     /// To every gateway, every 50 ms, from a resolver that has its state.

@@ -10,6 +10,8 @@ pub const REQUEST_TRANSACTIONS_MAX: usize = 8_000;
 pub const REQUEST_BYTES_MAX: usize = 6 << 20;
 /// The most balances in the answer to one query.
 pub const QUERY_BALANCES_MAX: usize = 1_000_000;
+/// The same for a broker. A resolver copies this many in a few milliseconds.
+pub const BROKER_QUERY_BALANCES_MAX: usize = 100_000;
 
 /// How the name of a *temporary* stream begins. The venue forgets one once the broker has opened many newer ones.
 pub const TEMPORARY_STREAM_PREFIX: &str = "tmp.";

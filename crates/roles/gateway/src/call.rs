@@ -49,7 +49,7 @@ pub enum Call {
     /// `Reached`, with a sequence number that covers all that was acknowledged before.
     Barrier,
     /// `Found`. Without `min_seq` it comes after a barrier.
-    Read { read: Read, min_seq: Option<Seq> },
+    Read { reader: BrokerId, read: Read, min_seq: Option<Seq> },
     /// `LookupResult`.
     Lookup(Lookup),
     /// `Path`.

@@ -6,10 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{BrokerId, Packed};
+use keelhaul_clearing::{BrokerId, Packed, Seq};
 use keelhaul_protocol::{
+    Time,
     api::{Code, Failure},
-    archive::{LookupResult, TransactionRange},
+    archive::{Lookup, LookupResult, TransactionRange},
+    history::{ExecutedBundle, Reference},
 };
 
 use crate::{
@@ -62,16 +64,78 @@ pub(crate) fn match_original<Ticket>(
     // If all that is pruned was there before this attempt, then this attempt did not use the numbers.
     job.is_in_doubt &= !matches!(result, LookupResult::Pruned(kept) if kept.0 <= job.arrived_after.0 + 1);
     let LookupResult::StreamRange(runs) = result else {
-        let message = "these numbers were used so long ago that it cannot be told for what: if these \
-                       transactions are new, they were not applied, so send them again from `next`";
-        return Err(job.unless_in_doubt(Code::AlreadyApplied.because(message).with_next(next)));
+        return Err(job.unless_in_doubt(beyond_comparison(next)));
     };
     if !runs.iter().all(|run| strip(submission, run)) {
-        let message = "these numbers were used for other transactions";
-        return Err(Code::StreamConflict.because(message).with_next(next));
+        return Err(conflict(next));
     }
     original_results.extend(runs.iter().flat_map(|run| numbered(run.first, run.outcomes.iter())));
     Ok(())
+}
+
+fn conflict(next: u64) -> Failure {
+    Code::StreamConflict.because("these numbers were used for other transactions").with_next(next)
+}
+
+pub(crate) fn beyond_comparison(next: u64) -> Failure {
+    let message = "these numbers were used long ago, and the store cannot now say for what: if these transactions \
+                   are new, they were not applied, so send them again from `next`";
+    Code::AlreadyApplied.because(message).with_next(next)
+}
+
+/// Compares a request with the store, which keeps all history, once the archives have pruned its numbers. Otherwise a
+/// broker that has lost count would be told that a new payment was already applied.
+pub(crate) struct StoreComparison {
+    /// The first number that is not compared yet.
+    number: u64,
+    /// The number that the stream expects.
+    pub next: u64,
+    pub deadline: Time,
+}
+
+impl StoreComparison {
+    pub fn new(submission: &Submission, next: u64, deadline: Time) -> Self {
+        Self { number: submission.stream.as_ref().map_or(next, |&(_, first)| first), next, deadline }
+    }
+
+    /// Takes the answer to the last lookup, and gives the next lookup or the verdict.
+    pub fn step(&mut self, submission: &Submission, found: Option<LookupResult>) -> Result<Lookup, Failure> {
+        let (stream, first) =
+            submission.stream.as_ref().expect("only a request on a stream can be a duplicate");
+        let end = self.next.min(first + submission.transactions.len() as u64);
+        match found {
+            None => {}
+            Some(LookupResult::Reference(Some(from))) => {
+                return Ok(Lookup::Entries { from, limit: (end - self.number) as u32, min_seq: from });
+            }
+            Some(LookupResult::Entries(bundles)) => {
+                let before = self.number;
+                let mut offered = submission.transactions.iter().skip((self.number - first) as usize);
+                for entry in bundles.iter().flat_map(ExecutedBundle::entries) {
+                    let wanted =
+                        Reference { broker: stream.broker, stream: &stream.name, number: self.number };
+                    if self.number == end || entry.reference != Some(wanted) {
+                        continue;
+                    }
+                    if offered.next() != Some(entry.transaction) {
+                        return Err(conflict(self.next));
+                    }
+                    self.number += 1;
+                }
+                if self.number == before {
+                    return Err(beyond_comparison(self.next));
+                }
+            }
+            Some(_) => return Err(beyond_comparison(self.next)),
+        }
+        if self.number == end {
+            let message = "the transactions with numbers before `next` were applied long ago: look up their results \
+                           by stream and number";
+            return Err(Code::AlreadyApplied.because(message).with_next(self.next));
+        }
+        // The stream's later numbers may be anywhere further on.
+        Ok(Lookup::Reference { stream: stream.clone(), number: self.number, min_seq: Seq(0) })
+    }
 }
 
 /// Takes a run's transactions off the front of a submission, if that is what it begins with. Encodings are

@@ -21,7 +21,7 @@ use crate::{
     admission::{Admission, Dequeued, is_urgent},
     call::{Call, Reply, Results, Submission, numbered},
     cluster_view::{ClusterView, Overview},
-    duplicates::{self, DuplicateLookups},
+    duplicates::{self, DuplicateLookups, StoreComparison},
     hedged_requests::{HedgedRequests, Query},
     job::{Job, Task, outcome_unknown},
     keys::{Keyring, Keys},
@@ -50,6 +50,8 @@ enum Continuation<Ticket> {
     Reply(Ticket),
     /// The job repeats numbers of a stream that expects this one.
     Duplicate(Job<Ticket>, u64),
+    /// The job repeats numbers that the archives have pruned, and is being compared with the store.
+    OldDuplicate(Job<Ticket>, StoreComparison),
     /// The job fails so, unless it turns out to be a repeat.
     Refusal(Job<Ticket>, Failure),
     /// The keys have changed.
@@ -129,8 +131,10 @@ impl<Ticket> Gateway<Ticket> {
                 Task::SetKey(KeyChange { key, broker, author, initial_venue_keys })
             }
             Call::Barrier => Task::Barrier(None),
-            Call::Read { read, min_seq: None } => Task::Barrier(Some(read)),
-            Call::Read { read, min_seq: Some(min_seq) } => return self.read(ticket, read, min_seq, io),
+            Call::Read { reader, read, min_seq: None } => Task::Barrier(Some((reader, read))),
+            Call::Read { reader, read, min_seq: Some(seq) } => {
+                return self.read(ticket, reader, read, seq, io);
+            }
             Call::Lookup(lookup) => return self.request_for(ticket, Query::Lookup(lookup), io),
             Call::Prove(account, asset) => return self.request_for(ticket, Query::Proof(account, asset), io),
             Call::State(cursor) => return self.request_for(ticket, Query::State(cursor), io),
@@ -251,7 +255,12 @@ impl<Ticket> Gateway<Ticket> {
         let limits = &mut self.admission.cost_limits;
         if limits.digest != progress.cost_limits_digest && !limits.is_asking {
             limits.is_asking = true;
-            let query = Query::Read { read: Read::CostLimits, min_seq: Seq(0), min_index: progress.index };
+            let query = Query::Read {
+                reader: BrokerId::VENUE,
+                read: Read::CostLimits,
+                min_seq: Seq(0),
+                min_index: progress.index,
+            };
             self.request(query, Continuation::CostLimits, now + GATEWAY_CALL_TIMEOUT / 8, io);
         }
         if self.usage_timer.due(now) {
@@ -279,7 +288,12 @@ impl<Ticket> Gateway<Ticket> {
             return self.fail(job.ticket, failure);
         }
         let read = Read::Stream(stream.clone());
-        let query = Query::Read { read, min_seq: self.cluster.progress.executed, min_index: LogIndex(0) };
+        let query = Query::Read {
+            reader: stream.broker,
+            read,
+            min_seq: self.cluster.progress.executed,
+            min_index: LogIndex(0),
+        };
         let deadline = (job.arrived_at + GATEWAY_CALL_TIMEOUT).min(io.now() + ROUND_TRIP_MAX);
         self.request(query, Continuation::Refusal(job, failure), deadline, io);
     }
@@ -344,8 +358,8 @@ impl<Ticket> Gateway<Ticket> {
         for mut job in jobs {
             match job.task {
                 Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq)),
-                Task::Barrier(Some(read)) => {
-                    let query = Query::Read { read, min_seq: answer.seq, min_index: answer.index };
+                Task::Barrier(Some((reader, read))) => {
+                    let query = Query::Read { reader, read, min_seq: answer.seq, min_index: answer.index };
                     self.request(
                         query,
                         Continuation::Reply(job.ticket),
@@ -445,8 +459,16 @@ impl<Ticket> Gateway<Ticket> {
     /// Goes on with a repeat, now that an archive has said what its numbers were used for.
     fn on_original(&mut self, mut job: Job<Ticket>, next: u64, result: LookupResult, io: &mut dyn Io) {
         self.duplicate_lookups.end(duplicate(&job));
-        if let Err(failure) = duplicates::match_original(&mut job, next, result) {
-            return self.fail(job.ticket, failure);
+        match duplicates::match_original(&mut job, next, result) {
+            Err(failure)
+                if failure.code == Code::AlreadyApplied && self.duplicate_lookups.begin(duplicate(&job)) =>
+            {
+                let deadline = (job.arrived_at + GATEWAY_CALL_TIMEOUT).min(io.now() + 2 * ROUND_TRIP_MAX);
+                let comparison = StoreComparison::new(duplicate(&job), next, deadline);
+                return self.compare_with_store(job, comparison, None, io);
+            }
+            Err(failure) => return self.fail(job.ticket, failure),
+            Ok(()) => {}
         }
         match job.task {
             Task::Submit { submission, original_results } if submission.transactions.is_empty() => {
@@ -457,12 +479,36 @@ impl<Ticket> Gateway<Ticket> {
         }
     }
 
-    fn read(&mut self, ticket: Ticket, read: Read, min_seq: Seq, io: &mut dyn Io) {
+    fn compare_with_store(
+        &mut self,
+        job: Job<Ticket>,
+        mut comparison: StoreComparison,
+        found: Option<LookupResult>,
+        io: &mut dyn Io,
+    ) {
+        match comparison.step(duplicate(&job), found) {
+            Ok(lookup) => {
+                let deadline = comparison.deadline;
+                self.request(
+                    Query::Lookup(lookup),
+                    Continuation::OldDuplicate(job, comparison),
+                    deadline,
+                    io,
+                );
+            }
+            Err(verdict) => {
+                self.duplicate_lookups.end(duplicate(&job));
+                self.fail(job.ticket, verdict);
+            }
+        }
+    }
+
+    fn read(&mut self, ticket: Ticket, reader: BrokerId, read: Read, min_seq: Seq, io: &mut dyn Io) {
         if let Some(fork) = self.cluster.fork_guard.evidence() {
             // The reader's `min_seq` may count the transactions of a history that this venue has lost.
             self.fail(ticket, Code::Unavailable.because(fork));
         } else if self.cluster.has_resolver(io.now()) {
-            self.request_for(ticket, Query::Read { read, min_seq, min_index: LogIndex(0) }, io);
+            self.request_for(ticket, Query::Read { reader, read, min_seq, min_index: LogIndex(0) }, io);
         } else {
             self.fail(ticket, Code::Unavailable.because("this gateway reaches no resolver"));
         }
@@ -488,8 +534,12 @@ impl<Ticket> Gateway<Ticket> {
             self.keys.is_asking = true;
             let committed =
                 if self.keys.keyring().is_none() { self.cluster.committed() } else { LogIndex(0) };
-            let query =
-                Query::Read { read: Read::Keys, min_seq: Seq(0), min_index: committed.max(progress.index) };
+            let query = Query::Read {
+                reader: BrokerId::VENUE,
+                read: Read::Keys,
+                min_seq: Seq(0),
+                min_index: committed.max(progress.index),
+            };
             self.request(query, Continuation::Keys, io.now() + GATEWAY_CALL_TIMEOUT / 8, io);
         }
     }
@@ -501,7 +551,8 @@ impl<Ticket> Gateway<Ticket> {
         self.can_read = silence < FAILOVER_MAX;
         if silence >= PROBE_PERIOD && self.probe_timer.due(now) {
             let read = Read::Stream(StreamId { broker: BrokerId::VENUE, name: String::new() });
-            let query = Query::Read { read, min_seq: Seq(0), min_index: LogIndex(0) };
+            let query =
+                Query::Read { reader: BrokerId::VENUE, read, min_seq: Seq(0), min_index: LogIndex(0) };
             self.request(query, Continuation::Probe, now + PROBE_PERIOD, io);
         }
     }
@@ -521,6 +572,10 @@ impl<Ticket> Gateway<Ticket> {
             Continuation::Refusal(job, failure) => {
                 self.duplicate_lookups.end(duplicate(&job));
                 self.fail(job.ticket, failure);
+            }
+            Continuation::OldDuplicate(job, comparison) => {
+                self.duplicate_lookups.end(duplicate(&job));
+                self.fail(job.ticket, duplicates::beyond_comparison(comparison.next));
             }
             Continuation::Keys => self.keys.is_asking = false,
             Continuation::Probe => {}
@@ -581,6 +636,9 @@ impl<Ticket> Gateway<Ticket> {
                 }
                 match self.requests.close(id, from) {
                     Some(Continuation::Duplicate(job, next)) => self.on_original(job, next, result, io),
+                    Some(Continuation::OldDuplicate(job, comparison)) => {
+                        self.compare_with_store(job, comparison, Some(result), io)
+                    }
                     Some(Continuation::Reply(ticket)) => self.reply(ticket, Reply::Lookup(result)),
                     other => other.into_iter().for_each(|continuation| self.give_up(continuation)),
                 }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AccountId, AssetId, Seq};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
 use keelhaul_protocol::{
     Io, Message, NodeId, Role, Shard, Time, Topology,
     archive::{ArchiveMessage, Lookup},
@@ -27,7 +27,7 @@ const TIMER_RESOLUTION: Duration = Duration::from_millis(4);
 const PENDING_MAX: usize = 65_536;
 
 pub(crate) enum Query {
-    Read { read: Read, min_seq: Seq, min_index: LogIndex },
+    Read { reader: BrokerId, read: Read, min_seq: Seq, min_index: LogIndex },
     Lookup(Lookup),
     Proof(AccountId, AssetId),
     State(Option<StateCursor>),
@@ -60,8 +60,14 @@ impl Query {
     fn message(&self, id: u64) -> Message {
         let shard = Shard::WHOLE;
         Message::Archive(match *self {
-            Self::Read { ref read, min_seq, min_index } => {
-                return Message::Results(ResultMessage::Read { id, min_seq, min_index, read: read.clone() });
+            Self::Read { reader, ref read, min_seq, min_index } => {
+                return Message::Results(ResultMessage::Read {
+                    id,
+                    reader,
+                    min_seq,
+                    min_index,
+                    read: read.clone(),
+                });
             }
             Self::Lookup(ref lookup) => ArchiveMessage::Lookup { id, lookup: lookup.clone() },
             Self::Proof(account, asset) => ArchiveMessage::GetProof { id, account, asset },

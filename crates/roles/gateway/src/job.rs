@@ -1,6 +1,6 @@
 //! A call that must pass through the log, from its arrival to its answer.
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     Time,
     api::{Code, Failure},
@@ -63,7 +63,7 @@ pub(crate) enum Task {
     },
     SetKey(KeyChange),
     /// It adds no request to its bundle. The read, if any, follows the bundle's answer.
-    Barrier(Option<Read>),
+    Barrier(Option<(BrokerId, Read)>),
 }
 
 impl Task {

@@ -28,6 +28,7 @@ mod entry_timer;
 mod gateway_service;
 mod pipeline;
 mod read_predictor;
+mod read_service;
 mod settings;
 mod state_loader;
 mod subscription;
@@ -55,8 +56,9 @@ use self::{
     block_fetcher::BlockFetcher,
     dispatch::Dispatcher,
     entry_timer::EntryTimer,
-    gateway_service::{GatewayService, PendingRead},
+    gateway_service::GatewayService,
     pipeline::Pipeline,
+    read_service::{PendingRead, ReadService},
     state_loader::StateLoader,
     subscription::Subscription,
     turn::{Readiness, Timers},
@@ -80,6 +82,7 @@ pub struct Resolver {
     dispatcher: Dispatcher,
     validator: Validator,
     gateway_service: GatewayService,
+    read_service: ReadService,
     entry_timer: EntryTimer,
     block_buffer: BlockBuffer,
 }
@@ -102,6 +105,7 @@ impl Resolver {
             dispatcher: Dispatcher::new(id, topology, settings),
             validator: Validator::new(Engine::new(workers, settings.wave_transactions_min)),
             gateway_service: GatewayService::default(),
+            read_service: ReadService::default(),
             entry_timer: EntryTimer::default(),
             block_buffer: BlockBuffer::new(LogIndex(0)),
         }
@@ -211,15 +215,13 @@ impl Resolver {
     fn on_gateway(&mut self, gateway: NodeId, message: ResultMessage, io: &mut dyn Io) {
         match message {
             ResultMessage::Resend { channel, from } => self.gateway_service.resend(channel, from, io),
-            ResultMessage::Read { id, min_seq, min_index, read } => {
-                self.gateway_service.push_read(PendingRead {
+            ResultMessage::Read { id, reader, min_seq, min_index, read } => {
+                self.read_service.push(
+                    reader,
                     gateway,
                     id,
-                    min_seq,
-                    min_index,
-                    read,
-                    asked_at: io.now(),
-                });
+                    PendingRead { min_seq, min_index, read, asked_at: io.now() },
+                );
             }
             _ => {}
         }

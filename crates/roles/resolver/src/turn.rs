@@ -63,7 +63,8 @@ impl Resolver {
         }
         // One that is still catching up has only results that were given long ago, and a stale state to read.
         if self.is_current() {
-            self.gateway_service.serve(&self.pipeline, io);
+            self.gateway_service.serve(io);
+            wake = wake.min(self.read_service.serve(&self.pipeline, io));
             io.flush();
         }
         wake = wake.min(self.block_buffer.serve(io));

@@ -34,8 +34,9 @@ impl Stream {
     /// Two failures leave it open whether the transactions ran. Any other means that they never will.
     ///
     /// - [`Code::OutcomeUnknown`]: the request was sent, and no answer came in time.
-    /// - [`Code::AlreadyApplied`]: its numbers were used too long ago for the venue to say for what. Check your
-    ///   own records before you drop these transactions or send them again. The stream goes on after them.
+    /// - [`Code::AlreadyApplied`]: these transactions were applied long ago under these numbers, and
+    ///   [`Client::stream_entry`] has their results. If the venue cannot read its store, the message says that it
+    ///   could not compare them. The stream goes on after them.
     pub fn submit(
         &self,
         transactions: Packed<Transaction>,

@@ -38,6 +38,8 @@ pub struct Service {
     keys: KeyWatch,
     quotas: BrokerQuotas,
     permit: Option<Permit>,
+    /// Whom the resolvers charge for reads: the holder of the permit, or else the venue, on whose behalf a gateway runs.
+    reader: BrokerId,
     bad_keys: Arc<Mutex<LogLimiter>>,
     started: Instant,
     directory: Arc<Directory>,
@@ -51,6 +53,7 @@ impl Service {
             keys,
             quotas: BrokerQuotas::default(),
             permit: None,
+            reader: BrokerId::VENUE,
             bad_keys: Arc::default(),
             started: Instant::now(),
             directory: Arc::default(),
@@ -72,7 +75,7 @@ impl Service {
 
     /// This service, once the broker has a permit for some work. The permit covers all calls made through it.
     pub async fn with_permit(&self, broker: BrokerId, work: Work) -> Result<Self, Failure> {
-        Ok(Self { permit: Some(self.quota(broker).permit(work).await?), ..self.clone() })
+        Ok(Self { permit: Some(self.quota(broker).permit(work).await?), reader: broker, ..self.clone() })
     }
 
     pub async fn await_keys(&self) {
@@ -113,7 +116,8 @@ impl Service {
     }
 
     pub async fn read(&self, read: Read, min_seq: Option<Seq>) -> Result<(Seq, ReadResult), Failure> {
-        let Reply::Found(seq, found) = self.call(Call::Read { read, min_seq }).await? else {
+        let Reply::Found(seq, found) = self.call(Call::Read { reader: self.reader, read, min_seq }).await?
+        else {
             wrong_reply_kind()
         };
         Ok((seq, found))

@@ -26,10 +26,16 @@ pub(crate) enum Next {
 pub(crate) fn first_call(question: &Question) -> Call {
     match *question {
         Question::Accounts(_, Some(EXPORT)) => Call::State(None),
-        Question::Accounts(ref accounts, min_seq) => {
-            Call::Read { read: Read::Accounts(accounts.clone()), min_seq }
-        }
-        Question::Stream(ref stream) => Call::Read { read: Read::Stream(stream.clone()), min_seq: None },
+        Question::Accounts(ref accounts, min_seq) => Call::Read {
+            reader: keelhaul_clearing::BrokerId::VENUE,
+            read: Read::Accounts(accounts.clone()),
+            min_seq,
+        },
+        Question::Stream(ref stream) => Call::Read {
+            reader: keelhaul_clearing::BrokerId::VENUE,
+            read: Read::Stream(stream.clone()),
+            min_seq: None,
+        },
         Question::Log(from) => {
             Call::Lookup(Lookup::History { from, limit: LOG_PAGE_TRANSACTIONS, min_seq: from })
         }

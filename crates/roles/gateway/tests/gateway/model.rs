@@ -13,6 +13,7 @@ use keelhaul_clearing::{Amount, AssetId, Movement, Operation, Outcome, Seq, Stat
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, ArchiveStatus, Lookup, LookupResult, TransactionRange},
+    history::ExecutedBundle,
     log::{Command, Committed, LogIndex, LogMessage, Proposal, Request, SequencerStatus, StreamId},
     results::{BundleResult, Disposition, Progress, Read, ReadResult, ResultMessage},
     usage::RequestUsage,
@@ -36,6 +37,8 @@ pub struct Model {
     pub new_entries_each: i32,
     /// The archives that have forgotten all history.
     pub forgetful: Vec<u16>,
+    /// Whether they can read it from the store all the same.
+    pub has_store: bool,
     pub registry: Registry,
     /// Each transaction's mark, in sequence order.
     pub marks: Vec<u64>,
@@ -132,6 +135,30 @@ impl Model {
         self.streams[stream][first as usize - 1..][..count as usize].iter().map(run).collect()
     }
 
+    /// Each transaction is a bundle of its own, and one comes at a time.
+    fn read_store(&self, lookup: &Lookup) -> LookupResult {
+        match *lookup {
+            Lookup::Reference { ref stream, number, .. } => {
+                LookupResult::Reference(self.streams[stream].get(number as usize - 1).copied())
+            }
+            Lookup::Entries { from, .. } => {
+                let reference = self.streams.iter().find_map(|(stream, seqs)| {
+                    Some((stream.clone(), seqs.iter().position(|&seq| seq == from)? as u64 + 1))
+                });
+                let mark = self.marks[from.0 as usize - 1];
+                LookupResult::Entries(vec![ExecutedBundle {
+                    first: from,
+                    time: Default::default(),
+                    requests: [(1, reference)].iter().collect(),
+                    transactions: [crate::marked(mark)].iter().collect(),
+                    outcomes: [outcome_of(mark)].iter().collect(),
+                    particulars: Default::default(),
+                }])
+            }
+            _ => panic!("the tests look up nothing else"),
+        }
+    }
+
     fn progress(&self) -> Progress {
         let position = self.registry.position();
         Progress {
@@ -212,6 +239,9 @@ impl Node for Part {
                     LookupResult::StreamRange(model.recall(&stream, first, count))
                 };
                 Message::Archive(ArchiveMessage::LookupResult { id, result })
+            }
+            Message::Archive(ArchiveMessage::Lookup { id, lookup }) if model.has_store => {
+                Message::Archive(ArchiveMessage::LookupResult { id, result: model.read_store(&lookup) })
             }
             _ => return Ok(()),
         };

@@ -4,7 +4,7 @@ use keelhaul_api_types as rpc;
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_protocol::{
-    api::{Code, Failure, QUERY_BALANCES_MAX},
+    api::{BROKER_QUERY_BALANCES_MAX, Code, Failure, QUERY_BALANCES_MAX},
     archive::{Lookup, LookupResult},
     results::{Read, ReadResult},
 };
@@ -45,9 +45,12 @@ pub async fn query(
     distinct.dedup();
     let service = &service.with_permit(broker, Work::Reading(request.accounts.len())).await?;
     let read = service.read(Read::Accounts(distinct.clone()), request.min_seq.map(Seq));
-    let too_large = || Code::TooLarge.because("field `accounts` asks for over 1,000,000 balances");
+    let balances_max = if broker == BrokerId::VENUE { QUERY_BALANCES_MAX } else { BROKER_QUERY_BALANCES_MAX };
+    let too_large =
+        || Code::TooLarge.because(format_args!("field `accounts` asks for over {balances_max} balances"));
     let (seq, found) = match read.await? {
         (seq, ReadResult::Accounts(found)) => (seq, found),
+        (_, ReadResult::NotCarried(account)) => return Err(not_carried(account.0)),
         (_, ReadResult::TooLarge) => return Err(too_large()),
         _ => wrong_reply_kind(),
     };
@@ -60,7 +63,7 @@ pub async fn query(
         }
         let balances = holdings.map_or(&[][..], |held| &held.balances);
         balances_shown += balances.len();
-        if balances_shown > QUERY_BALANCES_MAX {
+        if balances_shown > balances_max {
             return Err(too_large());
         }
         let balances = balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect();
@@ -77,6 +80,7 @@ pub async fn stream(
 ) -> Result<rpc::StreamReply, Failure> {
     let broker = caller.broker;
     let read = Read::Stream(stream_id(broker, request.name)?);
+    let service = service.with_permit(broker, Work::Reading(1)).await?;
     let (_, ReadResult::Stream(next)) = service.read(read, None).await? else { wrong_reply_kind() };
     Ok(rpc::StreamReply { next })
 }

@@ -139,7 +139,11 @@ impl Trial {
         for step in 0..duration.div_duration_f64(STEP) as u64 {
             for gateway in self.cluster.of(Role::Gateway) {
                 let submit = submission(self.traffic.by_ref().take(2));
-                let read = Call::Read { read: Read::Keys, min_seq: Some(self.acknowledged) };
+                let read = Call::Read {
+                    reader: keelhaul_clearing::BrokerId::VENUE,
+                    read: Read::Keys,
+                    min_seq: Some(self.acknowledged),
+                };
                 let overview = step.is_multiple_of(20).then_some(Call::Overview);
                 for call in [submit, read, Call::Ping].into_iter().chain(overview) {
                     self.last_call_id += 1;

@@ -1,0 +1,247 @@
+//! Serving reads.
+//!
+//! They are served between two transactions, from the one exact state, so they always show a prefix. But execution
+//! stands still meanwhile. So no read is long, a broker's right to it is checked before anything is copied, and each
+//! broker's reads get only a small part of this thread's time, whichever gateways they come through.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_clearing::{AccountId, BrokerId, Seq, View};
+use keelhaul_protocol::{
+    Io, NodeId, Time,
+    api::{BROKER_QUERY_BALANCES_MAX, QUERY_BALANCES_MAX},
+    log::LogIndex,
+    results::{AccountDetails, Holdings, Read, ReadResult, ResultMessage},
+    timing,
+};
+
+use super::pipeline::Pipeline;
+
+/// A broker's reads take at most one part in so many of the time, and the venue's one in so many.
+const BROKER_TIME_DIVISOR: u32 = 16;
+const VENUE_TIME_DIVISOR: u32 = 2;
+/// A reader that has been quiet may use up what it would have earned in this time at once.
+const BURST: Duration = Duration::from_millis(30);
+/// About how long it takes to answer a read, to look up an account, and to copy and send one balance. Estimates,
+/// unlike a clock, charge nobody for a pause of the machine.
+const READ_TIME: Duration = Duration::from_micros(1);
+const ACCOUNT_TIME: Duration = Duration::from_nanos(100);
+const BALANCE_TIME: Duration = Duration::from_nanos(50);
+/// A gateway lets a broker have about a thousand reads under way. Beyond this, they are dropped and asked again.
+const PENDING_MAX: usize = 16_384;
+
+pub(crate) struct PendingRead {
+    pub min_seq: Seq,
+    pub min_index: LogIndex,
+    pub read: Read,
+    pub asked_at: Time,
+}
+
+#[derive(Default)]
+struct Reader {
+    /// By gateway and id, so that a read which is asked again while it waits is served only once.
+    pending: BTreeMap<(NodeId, u64), PendingRead>,
+    /// When it will have earned the time that its reads have taken so far.
+    paid_up_at: Time,
+    /// Its reads were all found not to be ready in this state, and none has come since.
+    looked_at: Option<(Seq, LogIndex)>,
+}
+
+#[derive(Default)]
+pub(crate) struct ReadService {
+    readers: BTreeMap<BrokerId, Reader>,
+}
+
+impl ReadService {
+    pub fn push(&mut self, reader: BrokerId, gateway: NodeId, id: u64, pending: PendingRead) {
+        let reader = self.readers.entry(reader).or_default();
+        if reader.pending.len() < PENDING_MAX {
+            reader.pending.entry((gateway, id)).or_insert(pending);
+            reader.looked_at = None;
+        }
+    }
+
+    /// Serves what is ready and paid for, and says when more may be.
+    pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
+        let (now, mut wake) = (io.now(), Time::MAX);
+        self.readers.retain(|&broker, reader| {
+            wake = wake.min(reader.serve(broker, pipeline, now, io));
+            !reader.pending.is_empty() || reader.paid_up_at > now
+        });
+        wake
+    }
+}
+
+impl Reader {
+    fn serve(&mut self, broker: BrokerId, pipeline: &Pipeline, now: Time, io: &mut dyn Io) -> Time {
+        let (seq, index) = (pipeline.executed(), pipeline.finished());
+        if self.pending.is_empty() || self.looked_at == Some((seq, index)) {
+            return Time::MAX;
+        }
+        let divisor = if broker == BrokerId::VENUE { VENUE_TIME_DIVISOR } else { BROKER_TIME_DIVISOR };
+        let is_ready = |pending: &PendingRead| pending.min_seq <= seq && pending.min_index <= index;
+        let is_expired = |pending: &PendingRead| now >= pending.asked_at + timing::REQUEST_DEADLINE;
+        let mut due = self.pending.extract_if(.., |_, pending| is_ready(pending) || is_expired(pending));
+        while self.paid_up_at <= now + BURST {
+            let Some(((gateway, id), pending)) = due.next() else {
+                self.looked_at = Some((seq, index));
+                return Time::MAX;
+            };
+            if !is_expired(&pending) {
+                let found = find(broker, &pending.read, pipeline);
+                self.paid_up_at = self.paid_up_at.max(now) + time_taken(&pending.read, &found) * divisor;
+                io.send(gateway, ResultMessage::ReadResult { id, seq, found }.into());
+            }
+        }
+        self.paid_up_at - BURST
+    }
+}
+
+fn time_taken(read: &Read, found: &ReadResult) -> Duration {
+    let asked = if let Read::Accounts(accounts) = read { accounts.len() } else { 0 };
+    let (records, balances) = match found {
+        ReadResult::Accounts(found) => (0, found.iter().flatten().map(|held| held.balances.len()).sum()),
+        ReadResult::TooLarge => (0, BROKER_QUERY_BALANCES_MAX),
+        ReadResult::Account(Some(found)) => (found.authorities.len(), found.holdings.balances.len()),
+        // Neighbouring accounts share their cache lines.
+        ReadResult::Brokers(found) => (found.len() / 8, 0),
+        ReadResult::Assets(found) => (2 * found.len(), 0),
+        _ => (0, 0),
+    };
+    READ_TIME + ACCOUNT_TIME * (asked + records) as u32 + BALANCE_TIME * balances as u32
+}
+
+fn find_accounts(reader: BrokerId, accounts: &[AccountId], pipeline: &Pipeline) -> ReadResult {
+    let is_venue = reader == BrokerId::VENUE;
+    let may_read =
+        |account| is_venue || pipeline.state.account(account).is_some_and(|it| it.broker == reader);
+    if let Some(&account) = accounts.iter().find(|&&account| !may_read(account)) {
+        return ReadResult::NotCarried(account);
+    }
+    let balances_max = if is_venue { QUERY_BALANCES_MAX } else { BROKER_QUERY_BALANCES_MAX };
+    let (mut found, mut balance_count) = (Vec::with_capacity(accounts.len()), 0);
+    for &account in accounts {
+        let holdings =
+            pipeline.state.holdings(account).map(|(record, balances)| Holdings { record, balances });
+        balance_count += holdings.as_ref().map_or(0, |holdings| holdings.balances.len());
+        if balance_count > balances_max {
+            return ReadResult::TooLarge;
+        }
+        found.push(holdings);
+    }
+    ReadResult::Accounts(found)
+}
+
+fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline) -> ReadResult {
+    match read {
+        Read::Accounts(accounts) => find_accounts(reader, accounts, pipeline),
+        Read::Stream(stream) => ReadResult::Stream(pipeline.registry.stream_next(stream)),
+        Read::CostLimits => {
+            let catalog = pipeline.state.catalog();
+            ReadResult::CostLimits(catalog.cost_limits_digest(), catalog.cost_limits())
+        }
+        Read::Keys => ReadResult::Keys(pipeline.registry.keys_version(), pipeline.registry.keys()),
+        Read::Brokers(ranges) => {
+            let accounts = ranges.iter().flat_map(|&(first, count)| first.range(count));
+            ReadResult::Brokers(accounts.map(|id| pipeline.state.account(id).map(|it| it.broker)).collect())
+        }
+        &Read::Account(account) => {
+            ReadResult::Account(pipeline.state.holdings(account).map(|(record, balances)| {
+                let (authorities, date) =
+                    (pipeline.state.authorities(account).to_vec(), pipeline.state.date());
+                Box::new(AccountDetails { holdings: Holdings { record, balances }, authorities, date })
+            }))
+        }
+        Read::Assets(assets) => {
+            let record = |&asset| Some((asset, pipeline.state.asset(asset)?.clone()));
+            ReadResult::Assets(assets.iter().filter_map(record).collect())
+        }
+        &Read::AssetsFrom { first, limit } => {
+            let later = pipeline.state.catalog().assets().skip_while(|&(asset, _)| asset < first);
+            ReadResult::Assets(
+                later.take(limit as usize).map(|(asset, record)| (asset, record.clone())).collect(),
+            )
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_clearing::{Account, Amount, AssetId, Shard, Write};
+    use keelhaul_protocol::{Message, Role, Timestamp};
+    use keelhaul_sequencing::Registry;
+    use keelhaul_state::State;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Recorder {
+        now: Time,
+        answers: Vec<(u64, ReadResult)>,
+    }
+
+    impl Io for Recorder {
+        fn now(&self) -> Time {
+            self.now
+        }
+
+        fn wall_clock(&self) -> Timestamp {
+            Timestamp::default()
+        }
+
+        fn send(&mut self, _: NodeId, message: Message) {
+            let Message::Results(ResultMessage::ReadResult { id, found, .. }) = message else { panic!() };
+            self.answers.push((id, found));
+        }
+
+        fn random(&mut self) -> u64 {
+            0
+        }
+    }
+
+    /// Broker 1 carries accounts 1 to 1,000, each of which holds 200 assets. Broker 2 carries account 2,000.
+    fn dusted() -> Pipeline {
+        let mut state = State::genesis(Shard::WHOLE);
+        for (first, count, broker) in [(1, 1_000, 1), (2_000, 1, 2)] {
+            let record = Account { broker: BrokerId(broker), ..Account::default() };
+            state.apply(&Write::Accounts { first: AccountId(first), count, record });
+        }
+        for asset in (0..200).map(AssetId) {
+            state.apply(&Write::Credit { first: AccountId(1), count: 1_000, asset, amount: Amount(1) });
+        }
+        Pipeline::new(state, Registry::default())
+    }
+
+    fn ask(service: &mut ReadService, reader: u16, id: u64, accounts: std::ops::Range<u32>) {
+        let read = Read::Accounts(accounts.map(AccountId).collect());
+        let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
+        service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, id, pending);
+    }
+
+    #[test]
+    fn nothing_is_copied_for_a_broker_that_does_not_carry_it_nor_more_than_a_budget_for_one_that_does() {
+        let (mut service, mut io) = (ReadService::default(), Recorder::default());
+        for reader in 0..3 {
+            ask(&mut service, reader, reader.into(), 1..1_001);
+        }
+        service.serve(&dusted(), &mut io);
+        let [(0, venue), (1, carrier), (2, other)] = &io.answers[..] else { panic!("{}", io.answers.len()) };
+        assert!(matches!(venue, ReadResult::Accounts(found) if found.len() == 1_000));
+        assert!(matches!((carrier, other), (ReadResult::TooLarge, ReadResult::NotCarried(AccountId(1)))));
+    }
+
+    #[test]
+    fn a_brokers_large_reads_wait_for_its_own_share_of_the_time_and_nobody_elses_do() {
+        let (pipeline, mut service, mut io) = (dusted(), ReadService::default(), Recorder::default());
+        (0..20).for_each(|id| ask(&mut service, 1, id, 1..401));
+        ask(&mut service, 2, 99, 2_000..2_001);
+        let mut wake = service.serve(&pipeline, &mut io);
+        assert!(io.answers.iter().map(|(id, _)| *id).eq([0, 99]));
+        while wake < Time::MAX {
+            io.now = wake;
+            wake = service.serve(&pipeline, &mut io);
+        }
+        assert_eq!(io.answers.len(), 21);
+        assert!(io.now > Duration::from_secs(1), "20 reads of 4 ms were served in {:?}", io.now);
+    }
+}

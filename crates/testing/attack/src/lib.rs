@@ -1,0 +1,12 @@
+//! Hostile brokers and rules, to see what the honest ones notice of them. docs/shares.md is the guide.
+//!
+//! An [`Attack`] speaks only the public HTTP API, so it runs against any version of the cluster. Each has brokers,
+//! accounts and assets of its own, so that attacks can follow each other on one cluster. The attackers do not give up:
+//! they ignore `Retry-After`, and cut their requests down to what the gateway says would fit.
+
+mod api;
+mod catalog;
+mod run;
+
+pub use catalog::Attack;
+pub use run::{Outcome, Prepared, Remedies, Settings, prepare};
