@@ -15,6 +15,7 @@ mod node;
 mod one_core;
 mod prove;
 mod reap;
+mod recover;
 mod replay;
 mod rule;
 mod show;
@@ -59,6 +60,7 @@ pub enum Command {
     Chaos(Box<chaos::Args>),
     Simulate(simulate::Args),
     Init(init::Args),
+    Recover(recover::Args),
     Node(node::Args),
     Reap(reap::Args),
     OneCore(one_core::Args),
@@ -92,6 +94,7 @@ impl Command {
             Self::Chaos(args) => conclude(chaos::run(*args)),
             Self::Simulate(args) => conclude(simulate::run(args)),
             Self::Init(args) => conclude(init::run(args)),
+            Self::Recover(args) => conclude(recover::run(args)),
             Self::Node(args) => conclude(node::run(args)),
             Self::Reap(args) => conclude(reap::run(args)),
             Self::OneCore(args) => conclude(one_core::run(args)),

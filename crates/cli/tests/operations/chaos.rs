@@ -30,3 +30,11 @@ fn a_running_cluster_can_be_checked_again_and_again() {
         report(&dir, "--cluster cluster.json --no-faults --seconds 3 --rate 500 --accounts 2000");
     }
 }
+
+#[test]
+fn the_promises_are_kept_through_disasters_and_interrupted_recoveries() {
+    let dir = TempDir::new().unwrap();
+    let arguments =
+        "--seed 1 --seconds 15 --rate 500 --accounts 2000 --no-deadlines --faults disaster,lost-archives";
+    assert!(!report(&dir, arguments)["faults"].as_object().unwrap().is_empty());
+}

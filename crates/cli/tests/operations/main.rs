@@ -16,6 +16,7 @@ mod operator;
 #[cfg(target_os = "linux")]
 mod procedures;
 mod process;
+mod recovery;
 mod strangers;
 mod up;
 

@@ -10,8 +10,8 @@ use keelhaul_protocol::Role;
 use crate::{
     broker::{Broker, Connection},
     deployment::REPOSITORY,
-    operator::Operator,
-    process::failure,
+    operator::{Operator, host_of},
+    process::{failure, keelhaul},
     until,
 };
 
@@ -22,7 +22,7 @@ const DURABLE_ROLES: [Role; 3] = [Role::Sequencer, Role::Archive, Role::Ledger];
 type Procedure = fn(&mut Operator);
 
 /// By the words in the table's first column.
-const PROCEDURES: [(&str, Procedure); 7] = [
+const PROCEDURES: [(&str, Procedure); 8] = [
     ("add an executor", add_an_executor),
     ("remove an executor", remove_an_executor),
     ("replace a sequencer, archive or ledger", replace_every_node_with_a_disk),
@@ -30,6 +30,7 @@ const PROCEDURES: [(&str, Procedure); 7] = [
     ("change a setting", change_a_setting),
     ("recover from a damaged disk", recover_from_damaged_disks),
     ("change `--shards` or `--slot-ms`", change_the_shards_and_the_slot),
+    ("recover from a disaster", recover_from_a_disaster),
 ];
 
 fn add_an_executor(operator: &mut Operator) {
@@ -115,6 +116,30 @@ fn recover_from_damaged_disks(operator: &mut Operator) {
 fn change_the_shards_and_the_slot(operator: &mut Operator) {
     operator.stop_all();
     operator.init(&format!("--shards 1 --slot-ms {}", 2 * SLOT_MS));
+    operator.start_all();
+}
+
+/// All the archives' disks are gone, and one sequencer's. The other two hold all that was acknowledged.
+fn recover_from_a_disaster(operator: &mut Operator) {
+    let venue_nodes: Vec<_> =
+        operator.manifest().nodes.into_iter().filter(|node| node.role != Role::Ledger).collect();
+    venue_nodes.iter().for_each(|node| operator.stop_node(&host_of(node)));
+    let folders = operator.dir.path().join("venue/data");
+    fs::create_dir(&folders).unwrap();
+    let with_disks = venue_nodes.iter().filter(|node| DURABLE_ROLES.contains(&node.role));
+    for node in with_disks.clone() {
+        let folder = operator.path(&host_of(node), "data");
+        match node.name.as_str() {
+            "sequencer-0" | "sequencer-2" => fs::rename(folder, folders.join(&node.name)).unwrap(),
+            _ => fs::remove_dir_all(folder).unwrap(),
+        }
+    }
+    keelhaul(&operator.dir, "recover --dir venue");
+    for node in with_disks {
+        fs::rename(folders.join(&node.name), operator.path(&host_of(node), "data")).unwrap();
+    }
+    operator.copy_files_out();
+    operator.hosts(Role::Ledger).iter().for_each(|host| operator.stop_node(host));
     operator.start_all();
 }
 

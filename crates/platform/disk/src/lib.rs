@@ -5,6 +5,7 @@
 //! role's thread.
 
 mod file;
+mod overlay;
 pub mod record;
 mod simulated;
 mod worker;
@@ -12,6 +13,7 @@ mod worker;
 use std::io;
 
 pub use file::FileDisk;
+pub use overlay::OverlayDisk;
 pub use simulated::{DiskImage, SimulatedDisk};
 pub use worker::Worker;
 

@@ -17,8 +17,10 @@ mod repair;
 mod replica;
 mod settings;
 mod slow_leader;
+mod stopped;
 mod timers;
 mod wire;
 
 pub use replica::Replica;
 pub use settings::Settings;
+pub use stopped::StoppedLog;

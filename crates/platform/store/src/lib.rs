@@ -73,3 +73,16 @@ pub fn claim(store: &dyn Store, venue: &str) -> io::Result<()> {
     let reason = format!("the store belongs to venue {owner}, not to {venue}; give this venue an empty one");
     Err(io::Error::new(io::ErrorKind::PermissionDenied, reason))
 }
+
+/// The venue that a store belongs to, if it has been claimed.
+pub fn owner(store: &dyn Store) -> io::Result<Option<String>> {
+    match store.get(OWNER_KEY) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => Ok(Some(String::from_utf8_lossy(&other?).into_owned())),
+    }
+}
+
+/// Gives a store to another owner, so that every later [`claim`] of the one before fails.
+pub fn hand_over(store: &dyn Store, venue: &str) -> io::Result<()> {
+    store.put(OWNER_KEY, Bytes::copy_from_slice(venue.as_bytes()))
+}

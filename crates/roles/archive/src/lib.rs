@@ -40,7 +40,7 @@ mod snapshot_uploader;
 mod storage;
 
 pub use archive::Archive;
-pub use backup::{Downloaded, download_backup};
+pub use backup::{Downloaded, discard_backup_from, download_backup};
 pub use keelhaul_history::Destination;
 pub use salvage::{Salvage, SalvagedCheckpoint};
 pub use settings::Settings;

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Packed, Seq, Shard, Write};
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     archive::{ArchiveFile, Position},
@@ -13,13 +13,14 @@ use keelhaul_protocol::{
     settlement::{BatchNumber, Header},
 };
 use keelhaul_sequencing::Registry;
+use keelhaul_state::{Serial, State};
 
 use crate::{
     files::Files,
     records::{self, Extent, ReadError},
     storage::{
         batches::{self, Batch},
-        checkpoint::Manifest,
+        checkpoint::{Manifest, Section},
         segment::HistoryRecord,
     },
 };
@@ -134,8 +135,9 @@ impl Salvage {
         if manifest.segments.first().map_or(manifest.position, |segment| segment.start).seq > needed_after {
             return Ok(None);
         }
-        match manifest.read_registry(target) {
-            Ok(registry) => Ok(Some(registry)),
+        match has_its_root(manifest, target).and_then(|has_it| Ok((has_it, manifest.read_registry(target)?)))
+        {
+            Ok((has_its_root, registry)) => Ok(has_its_root.then_some(registry)),
             Err(ReadError::Damaged(_)) => Ok(None),
             Err(ReadError::Fatal(error)) => Err(error),
         }
@@ -192,6 +194,19 @@ impl Salvage {
             segment = last;
         }
     }
+}
+
+/// Whether a checkpoint's state is the one that its batch's header names. Checksums cannot show that.
+fn has_its_root(manifest: &Manifest, files: &mut Files) -> Result<bool, ReadError> {
+    let mut state = State::genesis(Shard::WHOLE);
+    for chunk in manifest.chunks.iter().filter(|chunk| chunk.section != Section::Registry) {
+        state.apply_all(manifest.read::<Packed<Write>>(files, chunk)?.iter());
+    }
+    let expected = match manifest.position.batch {
+        BatchNumber(0) => Some(keelhaul_state::genesis_root()),
+        batch => read_header(files, batch)?.map(|header| header.root),
+    };
+    Ok(expected == Some(Serial::resume(state).root()))
 }
 
 fn read_header(files: &mut Files, batch: BatchNumber) -> io::Result<Option<Header>> {

@@ -131,5 +131,5 @@ impl Leadership {
 
 /// Appends a command, unless the replica does not lead or its queue is full.
 pub fn append(command: &Command, replica: &mut Replica) -> Option<LogIndex> {
-    replica.propose(postcard::to_stdvec(command).expect("encoding into memory cannot fail").into())
+    replica.propose(crate::payload::encode(command))
 }

@@ -5,6 +5,7 @@
 //! answers back, says who leads, pushes the log to its subscribers, and prunes what the archives have released.
 
 mod leadership;
+pub mod payload;
 mod subscribers;
 
 use std::collections::BTreeMap;

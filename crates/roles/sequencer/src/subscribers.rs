@@ -15,6 +15,8 @@ use keelhaul_protocol::{
 };
 use keelhaul_replicated_log::Replica;
 
+use crate::payload::decode;
+
 /// The entries in one message, unless a single one is larger. Copying this much takes well under 1 ms.
 const PUSH_BYTES_MAX: usize = 512 << 10;
 
@@ -123,12 +125,4 @@ impl Subscriber {
         self.pushed.0 += commands.len() as u64;
         Ok(commands)
     }
-}
-
-fn decode(payload: &[u8]) -> Result<Command, Fatal> {
-    if payload.is_empty() {
-        return Ok(Command::Nothing);
-    }
-    postcard::from_bytes(payload)
-        .map_err(|error| Fatal::other(format!("the log was written by another version of Keelhaul: {error}")))
 }

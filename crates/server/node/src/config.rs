@@ -37,6 +37,9 @@ pub struct Config {
     /// The venue's name, which marks the store as its own. It is random, and no secret.
     #[serde(default)]
     pub venue: String,
+    /// How many times the venue has been recovered. Nodes of different generations have nothing to do with each other.
+    #[serde(default)]
+    pub generation: u32,
     /// The object store's URL. Without one, a node that needs a store keeps its own in its data folder.
     pub store: Option<String>,
     /// The settings of the node's role.
@@ -161,7 +164,21 @@ impl Config {
         let tls =
             self.tls.as_ref().map(|pem| Tls::new(self.name, &pem.authority, &pem.certificate, &pem.key));
         let tls = tls.transpose().context("[tls] cannot be used; take a fresh copy from `keelhaul init`")?;
-        Ok(Identity { id: self.name, secret: from_hex(&self.secret).context("secret")?, tls })
+        let secret = blake3::keyed_hash(&self.secret()?, &self.generation.to_le_bytes()).into();
+        Ok(Identity { id: self.name, secret, tls })
+    }
+
+    pub(crate) fn secret(&self) -> anyhow::Result<Hash> {
+        from_hex(&self.secret).context("secret")
+    }
+
+    /// The name under which this generation of the venue claims the shared store.
+    pub(crate) fn store_owner(&self) -> String {
+        match self.generation {
+            // A private store is never handed over.
+            generation if generation > 0 && self.store.is_some() => format!("{}.{generation}", self.venue),
+            _ => self.venue.clone(),
+        }
     }
 
     fn store_location(&self) -> anyhow::Result<Option<Location>> {

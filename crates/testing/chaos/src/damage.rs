@@ -68,6 +68,7 @@ impl Damage {
 /// Copies the files of a frozen node, for [`Damage::Old`] to bring back.
 pub(crate) fn keep_copy(data_dir: &Path) -> io::Result<()> {
     let copy = old_copy(data_dir);
+    unless_gone(fs::remove_dir_all(&copy))?;
     fs::create_dir_all(&copy)?;
     files_by_age(&data_dir.join("disk"))?.iter().try_for_each(|(path, _)| {
         unless_gone(fs::copy(path, copy.join(path.file_name().unwrap_or_default())).map(drop))

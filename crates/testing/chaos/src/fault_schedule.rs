@@ -37,9 +37,13 @@ pub const KINDS: &[FaultKind] = &[
     LostMajority,
     LostShard,
     LostRole,
+    LostArchives,
+    Disaster,
     Rewrite,
     RollingRestart,
 ];
+/// These leave no room for another fault beside them.
+const SOLITARY_KINDS: [FaultKind; 3] = [RollingRestart, LostArchives, Disaster];
 /// Well past the time of a failover, and past the 200 ms in which a node learns of a cut.
 const PHASE_MS: Range<u64> = 600..2_500;
 /// One fault in so many lasts so many times as long, which outlasts the 5 s that a request may take, and lets
@@ -62,6 +66,8 @@ pub(crate) struct Phase {
     /// Done once, as soon as those that are to be down are.
     pub damage: Vec<(NodeId, Damage)>,
     pub rewrite: Option<Rewriting>,
+    /// The nodes whose disks are lost in a disaster, and the seed for interrupting the recovery.
+    pub disaster: Option<(Vec<NodeId>, u64)>,
     /// It begins only when every node is ready.
     pub awaits_health: bool,
 }
@@ -105,12 +111,12 @@ impl FaultSchedule {
         let first = self.left.pop().expect("a trial has some kind of fault");
         let place = self.kinds.iter().position(|&kind| kind == first).unwrap_or_default();
         let mut round = vec![self.fault(first, leaders)];
-        let is_alone = first == RollingRestart || (place + self.turn as usize).is_multiple_of(2);
+        let is_alone = SOLITARY_KINDS.contains(&first) || (place + self.turn as usize).is_multiple_of(2);
         for _ in 0..if is_alone { 0 } else { self.rng.random_range(1..=COMPANIONS_MAX) } {
             let kind = *self.kinds.choose(&mut self.rng).expect("a trial has some kind of fault");
             let delay = Duration::from_millis(self.rng.random_range(COMPANION_DELAY_MS));
             round.push(Fault { delay, ..self.fault(kind, leaders) });
-            if kind == RollingRestart || !self.is_survivable(&round) {
+            if SOLITARY_KINDS.contains(&kind) || !self.is_survivable(&round) {
                 round.pop();
             }
         }
@@ -164,6 +170,17 @@ impl FaultSchedule {
                 self.topology.of(role).collect()
             }
             Partition => everyone.into_iter().filter(|_| self.rng.random()).collect(),
+            LostArchives => self.topology.of(Role::Archive).collect(),
+            Disaster => {
+                let sequencer_count = *[minority + 1, self.count(Role::Sequencer)]
+                    .choose(&mut self.rng)
+                    .expect("there are two");
+                let mut lost = self.some(Role::Sequencer, sequencer_count, leaders);
+                if self.rng.random_ratio(2, 3) {
+                    lost.extend(self.topology.of(Role::Archive));
+                }
+                lost
+            }
             PowerLoss | RollingRestart => everyone,
             RoughNetwork | Rewrite => Vec::new(),
             _ => {
@@ -183,7 +200,8 @@ impl FaultSchedule {
             Isolate | Partition => Phase { cuts: self.cut_both_ways(victims, &[true, false]), ..calm },
             CutOneWay => Phase { cuts: self.cut_both_ways(victims, &[seed % 2 == 0]), ..calm },
             RoughNetwork => Phase { is_rough: true, ..calm },
-            EmptyDisk => down(Damage::Empty, calm),
+            EmptyDisk | LostArchives => down(Damage::Empty, calm),
+            Disaster => Phase { disaster: Some((victims.into(), seed)), ..Phase::default() },
             OldDisk => down(Damage::Old, calm),
             PowerLoss => down(Damage::HalfWritten(seed), calm),
             TornWrite => down(Damage::Torn(seed), calm),
@@ -257,7 +275,7 @@ fn a_seed_deals_the_same_rounds_and_soon_every_kind_both_alone_and_in_company() 
         let sizes: Vec<_> =
             injected.iter().filter(|round| round.iter().any(|fault| fault.0 == kind)).map(Vec::len).collect();
         assert!(
-            sizes.contains(&1) && (kind == RollingRestart || sizes.iter().any(|&size| size > 1)),
+            sizes.contains(&1) && (SOLITARY_KINDS.contains(&kind) || sizes.iter().any(|&size| size > 1)),
             "{kind}"
         );
     }

@@ -6,6 +6,7 @@
 
 mod check;
 mod damage;
+mod disaster;
 mod fault_schedule;
 mod load;
 mod nemesis;

@@ -15,7 +15,7 @@ use keelhaul_node::{Faults, LocalCluster};
 use keelhaul_protocol::{NodeId, Time, ledger::Request};
 
 use crate::{
-    RECOVERY_TIMEOUT, Trial, damage,
+    RECOVERY_TIMEOUT, Trial, damage, disaster,
     fault_schedule::{Fault, FaultSchedule, Phase},
     load::Load,
 };
@@ -58,12 +58,7 @@ pub(crate) struct Nemesis<'a> {
 
 impl<'a> Nemesis<'a> {
     pub fn new(trial: &'a Trial, cluster: &'a mut LocalCluster) -> anyhow::Result<Self> {
-        cluster.wait_until_ready(&cluster.nodes())?;
-        for id in cluster.nodes() {
-            cluster.pause(id)?;
-            damage::keep_copy(&cluster.data_dir(id))?;
-            cluster.resume(id)?;
-        }
+        keep_old_copies(cluster)?;
         let manifest = cluster.manifest();
         let ledger = crate::check::ledger_client(&manifest)?.with_token(&manifest.ledger_token);
         let ledger = RemoteLedger::new(ledger.with_timeout(LEDGER_TIMEOUT))?;
@@ -134,6 +129,11 @@ impl<'a> Nemesis<'a> {
         for &(id, damage) in &phase.damage {
             damage.inflict(&self.cluster.data_dir(id))?;
         }
+        if let Some((lost, seed)) = &phase.disaster {
+            disaster::strike_and_recover(self.cluster, lost, *seed)?;
+            // A folder from before a recovery is refused, so it cannot serve as an old disk.
+            keep_old_copies(self.cluster)?;
+        }
         if let Some(rewrite) = phase.rewrite {
             _ = self.ledger.ask(Request::Rewrite(rewrite));
         }
@@ -203,6 +203,16 @@ impl<'a> Nemesis<'a> {
         let last_words: Vec<_> = last_life.filter(|line| !line.contains("INFO")).collect();
         Err(Check::Recovery.fails(format!("{id} ended by itself, with {status}: {}", last_words.join(" "))))
     }
+}
+
+fn keep_old_copies(cluster: &mut LocalCluster) -> anyhow::Result<()> {
+    cluster.wait_until_ready(&cluster.nodes()).map_err(|error| Check::Recovery.fails(error.to_string()))?;
+    for id in cluster.nodes() {
+        cluster.pause(id)?;
+        damage::keep_copy(&cluster.data_dir(id))?;
+        cluster.resume(id)?;
+    }
+    Ok(())
 }
 
 impl ActiveFault {

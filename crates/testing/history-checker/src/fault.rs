@@ -74,6 +74,8 @@ kinds! {
     LostArchives = "lost-archives",
     /// The object store is out of reach, full, or fails now and then.
     StoreOutage = "store-outage",
+    /// More disks are lost than the cluster survives by itself, and `keelhaul recover` brings it back.
+    Disaster = "disaster",
     /// The base ledger takes back its newest entries.
     Rewrite = "rewrite",
     /// Every node is restarted in turn.

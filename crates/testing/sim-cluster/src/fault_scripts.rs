@@ -60,6 +60,8 @@ impl ScriptBuilder<'_> {
                     pick(self.rng, &[StoreCondition::Away, StoreCondition::Full, StoreCondition::Flaky(3)]);
                 self.hold(Vec::new(), vec![Condition::Store(condition)])
             }
+            // A recovery is a command that works on real folders.
+            FaultKind::Disaster => None,
             FaultKind::Pause => self.hold(vec![node], vec![Condition::Paused(node)]),
             FaultKind::Slow => self.slow(node),
             FaultKind::Isolate => self.hold(vec![node], cut_both_ways(&[node], &rest)),

@@ -26,7 +26,10 @@ fn every_promise_holds_through_every_kind_of_fault() {
         "unavailable",
     ]);
     errors.for_each(|error| count(&mut coverage, format_args!("submit failed: {error}"), 0));
-    FaultKind::ALL.iter().for_each(|kind| count(&mut coverage, format_args!("fault: {kind}"), 0));
+    FaultKind::ALL
+        .iter()
+        .filter(|&&kind| kind != FaultKind::Disaster)
+        .for_each(|kind| count(&mut coverage, format_args!("fault: {kind}"), 0));
     coverage.retain(|_, times| *times == 0);
     assert!(coverage.is_empty(), "these never happened: {:?}", coverage.keys());
 }

@@ -42,6 +42,14 @@ pub fn download_backup(store: &SharedStore, disk: Box<dyn Disk>) -> io::Result<D
     Ok(downloaded)
 }
 
+/// Deletes a damaged piece and all after it, so that the archives upload that stretch again.
+pub fn discard_backup_from(store: &SharedStore, key: &str) -> io::Result<()> {
+    let keys = layout::piece_keys(&**store)?;
+    let first = keys.iter().position(|other| other == key).unwrap_or(keys.len());
+    // The newest go first, so that an interruption leaves no gap.
+    keys[first..].iter().rev().try_for_each(|key| store.delete(key))
+}
+
 /// Leaves everything durable but the manifest, which would make the checkpoint count.
 pub(super) fn download(store: &SharedStore, files: &mut Files) -> io::Result<(Downloaded, Option<Manifest>)> {
     let mut download = Download {

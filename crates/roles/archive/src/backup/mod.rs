@@ -26,7 +26,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_store::SharedStore;
 
-pub use self::download::{Downloaded, download_backup};
+pub use self::download::{Downloaded, discard_backup_from, download_backup};
 use self::{refill::Refill, uploader::Uploader};
 use crate::{
     files::Files,

@@ -52,7 +52,8 @@ pub struct LocalCluster {
     plan: Plan,
     children: BTreeMap<NodeId, Child>,
     interrupted: Arc<AtomicBool>,
-    reaper: Reaper,
+    /// It is absent only while the cluster is stopped.
+    reaper: Option<Reaper>,
     ports: Ports,
 }
 
@@ -62,6 +63,7 @@ impl LocalCluster {
     pub fn start(program: &Path, dir: &Path, options: Options) -> anyhow::Result<Self> {
         let folder_lock = lock_folder(dir)?;
         let (program, dir) = (std::path::absolute(program)?, fs::canonicalize(dir)?);
+        crate::recovery::ensure_none_is_unfinished(&dir)?;
         let mut plan = Plan::open(&dir)?;
         let is_local = plan.endpoints().values().all(|place| is_loopback(&place.host));
         ensure!(is_local, "{} holds a cluster for other machines; use another folder", dir.display());
@@ -73,7 +75,7 @@ impl LocalCluster {
         for folder in ["logs", LOCKS_FOLDER] {
             fs::create_dir_all(dir.join(folder))?;
         }
-        let reaper = Reaper::start(&program, &dir, folder_lock)?;
+        let reaper = Some(Reaper::start(&program, &dir, folder_lock)?);
         let (children, interrupted) = (BTreeMap::new(), options.interrupted);
         let mut cluster = Self { program, dir, plan, children, interrupted, reaper, ports };
         for id in cluster.nodes() {
@@ -128,6 +130,13 @@ impl LocalCluster {
         probe::is_ready(&self.plan.config(id))
     }
 
+    /// One of a node's metrics, without the `keelhaul_` that begins its name.
+    pub fn metric(&self, id: NodeId, name: &str) -> Option<f64> {
+        let (page, series) =
+            (probe::get(&self.plan.config(id), "/metrics").ok()?, format!("keelhaul_{name}{{"));
+        page.lines().find(|line| line.starts_with(&series))?.rsplit(' ').next()?.parse().ok()
+    }
+
     /// Waits for these nodes to be ready. It fails if any node ends by itself meanwhile.
     pub fn wait_until_ready(&mut self, nodes: &[NodeId]) -> anyhow::Result<()> {
         match self.wait_for(nodes, READY_TIMEOUT)? {
@@ -176,6 +185,18 @@ impl LocalCluster {
     pub fn wipe(&mut self, id: NodeId) -> anyhow::Result<()> {
         self.kill(id)?;
         Ok(ignore_missing(fs::remove_dir_all(self.data_dir(id)))?)
+    }
+
+    /// Kills every node and lets go of the folder, calls `work` with the program and the folder, and starts the
+    /// nodes again on the same ports, without waiting for them to be ready.
+    pub fn stop_for(&mut self, work: impl FnOnce(&Path, &Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        self.nodes().into_iter().try_for_each(|id| self.kill(id))?;
+        self.reaper = None;
+        work(&self.program, &self.dir)?;
+        self.reaper = Some(Reaper::start(&self.program, &self.dir, lock_folder(&self.dir)?)?);
+        self.plan = Plan::open(&self.dir)?;
+        self.nodes().into_iter().try_for_each(|id| self.spawn(id))?;
+        self.publish()
     }
 
     /// Starts one more node of a role that does not vote.
@@ -246,7 +267,8 @@ impl LocalCluster {
     fn spawn(&mut self, id: NodeId) -> anyhow::Result<()> {
         let log = File::options().create(true).append(true).open(self.log_path(id))?;
         let mut command = Command::new(&self.program);
-        command.args(&self.command(id)[1..]).process_group(self.reaper.group());
+        let reaper = self.reaper.as_ref().context("the cluster is stopped")?;
+        command.args(&self.command(id)[1..]).process_group(reaper.group());
         let child = command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn();
         self.children.insert(id, child.with_context(|| format!("cannot start {id}"))?);
         Ok(())

@@ -77,6 +77,8 @@ pub struct Plan {
     shards: Option<u16>,
     slot_ms: Option<u64>,
     venue: String,
+    #[serde(default)]
+    pub(crate) generation: u32,
     store: Option<String>,
     is_store_beside: bool,
     settings: BTreeMap<Role, toml::Table>,
@@ -110,6 +112,7 @@ impl Plan {
             shards: None,
             slot_ms: None,
             venue: hex::encode(rand::random::<[u8; 8]>()),
+            generation: 0,
             store: None,
             is_store_beside: false,
             settings: BTreeMap::new(),
@@ -120,6 +123,11 @@ impl Plan {
             keys: (0..=BROKERS_WITH_KEYS).map(key).collect(),
             ledger_token: hex::encode(rand::random::<[u8; 20]>()),
         })
+    }
+
+    /// Whether `keelhaul up` runs the whole cluster, the base ledger too, in the plan's own folder.
+    pub(crate) fn is_local(&self) -> bool {
+        self.is_store_beside
     }
 
     /// Every node, and where it runs.
@@ -182,6 +190,7 @@ impl Plan {
             slot_ms: self.slot_ms(),
             secret: self.secret.clone(),
             venue: self.venue.clone(),
+            generation: self.generation,
             store: self.store(),
             settings: self.settings.get(&id.role).cloned().unwrap_or_default(),
             nodes: self.members.iter().map(|(&id, member)| (id, member.place.peer_address())).collect(),

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_disk::{Disk, FileDisk};
+use keelhaul_protocol::Role;
 
 use crate::{Config, files::lock_folder};
 
@@ -24,8 +25,15 @@ impl DataDir {
     /// Takes the folder, which may be missing or empty, for this process.
     pub fn claim(path: &Path, config: &Config) -> anyhow::Result<Self> {
         let lock = lock_folder(path)?;
-        let cluster = blake3::derive_key("keelhaul cluster name", &config.identity()?.secret);
-        let owner = format!("{}.{}{FORMAT}", config.name, hex::encode(&cluster[..8]));
+        Self::check_owner(path, config)?;
+        let stamp = File::create(path.join(format!("{STAMP_PREFIX}{}", owner(config)?)));
+        stamp.with_context(|| format!("cannot write in {}", path.display()))?;
+        Ok(Self { path: path.to_owned(), _lock: lock })
+    }
+
+    /// Fails if the folder bears another stamp than this node's.
+    pub fn check_owner(path: &Path, config: &Config) -> anyhow::Result<()> {
+        let owner = owner(config)?;
         for file in fs::read_dir(path)? {
             if let Some(other) = file?.file_name().to_string_lossy().strip_prefix(STAMP_PREFIX)
                 && other != owner
@@ -36,14 +44,12 @@ impl DataDir {
                     path.display()
                 );
                 bail!(
-                    "{} belongs to another node or cluster ({other}, not {owner}); give this node an empty folder",
+                    "{} belongs to another node or cluster, or predates a recovery ({other}, not {owner}); give this node an empty folder",
                     path.display()
                 );
             }
         }
-        let stamp = File::create(path.join(format!("{STAMP_PREFIX}{owner}")));
-        stamp.with_context(|| format!("cannot write in {}", path.display()))?;
-        Ok(Self { path: path.to_owned(), _lock: lock })
+        Ok(())
     }
 
     pub fn path(&self) -> &Path {
@@ -59,4 +65,15 @@ impl DataDir {
         real_path.ancestors().for_each(|folder| _ = File::open(folder).and_then(|folder| folder.sync_all()));
         Ok(Box::new(disk))
     }
+}
+
+/// The name that a node's folder bears. A recovery gives the log another future, but not the base ledger.
+fn owner(config: &Config) -> anyhow::Result<String> {
+    let cluster = hex::encode(&blake3::derive_key("keelhaul cluster name", &config.secret()?)[..8]);
+    Ok(match (config.name.role, config.generation) {
+        (Role::Sequencer | Role::Archive, generation @ 1..) => {
+            format!("{}.{cluster}.{generation}{FORMAT}", config.name)
+        }
+        _ => format!("{}.{cluster}{FORMAT}", config.name),
+    })
 }

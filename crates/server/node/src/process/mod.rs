@@ -25,7 +25,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::{Config, files::retry_until_released};
-use data_dir::DataDir;
+pub(crate) use data_dir::DataDir;
 pub use logging::{LogFormat, start_logging};
 
 /// Rules run on the role's thread, to their full depth of frames. Untouched pages cost nothing.

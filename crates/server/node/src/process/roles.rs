@@ -40,8 +40,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         Role::Archive => {
             let (settings, disk) = (config.settings()?, data.disk()?);
             let store = config.open_store(data.path())?;
-            let destination = Destination { store, venue: config.venue.clone(), sizes: Default::default() };
-            let venue = config.venue.clone();
+            let destination = Destination { store, venue: config.store_owner(), sizes: Default::default() };
+            let venue = config.store_owner();
             let open = move || {
                 let archive = Archive::new(id, &topology, settings, disk, destination)?;
                 // A backup in a private store would be of use to nobody.

@@ -1,0 +1,63 @@
+//! Reading and writing the log of a replica that is not running, as a recovery from a disaster must.
+
+use std::io;
+
+use bytes::Bytes;
+use keelhaul_disk::Disk;
+use keelhaul_protocol::log::LogIndex;
+
+use crate::{
+    log::{Entry, Log, Position},
+    settings::Settings,
+};
+
+/// The term of every entry of a log that is made anew. All its replicas must be given the same entries.
+const FIRST_TERM: u64 = 1;
+/// How much is read at a time.
+const READ_BYTES_MAX: usize = 1 << 20;
+
+/// One replica's files, without consensus.
+pub struct StoppedLog(Log);
+
+impl StoppedLog {
+    /// Opens a log, which tidies its files.
+    pub fn open(disk: Box<dyn Disk>) -> io::Result<Self> {
+        Log::open(disk, &Settings::default()).map(Self)
+    }
+
+    /// Begins a log on an empty disk, as if the entries up to `pruned` had been pruned.
+    pub fn create(disk: Box<dyn Disk>, pruned: LogIndex) -> io::Result<Self> {
+        let Self(mut log) = Self::open(disk)?;
+        assert_eq!(log.last(), Position::default(), "the disk is empty");
+        if pruned > LogIndex(0) {
+            log.restart_after(Position { term: FIRST_TERM, index: pruned.0 })?;
+        }
+        log.save_hard_state(FIRST_TERM, raft::INVALID_ID)?;
+        Ok(Self(log))
+    }
+
+    /// The term and the index of its last entry. Of two logs, the one for which these are greater holds every
+    /// committed entry that the other does.
+    pub fn last(&self) -> (u64, LogIndex) {
+        (self.0.last().term, LogIndex(self.0.last().index))
+    }
+
+    /// The last entry that is gone.
+    pub fn pruned(&self) -> LogIndex {
+        LogIndex(self.0.pruned().index)
+    }
+
+    /// Some entries from `first` on, committed or not. There are none past the end, or at a damaged entry.
+    pub fn read(&mut self, first: LogIndex) -> io::Result<Vec<Bytes>> {
+        let entries = self.0.read(first.0, self.0.last().index, READ_BYTES_MAX)?;
+        Ok(entries.into_iter().map(|entry| entry.payload).collect())
+    }
+
+    /// Appends entries to a log that was made by [`Self::create`], durably, and as committed.
+    pub fn append(&mut self, payloads: Vec<Bytes>) -> io::Result<()> {
+        let indexes = self.0.last().index + 1..;
+        let entry = |(index, payload)| Entry { position: Position { term: FIRST_TERM, index }, payload };
+        let entries: Vec<_> = indexes.zip(payloads).map(entry).collect();
+        self.0.append(&entries, entries.last().map_or(0, |last| last.position.index))
+    }
+}
