@@ -115,6 +115,38 @@ async fn a_revoked_key_stays_revoked(venue: &mut Venue) {
     new.post("/v1/query", json!({"accounts": [10]})).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_key_can_be_read_only_and_can_expire() {
+    let venue = Venue::empty();
+    let operator = venue.broker(0, 0);
+    let add = async |terms| {
+        let added = operator.post("/v1/keys", terms).await.unwrap();
+        Caller { key: added["key"].as_str().unwrap().to_owned(), ..operator.clone() }
+    };
+    let submission = json!({"txs": [{"op": "set_date_limit", "days": 5}]});
+
+    let reader = add(json!({"broker": 0, "read_only": true})).await;
+    reader.get("/v1/keys").await.unwrap();
+    assert_refused(reader.post("/v1/transactions", submission.clone()).await, 403, "forbidden");
+    assert_refused(reader.post("/v1/keys", json!({"broker": 0})).await, 403, "forbidden");
+
+    add(json!({"broker": 0, "valid_for_seconds": 3600}))
+        .await
+        .post("/v1/transactions", submission)
+        .await
+        .unwrap();
+    let fleeting = add(json!({"broker": 0, "valid_for_seconds": 1})).await;
+    until(async || matches!(fleeting.get("/v1/status").await, Err(Refused(401, ..))).then_some(())).await;
+
+    // None of those three can take the place of the venue's last lasting key.
+    let first = hex::encode(keelhaul_protocol::keys::KeyProof::of(&operator.key).key_id());
+    assert_refused(
+        operator.call(Method::DELETE, &format!("/v1/keys/{first}"), String::new()).await,
+        403,
+        "forbidden",
+    );
+}
+
 /// Each of two keys revokes itself, or the other, at a gateway of its own and at the same moment.
 #[tokio::test]
 async fn two_revocations_at_once_leave_the_venue_a_key() {
@@ -127,7 +159,8 @@ async fn two_revocations_at_once_leave_the_venue_a_key() {
         until(async || at(1, &keys[1]).get("/v1/keys").await.ok()).await;
         let revoke = async |caller: usize| {
             let target = &keys[(caller + round) % 2];
-            let path = format!("/v1/keys/{}", blake3::hash(target.as_bytes()).to_hex());
+            let path =
+                format!("/v1/keys/{}", hex::encode(keelhaul_protocol::keys::KeyProof::of(target).key_id()));
             at(caller, &keys[caller]).call_once(Method::DELETE, &path, String::new()).await
         };
         let (first, second) = tokio::join!(revoke(0), revoke(1));

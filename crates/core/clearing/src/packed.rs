@@ -58,6 +58,19 @@ impl<T: DeserializeOwned> Packed<T> {
         Some(item)
     }
 
+    /// Decodes a list from a node that is not trusted, and shows each item to `visit`. It says whether the list held
+    /// just as many whole items as it claimed, and `visit` accepted them all.
+    pub fn decodes_all(&self, mut visit: impl FnMut(T) -> bool) -> bool {
+        let mut rest = &self.bytes[..];
+        let decodes_next = |_| {
+            postcard::take_from_bytes(rest).is_ok_and(|(item, tail)| {
+                rest = tail;
+                visit(item)
+            })
+        };
+        (0..self.count).all(decodes_next) && rest.is_empty()
+    }
+
     /// Decodes the items.
     ///
     /// # Panics

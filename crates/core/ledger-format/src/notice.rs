@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use keelhaul_protocol::{
+    keys::HaltOrder,
     ledger::{Author, Note},
     settlement::BatchNumber,
 };
@@ -16,6 +17,9 @@ pub struct Verdict {
     pub wrong: Option<BatchNumber>,
     /// What re-execution found.
     pub reason: String,
+    /// If the challenge is upheld, what the sequencers need to see before they halt the venue.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub halt: Option<HaltOrder>,
 }
 
 /// A note that concerns the venue.

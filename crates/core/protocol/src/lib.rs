@@ -6,6 +6,7 @@
 
 pub mod archive;
 pub mod history;
+pub mod keys;
 pub mod ledger;
 pub mod log;
 mod node;

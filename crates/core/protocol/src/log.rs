@@ -5,7 +5,11 @@ use std::fmt;
 use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, NodeId, Time, Timestamp, settlement::BatchNumber};
+use crate::{
+    Hash, NodeId, Time, Timestamp,
+    keys::{HaltOrder, KeyGrant, KeyProof},
+    settlement::BatchNumber,
+};
 
 /// An entry's place in the log, from 1. As a position, the state after that many entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,6 +59,21 @@ pub struct Bundle {
     pub requests: Vec<Request>,
     /// The leader's clock when it appended the bundle. What the gateway puts here does not count.
     pub time: Timestamp,
+    /// For each request, the proof of the key that it came with. A resolver checks them, and leaves them out of the
+    /// block, so that no archive or store holds any.
+    pub key_proofs: Vec<KeyProof>,
+}
+
+impl Bundle {
+    /// A bundle that has no time yet.
+    pub fn new(
+        channel: Channel,
+        number: u64,
+        requests: impl IntoIterator<Item = (Request, KeyProof)>,
+    ) -> Self {
+        let (requests, key_proofs) = requests.into_iter().unzip();
+        Self { channel, number, requests, time: Timestamp::default(), key_proofs }
+    }
 }
 
 /// One of a broker's streams.
@@ -86,9 +105,11 @@ pub enum Request {
     },
     /// Adds or revokes an API key.
     SetKey(KeyChange),
+    /// What a resolver puts in a block in place of a request that its key did not allow.
+    Unauthorized,
 }
 
-/// A change to the API keys, which are known by their hashes.
+/// A change to the API keys, which are known by their ids.
 ///
 /// Whether it is allowed is decided where it stands in the log, because a gateway cannot know what other
 /// changes are on their way there.
@@ -96,8 +117,8 @@ pub enum Request {
 pub struct KeyChange {
     /// The key to change.
     pub key: Hash,
-    /// The broker who gets it, or `None` to revoke it.
-    pub broker: Option<BrokerId>,
+    /// What it is to allow, or `None` to revoke it.
+    pub grant: Option<KeyGrant>,
     /// The venue's key that asked for the change.
     pub author: Hash,
     /// The venue's keys when the cluster was made. The log holds only the changes since then.
@@ -179,7 +200,7 @@ pub enum LogMessage {
     /// From a gateway to any sequencer, which relays it to the leader if it does not lead itself.
     Propose(Proposal),
     /// From a poster, and relayed likewise: append [`Command::Halt`].
-    ProposeHalt(BatchNumber),
+    ProposeHalt(HaltOrder),
     /// From the leader to a gateway, directly and through the follower that relayed the bundles, if one did.
     Committed(Committed),
     /// From a gateway to every sequencer, with the gateway's clock.

@@ -155,7 +155,7 @@ fn permits_ledger(message: &LedgerMessage, link: Link) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{log::LogIndex, settlement::BatchNumber};
+    use crate::{keys::HaltKey, log::LogIndex, settlement::BatchNumber};
 
     fn senders(message: impl Into<Message>, to: Role) -> Vec<Role> {
         let message = message.into();
@@ -168,7 +168,10 @@ mod tests {
             senders(LogMessage::Entries { first: LogIndex(1), commands: vec![] }, Resolver),
             [Sequencer]
         );
-        assert_eq!(senders(LogMessage::ProposeHalt(BatchNumber(1)), Sequencer), [Sequencer, Poster]);
+        assert_eq!(
+            senders(LogMessage::ProposeHalt(HaltKey([0; 32]).sign(BatchNumber(1))), Sequencer),
+            [Sequencer, Poster]
+        );
     }
 
     #[test]

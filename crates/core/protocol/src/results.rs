@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash,
+    keys::KeyGrant,
     log::{Channel, LogIndex, StreamId},
     settlement::BatchNumber,
     usage::RequestUsage,
@@ -36,6 +37,8 @@ pub enum Disposition {
     AuthorRevoked,
     /// The key was not revoked, as the venue would have had none left.
     LastVenueKey,
+    /// Nothing was added, as by then the key that it came with did not allow it.
+    Unauthorized,
 }
 
 /// The final word on a bundle.
@@ -121,8 +124,8 @@ pub enum ReadResult {
     Accounts(Vec<Option<Holdings>>),
     /// The stream's next number.
     Stream(u64),
-    /// The version, and each changed key's hash and broker; `None` if it is revoked.
-    Keys(u64, Vec<(Hash, Option<BrokerId>)>),
+    /// The version, and each changed key's id and grant; `None` if it is revoked.
+    Keys(u64, Vec<(Hash, Option<KeyGrant>)>),
     /// In the order asked; `None` where there is no such account.
     Brokers(Vec<Option<BrokerId>>),
     /// `None` if there is no such account.

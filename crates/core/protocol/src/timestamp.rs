@@ -11,6 +11,13 @@ const DAY_MS: u64 = 86_400_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
 
+impl Timestamp {
+    /// This machine's clock. A role's logic asks its `Io` instead, so that it can be simulated.
+    pub fn now() -> Self {
+        Self(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+    }
+}
+
 impl fmt::Display for Timestamp {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (day, ms) = (Date((self.0 / DAY_MS) as u32), self.0 % DAY_MS);

@@ -4,6 +4,7 @@
 //! resolver and archive reaches the same decision without talking. Repeats are dropped twice over: a
 //! gateway's bundles by their number in its channel, and a broker's requests by their number in its stream.
 
+mod authorization;
 mod channels;
 mod paged_map;
 mod pages;
@@ -15,12 +16,14 @@ use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Hash, Timestamp,
     archive::Position,
+    keys::KeyGrant,
     log::{Bundle, Command, KeyChange, LogIndex, Request, StreamId},
     results::Disposition,
     settlement::BatchNumber,
 };
 use serde::{Deserialize, Serialize};
 
+pub use crate::authorization::{Authorizer, Submitter};
 pub use crate::streams::{STREAMS_PER_BROKER_MAX, StreamKey, TEMPORARY_STREAMS_PER_BROKER_MAX};
 use crate::{channels::Channels, streams::Streams};
 
@@ -73,7 +76,7 @@ pub struct Registry {
     streams: Streams,
     /// Not serialized with the rest, since a checkpoint holds it in pages.
     #[serde(skip)]
-    keys: BTreeMap<Hash, Option<BrokerId>>,
+    keys: BTreeMap<Hash, Option<KeyGrant>>,
     keys_version: u64,
 }
 
@@ -115,6 +118,7 @@ impl Registry {
                 self.submit(stream.as_ref(), transactions.len() as u32)
             }
             Request::SetKey(change) => self.set_key(change),
+            Request::Unauthorized => Disposition::Unauthorized,
         }
     }
 
@@ -123,16 +127,18 @@ impl Registry {
             return Disposition::AuthorRevoked;
         }
         let unchanged = change.initial_venue_keys.iter().filter(|key| !self.keys.contains_key(*key));
-        let added = self.keys.iter().filter(|(_, broker)| **broker == Some(BrokerId::VENUE));
+        // A key that expires or can only read would not keep the venue from locking itself out.
+        let lasting = Some(KeyGrant::full(BrokerId::VENUE));
+        let added = self.keys.iter().filter(|(_, grant)| **grant == lasting);
         let venue_keys: Vec<_> = unchanged.chain(added.map(|(key, _)| key)).collect();
-        if venue_keys == [&change.key] && change.broker != Some(BrokerId::VENUE) {
+        if venue_keys == [&change.key] && change.grant != lasting {
             return Disposition::LastVenueKey;
         }
         // A revocation is never refused for lack of room.
-        if self.keys.len() >= KEYS_MAX && change.broker.is_some() {
+        if self.keys.len() >= KEYS_MAX && change.grant.is_some() {
             return Disposition::TooManyKeys;
         }
-        self.keys.insert(change.key, change.broker);
+        self.keys.insert(change.key, change.grant);
         self.keys_version += 1;
         Disposition::KeySet
     }
@@ -186,8 +192,13 @@ impl Registry {
         self.keys_version
     }
 
-    /// Each key that was ever set: its hash, and its broker unless it is revoked.
-    pub fn keys(&self) -> Vec<(Hash, Option<BrokerId>)> {
-        self.keys.iter().map(|(&hash, &broker)| (hash, broker)).collect()
+    /// Each key that was ever set: its id, and its grant unless it is revoked.
+    pub fn keys(&self) -> Vec<(Hash, Option<KeyGrant>)> {
+        self.keys.iter().map(|(&id, &grant)| (id, grant)).collect()
+    }
+
+    /// What a key was last set to, if it ever was.
+    fn key_change(&self, id: &Hash) -> Option<Option<KeyGrant>> {
+        self.keys.get(id).copied()
     }
 }

@@ -3,8 +3,7 @@
 //! Equal registries give equal pages, because every archive must write the same bytes.
 
 use bytes::Bytes;
-use keelhaul_clearing::BrokerId;
-use keelhaul_protocol::Hash;
+use keelhaul_protocol::{Hash, keys::KeyGrant};
 use serde::{Deserialize, Serialize};
 
 use crate::{Registry, StreamKey, streams::TemporaryStream};
@@ -16,7 +15,7 @@ const PAGE_ENTRIES: usize = 4_096;
 enum Page {
     /// All but the entries of the large maps. It comes first.
     Head(Box<Registry>),
-    Keys(Vec<(Hash, Option<BrokerId>)>),
+    Keys(Vec<(Hash, Option<KeyGrant>)>),
     PermanentStreams(Vec<(StreamKey, u64)>),
     TemporaryStreams(Vec<(StreamKey, TemporaryStream)>),
 }

@@ -3,6 +3,7 @@
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
     NodeId, Role,
+    keys::KeyGrant,
     log::{Bundle, Channel, Command, KeyChange, LogIndex, Request},
     results::Disposition::{self, AuthorRevoked, KeySet, LastVenueKey},
 };
@@ -10,14 +11,24 @@ use keelhaul_sequencing::{Admitted, Registry};
 
 /// Applies `(author, key, broker)` changes to a venue that began with keys 1 and 2.
 fn apply<const N: usize>(changes: [(u8, u8, Option<BrokerId>); N]) -> Vec<Disposition> {
-    let request = |(author, key, broker)| {
+    let request = |(author, key, broker): (u8, u8, Option<BrokerId>)| {
         let initial_venue_keys = vec![[1; 32], [2; 32]];
-        Request::SetKey(KeyChange { key: [key; 32], broker, author: [author; 32], initial_venue_keys })
+        Request::SetKey(KeyChange {
+            key: [key; 32],
+            grant: broker.map(KeyGrant::full),
+            author: [author; 32],
+            initial_venue_keys,
+        })
     };
     let channel =
         Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
-    let bundle =
-        Bundle { channel, number: 0, requests: changes.map(request).into(), time: Default::default() };
+    let bundle = Bundle {
+        channel,
+        number: 0,
+        requests: changes.map(request).into(),
+        time: Default::default(),
+        key_proofs: Vec::new(),
+    };
     match Registry::default().admit(LogIndex(1), &Command::Bundle(bundle)) {
         Admitted::Bundle(dispositions) => dispositions,
         other => panic!("a new channel's first bundle gave {other:?}"),

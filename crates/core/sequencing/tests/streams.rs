@@ -34,8 +34,16 @@ fn submit_on(registry: &mut Registry, broker: u16, name: &str, first: u64, count
     let transaction = Transaction { by: BrokerId(broker), operation: Operation::SetDate { date: Date(1) } };
     let stream = Some((StreamId { broker: BrokerId(broker), name: name.into() }, first));
     let requests = vec![Request::Submit { stream, transactions: vec![transaction; count].iter().collect() }];
-    match admit(registry, &Command::Bundle(Bundle { channel, number: 0, requests, time: Default::default() }))
-    {
+    match admit(
+        registry,
+        &Command::Bundle(Bundle {
+            channel,
+            number: 0,
+            requests,
+            time: Default::default(),
+            key_proofs: Vec::new(),
+        }),
+    ) {
         Admitted::Bundle(dispositions) => dispositions[0],
         other => panic!("a new channel's first bundle gave {other:?}"),
     }
@@ -121,7 +129,13 @@ fn time_stands_still_while_the_leaders_clock_is_behind() {
     for (number, clock, expected) in [(0, 500, 500), (1, 300, 500), (1, 900, 500), (2, 700, 700)] {
         admit(
             &mut registry,
-            &Command::Bundle(Bundle { channel, number, requests: Vec::new(), time: Timestamp(clock) }),
+            &Command::Bundle(Bundle {
+                channel,
+                number,
+                requests: Vec::new(),
+                time: Timestamp(clock),
+                key_proofs: Vec::new(),
+            }),
         );
         registry = through_a_checkpoint(&registry);
         assert_eq!(registry.time(), Timestamp(expected));

@@ -9,6 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use keelhaul_ledger_format::{Notice, Verdict};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
+    keys::HaltKey,
     ledger::{self, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response},
     settlement::BatchNumber,
     timing::CatchUp,
@@ -23,6 +24,7 @@ const TRANSACTIONS_PER_SLICE: usize = 128;
 
 /// Decides every challenge on the notice board by re-execution.
 pub struct Referee {
+    halt_key: HaltKey,
     ledger: ReplicaClient,
     ledger_contact: CatchUp<()>,
     head: Option<Head>,
@@ -44,8 +46,9 @@ pub struct Referee {
 
 impl Referee {
     /// A referee that has read nothing yet. Without a store, it starts from the first batch.
-    pub fn new(id: NodeId, topology: &Topology, store: Option<SharedStore>) -> Self {
+    pub fn new(id: NodeId, topology: &Topology, halt_key: HaltKey, store: Option<SharedStore>) -> Self {
         Self {
+            halt_key,
             ledger: ReplicaClient::new(id, Role::Ledger, topology),
             ledger_contact: CatchUp::default(),
             head: None,
@@ -201,7 +204,7 @@ impl Referee {
             if self.auditor.first_batch.0 > 1 {
                 reason += &format!(", starting from the root of batch {}", self.auditor.first_batch.0 - 1);
             }
-            return Some(Verdict { batch, wrong: None, reason });
+            return Some(Verdict { batch, wrong: None, reason, halt: None });
         }
         // A bad header is upheld without waiting for the bodies before it, once all that is final is read.
         if is_executing || self.has_unread_entries() {
@@ -209,7 +212,12 @@ impl Referee {
         }
         let invalid = self.auditor.invalid()?;
         let &batch = self.open.iter().find(|&&batch| batch >= invalid.batch)?;
-        Some(Verdict { batch, wrong: Some(invalid.batch), reason: invalid.to_string() })
+        Some(Verdict {
+            batch,
+            wrong: Some(invalid.batch),
+            reason: invalid.to_string(),
+            halt: Some(self.halt_key.sign(invalid.batch)),
+        })
     }
 
     fn next_request(&self, is_executing: bool) -> Request {

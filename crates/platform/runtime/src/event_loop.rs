@@ -62,7 +62,7 @@ impl Io for NodeIo {
     }
 
     fn wall_clock(&self) -> Timestamp {
-        Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+        Timestamp::now()
     }
 
     fn send(&mut self, to: NodeId, message: Message) {

@@ -111,8 +111,13 @@ impl Log {
         let transactions = std::iter::repeat_n(&transaction, count as usize).collect();
         let channel = Channel { gateway: ARCHIVE, nonce: 0, opened: LogIndex(0) };
         let requests = vec![Request::Submit { stream, transactions }];
-        let command =
-            Command::Bundle(Bundle { channel, number: self.bundles, requests, time: Default::default() });
+        let command = Command::Bundle(Bundle {
+            channel,
+            number: self.bundles,
+            requests,
+            time: Default::default(),
+            key_proofs: Vec::new(),
+        });
         self.streams[broker] += u64::from(count);
         self.bundles += 1;
         let outcomes = std::iter::repeat_n(Outcome { status: Status::Ok, amount }, count as usize);

@@ -5,6 +5,7 @@ use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, Tran
 use keelhaul_protocol::{
     Hash,
     archive::{Lookup, LookupResult},
+    keys::{KeyGrant, KeyProof},
     log::StreamId,
     results::{Read, ReadResult},
     settlement::BatchNumber,
@@ -32,6 +33,8 @@ pub(crate) fn numbered(
 pub struct Submission {
     /// Whose key was shown.
     pub broker: BrokerId,
+    /// The proof that it was.
+    pub key: KeyProof,
     /// The stream, and the first transaction's number in it.
     pub stream: Option<(StreamId, u64)>,
     /// The transactions.
@@ -44,8 +47,8 @@ pub struct Submission {
 pub enum Call {
     /// `Results`.
     Submit(Submission),
-    /// Gives a key to a broker or revokes it, as asked by the venue's key `author`: `Reached`.
-    SetKey { key: Hash, broker: Option<BrokerId>, author: Hash },
+    /// Grants a key or revokes it, as asked by the venue's key `author`: `Reached`.
+    SetKey { key: Hash, grant: Option<KeyGrant>, author: KeyProof },
     /// `Reached`, with a sequence number that covers all that was acknowledged before.
     Barrier,
     /// `Found`. Without `min_seq` it comes after a barrier.

@@ -8,9 +8,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Outcome, Seq};
 use keelhaul_protocol::{
-    Fatal, Hash, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     api::{Code, Failure},
     archive::{ArchiveMessage, Lookup, LookupResult},
+    keys::Keyring,
     log::{KeyChange, LogIndex, LogMessage, StreamId},
     results::{BundleResult, Disposition, Read, ReadResult, ResultMessage},
     timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT, Periodic},
@@ -24,7 +25,7 @@ use crate::{
     duplicates::{self, DuplicateLookups, StoreComparison},
     hedged_requests::{HedgedRequests, Query},
     job::{Job, Task, outcome_unknown},
-    keys::{Keyring, Keys},
+    keys::Keys,
     proposer::Proposer,
     settings::Settings,
     stages::{StageTimer, Timing},
@@ -89,12 +90,7 @@ pub struct Gateway<Ticket = u64> {
 
 impl<Ticket> Gateway<Ticket> {
     /// A gateway that knows the cluster's first keys by their hash.
-    pub fn new(
-        id: NodeId,
-        topology: &Topology,
-        settings: Settings,
-        keys: impl IntoIterator<Item = (Hash, BrokerId)>,
-    ) -> Self {
+    pub fn new(id: NodeId, topology: &Topology, settings: Settings, keys: Keyring) -> Self {
         Self {
             id,
             cluster: ClusterView::new(id, topology, settings.backlog_budget_bytes),
@@ -126,9 +122,9 @@ impl<Ticket> Gateway<Ticket> {
                 return self.reply(ticket, Reply::Results(Results::new(), None));
             }
             Call::Submit(submission) => Task::Submit { submission, original_results: Results::new() },
-            Call::SetKey { key, broker, author } => {
+            Call::SetKey { key, grant, author } => {
                 let initial_venue_keys = self.keys.initial_venue_keys();
-                Task::SetKey(KeyChange { key, broker, author, initial_venue_keys })
+                Task::SetKey(KeyChange { key, grant, author: author.key_id(), initial_venue_keys }, author)
             }
             Call::Barrier => Task::Barrier(None),
             Call::Read { reader, read, min_seq: None } => Task::Barrier(Some((reader, read))),
@@ -203,7 +199,7 @@ impl<Ticket> Gateway<Ticket> {
         }
         let Some(submission) = job.submission() else {
             // A flood of reads must not keep the venue from revoking the key that sends it.
-            if self.proposer.unsent.len() < UNSENT_JOBS_MAX || matches!(job.task, Task::SetKey(_)) {
+            if self.proposer.unsent.len() < UNSENT_JOBS_MAX || matches!(job.task, Task::SetKey(..)) {
                 return self.send(job);
             }
             return self.fail(job.ticket, Code::Overloaded.because("too many reads wait for the log"));
@@ -407,6 +403,10 @@ impl<Ticket> Gateway<Ticket> {
             }
             Disposition::KeySet => return self.reply(job.ticket, Reply::Reached(reached)),
             Disposition::AuthorRevoked => Code::Unauthenticated.because("this key has just been revoked"),
+            // An earlier copy of the request may have been sequenced while the key still worked.
+            Disposition::Unauthorized => job.unless_in_doubt(
+                Code::Unauthenticated.because("this key has just been revoked, or has expired"),
+            ),
             Disposition::LastVenueKey => {
                 Code::Forbidden.because("this is the venue's last key: add another first")
             }

@@ -4,6 +4,7 @@ use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     Time,
     api::{Code, Failure},
+    keys::KeyProof,
     log::{KeyChange, Request},
     results::Read,
 };
@@ -61,7 +62,7 @@ pub(crate) enum Task {
         submission: Submission,
         original_results: Results,
     },
-    SetKey(KeyChange),
+    SetKey(KeyChange, KeyProof),
     /// It adds no request to its bundle. The read, if any, follows the bundle's answer.
     Barrier(Option<(BrokerId, Read)>),
 }
@@ -78,12 +79,12 @@ impl Task {
     }
 
     /// What it adds to a bundle.
-    pub fn request(&self) -> Option<Request> {
+    pub fn request(&self) -> Option<(Request, KeyProof)> {
         match self {
-            Self::Submit { submission: Submission { stream, transactions, .. }, .. } => {
-                Some(Request::Submit { stream: stream.clone(), transactions: transactions.clone() })
+            Self::Submit { submission: Submission { stream, transactions, key, .. }, .. } => {
+                Some((Request::Submit { stream: stream.clone(), transactions: transactions.clone() }, *key))
             }
-            Self::SetKey(change) => Some(Request::SetKey(change.clone())),
+            Self::SetKey(change, author) => Some((Request::SetKey(change.clone()), *author)),
             Self::Barrier(_) => None,
         }
     }

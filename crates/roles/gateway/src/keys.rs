@@ -1,18 +1,13 @@
-//! API keys, known only by their hashes: those that the cluster began with, and the changes in the log.
+//! API keys, known only by their ids: those that the cluster began with, and the changes in the log.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use keelhaul_clearing::BrokerId;
-use keelhaul_protocol::Hash;
+use keelhaul_protocol::{
+    Hash,
+    keys::{KeyGrant, Keyring},
+};
 use tracing::info;
-
-/// Each key in force, by its hash.
-pub type Keyring = BTreeMap<Hash, BrokerId>;
-
-/// What is stored of a key. Keys are long and random, so a fast hash is enough.
-pub fn key_hash(key: &str) -> Hash {
-    blake3::hash(key.as_bytes()).into()
-}
 
 /// The start of a key's id, as `keelhaul keys` lists it.
 fn short_id(key: &Hash) -> String {
@@ -27,12 +22,12 @@ pub(crate) struct Keys {
 }
 
 impl Keys {
-    pub fn new(first: impl IntoIterator<Item = (Hash, BrokerId)>) -> Self {
-        Self { first: first.into_iter().collect(), current: None, is_asking: false }
+    pub fn new(first: Keyring) -> Self {
+        Self { first, current: None, is_asking: false }
     }
 
     pub fn initial_venue_keys(&self) -> Vec<Hash> {
-        self.first.iter().filter(|(_, broker)| **broker == BrokerId::VENUE).map(|(&key, _)| key).collect()
+        self.first.iter().filter(|(_, grant)| grant.broker == BrokerId::VENUE).map(|(&key, _)| key).collect()
     }
 
     pub fn keyring(&self) -> Option<&Arc<Keyring>> {
@@ -47,23 +42,23 @@ impl Keys {
         self.current.is_none() || self.version() < version
     }
 
-    pub fn learn(&mut self, version: u64, changes: &[(Hash, Option<BrokerId>)]) {
+    pub fn learn(&mut self, version: u64, changes: &[(Hash, Option<KeyGrant>)]) {
         if !self.is_older_than(version) {
             return;
         }
         let mut ring = self.first.clone();
-        for &(hash, broker) in changes {
-            match broker {
-                Some(broker) => ring.insert(hash, broker),
+        for &(hash, grant) in changes {
+            match grant {
+                Some(grant) => ring.insert(hash, grant),
                 None => ring.remove(&hash),
             };
         }
         let before = self.keyring().map_or(&self.first, |keyring| keyring);
-        for (key, broker) in ring.iter().filter(|(key, _)| !before.contains_key(*key)) {
-            info!(key = %short_id(key), broker = broker.0, version, "an API key was added");
+        for (key, grant) in ring.iter().filter(|(key, _)| !before.contains_key(*key)) {
+            info!(key = %short_id(key), broker = grant.broker.0, read_only = grant.is_read_only, expires = grant.expires.map(tracing::field::display), version, "an API key was added");
         }
-        for (key, broker) in before.iter().filter(|(key, _)| !ring.contains_key(*key)) {
-            info!(key = %short_id(key), broker = broker.0, version, "an API key was revoked");
+        for (key, grant) in before.iter().filter(|(key, _)| !ring.contains_key(*key)) {
+            info!(key = %short_id(key), broker = grant.broker.0, version, "an API key was revoked");
         }
         self.current = Some((version, Arc::new(ring)));
     }

@@ -33,7 +33,6 @@ mod state_export;
 pub use call::{Call, Reply, Results, Submission};
 pub use cluster_view::{NodeView, Overview};
 pub use gateway::Gateway;
-pub use keys::{Keyring, key_hash};
 pub use settings::Settings;
 pub use stages::{RequestId, Timing};
 pub use state_export::{StateCursor, StatePage};

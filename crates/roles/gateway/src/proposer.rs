@@ -46,8 +46,7 @@ struct Sent<Ticket> {
 
 impl<Ticket> Sent<Ticket> {
     fn bundle(&self, channel: Channel) -> Bundle {
-        let requests = self.jobs.iter().filter_map(|job| job.task.request()).collect();
-        Bundle { channel, number: self.number, requests, time: Default::default() }
+        Bundle::new(channel, self.number, self.jobs.iter().filter_map(|job| job.task.request()))
     }
 }
 

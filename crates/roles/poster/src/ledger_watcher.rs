@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_protocol::{
     Hash, Time,
+    keys::HaltOrder,
     ledger::{self, Author, EntryRef, Head, Height, PAGE_NOTES_MAX, Reply, Request, Response},
     settlement::BatchNumber,
 };
@@ -40,6 +41,8 @@ pub(crate) struct LedgerWatcher {
     notes_read: u64,
     /// The wrong batch of an upheld challenge.
     pub upheld: Option<BatchNumber>,
+    /// The referee's order that came with it.
+    pub halt_order: Option<HaltOrder>,
     /// As of the newest head whose entries have all been read.
     pub view: Option<LedgerView>,
 }
@@ -91,6 +94,7 @@ impl LedgerWatcher {
                     verdict.reason, "a challenge was upheld: posting no more, and halting the venue"
                 );
                 self.upheld = Some(wrong);
+                self.halt_order = verdict.halt;
             }
         }
     }

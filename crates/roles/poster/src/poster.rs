@@ -137,9 +137,9 @@ impl Poster {
             self.check_divergence();
             // Only the leader takes a proposal, and it may be lost, so it is repeated until it shows in the log.
             if !self.is_halt_in_log
-                && let Some(batch) = self.watcher.upheld
+                && let Some(order) = self.watcher.halt_order
             {
-                self.broadcast(Role::Sequencer, &Message::Log(LogMessage::ProposeHalt(batch)), io);
+                self.broadcast(Role::Sequencer, &Message::Log(LogMessage::ProposeHalt(order)), io);
             }
         }
         // These two change all the time, and can wait for the timer.

@@ -63,7 +63,7 @@ impl BlockBuffer {
         let requests = if let Command::Bundle(bundle) = &block.command { &bundle.requests[..] } else { &[] };
         let size = |request: &Request| match request {
             Request::Submit { transactions, .. } => REQUEST_OVERHEAD_BYTES + transactions.bytes().len(),
-            Request::SetKey(..) => REQUEST_OVERHEAD_BYTES,
+            Request::SetKey(..) | Request::Unauthorized => REQUEST_OVERHEAD_BYTES,
         };
         let results = block.outcomes.bytes().len() + block.writes.bytes().len();
         let bytes = BLOCK_OVERHEAD_BYTES + results + requests.iter().map(size).sum::<usize>();

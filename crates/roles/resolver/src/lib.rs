@@ -21,6 +21,7 @@
 //! | `block_fetcher` | when to catch up by applying another node's blocks in place of executing |
 
 mod archive_watch;
+mod authorization;
 mod block_buffer;
 mod block_fetcher;
 mod dispatch;
@@ -41,6 +42,7 @@ pub use keelhaul_engine::Workers;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Shard, Time, Topology,
     archive::{ArchiveMessage, CheckpointPage},
+    keys::Keyring,
     log::{LogIndex, LogMessage},
     results::ResultMessage,
     speculation::{Cell, Key, SpeculationMessage},
@@ -52,6 +54,7 @@ use keelhaul_state::{PREFETCH_BATCH, State};
 pub use self::settings::{Reads, Reruns, Settings};
 use self::{
     archive_watch::ArchiveWatch,
+    authorization::Authorization,
     block_buffer::BlockBuffer,
     block_fetcher::BlockFetcher,
     dispatch::Dispatcher,
@@ -78,6 +81,7 @@ pub struct Resolver {
     timers: Timers,
     subscription: Subscription,
     block_fetcher: BlockFetcher,
+    authorization: Authorization,
     pipeline: Pipeline,
     dispatcher: Dispatcher,
     validator: Validator,
@@ -88,8 +92,14 @@ pub struct Resolver {
 }
 
 impl Resolver {
-    /// A resolver that has yet to load the state.
-    pub fn new(id: NodeId, topology: &Topology, settings: Settings, workers: Workers) -> Self {
+    /// A resolver that has yet to load the state. `initial_keys` are the API keys that the cluster began with.
+    pub fn new(
+        id: NodeId,
+        topology: &Topology,
+        settings: Settings,
+        initial_keys: Keyring,
+        workers: Workers,
+    ) -> Self {
         let archives = Rotation::new(topology, Role::Archive, id.index.into());
         Self {
             id,
@@ -101,6 +111,7 @@ impl Resolver {
             timers: Timers::new(),
             subscription: Subscription::new(id, topology),
             block_fetcher: BlockFetcher::default(),
+            authorization: Authorization::new(initial_keys),
             pipeline: Pipeline::new(State::genesis(Shard::WHOLE), Registry::default()),
             dispatcher: Dispatcher::new(id, topology, settings),
             validator: Validator::new(Engine::new(workers, settings.wave_transactions_min)),
@@ -159,9 +170,8 @@ impl Resolver {
                 }
             }
             push if self.is_loaded() => {
-                for (index, command) in self.subscription.on_push(from, push, self.pipeline.taken(), now) {
-                    self.pipeline.push(index, command);
-                }
+                let entries = self.subscription.on_push(from, push, self.pipeline.taken(), now);
+                self.authorization.push(entries, &mut self.pipeline, &mut self.validator.engine, now);
             }
             _ => {}
         }
@@ -286,6 +296,11 @@ impl Node for Resolver {
             .not_ready_if(
                 self.archive_watch.holds_last_copy(),
                 "it hears no archive that has the state: do not restart it",
+            )
+            .counter(
+                "requests_unauthorized_total",
+                "Requests in the log that their keys did not allow.",
+                self.authorization.requests_unauthorized,
             )
             .gauge("sequenced_seq", "The last transaction seen committed.", self.pipeline.sequenced().0)
             .gauge("executed_seq", "The last transaction that has its result.", self.pipeline.executed().0)

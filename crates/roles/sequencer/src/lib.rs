@@ -13,7 +13,9 @@ use std::collections::BTreeMap;
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    keys::HaltKey,
     log::{Command, LogIndex, LogMessage, Proposal, SequencerStatus},
+    timing::LogLimiter,
     timing::{Periodic, SEQUENCER_STATUS_PERIOD},
 };
 use keelhaul_replicated_log::Replica;
@@ -26,6 +28,8 @@ pub struct Sequencer {
     id: NodeId,
     topology: Topology,
     replica: Replica,
+    halt_key: HaltKey,
+    forged_halts: LogLimiter,
     /// Present while this node leads.
     leadership: Option<Leadership>,
     subscribers: Subscribers,
@@ -45,12 +49,15 @@ impl Sequencer {
         id: NodeId,
         topology: &Topology,
         settings: Settings,
+        halt_key: HaltKey,
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
         Ok(Self {
             id,
             topology: topology.clone(),
             replica: Replica::open(id, topology, settings, disk)?,
+            halt_key,
+            forged_halts: LogLimiter::default(),
             leadership: None,
             subscribers: Subscribers::default(),
             status_timer: Periodic::new(SEQUENCER_STATUS_PERIOD),
@@ -66,9 +73,14 @@ impl Sequencer {
         self.track_leadership(io.now());
         match message {
             LogMessage::Propose(proposal) => self.on_proposal(from, proposal, io),
-            LogMessage::ProposeHalt(batch) => match self.relay_target(from) {
+            LogMessage::ProposeHalt(order) if !self.halt_key.has_signed(&order) => {
+                if let Some(suppressed) = self.forged_halts.admit(io.now()) {
+                    tracing::error!(%from, suppressed, "ignored an order to halt that the referee did not sign");
+                }
+            }
+            LogMessage::ProposeHalt(order) => match self.relay_target(from) {
                 Some(leader) => io.send(leader, message.into()),
-                None => drop(leadership::append(&Command::Halt(batch), &mut self.replica)),
+                None => drop(leadership::append(&Command::Halt(order.batch), &mut self.replica)),
             },
             LogMessage::Committed(news) => io.send(news.channel.gateway, message.into()),
             LogMessage::Ping(sent) => io.send(from, LogMessage::Pong(sent, self.status()).into()),

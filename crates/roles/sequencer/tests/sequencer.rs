@@ -5,13 +5,16 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
     Message, NodeId, Role, Topology,
+    keys::{HaltKey, HaltOrder},
     log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal},
+    settlement::BatchNumber,
 };
 use keelhaul_sequencer::{Sequencer, Settings};
 use keelhaul_sim_world::{Delivery, World};
 
 const GATEWAY: NodeId = NodeId { role: Role::Gateway, index: 0 };
 const RESOLVER: NodeId = NodeId { role: Role::Resolver, index: 0 };
+const HALT_KEY: HaltKey = HaltKey([9; 32]);
 const CHANNEL: Channel = Channel { gateway: GATEWAY, nonce: 7, opened: LogIndex(0) };
 const BATCH_PERIOD_MS: u64 = 100;
 
@@ -35,7 +38,7 @@ impl Scene {
         let (mut world, heard) = (World::new(0), Rc::<RefCell<Vec<_>>>::default());
         for id in three(Role::Sequencer) {
             let disk = Box::new(SimulatedDisk::new());
-            world.start(id, Sequencer::new(id, &topology, Settings::default(), disk).unwrap());
+            world.start(id, Sequencer::new(id, &topology, Settings::default(), HALT_KEY, disk).unwrap());
         }
         let record = heard.clone();
         world.set_filter(move |from, _, message| {
@@ -90,7 +93,13 @@ impl Scene {
 }
 
 fn proposal(first_uncommitted: u64, numbers: impl IntoIterator<Item = u64>) -> LogMessage {
-    let bundle = |number| Bundle { channel: CHANNEL, number, time: Default::default(), requests: Vec::new() };
+    let bundle = |number| Bundle {
+        channel: CHANNEL,
+        number,
+        time: Default::default(),
+        requests: Vec::new(),
+        key_proofs: Vec::new(),
+    };
     LogMessage::Propose(Proposal { first_uncommitted, bundles: numbers.into_iter().map(bundle).collect() })
 }
 
@@ -224,4 +233,18 @@ fn an_entry_is_pushed_before_it_is_committed_and_confirmed_only_if_it_is() {
     assert!(!is_confirmed(&heard));
     assert_eq!(bundles(heard), [1]);
     assert_eq!(bundles(scene.subscribe(leader, 0, u64::MAX, true)), [0]);
+}
+
+#[test]
+fn a_poster_can_halt_the_venue_only_with_the_referees_order() {
+    let mut scene = Scene::new();
+    let (leader, poster) = (scene.leader().unwrap(), NodeId { role: Role::Poster, index: 0 });
+    let mut halts_after = |order| {
+        scene.tell(poster, &LogMessage::ProposeHalt(order));
+        entries(scene.subscribe(leader, 0, 100, true)).iter().any(|entry| matches!(entry, Command::Halt(_)))
+    };
+    let genuine = HALT_KEY.sign(BatchNumber(3));
+    assert!(!halts_after(HaltKey([0; 32]).sign(BatchNumber(3))));
+    assert!(!halts_after(HaltOrder { batch: BatchNumber(4), ..genuine }));
+    assert!(halts_after(genuine));
 }

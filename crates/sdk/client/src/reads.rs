@@ -154,7 +154,12 @@ impl Client {
 
     /// For the venue: makes a key for a broker.
     pub async fn add_key(&self, broker: BrokerId) -> Result<rpc::Key, Failure> {
-        call!(self, HEDGE_SLOW, add_key, rpc::AddKeyRequest { broker: broker.0.into() })
+        self.add_key_with(rpc::AddKeyRequest { broker: broker.0.into(), ..Default::default() }).await
+    }
+
+    /// As [`Self::add_key`], for a key that may be read-only or expire.
+    pub async fn add_key_with(&self, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
+        call!(self, HEDGE_SLOW, add_key, request)
     }
 
     /// For the venue: revokes the key with this id.

@@ -14,11 +14,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use keelhaul_api_types::{MESSAGE_BYTES_MAX, status_of};
-use keelhaul_gateway::key_hash;
 use keelhaul_http_server::Connection;
 use keelhaul_protocol::{
-    Hash,
     api::{Code, Failure},
+    keys::KeyProof,
     timing::API_RESPONSE_TIMEOUT,
 };
 use tokio::time::timeout;
@@ -39,13 +38,14 @@ const SESSION_BYTES: usize = 2 << 20;
 async fn identify(
     connection: Option<Connection>,
     service: &Service,
-    key: Option<Hash>,
+    key: Option<KeyProof>,
     body_bytes: usize,
     form: Form,
 ) -> Result<Caller, Failure> {
     let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
     service.await_keys().await;
-    let broker = service.authenticate(&key)?;
+    let grant = service.authenticate(&key)?;
+    let broker = grant.broker;
     if let Some(connection) = connection {
         connection.identify(broker.0);
     }
@@ -53,7 +53,7 @@ async fn identify(
         return Err(body_too_large());
     }
     let reservation = Arc::new(service.quota(broker).reserve(CALL_BYTES + body_bytes));
-    reservation.quota.ensure_space().map(|()| Caller { broker, key, form, reservation })
+    reservation.quota.ensure_space().map(|()| Caller { broker, key, grant, form, reservation })
 }
 
 /// Runs a call, and counts both its bodies against the caller. A session bounds its own.
@@ -87,7 +87,7 @@ pub async fn authenticate(State(service): State<Service>, request: Request, next
     };
     let is_session = is_grpc && path.ends_with("/Session");
     let body_bytes = if is_session { SESSION_BYTES } else { request.body().size_hint().lower() as usize };
-    let key = bearer(&request).map(key_hash);
+    let key = bearer(&request).map(KeyProof::of);
     let connection = request.extensions().get().cloned();
     let answer = async {
         match identify(connection, &service, key, body_bytes, if is_grpc { Form::Typed } else { Form::Json })

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
-    Hash,
     api::{Code, Failure},
+    keys::{KeyGrant, KeyProof},
 };
 
 use crate::broker_quota::Reservation;
@@ -25,13 +25,34 @@ pub enum Form {
 #[derive(Clone)]
 pub struct Caller {
     pub broker: BrokerId,
-    pub key: Hash,
+    pub key: KeyProof,
+    pub grant: KeyGrant,
     /// How its transport carries a transaction.
     pub form: Form,
     pub reservation: Arc<Reservation>,
 }
 
+/// A broker whose key may change things, and the proof of that key.
+#[derive(Clone, Copy)]
+pub struct Writer {
+    pub broker: BrokerId,
+    pub key: KeyProof,
+}
+
+impl Writer {
+    pub fn new(key: KeyProof, grant: KeyGrant) -> Result<Self, Failure> {
+        if grant.is_read_only {
+            return Err(Code::Forbidden.because("this key may only read"));
+        }
+        Ok(Self { broker: grant.broker, key })
+    }
+}
+
 impl Caller {
+    pub fn writer(&self) -> Result<Writer, Failure> {
+        Writer::new(self.key, self.grant)
+    }
+
     pub fn require_venue(&self) -> Result<(), Failure> {
         if self.broker != BrokerId::VENUE {
             return Err(Code::Forbidden.because("only the venue may do this"));

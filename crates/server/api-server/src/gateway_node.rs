@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use keelhaul_gateway::{Call, Gateway, Keyring, Reply};
-use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, Topology, api::Failure};
+use keelhaul_gateway::{Call, Gateway, Reply};
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Time, Topology, api::Failure, keys::Keyring,
+};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 

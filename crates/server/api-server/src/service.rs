@@ -6,11 +6,12 @@ use std::{
 };
 
 use keelhaul_clearing::{BrokerId, Seq};
-use keelhaul_gateway::{Call, Keyring, Overview, Reply};
+use keelhaul_gateway::{Call, Overview, Reply};
 use keelhaul_protocol::{
-    Hash,
+    Timestamp,
     api::{Code, Failure},
     archive::{Lookup, LookupResult},
+    keys::{KeyGrant, KeyProof, Keyring},
     log::StreamId,
     results::{Read, ReadResult},
     timing::LogLimiter,
@@ -84,17 +85,23 @@ impl Service {
         }
     }
 
-    pub fn authenticate(&self, key: &Hash) -> Result<BrokerId, Failure> {
+    pub fn authenticate(&self, key: &KeyProof) -> Result<KeyGrant, Failure> {
         let keys = self.keys.borrow();
         let keys =
             keys.as_ref().ok_or_else(|| Code::Unavailable.because("this gateway reaches no resolver"))?;
-        keys.get(key).copied().ok_or_else(|| {
+        let grant = keys.get(&key.key_id()).copied().ok_or_else(|| {
             let mut bad_keys = self.bad_keys.lock().expect("nothing panics under this lock");
             if let Some(suppressed) = bad_keys.admit(self.started.elapsed()) {
                 warn!(suppressed, "refused a request whose API key is unknown or revoked");
             }
             Code::Unauthenticated.because("this key is unknown or revoked")
-        })
+        })?;
+        match grant.expires {
+            Some(expires) if grant.has_expired(Timestamp::now()) => {
+                Err(Code::Unauthenticated.because(format_args!("this key expired at {expires}")))
+            }
+            _ => Ok(grant),
+        }
     }
 
     /// The keys in force, as far as this gateway knows.

@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt, stream};
 use keelhaul_api_types::{Answer, Answers, Submission, Submissions, answer};
-use keelhaul_gateway::{Call, Reply, key_hash};
+use keelhaul_gateway::{Call, Reply};
 use keelhaul_protocol::api::Code;
+use keelhaul_protocol::keys::KeyProof;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tonic::{Status, Streaming};
 
 use crate::{
-    caller::Caller,
+    caller::{Caller, Writer},
     gateway_node::{Replies, SessionSender, SessionTicket, Ticket},
     handlers::{legs::LegsWanted, submit},
     service::{Service, wrong_reply_kind},
@@ -78,9 +79,10 @@ impl Session {
             let request = request.unwrap_or_default();
             let (packed, legs) = (!request.packed.is_empty(), request.legs());
             // The key is checked every time, as it may be revoked while the session lasts.
-            let key = if key.is_empty() { self.caller.key } else { key_hash(&key) };
+            let key = if key.is_empty() { self.caller.key } else { KeyProof::of(&key) };
             let checked = async {
-                submit::check_message(&self.service, self.service.authenticate(&key)?, request).await
+                let writer = Writer::new(key, self.service.authenticate(&key)?)?;
+                submit::check_message(&self.service, writer, request).await
             };
             let checked = checked.await;
             let count = checked.as_ref().map_or(0, |submission| submission.transactions.len());

@@ -10,7 +10,10 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_clearing::{BrokerId, PARTITIONS};
-use keelhaul_protocol::{Hash, NodeId, Role, Site, Topology};
+use keelhaul_protocol::{
+    Hash, NodeId, Role, Site, Topology,
+    keys::{HaltKey, KeyGrant, Keyring},
+};
 use keelhaul_runtime::{ClusterView, Faults, Identity, Tls};
 use keelhaul_store::{Location, SharedStore};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -55,8 +58,10 @@ pub struct Config {
     pub faults: Faults,
     /// Required unless every node is on loopback.
     pub tls: Option<Certificates>,
-    /// For a gateway: the BLAKE3 of each API key that the cluster started with, and its broker. For a ledger:
-    /// that of the venue's token.
+    /// For a sequencer or the referee: the secret that an order to halt is signed with, in hexadecimal.
+    pub halt_key: Option<String>,
+    /// For a gateway or a resolver: the id of each API key that the cluster started with, and its broker. For a
+    /// ledger: the BLAKE3 of the venue's token.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub key_hashes: BTreeMap<String, BrokerId>,
 }
@@ -200,11 +205,15 @@ impl Config {
         }
     }
 
-    pub(crate) fn keys(&self) -> anyhow::Result<Vec<(Hash, BrokerId)>> {
+    pub(crate) fn keys(&self) -> anyhow::Result<Keyring> {
         self.key_hashes
             .iter()
-            .map(|(hash, &broker)| Ok((from_hex(hash).context("key_hashes")?, broker)))
+            .map(|(hash, &broker)| Ok((from_hex(hash).context("key_hashes")?, KeyGrant::full(broker))))
             .collect()
+    }
+
+    pub(crate) fn halt_key(&self) -> anyhow::Result<HaltKey> {
+        from_hex(self.halt_key.as_deref().unwrap_or_default()).map(HaltKey).context("halt_key")
     }
 
     /// The role's settings. A key that the role does not know is an error, as it is probably misspelt.

@@ -152,6 +152,7 @@ impl Clients {
         let gateway = pick(&mut self.rng, &cluster.of(Role::Gateway));
         let call = match &request {
             Request::Submit(Submit { stream, transactions }, _) => Call::Submit(Submission {
+                key: crate::cluster::venue_key(),
                 broker: stream.as_ref().map_or(BrokerId::VENUE, |(id, _)| id.broker),
                 stream: stream.clone(),
                 transactions: transactions.clone(),

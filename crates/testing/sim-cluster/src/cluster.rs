@@ -21,6 +21,7 @@ use keelhaul_poster::Poster;
 use keelhaul_protocol::{
     Fatal, NodeId, Report, Role,
     api::Failure,
+    keys::{HaltKey, KeyGrant, KeyProof, Keyring},
     ledger::{Author, Request, Response},
 };
 use keelhaul_resolver::Resolver;
@@ -123,16 +124,19 @@ impl Cluster {
         let topology = &scenario.topology;
         match id.role {
             Role::Gateway => {
-                let gateway = Gateway::new(id, topology, scenario.gateway.clone(), []);
+                let gateway = Gateway::new(id, topology, scenario.gateway.clone(), initial_keys());
                 world.start(
                     id,
                     GatewayHost { gateway, connection: self.connections.entry(id).or_default().clone() },
                 );
             }
-            Role::Sequencer => world.start(id, Sequencer::new(id, topology, scenario.sequencer, disk)?),
-            Role::Resolver => {
-                world.start(id, Resolver::new(id, topology, scenario.resolver, scenario.workers(id)))
+            Role::Sequencer => {
+                world.start(id, Sequencer::new(id, topology, scenario.sequencer, HALT_KEY, disk)?)
             }
+            Role::Resolver => world.start(
+                id,
+                Resolver::new(id, topology, scenario.resolver, initial_keys(), scenario.workers(id)),
+            ),
             Role::Executor => world.start(id, Executor::new(id, topology)),
             Role::Archive => {
                 let destination = Destination::small(store.clone());
@@ -147,7 +151,7 @@ impl Cluster {
                 world.start(id, Poster::new(id, topology).with_segment_bytes(scenario.poster_segment_bytes));
             }
             Role::Ledger => world.start(id, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
-            Role::Referee => world.start(id, Referee::new(id, topology, Some(store))),
+            Role::Referee => world.start(id, Referee::new(id, topology, HALT_KEY, Some(store))),
         }
         Ok(())
     }
@@ -203,4 +207,15 @@ impl Cluster {
         self.nodes().into_iter().for_each(|id| self.sample(id));
         self.peaks.iter().zip(COVERAGE_METRICS).for_each(|(&peak, (_, _, name))| count(coverage, name, peak));
     }
+}
+
+const HALT_KEY: HaltKey = HaltKey([9; 32]);
+
+/// Every simulated client uses the venue's key, which may act for any broker.
+pub fn venue_key() -> KeyProof {
+    KeyProof::of("venue")
+}
+
+fn initial_keys() -> Keyring {
+    [(venue_key().key_id(), KeyGrant::full(keelhaul_clearing::BrokerId::VENUE))].into()
 }

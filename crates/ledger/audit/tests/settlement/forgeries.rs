@@ -9,6 +9,7 @@ use keelhaul_clearing::{AssetId, Operation, Packed, Price, Seq, Transaction};
 use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Notice, Payload, Verdict, Watermarks, compose};
 use keelhaul_protocol::{
     Message, Role,
+    keys::HaltKey,
     ledger::{Append, Author, Height},
     log::{Command, LogMessage},
     results::{Progress, ResultMessage},
@@ -24,6 +25,8 @@ use crate::{
     stage::{History, SLOT, Stage, node},
     traffic,
 };
+
+pub const HALT_KEY: HaltKey = HaltKey([9; 32]);
 
 const BATCH: usize = 200;
 
@@ -115,7 +118,7 @@ fn stage_with_referee(history: History, chain: Chain) -> Stage {
 
 fn start_referee(stage: &mut Stage) {
     let id = node(Role::Referee, 0);
-    stage.world.start(id, Referee::new(id, &stage.topology, None));
+    stage.world.start(id, Referee::new(id, &stage.topology, HALT_KEY, None));
 }
 
 #[test]
@@ -239,7 +242,8 @@ fn a_false_challenge_waits_for_its_batch_and_changes_nothing() {
         Delivery::Pass
     });
     stage.start_poster(0);
-    let forged = Verdict { batch: BatchNumber(1), wrong: Some(BatchNumber(1)), reason: "I say so".into() };
+    let forged =
+        Verdict { batch: BatchNumber(1), wrong: Some(BatchNumber(1)), reason: "I say so".into(), halt: None };
     stage.chain().post(Author::Public, Notice::Verdict(forged).encode(), 0).unwrap();
     assert_eq!(challenge(&mut stage, 8).wrong, None);
     assert!(stage.chain().anchored_header(BatchNumber(8)).unwrap().unwrap().is_final);
@@ -260,8 +264,9 @@ fn an_upheld_challenge_stops_the_posting_and_halts_the_venue() {
     let proposed = Rc::new(RefCell::new(Vec::new()));
     let seen = proposed.clone();
     stage.world.set_filter(move |_, _, message| {
-        if let Message::Log(LogMessage::ProposeHalt(batch)) = message {
-            seen.borrow_mut().push(Command::Halt(*batch));
+        if let Message::Log(LogMessage::ProposeHalt(order)) = message {
+            assert!(HALT_KEY.has_signed(order));
+            seen.borrow_mut().push(Command::Halt(order.batch));
         }
         Delivery::Pass
     });

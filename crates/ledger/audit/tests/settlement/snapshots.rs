@@ -183,7 +183,7 @@ fn a_wrong_batch_is_found_from_a_snapshot_and_in_ranges() {
 fn start_referee(stage: &mut Stage, store: SharedStore) {
     let id = node(Role::Referee, 0);
     stage.world.kill(node(Role::Poster, 0));
-    stage.world.start(id, Referee::new(id, &stage.topology, Some(store)));
+    stage.world.start(id, Referee::new(id, &stage.topology, crate::forgeries::HALT_KEY, Some(store)));
     stage.world.set_network_conditions(NetworkConditions::LOSSY);
     // Execution takes no time in this world. Slow turns give the search for a snapshot its real advantage.
     stage.world.set_slow(id, Some(SLOT / 60));

@@ -106,7 +106,13 @@ impl Script {
         });
         let requests = requests.chain(openings);
         let channel = Channel { gateway: node(Role::Gateway, 0), nonce: 1, opened: LogIndex(0) };
-        Command::Bundle(Bundle { channel, number, requests: requests.collect(), time: Default::default() })
+        Command::Bundle(Bundle {
+            channel,
+            number,
+            requests: requests.collect(),
+            time: Default::default(),
+            key_proofs: Vec::new(),
+        })
     }
 
     fn record(&mut self, command: &Command, admitted: &Admitted) -> Packed<Outcome> {

@@ -181,7 +181,7 @@ impl<Job> Admission<Job> {
     }
 
     fn check(&mut self, submission: &Submission, now: Time) -> Result<Reservation, Failure> {
-        let Submission { broker: id, stream, transactions } = submission;
+        let Submission { broker: id, stream, transactions, .. } = submission;
         let (count, bytes) = (transactions.len() as u64, transactions.bytes().len() as u64);
         let reservation = |cost| Reservation {
             broker: *id,

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Transaction};
 use keelhaul_gateway::{Call, Submission};
 use keelhaul_protocol::api::{Code, Share};
+use keelhaul_protocol::keys::KeyProof;
 use rand::Rng;
 
 use crate::{GATEWAYS, Scene};
@@ -75,7 +76,12 @@ pub fn transfers(asset: AssetId, mark: u64, count: u64) -> Packed<Transaction> {
 }
 
 pub fn submit(broker: u16, transactions: Packed<Transaction>) -> Call {
-    Call::Submit(Submission { broker: BrokerId(broker), stream: None, transactions })
+    Call::Submit(Submission {
+        broker: BrokerId(broker),
+        key: KeyProof::of("first"),
+        stream: None,
+        transactions,
+    })
 }
 
 pub fn offer<const N: usize>(

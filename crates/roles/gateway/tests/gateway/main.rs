@@ -10,7 +10,8 @@ mod streams;
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use keelhaul_clearing::{AssetId, BrokerId, Operation, Price, Transaction};
-use keelhaul_gateway::{Call, Gateway, Reply, Settings, Submission, key_hash};
+use keelhaul_gateway::{Call, Gateway, Reply, Settings, Submission};
+use keelhaul_protocol::keys::KeyProof;
 use keelhaul_protocol::{NodeId, Role, Topology, api::Failure, log::StreamId};
 use keelhaul_sim_world::World;
 
@@ -25,7 +26,12 @@ fn marked(mark: u64) -> Transaction {
 fn submission(broker: u16, first: Option<u64>, marks: impl IntoIterator<Item = u64>) -> Call {
     let broker = BrokerId(broker);
     let stream = first.map(|first| (StreamId { broker, name: "desk".to_owned() }, first));
-    Call::Submit(Submission { broker, stream, transactions: marks.into_iter().map(marked).collect() })
+    Call::Submit(Submission {
+        broker,
+        key: KeyProof::of("first"),
+        stream,
+        transactions: marks.into_iter().map(marked).collect(),
+    })
 }
 
 fn gateway(index: u16) -> NodeId {
@@ -63,7 +69,8 @@ impl Scene {
     }
 
     fn start_gateway(&mut self, index: u16) {
-        let keys = [(key_hash("first"), BrokerId(7))];
+        let keys =
+            [(KeyProof::of("first").key_id(), keelhaul_protocol::keys::KeyGrant::full(BrokerId(7)))].into();
         self.world.start(
             gateway(index),
             Gateway::<u64>::new(gateway(index), &self.topology, self.settings.clone(), keys),

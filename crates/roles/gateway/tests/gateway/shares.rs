@@ -1,8 +1,9 @@
 //! One broker, or five, against the rest. With `--nocapture` each test prints its figures.
 
 use keelhaul_clearing::{AccountId, BrokerId, Operation, Transaction};
-use keelhaul_gateway::{Call, Settings, key_hash};
+use keelhaul_gateway::{Call, Settings};
 use keelhaul_protocol::api::{Code, Share};
+use keelhaul_protocol::keys::KeyProof;
 
 use crate::{
     Scene,
@@ -153,7 +154,8 @@ fn a_broker_adds_only_so_much_to_the_state_at_all_gateways_together() {
 fn the_venue_can_freeze_and_revoke_when_all_else_is_refused() {
     let freeze = Operation::SetFrozen { account: AccountId(1), frozen: true };
     let freeze = submit(0, [Transaction { by: BrokerId::VENUE, operation: freeze }].iter().collect());
-    let revoke = Call::SetKey { key: key_hash("first"), broker: None, author: key_hash("venue") };
+    let revoke =
+        Call::SetKey { key: KeyProof::of("first").key_id(), grant: None, author: KeyProof::of("venue") };
 
     let mut backlogged = scene();
     backlogged.model.borrow_mut().backlog_bytes = u64::MAX / 2;

@@ -1,6 +1,7 @@
 //! What a request on a stream is told, case by case.
 
-use keelhaul_gateway::{Call, Gateway, Reply, Settings, key_hash};
+use keelhaul_gateway::{Call, Gateway, Reply, Settings};
+use keelhaul_protocol::keys::KeyProof;
 use keelhaul_protocol::{
     Message, NodeId, Role, api::Code, log::Command, results::ResultMessage, settlement::BatchNumber,
 };
@@ -137,10 +138,15 @@ fn a_restarted_gateway_knows_no_key_until_it_knows_the_revocations() {
     let scene = &mut scene();
     let knows_key = |scene: &Scene| {
         let keyring = scene.world.node::<Gateway>(gateway(1)).unwrap().keyring();
-        keyring.map(|keyring| keyring.contains_key(&key_hash("first")))
+        keyring.map(|keyring| keyring.contains_key(&KeyProof::of("first").key_id()))
     };
     assert_eq!(knows_key(scene), Some(true));
-    scene.ask(0, Call::SetKey { key: key_hash("first"), broker: None, author: key_hash("venue") }).unwrap();
+    scene
+        .ask(
+            0,
+            Call::SetKey { key: KeyProof::of("first").key_id(), grant: None, author: KeyProof::of("venue") },
+        )
+        .unwrap();
     scene.world.run_for(ms(100));
     assert_eq!(knows_key(scene), Some(false));
     scene.world.cut(NodeId { role: Role::Resolver, index: 0 }, gateway(1));

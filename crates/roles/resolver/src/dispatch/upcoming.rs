@@ -75,7 +75,15 @@ impl Uncommitted {
             if last.0 > pipeline.executed().0 + WAITING_TRANSACTIONS_MAX {
                 return;
             }
-            self.transactions.extend(submitted.flat_map(|packed| packed.iter()));
+            // Nothing has checked an uncommitted entry yet, and its gateway may lie.
+            let known = self.transactions.len();
+            let mut take = |transaction| {
+                self.transactions.push_back(transaction);
+                true
+            };
+            if !submitted.into_iter().all(|packed| packed.decodes_all(&mut take)) {
+                return self.transactions.truncate(known);
+            }
             self.entries.push_back((index, last));
         }
     }

@@ -50,8 +50,8 @@ fn requests_that_the_log_turns_down_waste_few_chunks_and_change_no_result() {
     for (number, honest) in (0..).zip(traffic.chunks(10)) {
         // It leaves a gap in its stream, so its transactions get no numbers and all guesses after it are wrong.
         let stream = Some((StreamId { broker: BrokerId(1), name: "gap".into() }, 7));
-        let requests = vec![Request::Submit { stream, transactions: honest[..3].iter().collect() }];
-        let bundles = vec![Bundle { channel, number, requests, time: Default::default() }];
+        let request = Request::Submit { stream, transactions: honest[..3].iter().collect() };
+        let bundles = vec![Bundle::new(channel, number, [(request, crate::rig::venue_key())])];
         for sequencer in (0..3).map(|index| node(Role::Sequencer, index)) {
             let proposal = Proposal { first_uncommitted: number, bundles: bundles.clone() };
             rig.world.send(channel.gateway, sequencer, LogMessage::Propose(proposal).into());

@@ -9,6 +9,7 @@ use keelhaul_executor::Executor;
 use keelhaul_protocol::{
     Fatal, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup, LookupResult},
+    keys::{HaltKey, KeyGrant, KeyProof},
     log::{Bundle, Channel, LogIndex, LogMessage, Proposal, Request},
     results::ResultMessage,
 };
@@ -85,8 +86,8 @@ impl Node for Feeder {
         while self.sent < self.answered + BUNDLES_IN_FLIGHT
             && let Some(transactions) = self.bundles.get(self.sent as usize).cloned()
         {
-            let requests = vec![Request::Submit { stream: None, transactions }];
-            let bundle = Bundle { channel: CHANNEL, number: self.sent, requests, time: Default::default() };
+            let request = Request::Submit { stream: None, transactions };
+            let bundle = Bundle::new(CHANNEL, self.sent, [(request, venue_key())]);
             self.tell(
                 Role::Sequencer,
                 LogMessage::Propose(Proposal { first_uncommitted: self.answered, bundles: vec![bundle] }),
@@ -148,9 +149,9 @@ impl Rig {
     pub fn start(&mut self, id: NodeId) {
         let (topology, disk) = (&self.topology, Box::new(SimulatedDisk::new()));
         match id.role {
-            Role::Sequencer => {
-                self.world.start(id, Sequencer::new(id, topology, Default::default(), disk).unwrap())
-            }
+            Role::Sequencer => self
+                .world
+                .start(id, Sequencer::new(id, topology, Default::default(), HaltKey([0; 32]), disk).unwrap()),
             Role::Archive => {
                 self.world.start(
                     id,
@@ -168,7 +169,9 @@ impl Rig {
                 // The two resolvers have different numbers of cores, and must still agree.
                 let cores = [4, 1][usize::from(id.index)].try_into().unwrap();
                 let workers = Workers::simulated(cores, self.log.len() as u64);
-                self.world.start(id, Resolver::new(id, topology, self.settings, workers));
+                let keys =
+                    [(venue_key().key_id(), KeyGrant::full(keelhaul_clearing::BrokerId::VENUE))].into();
+                self.world.start(id, Resolver::new(id, topology, self.settings, keys, workers));
             }
             Role::Executor => self.world.start(id, Executor::new(id, topology)),
             _ => self.world.start(id, Feeder { topology: topology.clone(), ..Feeder::default() }),
@@ -268,4 +271,8 @@ impl Rig {
         let causes = ["arguments", "balance", "predicate", "record"];
         causes.iter().map(|cause| self.total(&format!("reruns_{cause}_total"))).sum()
     }
+}
+
+pub fn venue_key() -> KeyProof {
+    KeyProof::of("venue")
 }

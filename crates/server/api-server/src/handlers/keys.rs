@@ -1,14 +1,15 @@
-//! Making, revoking and listing API keys. Only a key's hash ever leaves this module for the cluster.
+//! Making, revoking and listing API keys. Only a new key's id ever leaves this module for the cluster.
 
 use std::{sync::Arc, time::Duration};
 
 use hex::FromHex;
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::BrokerId;
-use keelhaul_gateway::{Call, Keyring, NodeView, key_hash};
+use keelhaul_gateway::{Call, NodeView};
 use keelhaul_protocol::{
-    Hash, Role,
+    Hash, Role, Timestamp,
     api::{Code, Failure},
+    keys::{KeyGrant, KeyProof, Keyring},
     results::{Read, ReadResult},
 };
 use tokio::time::{sleep, timeout};
@@ -31,9 +32,12 @@ pub async fn add_key(
     let broker = u16::try_from(request.broker)
         .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
     let key = hex::encode(rand::random::<[u8; 24]>());
-    let hash = key_hash(&key);
-    set_key(service, caller, hash, Some(BrokerId(broker))).await?;
-    Ok(rpc::Key { key: Some(key), ..describe(&hash, BrokerId(broker)) })
+    let id = KeyProof::of(&key).key_id();
+    let expires =
+        request.valid_for_seconds.map(|seconds| Timestamp(Timestamp::now().0 + 1000 * u64::from(seconds)));
+    let grant = KeyGrant { broker: BrokerId(broker), is_read_only: request.read_only(), expires };
+    set_key(service, caller, id, Some(grant)).await?;
+    Ok(rpc::Key { key: Some(key), ..describe(&id, grant) })
 }
 
 pub async fn revoke_key(
@@ -44,9 +48,9 @@ pub async fn revoke_key(
     caller.require_venue()?;
     let keyring = keyring(service).await?;
     let found = Hash::from_hex(&request.id).ok().and_then(|hash| keyring.get_key_value(&hash));
-    let (&hash, &broker) = found.ok_or_else(|| Code::NotFound.because("no key in force has this id"))?;
+    let (&hash, &grant) = found.ok_or_else(|| Code::NotFound.because("no key in force has this id"))?;
     set_key(service, caller, hash, None).await?;
-    Ok(describe(&hash, broker))
+    Ok(describe(&hash, grant))
 }
 
 pub async fn list_keys(
@@ -56,7 +60,7 @@ pub async fn list_keys(
 ) -> Result<rpc::ListKeysReply, Failure> {
     caller.require_venue()?;
     let mut keys: Vec<_> =
-        keyring(service).await?.iter().map(|(hash, &broker)| describe(hash, broker)).collect();
+        keyring(service).await?.iter().map(|(hash, &grant)| describe(hash, grant)).collect();
     keys.sort_by_key(|key| key.broker);
     Ok(rpc::ListKeysReply { keys })
 }
@@ -72,9 +76,9 @@ async fn set_key(
     service: &Service,
     caller: &Caller,
     key: Hash,
-    broker: Option<BrokerId>,
+    grant: Option<KeyGrant>,
 ) -> Result<(), Failure> {
-    service.call(Call::SetKey { key, broker, author: caller.key }).await?;
+    service.call(Call::SetKey { key, grant, author: caller.writer()?.key }).await?;
     let spread = async {
         let (_, ReadResult::Keys(version, _)) = service.read(Read::Keys, None).await? else {
             wrong_reply_kind()
@@ -91,6 +95,12 @@ async fn set_key(
     Ok(())
 }
 
-fn describe(hash: &Hash, broker: BrokerId) -> rpc::Key {
-    rpc::Key { id: hex::encode(hash), broker: broker.0.into(), key: None }
+fn describe(hash: &Hash, grant: KeyGrant) -> rpc::Key {
+    rpc::Key {
+        id: hex::encode(hash),
+        broker: grant.broker.0.into(),
+        key: None,
+        read_only: grant.is_read_only,
+        expires: grant.expires.map(|expires| expires.to_string()),
+    }
 }

@@ -9,7 +9,7 @@ use keelhaul_protocol::api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTI
 
 use super::legs::{LegsWanted, add_legs};
 use crate::{
-    caller::Caller,
+    caller::{Caller, Writer},
     service::{Service, stream_id, wrong_reply_kind},
 };
 
@@ -29,7 +29,7 @@ fn malformed(index: usize, fault: &Malformed) -> Failure {
 
 /// Whatever form the transactions came in, they are encoded afresh, so that only canonical bytes reach the log.
 pub fn pack(
-    broker: BrokerId,
+    Writer { broker, key }: Writer,
     (stream, first): (Option<String>, Option<u64>),
     transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
 ) -> Result<CheckedRequest, Failure> {
@@ -66,20 +66,20 @@ pub fn pack(
     if transactions.bytes().len() > REQUEST_BYTES_MAX {
         return Err(too_large());
     }
-    Ok(CheckedRequest { submission: Submission { broker, stream, transactions }, installations })
+    Ok(CheckedRequest { submission: Submission { broker, key, stream, transactions }, installations })
 }
 
-fn pack_message(broker: BrokerId, request: SubmitRequest) -> Result<CheckedRequest, Failure> {
+fn pack_message(writer: Writer, request: SubmitRequest) -> Result<CheckedRequest, Failure> {
     let place = (request.stream, request.first);
     match (request.txs.is_empty(), request.packed.is_empty()) {
-        (true, _) => pack(broker, place, unpack(&request.packed)),
+        (true, _) => pack(writer, place, unpack(&request.packed)),
         // Typed transactions go by way of their JSON, so that there is one definition of "malformed".
         (false, true) => {
             let read = |typed| {
                 let text = serde_json::to_vec(typed).expect("encoding into memory cannot fail");
-                serde_json::from_slice::<Draft>(&text).map_err(unreadable)?.unchecked(Some(broker))
+                serde_json::from_slice::<Draft>(&text).map_err(unreadable)?.unchecked(Some(writer.broker))
             };
-            pack(broker, place, request.txs.iter().map(read))
+            pack(writer, place, request.txs.iter().map(read))
         }
         (false, false) => Err(Code::Malformed.because("give `txs` or `packed`, not both")),
     }
@@ -163,13 +163,13 @@ pub async fn check(
 /// Checks a request that came by gRPC.
 pub async fn check_message(
     service: &Service,
-    broker: BrokerId,
+    writer: Writer,
     request: SubmitRequest,
 ) -> Result<Submission, Failure> {
     let checked = if request.txs.len() <= QUICK_TYPED_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX {
-        pack_message(broker, request)
+        pack_message(writer, request)
     } else {
-        service.quota(broker).compute(move || pack_message(broker, request)).await
+        service.quota(writer.broker).compute(move || pack_message(writer, request)).await
     };
     check(service, checked?).await
 }
@@ -189,6 +189,6 @@ pub async fn submit_message(
 ) -> Result<SubmitReply, Failure> {
     let legs = request.legs().then(|| LegsWanted::new(service, caller.broker));
     let packed = !request.packed.is_empty() && legs.is_none();
-    let (results, timing) = submit(service, check_message(service, caller.broker, request).await?).await?;
+    let (results, timing) = submit(service, check_message(service, caller.writer()?, request).await?).await?;
     add_legs(legs, acknowledge(&results, timing, packed)).await
 }

@@ -105,7 +105,8 @@ async fn submit(
 ) -> Result<impl IntoResponse, ErrorResponse> {
     let place = (body.stream, body.first.map(|first| first.0));
     let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
-    let checked = submit::pack(caller.broker, place, transactions).map_err(ErrorResponse)?;
+    let checked =
+        submit::pack(caller.writer().map_err(ErrorResponse)?, place, transactions).map_err(ErrorResponse)?;
     let submission = submit::check(&service, checked).await.map_err(ErrorResponse)?;
     let legs = (body.legs == Some(true)).then(|| LegsWanted::new(&service, caller.broker));
     let (results, timing) = submit::submit(&service, submission).await.map_err(ErrorResponse)?;
@@ -237,6 +238,8 @@ async fn list_keys(service: ServiceState, caller: Authenticated) -> Answer<rpc::
 #[serde(deny_unknown_fields)]
 struct KeyBody {
     broker: Whole<u32>,
+    read_only: Option<bool>,
+    valid_for_seconds: Option<Whole<u32>>,
 }
 
 /// For the venue: makes a key for a broker.
@@ -246,7 +249,12 @@ async fn add_key(
     caller: Authenticated,
     Body(body): Body<KeyBody>,
 ) -> Answer<rpc::Key> {
-    answer(handlers::keys::add_key(&service, &caller, rpc::AddKeyRequest { broker: body.broker.0 }).await)
+    let request = rpc::AddKeyRequest {
+        broker: body.broker.0,
+        read_only: body.read_only,
+        valid_for_seconds: body.valid_for_seconds.map(|seconds| seconds.0),
+    };
+    answer(handlers::keys::add_key(&service, &caller, request).await)
 }
 
 /// For the venue: revokes a key.

@@ -19,7 +19,7 @@ use std::{
 use anyhow::{Context, ensure};
 use keelhaul_clearing::BrokerId;
 use keelhaul_manifest::{Manifest, NodeEntry};
-use keelhaul_protocol::{NodeId, Role};
+use keelhaul_protocol::{NodeId, Role, keys::KeyProof};
 use keelhaul_runtime::Faults;
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +83,7 @@ pub struct Plan {
     is_store_beside: bool,
     settings: BTreeMap<Role, toml::Table>,
     secret: String,
+    halt_key: String,
     authority: Credential,
     members: BTreeMap<NodeId, Member>,
     #[serde(default)]
@@ -117,6 +118,7 @@ impl Plan {
             is_store_beside: false,
             settings: BTreeMap::new(),
             secret: hex::encode(rand::random::<[u8; 32]>()),
+            halt_key: hex::encode(rand::random::<[u8; 32]>()),
             authority: Credential::authority()?,
             members: BTreeMap::new(),
             sites: Vec::new(),
@@ -201,17 +203,20 @@ impl Plan {
                 certificate: credential.certificate.clone(),
                 key: credential.key.clone(),
             }),
+            halt_key: matches!(id.role, Role::Sequencer | Role::Referee).then(|| self.halt_key.clone()),
             key_hashes: self.key_hashes(id.role),
         }
     }
 
-    /// Gateways know every broker, and the base ledger knows only the venue, by its token.
+    /// Gateways and resolvers know every broker, and the base ledger knows only the venue, by its token.
     fn key_hashes(&self, role: Role) -> BTreeMap<String, BrokerId> {
-        let hashed =
-            |(&broker, key): (&u16, &String)| (blake3::hash(key.as_bytes()).to_string(), BrokerId(broker));
+        let id =
+            |(&broker, key): (&u16, &String)| (hex::encode(KeyProof::of(key).key_id()), BrokerId(broker));
         match role {
-            Role::Gateway => self.keys.iter().map(hashed).collect(),
-            Role::Ledger => [hashed((&BrokerId::VENUE.0, &self.ledger_token))].into(),
+            Role::Gateway | Role::Resolver => self.keys.iter().map(id).collect(),
+            Role::Ledger => {
+                [(blake3::hash(self.ledger_token.as_bytes()).to_string(), BrokerId::VENUE)].into()
+            }
             _ => BTreeMap::new(),
         }
     }

@@ -30,11 +30,14 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Sequencer => {
             let (settings, disk) = (config.settings()?, data.disk()?);
-            process.host(move || Sequencer::new(id, &topology, settings, disk), no_api)
+            let halt_key = config.halt_key()?;
+            process.host(move || Sequencer::new(id, &topology, settings, halt_key, disk), no_api)
         }
         Role::Resolver => {
             let settings: keelhaul_resolver::Settings = config.settings()?;
-            process.host(move || Ok(Resolver::new(id, &topology, settings, settings.threads()?)), no_api)
+            let keys = config.keys()?;
+            process
+                .host(move || Ok(Resolver::new(id, &topology, settings, keys, settings.threads()?)), no_api)
         }
         Role::Executor => process.host(move || Ok(Executor::new(id, &topology)), no_api),
         Role::Archive => {
@@ -58,12 +61,15 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             process.host(move || Ledger::new(id, &topology, settings, disk), api)
         }
         Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),
-        Role::Referee => process.host(move || Ok(Referee::new(id, &topology, shared_store)), no_api),
+        Role::Referee => {
+            let halt_key = config.halt_key()?;
+            process.host(move || Ok(Referee::new(id, &topology, halt_key, shared_store)), no_api)
+        }
     }
 }
 
 fn venue_key_hash(config: &Config) -> anyhow::Result<Hash> {
-    let venue = config.keys()?.into_iter().find(|&(_, broker)| broker == BrokerId::VENUE);
+    let venue = config.keys()?.into_iter().find(|(_, grant)| grant.broker == BrokerId::VENUE);
     venue.map(|(hash, _)| hash).context("[key_hashes] has no key of the venue, which is broker 0")
 }
 

@@ -193,6 +193,7 @@ impl Trial {
 
 fn submission(transactions: impl IntoIterator<Item = Transaction>) -> Call {
     Call::Submit(Submission {
+        key: crate::cluster::venue_key(),
         broker: BrokerId::VENUE,
         stream: None,
         transactions: transactions.into_iter().collect(),

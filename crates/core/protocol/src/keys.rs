@@ -1,0 +1,92 @@
+//! API keys, and the other secrets that a request needs besides a node's certificate.
+//!
+//! A key is hashed twice. The first hash is its [`KeyProof`], which a gateway can make only when a client shows it
+//! the key, and which goes with each request into the log. The second is its id, and is all that any configuration
+//! holds. So whoever steals a gateway's files can make no proof, and whoever reads a sequencer's log learns no key.
+
+use std::{collections::BTreeMap, fmt};
+
+use keelhaul_clearing::BrokerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, Timestamp, settlement::BatchNumber};
+
+/// Each key in force, by its id.
+pub type Keyring = BTreeMap<Hash, KeyGrant>;
+
+/// Shows that a request came with an API key.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyProof(Hash);
+
+impl KeyProof {
+    /// Keys are long and random, so a fast hash is enough.
+    pub fn of(key: &str) -> Self {
+        Self(*blake3::hash(key.as_bytes()).as_bytes())
+    }
+
+    /// The id of its key.
+    pub fn key_id(&self) -> Hash {
+        blake3::hash(&self.0).into()
+    }
+}
+
+/// It is a secret, and must not reach a node's log.
+impl fmt::Debug for KeyProof {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("KeyProof")
+    }
+}
+
+/// What a key allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyGrant {
+    /// Whose key it is.
+    pub broker: BrokerId,
+    /// Whether it may only read: it can neither submit transactions nor change keys.
+    pub is_read_only: bool,
+    /// When it stops working, if ever.
+    pub expires: Option<Timestamp>,
+}
+
+impl KeyGrant {
+    /// All that a broker may do, until the key is revoked.
+    pub const fn full(broker: BrokerId) -> Self {
+        Self { broker, is_read_only: false, expires: None }
+    }
+
+    /// Whether it no longer works at that time.
+    pub fn has_expired(&self, now: Timestamp) -> bool {
+        self.expires.is_some_and(|expires| now >= expires)
+    }
+}
+
+/// A secret that only the referee and the sequencers hold. A poster carries the referee's word to the sequencers,
+/// but cannot make it up.
+#[derive(Clone, Copy)]
+pub struct HaltKey(pub Hash);
+
+/// The referee's word that a batch is wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HaltOrder {
+    /// The first wrong batch.
+    pub batch: BatchNumber,
+    /// A hash of that number, keyed by the [`HaltKey`].
+    #[serde(with = "crate::text::hash")]
+    pub signature: Hash,
+}
+
+impl HaltKey {
+    /// Makes the order to halt because of this batch.
+    pub fn sign(&self, batch: BatchNumber) -> HaltOrder {
+        HaltOrder { batch, signature: self.signature(batch).into() }
+    }
+
+    /// Whether the order was made with this key. The comparison takes constant time.
+    pub fn has_signed(&self, order: &HaltOrder) -> bool {
+        self.signature(order.batch) == order.signature
+    }
+
+    fn signature(&self, batch: BatchNumber) -> blake3::Hash {
+        blake3::keyed_hash(&self.0, &batch.0.to_le_bytes())
+    }
+}

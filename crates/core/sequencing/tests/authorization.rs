@@ -1,0 +1,128 @@
+//! A request counts only if its key allows it where it stands in the log, whatever the gateway says.
+
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Transaction};
+use keelhaul_protocol::{
+    NodeId, Role, Timestamp,
+    keys::{KeyGrant, KeyProof},
+    log::{Bundle, Channel, Command, KeyChange, LogIndex, Request, StreamId},
+    results::Disposition,
+};
+use keelhaul_sequencing::{Admitted, Authorizer, Registry, Submitter};
+
+/// A venue that began with the keys "venue" and "seven", and whose clock shows `time`.
+#[derive(Default)]
+struct Venue {
+    registry: Registry,
+    time: Timestamp,
+}
+
+impl Venue {
+    fn takes(&mut self, request: Request, key: &str) -> bool {
+        self.takes_with(request, vec![KeyProof::of(key)])
+    }
+
+    fn takes_with(&mut self, request: Request, key_proofs: Vec<KeyProof>) -> bool {
+        let keys =
+            [("venue", 0), ("seven", 7)].map(|(key, broker)| (id(key), KeyGrant::full(BrokerId(broker))));
+        let index = self.registry.position().index;
+        let channel =
+            Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
+        let submitters = [Submitter::of(&request)];
+        let mut bundle =
+            Bundle { channel, number: index.0, requests: vec![request], time: self.time, key_proofs };
+        Authorizer::new(keys.into()).authorize(&mut bundle, &submitters, &self.registry);
+        assert_eq!(bundle.key_proofs, [], "a proof would reach the archives");
+        self.registry.admit(index.next(), &Command::Bundle(bundle))
+            != Admitted::Bundle(vec![Disposition::Unauthorized])
+    }
+}
+
+fn id(key: &str) -> [u8; 32] {
+    KeyProof::of(key).key_id()
+}
+
+fn transfer(by: u16, amount: u64) -> Transaction {
+    let movement = Movement::Transfer {
+        from: AccountId(1),
+        to: AccountId(2),
+        asset: AssetId(1),
+        amount: Amount(amount),
+    };
+    Transaction { by: BrokerId(by), operation: Operation::Move(movement) }
+}
+
+fn transfers_by(brokers: &[u16]) -> Request {
+    Request::Submit { stream: None, transactions: brokers.iter().map(|&by| transfer(by, 1)).collect() }
+}
+
+fn set_key(author: &str, key: &str, grant: Option<KeyGrant>) -> Request {
+    Request::SetKey(KeyChange {
+        key: id(key),
+        grant,
+        author: id(author),
+        initial_venue_keys: vec![id("venue")],
+    })
+}
+
+#[test]
+fn a_gateways_own_files_prove_nothing() {
+    let mut venue = Venue::default();
+    // The configuration holds each key's id, so the thief tries that as the proof.
+    let stolen_id: KeyProof = postcard::from_bytes(&id("venue")).unwrap();
+    for proofs in [vec![], vec![stolen_id], vec![KeyProof::of("guess")]] {
+        assert!(!venue.takes_with(transfers_by(&[0]), proofs.clone()));
+        assert!(!venue.takes_with(set_key("venue", "mine", Some(KeyGrant::full(BrokerId::VENUE))), proofs));
+    }
+    assert_eq!((venue.registry.position().seq.0, venue.registry.keys_version()), (0, 0));
+}
+
+#[test]
+fn a_brokers_key_acts_for_that_broker_alone() {
+    let mut venue = Venue::default();
+    assert!(venue.takes(transfers_by(&[7, 7]), "seven"));
+    assert!(venue.takes(transfers_by(&[7, 8, 0]), "venue"));
+    for forged in [&[0][..], &[8], &[7, 8], &[8, 7], &[7, 0, 7]] {
+        assert!(!venue.takes(transfers_by(forged), "seven"), "{forged:?}");
+    }
+    let stream = Some((StreamId { broker: BrokerId(8), name: "theirs".into() }, 1));
+    assert!(
+        !venue.takes(Request::Submit { stream, transactions: [transfer(7, 1)].iter().collect() }, "seven")
+    );
+    assert!(!venue.takes(set_key("seven", "mine", Some(KeyGrant::full(BrokerId::VENUE))), "seven"));
+}
+
+#[test]
+fn what_is_malformed_is_never_sequenced_even_with_the_venues_key() {
+    let whole: Packed<Transaction> = [transfer(0, 1), transfer(0, 1)].iter().collect();
+    let miscounted = [0, 1, 3, u32::MAX].map(|count| Packed::from_parts(count, whole.bytes().clone()));
+    let others = [Packed::from_parts(1, vec![0xff; 40].into()), [transfer(0, u64::MAX)].iter().collect()];
+    for transactions in miscounted.into_iter().chain(others) {
+        assert!(!Venue::default().takes(Request::Submit { stream: None, transactions }, "venue"));
+    }
+}
+
+#[test]
+fn a_key_works_from_its_place_in_the_log_until_it_is_revoked_or_expires() {
+    let mut venue = Venue::default();
+    let expiring = KeyGrant { expires: Some(Timestamp(100)), ..KeyGrant::full(BrokerId(9)) };
+    assert!(!venue.takes(transfers_by(&[9]), "nine"));
+    assert!(venue.takes(set_key("venue", "nine", Some(expiring)), "venue"));
+    assert!(venue.takes(transfers_by(&[9]), "nine"));
+    venue.time = Timestamp(100);
+    assert!(!venue.takes(transfers_by(&[9]), "nine"));
+    // A leader whose clock is behind does not bring it back.
+    venue.time = Timestamp(50);
+    assert!(!venue.takes(transfers_by(&[9]), "nine"));
+
+    assert!(venue.takes(set_key("venue", "seven", None), "venue"));
+    assert!(!venue.takes(transfers_by(&[7]), "seven"));
+}
+
+#[test]
+fn a_read_only_key_changes_nothing() {
+    let mut venue = Venue::default();
+    let read_only = KeyGrant { is_read_only: true, ..KeyGrant::full(BrokerId::VENUE) };
+    assert!(venue.takes(set_key("venue", "auditor", Some(read_only)), "venue"));
+    assert!(!venue.takes(transfers_by(&[0]), "auditor"));
+    assert!(!venue.takes(set_key("auditor", "seven", None), "auditor"));
+}
