@@ -29,11 +29,11 @@ need() {
     has "$1" || install_package "$2" || { echo "Keelhaul needs $1. Install it, and try again." >&2; exit 1; }
 }
 
-# need_crate NAME VERSION: builds a program from its crate, unless it is there.
+# need_crate NAME VERSION [OPTION...]: builds a program from its crate, unless it is there.
 need_crate() {
     has "$1" && return
     announce "$1 $2, with cargo install"
-    cargo install --quiet --locked "$1" --version "$2"
+    cargo install --quiet --locked "$1" --version "$2" "${@:3}"
 }
 
 # need_python PACKAGE...: installs Python packages into an environment under target/, and puts it on the PATH.

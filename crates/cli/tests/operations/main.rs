@@ -17,6 +17,9 @@ mod operator;
 mod procedures;
 mod process;
 mod recovery;
+#[path = "../common/programs.rs"]
+mod programs;
+mod reconciliation;
 mod strangers;
 mod up;
 

@@ -88,7 +88,8 @@ impl Historian {
         let files = Files::new(store);
         Self {
             writer: Writer::new(files.clone(), venue, rank, slot, sizes),
-            merger: Merger::new(files.clone(), slot, sizes),
+            // A merge reads everything once, and would only push out of the caches what statements need.
+            merger: Merger::new(Files::new(files.store.clone()), slot, sizes),
             readers: Readers::new(),
             tail: Tail::default(),
             files,

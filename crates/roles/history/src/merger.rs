@@ -124,7 +124,11 @@ impl Merger {
             background(is_simulated);
             let merge = match begun {
                 Some(merge) => *merge,
-                None => Merge::begin(&files, &inputs, layout)?,
+                None => {
+                    // The store may have lost files since the last merge, and been given others under their names.
+                    files.forget();
+                    Merge::begin(&files, &inputs, layout)?
+                }
             };
             Ok(merge.step(STEP_ROWS)?.map_or(Done::Merged(span), |merge| Done::Step(Box::new(merge))))
         })

@@ -37,7 +37,9 @@ use crate::{
 };
 
 /// The metrics that show whether a run reached the code that it is meant to test.
-const COVERAGE_METRICS: [(Role, &str, &str); 19] = [
+const COVERAGE_METRICS: [(Role, &str, &str); 21] = [
+    (Role::Archive, "history_merges_total", "merges of history"),
+    (Role::Archive, "history_store_failures_total", "failures of the store"),
     (Role::Gateway, "bundles_resent_total", "bundles resent"),
     (Role::Gateway, "duplicate_lookups_total", "results recalled"),
     (Role::Sequencer, "log_repairs_total", "log entries repaired"),

@@ -14,6 +14,7 @@ mod fault_scripts;
 mod faulty_disk;
 mod fork_detector;
 mod gateway_host;
+mod history;
 mod nemesis;
 pub mod partial_failures;
 mod reading;

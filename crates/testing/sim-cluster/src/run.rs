@@ -23,6 +23,7 @@ use crate::{
     cluster::Cluster,
     count,
     fork_detector::ForkDetector,
+    history::{self, StoreFaults},
     nemesis::Nemesis,
     scenario::{Scenario, pick},
 };
@@ -42,6 +43,7 @@ struct Run {
     cluster: Cluster,
     clients: Clients,
     nemesis: Nemesis,
+    store_faults: StoreFaults,
     fork_detector: Rc<RefCell<ForkDetector>>,
     is_trading: bool,
     coverage: Coverage,
@@ -72,6 +74,7 @@ impl Run {
         Self {
             clients: Clients::new(SeededRng::from_rng(&mut rng), scenario.traffic(seed)),
             nemesis: Nemesis::new(SeededRng::from_rng(&mut rng)),
+            store_faults: StoreFaults::new(seed),
             fork_detector: ForkDetector::install(&mut world),
             cluster: Cluster::new(world, scenario),
             rng,
@@ -98,6 +101,7 @@ impl Run {
         let (end, cluster) = (self.cluster.world.now() + duration, &mut self.cluster);
         while cluster.world.now() < end {
             self.nemesis.step(cluster);
+            self.store_faults.step(&cluster.store, cluster.world.now());
             self.clients.listen(cluster);
             if self.is_trading && self.rng.random_bool(STEP.div_duration_f64(cluster.scenario.request_gap)) {
                 self.clients.act(cluster);
@@ -199,6 +203,7 @@ impl Run {
     }
 
     fn heal(&mut self) -> Result<(), Violation> {
+        self.store_faults.end(&self.cluster.store);
         self.wait(|run| (!run.nemesis.is_idle()).then(|| "faults go on".into()))?;
         // Recovery must not depend on new traffic, nor be held up by it.
         self.is_trading = self.rng.random();
@@ -249,6 +254,11 @@ impl Run {
             (self.nemesis.incidents.clone(), self.cluster.scenario.results_kept());
         let log = self.cluster.export(end)?;
         let summary = keelhaul_history_checker::check(&record, &log, &mut self.cluster)?;
+        self.wait(|run| match run.cluster.call_and_wait(Call::Overview) {
+            Ok(Reply::Overview(overview)) if overview.stored == end => None,
+            _ => Some(format!("the log ends at {end}, but not all of it is stored")),
+        })?;
+        history::check(&mut self.cluster, &log, &mut self.rng)?;
         self.cluster.coverage(&mut self.coverage);
         let totals = [
             ("transactions", summary.transactions),

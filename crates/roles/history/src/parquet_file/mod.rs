@@ -4,6 +4,7 @@
 //! footer: where each row group lies, the key of its first row, and its checksum. So finding a row costs one
 //! ranged read, and a damaged file gives an error, never a wrong answer.
 
+mod cache;
 mod reader;
 mod writer;
 

@@ -1,10 +1,6 @@
 //! Reading single row groups from files in the store.
 
-use std::{
-    collections::HashMap,
-    io,
-    sync::{Arc, Mutex, MutexGuard},
-};
+use std::{io, sync::Arc};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
@@ -19,25 +15,33 @@ use parquet::{
     },
 };
 
-use super::{Column, DIRECTORY_KEY, Group, Key, NULL, Rows, damaged, unseal, writer::schema_of};
+use super::{
+    Column, DIRECTORY_KEY, Group, Key, NULL, Rows, cache::Cache, damaged, unseal, writer::schema_of,
+};
 
 /// One read of a file's end nearly always brings its whole footer.
 const FOOTER_GUESS_BYTES: u64 = 128 << 10;
 /// A file ends in its footer's size and four letters.
 const TRAILER_BYTES: usize = 8;
 /// A directory takes up to 12 KB, so these take up to 24 MB.
-const DIRECTORIES_MAX: usize = 2048;
+const DIRECTORIES_KEPT: usize = 1024;
+/// A broker that asks for its accounts' statements one after another needs the same row group of each run again and
+/// again. One takes about 70 KB.
+const GROUPS_KEPT: usize = 128;
+const KEPT_GROUP_BYTES_MAX: u64 = 256 << 10;
 
-/// The store, with the directories of the files that were read lately. No file ever changes, so they stay true.
+/// The store, with what was read from it lately. No file ever changes, so that stays true.
 #[derive(Clone)]
 pub(crate) struct Files {
     pub store: SharedStore,
-    directories: Arc<Mutex<HashMap<String, Arc<[Group]>>>>,
+    directories: Arc<Cache<String, Arc<[Group]>>>,
+    /// By file and by offset.
+    groups: Arc<Cache<(String, u64), Bytes>>,
 }
 
 /// A file whose directory is at hand.
 pub(crate) struct FileReader {
-    store: SharedStore,
+    files: Files,
     key: String,
     columns: &'static [Column],
     groups: Arc<[Group]>,
@@ -45,33 +49,22 @@ pub(crate) struct FileReader {
 
 impl Files {
     pub fn new(store: SharedStore) -> Self {
-        Self { store, directories: Arc::default() }
+        Self {
+            store,
+            directories: Arc::new(Cache::new(DIRECTORIES_KEPT)),
+            groups: Arc::new(Cache::new(GROUPS_KEPT)),
+        }
     }
 
     pub fn open(&self, key: String, columns: &'static [Column]) -> io::Result<FileReader> {
-        let known = self.directories().get(&key).cloned();
-        let groups = match known {
-            Some(groups) => groups,
-            None => {
-                let groups = self.read_directory(&key)?;
-                let mut directories = self.directories();
-                if directories.len() == DIRECTORIES_MAX {
-                    directories.clear();
-                }
-                directories.insert(key.clone(), groups.clone());
-                groups
-            }
-        };
-        Ok(FileReader { store: self.store.clone(), key, columns, groups })
+        let groups = self.directories.get_or_load(key.clone(), || self.read_directory(&key))?;
+        Ok(FileReader { files: self.clone(), key, columns, groups })
     }
 
-    /// Forgets every directory. A store that has lost files may come to hold others under their names.
+    /// Forgets all that was read. A store that has lost files may come to hold others under their names.
     pub fn forget(&self) {
-        self.directories().clear();
-    }
-
-    fn directories(&self) -> MutexGuard<'_, HashMap<String, Arc<[Group]>>> {
-        self.directories.lock().expect("nothing panics while it holds the directories")
+        self.directories.clear();
+        self.groups.clear();
     }
 
     fn read_directory(&self, key: &str) -> io::Result<Arc<[Group]>> {
@@ -127,10 +120,20 @@ impl FileReader {
     ) -> io::Result<Rows<NUMBERS, TEXTS>> {
         let group = &self.groups[number];
         let size: u64 = group.column_bytes.iter().copied().map(u64::from).sum();
-        let bytes = self.store.get_range(&self.key, group.offset..group.offset + size)?;
-        if crc32fast::hash(&bytes) != group.checksum || group.column_bytes.len() != self.columns.len() {
-            return Err(damaged(&self.key, format_args!("the checksum of row group {number} is wrong")));
-        }
+        let load = || {
+            let bytes = self.files.store.get_range(&self.key, group.offset..group.offset + size)?;
+            if crc32fast::hash(&bytes) != group.checksum || group.column_bytes.len() != self.columns.len() {
+                return Err(damaged(&self.key, format_args!("the checksum of row group {number} is wrong")));
+            }
+            Ok(bytes)
+        };
+        // A row group of transactions that install rules can be a thousand times as large as others.
+        let bytes = match size {
+            ..=KEPT_GROUP_BYTES_MAX => {
+                self.files.groups.get_or_load((self.key.clone(), group.offset), load)?
+            }
+            _ => load()?,
+        };
         self.decode(group, bytes).map_err(|error| damaged(&self.key, error))
     }
 

@@ -1,0 +1,18 @@
+//! Other programs that tests need. `./test` installs them.
+
+use std::{
+    env,
+    io::{Write, stderr},
+    path::PathBuf,
+};
+
+/// The first of these programs that is on the path. If there is none it says so, even under `cargo test`,
+/// which hides what a passing test prints.
+pub fn find_or_skip(names: &[&str], what_is_skipped: &str) -> Option<PathBuf> {
+    let folders: Vec<_> = env::split_paths(&env::var_os("PATH").unwrap_or_default()).collect();
+    let mut candidates = names.iter().flat_map(|name| folders.iter().map(move |folder| folder.join(name)));
+    candidates.find(|path| path.is_file()).or_else(|| {
+        _ = writeln!(stderr(), "SKIPPED {what_is_skipped}: {} is not on the path", names[0]);
+        None
+    })
+}

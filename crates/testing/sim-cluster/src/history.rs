@@ -1,0 +1,117 @@
+//! History in the object store: the store's own faults, and the check of all that is answered from it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_clearing::{AccountId, Outcome, Seq, Transaction, View};
+use keelhaul_gateway::{Call, Reply};
+use keelhaul_history_checker::{Check, Violation};
+use keelhaul_protocol::{
+    Time, Timestamp,
+    archive::{Lookup, LookupResult},
+    history::{ExecutedBundle, StatementQuery},
+    log::StreamId,
+};
+use keelhaul_state::Serial;
+use keelhaul_store::{Condition, MemoryStore};
+use rand::{Rng, SeedableRng};
+
+use crate::{SeededRng, cluster::Cluster, scenario::pick};
+
+/// How many statements, and how many references, are asked for.
+const SAMPLES: usize = 3;
+
+/// Takes the store away, fills it and makes it flaky, whatever else goes wrong meanwhile.
+pub(crate) struct StoreFaults {
+    rng: SeededRng,
+    next_change: Time,
+}
+
+impl StoreFaults {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = SeededRng::seed_from_u64(!seed);
+        // Half of the runs keep a good store, since a bad one holds pruning back and would hide its bugs.
+        Self { next_change: if rng.random() { Time::ZERO } else { Time::MAX }, rng }
+    }
+
+    pub fn step(&mut self, store: &MemoryStore, now: Time) {
+        if now >= self.next_change {
+            self.next_change = now + Duration::from_millis(self.rng.random_range(20..2_000));
+            let flaky = Condition::Flaky(self.rng.random_range(1..10));
+            store.set_condition(pick(
+                &mut self.rng,
+                &[Condition::Healthy, Condition::Away, Condition::Full, flaky],
+            ));
+        }
+    }
+
+    pub fn end(&mut self, store: &MemoryStore) {
+        self.next_change = Time::MAX;
+        store.set_condition(Condition::Healthy);
+    }
+}
+
+fn ask(cluster: &mut Cluster, lookup: Lookup) -> Result<LookupResult, Violation> {
+    let Reply::Lookup(result) = cluster.call_and_wait(Call::Lookup(lookup))? else {
+        panic!("another kind of reply")
+    };
+    Ok(result)
+}
+
+/// Holds every entry, some statements and some references against one-at-a-time execution of the log.
+pub(crate) fn check(
+    cluster: &mut Cluster,
+    log: &[(Transaction, Outcome)],
+    rng: &mut SeededRng,
+) -> Result<(), Violation> {
+    let end = Seq(log.len() as u64);
+    let (mut serial, mut time, mut references) = (Serial::new(), Timestamp::default(), Vec::new());
+    let mut line_counts = BTreeMap::<AccountId, usize>::new();
+    let mut next = Seq(1);
+    while next <= end {
+        let bundles = match ask(cluster, Lookup::Entries { from: next, limit: u32::MAX, min_seq: end })? {
+            LookupResult::Entries(found) if found.last().is_some_and(|last| last.last() >= next) => found,
+            other => return Err(Check::Durable.fails(format!("entry {next} is gone: {other:?}"))),
+        };
+        for entry in bundles.iter().flat_map(ExecutedBundle::entries) {
+            let Some((transaction, outcome)) = log.get(next.0 as usize - 1).filter(|_| entry.seq >= next)
+            else {
+                continue;
+            };
+            let (_, detail) = serial.execute_in_detail(transaction);
+            let shown = (entry.seq, &entry.transaction, entry.outcome, &entry.detail, entry.date);
+            if shown != (next, transaction, *outcome, &detail, serial.state().date()) || entry.time < time {
+                return Err(Check::Serial.fails(format!("entry {next}, after {time}, is {entry:?}")));
+            }
+            let terms = |asset| Some(serial.state().asset(asset)?.listing.security?.terms());
+            entry.for_each_leg(terms, |leg| {
+                leg.accounts().for_each(|it| *line_counts.entry(it).or_default() += 1)
+            });
+            let stream = |broker, name: &str| StreamId { broker, name: name.to_owned() };
+            references.extend(entry.reference.map(|it| (stream(it.broker, it.stream), it.number, entry.seq)));
+            time = entry.time;
+            next.0 += 1;
+        }
+    }
+
+    let line_counts: Vec<_> = line_counts.into_iter().collect();
+    for _ in 0..SAMPLES.min(line_counts.len()) {
+        let (account, line_count) = pick(rng, &line_counts);
+        let query = StatementQuery { account, from: Seq(1), to: end, date: None, limit: u32::MAX };
+        let balances = serial.state().holdings(account).map(|(_, balances)| balances);
+        match ask(cluster, Lookup::Statement(query))? {
+            LookupResult::Statement(it)
+                if it.lines.len() == line_count && Some(&it.closing) == balances.as_ref() => {}
+            other => {
+                Err(Check::Consistent.fails(format!("account {account} holds {balances:?}, but {other:?}")))?
+            }
+        }
+    }
+    for _ in 0..SAMPLES.min(references.len()) {
+        let (stream, number, seq) = references.swap_remove(rng.random_range(0..references.len()));
+        match ask(cluster, Lookup::Reference { stream: stream.clone(), number, min_seq: end })? {
+            LookupResult::Reference(found) if found == Some(seq) => {}
+            other => Err(Check::Durable.fails(format!("{stream:?} has {seq} as {number}, but {other:?}")))?,
+        }
+    }
+    Ok(())
+}
