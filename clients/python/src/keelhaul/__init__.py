@@ -1,25 +1,34 @@
 """What a broker imports: exactly-once submission, and reads that include its own writes.
 
 A `Client` finds a gateway that answers. A `Stream` numbers its transactions, which makes it safe to send
-them again. `keelhaul.tx` builds the transactions.
+them again. `keelhaul.tx` builds the transactions. `AsyncClient` and `AsyncStream` are the same for asyncio.
 """
 
 from . import tx
-from .answers import Balances, Entry, Node, Result, Status
-from .client import Client
+from .answers import Account, Asset, Authority, Balances, Entry, Leg, Line, Node, Result, Statement, Status
+from .blocking import Client, Stream
+from .client import AsyncClient
 from .errors import AlreadyApplied, Error, OutcomeUnknown, Refused
-from .stream import Stream
+from .stream import AsyncStream
 
 __all__ = [
+    "Account",
     "AlreadyApplied",
+    "Asset",
+    "AsyncClient",
+    "AsyncStream",
+    "Authority",
     "Balances",
     "Client",
     "Entry",
     "Error",
+    "Leg",
+    "Line",
     "Node",
     "OutcomeUnknown",
     "Refused",
     "Result",
+    "Statement",
     "Status",
     "Stream",
     "tx",

@@ -1,16 +1,32 @@
 """What calls return. Numbers that the API gives as strings are integers here."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from datetime import date, datetime
 from typing import Any
 
 
 @dataclass(frozen=True)
+class Leg:
+    """One thing that a transaction moved. An issue has no `giver`, and a retirement no `taker`."""
+
+    kind: str
+    giver: int | None
+    taker: int | None
+    asset: int
+    amount: int
+
+
+@dataclass(frozen=True)
 class Result:
-    """A transaction's place in the sequence, and what came of it. It is durable, and final."""
+    """A transaction's place in the sequence, and what came of it. It is durable, and final.
+
+    `legs` is None for the result of a submission that did not ask for them.
+    """
 
     seq: int
     status: str
     amount: int
+    legs: tuple[Leg, ...] | None = field(default=None, kw_only=True)
 
     @property
     def ok(self) -> bool:
@@ -20,9 +36,76 @@ class Result:
 
 @dataclass(frozen=True)
 class Entry(Result):
-    """A transaction in the log, as the API writes it, with its result."""
+    """A transaction in the log, as the API writes it, with its result and the legs that this broker may see.
+
+    `time` is when it was sequenced, and `date` the business date after it. `stream` and `number` are the
+    submitter's own reference. For a group that failed, `member` says which of its members did.
+    """
 
     tx: dict[str, Any]
+    time: datetime
+    date: date
+    stream: str | None
+    number: int | None
+    member: int | None
+
+
+@dataclass(frozen=True)
+class Line:
+    """One side of a leg. `amount` is negative if the account gave."""
+
+    seq: int
+    time: datetime
+    kind: str
+    asset: int
+    amount: int
+    counterparty: int | None
+
+
+@dataclass(frozen=True)
+class Statement:
+    """A page of a statement: the balances before `first`, the lines, and the balances after `last`."""
+
+    first: int
+    last: int
+    opening: dict[int, int]
+    lines: list[Line]
+    closing: dict[int, int]
+
+
+@dataclass(frozen=True)
+class Authority:
+    """Another broker's right to trade for an account, and how much of its `limit` it has `used` today."""
+
+    broker: int
+    band_bps: int
+    limit: int | None
+    used: int
+
+
+@dataclass(frozen=True)
+class Account:
+    """An account after exactly `seq` transactions."""
+
+    account: int
+    seq: int
+    broker: int
+    account_class: int
+    frozen: bool
+    authorities: list[Authority]
+    balances: dict[int, int]
+
+
+@dataclass(frozen=True)
+class Asset:
+    """An asset. `price` is its mark, and `terms` has the rest of what `list_asset` and `set_rule` gave it."""
+
+    asset: int
+    symbol: str
+    kind: str
+    supply: int
+    price: int | None
+    terms: dict[str, Any]
 
 
 @dataclass(frozen=True)
@@ -58,28 +141,76 @@ class Status:
     anchored: int
     published: int
     final: int
+    stored: int
     backlog_bytes: int
     nodes: list[Node]
 
 
+def _optional(number: str | None) -> int | None:
+    return None if number is None else int(number)
+
+
+def _time(text: str) -> datetime:
+    # Before Python 3.11, `fromisoformat` does not know the Z.
+    return datetime.fromisoformat(text.replace("Z", "+00:00"))
+
+
+def _by_asset(amounts: dict[str, str]) -> dict[int, int]:
+    return {int(asset): int(amount) for asset, amount in amounts.items()}
+
+
+def _legs(body: dict[str, Any]) -> tuple[Leg, ...] | None:
+    if "legs" not in body:
+        return None
+    return tuple(Leg(it["kind"], it.get("from"), it.get("to"), it["asset"], int(it["amount"])) for it in body["legs"])
+
+
 def result(body: dict[str, Any]) -> Result:
-    return Result(int(body["seq"]), body["status"], int(body["amount"]))
+    return Result(int(body["seq"]), body["status"], int(body["amount"]), legs=_legs(body))
 
 
 def entry(body: dict[str, Any]) -> Entry:
-    return Entry(int(body["seq"]), body["status"], int(body["amount"]), body["tx"])
+    return Entry(
+        **vars(result(body)),
+        tx=body["tx"],
+        time=_time(body["time"]),
+        date=date.fromisoformat(body["date"]),
+        stream=body.get("stream"),
+        number=body.get("number"),
+        member=body.get("member"),
+    )
+
+
+def statement(body: dict[str, Any]) -> Statement:
+    lines = [
+        Line(int(it["seq"]), _time(it["time"]), it["kind"], it["asset"], int(it["amount"]), it.get("counterparty"))
+        for it in body["lines"]
+    ]
+    return Statement(int(body["from"]), int(body["to"]), _by_asset(body["opening"]), lines, _by_asset(body["closing"]))
+
+
+def account(body: dict[str, Any]) -> Account:
+    authorities = [
+        Authority(it["broker"], it["band_bps"], _optional(it.get("limit")), int(it["used"]))
+        for it in body["authorities"]
+    ]
+    record = body["broker"], body["class"], body["frozen"]
+    return Account(body["account"], int(body["seq"]), *record, authorities, _by_asset(body["balances"]))
+
+
+def asset(body: dict[str, Any]) -> Asset:
+    terms: dict[str, Any] = body | {name: int(body[name]) for name in ("param", "charge_max") if name in body}
+    listed = terms.pop("asset"), terms.pop("symbol"), terms.pop("kind")
+    return Asset(*listed, int(terms.pop("supply")), _optional(terms.pop("price", None)), terms)
 
 
 def balances(body: dict[str, Any]) -> Balances:
-    accounts = {
-        held["account"]: {int(asset): int(amount) for asset, amount in held["balances"].items()}
-        for held in body["accounts"]
-    }
+    accounts = {held["account"]: _by_asset(held["balances"]) for held in body["accounts"]}
     return Balances(int(body["seq"]), accounts)
 
 
 def status(body: dict[str, Any]) -> Status:
-    names = ("sequenced", "executed", "anchored", "published", "final", "backlog_bytes")
+    names = ("sequenced", "executed", "anchored", "published", "final", "stored", "backlog_bytes")
     nodes = [
         Node(node["name"], node["role"], node["up"], node["ready"], node["leader"], node["metrics"])
         for node in body["nodes"]

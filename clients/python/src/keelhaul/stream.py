@@ -1,7 +1,7 @@
 """A broker's numbered stream, on which a request is applied at most once however often it is sent."""
 
+import asyncio
 import json
-import threading
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -18,6 +18,7 @@ class Submission:
 
     unconfirmed: list[Transaction]
     piece_size: int
+    wants_legs: bool
     results: list[Result] = field(default_factory=list)
     # The request that is under way, until its fate is known.
     request: Request | None = None
@@ -29,8 +30,8 @@ class Submission:
         return self.was_in_doubt or is_unanswered or bool(self.results)
 
 
-class Stream:
-    """Get one from `Client.stream`. It has one request under way at a time, so open one for each thread.
+class AsyncStream:
+    """Get one from `AsyncClient.stream`. It has one request under way at a time, so open one for each task.
 
     `next` is the number that the next transaction will get.
     """
@@ -41,7 +42,7 @@ class Stream:
         self.name, self.next = name, next
         self._gateways, self._on_acknowledged = gateways, on_acknowledged
         self._open: Submission | None = None
-        self._lock = threading.Lock()
+        self._lock = asyncio.Lock()
 
     @property
     def in_doubt(self) -> bool:
@@ -49,37 +50,39 @@ class Stream:
         submission = self._open
         return submission is not None and submission.in_doubt
 
-    def submit(self, txs: Iterable[Transaction]) -> list[Result]:
+    async def submit(self, txs: Iterable[Transaction], *, legs: bool = False) -> list[Result]:
         """Sequences up to 8,000 transactions in their order, all or none, and returns their results.
 
+        With `legs`, each result also says what moved.
+
         `Refused` means that none was applied or ever will be, and the stream can go on. After
-        `OutcomeUnknown`, or an interruption, the request keeps its numbers: call `resend`.
+        `OutcomeUnknown`, an interruption or a cancellation, the request keeps its numbers: call `resend`.
 
         If the venue finds the request too costly to take whole, it is sent in pieces, in order. A failure
         after the first piece is then `OutcomeUnknown`, and `resend` goes on with the rest.
         """
         listed = list(txs)
-        with self._lock:
+        async with self._lock:
             if self.in_doubt:
                 raise Refused("in_doubt", "an earlier request has no known outcome; call resend() first")
-            self._open = Submission(listed, len(listed))
-            return self._send(self._open)
+            self._open = Submission(listed, len(listed), legs)
+            return await self._send(self._open)
 
-    def resend(self) -> list[Result]:
+    async def resend(self) -> list[Result]:
         """Sends the request that is in doubt again, and returns its results. It is applied only once."""
-        with self._lock:
+        async with self._lock:
             if self._open is None or not self.in_doubt:
                 raise ValueError("no request is in doubt")
-            return self._send(self._open)
+            return await self._send(self._open)
 
-    def _send(self, submission: Submission) -> list[Result]:
+    async def _send(self, submission: Submission) -> list[Result]:
         while True:
             piece = submission.unconfirmed[: submission.piece_size]
             if submission.request is None:
-                body = json.dumps({"stream": self.name, "first": self.next, "txs": piece}, default=dict)
-                submission.request = Request("/v1/transactions", body.encode())
+                body = {"stream": self.name, "first": self.next, "txs": piece, "legs": submission.wants_legs}
+                submission.request = Request("/v1/transactions", json.dumps(body, default=dict).encode())
             try:
-                results = [answers.result(body) for body in self._gateways.call(submission.request)["results"]]
+                results = list(map(answers.result, (await self._gateways.call(submission.request))["results"]))
             except AlreadyApplied:
                 self.next, self._open = self.next + len(submission.unconfirmed), None
                 raise
