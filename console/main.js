@@ -6,14 +6,17 @@ import { showNodes } from "./nodes.js";
 import { brief, byId, duration, searchAddress, whole, write } from "./page.js";
 import { health, showHealth, showHottest, showReruns, showStages } from "./panels.js";
 import { WINDOW_MS, plot } from "./plot.js";
+import { showRecent } from "./recent.js";
 import { currentQuery, showFound } from "./search.js";
 
 const REFRESH_MS = 1000;
-// Shares of the work are averaged over this many statuses, so that they do not flicker.
-const SHARE_STATUSES = 6;
+// Loads are averaged over this many statuses, so that they do not flicker.
+const LOAD_STATUSES = 6;
 
 // One for each status of the last minute: `{at, status, rate, refused, median, p99, events}`.
 let samples = [];
+// The fetch of recent transactions and batches, while one is under way.
+let recent = null;
 
 function record(status) {
   const at = Date.now();
@@ -49,6 +52,8 @@ function showPlots() {
 function show({ status, rate, refused, median, p99 }) {
   const statuses = samples.map((sample) => sample.status);
   write("broker", status.broker === 0 ? "The venue" : `Broker ${status.broker}`);
+  document.body.classList.toggle("broker", status.broker !== 0);
+  write("recent-hint", status.broker === 0 ? "of every broker" : "that you submitted, or that touch your accounts");
   write("rate", rate === null ? "–" : whole(rate));
   write("refused", whole(refused ?? 0));
   write("median", duration(median));
@@ -56,7 +61,7 @@ function show({ status, rate, refused, median, p99 }) {
   showHealth(...health(status));
   showPlots();
   showStages(status);
-  showNodes(status, new Span(statuses.slice(-SHARE_STATUSES)));
+  showNodes(status, new Span(statuses.slice(-LOAD_STATUSES)));
   showReruns(new Span(statuses));
   showHottest(status);
 }
@@ -75,6 +80,7 @@ async function refresh() {
     record(status);
     show(samples.at(-1));
     showFound();
+    recent ??= showRecent(status).finally(() => (recent = null));
   }
   return true;
 }

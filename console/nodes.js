@@ -3,12 +3,12 @@
 import { call, session } from "./api.js";
 import { byId, bytes, duration, html, percent, write } from "./page.js";
 
-// In the order that a transaction meets them. Work is measured by `metric`, or else by time spent busy.
+// In the order that a transaction meets them.
 const ROLES = {
-  gateway: { job: "take requests", metric: "transactions_confirmed_total" },
+  gateway: { job: "take requests" },
   sequencer: { job: "agree on the order" },
   resolver: { job: "settle in order" },
-  executor: { job: "run rules ahead", metric: "rule_cost_total" },
+  executor: { job: "run rules ahead" },
   archive: { job: "keep history" },
   poster: { job: "post batches" },
   ledger: { job: "the public chain" },
@@ -47,20 +47,20 @@ function makeGroup(role, nodes) {
   return html("div", { class: "role" }, heading, tiles);
 }
 
-function showTile({ name, up, ready, leader, metrics }, share, shareMax, span) {
+function showTile({ name, up, ready, leader, metrics }, span) {
   const tile = byId(name);
   const [tone, state] = !up ? ["red", "down"] : ready ? ["teal", "healthy"] : ["amber", "not ready"];
-  const load = `${percent(span.rate(name, "cpu_seconds_total"))} of a core`;
+  const load = span.rate(name, "cpu_seconds_total");
   const details = () => [
-    load,
+    `its main thread is busy ${percent(span.rate(name, "loop_busy_seconds_total"))} of the time`,
     bytes(metrics.memory_resident_bytes ?? 0),
     `up ${duration(1000 * (metrics.uptime_seconds ?? 0))}`,
   ];
   tile.className = tone;
   tile.title = `${name}: ${[state, ...(up ? details() : [])].join(", ")}`;
   tile.querySelector("em").textContent = leader ? "leader" : "";
-  tile.querySelector(".work").textContent = ready ? percent(share) : state;
-  tile.querySelector("progress").value = up ? share / shareMax || 0 : 0;
+  tile.querySelector(".work").textContent = ready ? percent(load) : state;
+  tile.querySelector("progress").value = up ? load : 0;
   const button = tile.querySelector("button");
   const action = up ? "kill" : "restart";
   if (button.value !== action)
@@ -80,14 +80,7 @@ export function showNodes({ nodes, broker }, span) {
   byId("nodes").classList.toggle("may-kill", mayKill);
   write(
     "nodes-hint",
-    `with each one's share of its role's work${mayKill ? ". Kill any of them, and watch" : ""}`,
+    `with each one's load, as a share of one core${mayKill ? ". Kill any of them, and watch" : ""}`,
   );
-  for (const [role, group] of groups) {
-    const metric = ROLES[role].metric ?? "loop_busy_seconds_total";
-    const total = span.roleGrowth(role, metric);
-    const shares = group.map(({ name }) => span.growth(name, metric) / total || 0);
-    // Among many, every share is tiny, so the bars compare them with the largest.
-    const shareMax = group.length > ROOMY_TILES_MAX ? Math.max(...shares) : 1;
-    group.forEach((node, place) => showTile(node, shares[place], shareMax, span));
-  }
+  nodes.forEach((node) => showTile(node, span));
 }

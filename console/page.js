@@ -34,6 +34,29 @@ export const searchAddress = (query) => `#find=${encodeURIComponent(query)}`;
 
 export const link = (query, text = query) => html("a", { href: searchAddress(query) }, text);
 
+// An issue has nobody on one side, and so has a retirement.
+export const accountLink = (account) => (account === undefined ? "–" : link(`account ${account}`, String(account)));
+
+export const note = (text) => html("p", { class: "quiet" }, text);
+
+// Names and their values.
+export const table = (rows) =>
+  html(
+    "dl",
+    { class: "rows" },
+    ...rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]),
+  );
+
+// Rows under headings. The last column is a figure.
+export function grid(headings, rows) {
+  const row = (tag, cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, cell)));
+  return html("div", { class: "grid" }, html("table", {}, row("th", headings), ...rows.map((cells) => row("td", cells))));
+}
+
+// Times come as in `2027-01-04T16:29:58.042Z`.
+export const moment = (time) => time.replace("T", " ").replace("Z", "");
+export const clock = (time) => time.slice(11, -1);
+
 // Sequence numbers and amounts come as strings, and may be too large for a Number.
 export const whole = (number) =>
   BigInt(typeof number === "number" ? Math.round(number) : number).toLocaleString("en-US");

@@ -55,6 +55,7 @@ export function showStages(status) {
   write("backlog", `${bytes(status.backlog_bytes)} of ${bytes(status.backlog_budget_bytes)}`);
   const seconds = status.backlog_seconds;
   write("drain", seconds === null ? "not known yet" : seconds === 0 ? "under 1 s" : duration(seconds * 1000));
+  write("stored", whole(status.stored));
   write("rewrites", whole(status.rewrites));
   if (status.batch) {
     write("batch", whole(status.batch.number));
@@ -80,12 +81,11 @@ export function showReruns(span) {
   update(byId("causes"), causes.map(cause));
 }
 
-export function showHottest({ hottest, broker }) {
+export function showHottest({ hottest }) {
   const account = ({ account, share_bps }) =>
     bar(link(`account ${account}`), share_bps / hottest[0].share_bps, percent(share_bps / 10_000));
-  const excuse = broker === 0 ? "Waiting for more traffic." : "Only the venue sees these.";
   update(
     byId("hottest"),
-    hottest.length ? hottest.map(account) : [html("li", { class: "quiet note" }, excuse)],
+    hottest.length ? hottest.map(account) : [html("li", { class: "quiet note" }, "Waiting for more traffic.")],
   );
 }

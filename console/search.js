@@ -1,22 +1,17 @@
 // The search box. A bare number may be a transaction, an account or a batch, so it is looked up as all
-// three. What is found is looked up again at every refresh, so a transaction can be watched becoming final.
+// three. Anything else may be an asset's symbol.
+//
+// What is found is looked up again at every refresh, so a transaction can be watched becoming final.
 
 import { call } from "./api.js";
-import { byId, html, link, update, whole } from "./page.js";
+import { assetCalled, assetLink, learnSymbols } from "./assets.js";
+import { accountLink, byId, grid, html, link, moment, note, table, update, whole } from "./page.js";
 import { STAGES } from "./panels.js";
+import { account } from "./statement.js";
 
-const BALANCES_SHOWN_MAX = 8;
+const LEGS_SHOWN_MAX = 16;
 const ACCOUNT_FIELDS = ["from", "to", "buyer", "seller", "account", "issuer"];
-const AMOUNT_FIELDS = ["amount", "quantity", "price", "keep", "cash_amount", "units"];
-
-const note = (text) => html("p", { class: "quiet" }, text);
-
-const table = (rows) =>
-  html(
-    "dl",
-    { class: "rows" },
-    ...rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]),
-  );
+const AMOUNT_FIELDS = ["amount", "quantity", "price", "keep", "cash_amount", "units", "supply", "charge_max"];
 
 const hash = (text) => html("span", { class: "hash" }, text);
 
@@ -29,6 +24,7 @@ function steps(reached) {
 function field([name, value]) {
   if (name === "by") return [name, Number(value) === 0 ? "the venue" : `broker ${value}`];
   if (ACCOUNT_FIELDS.includes(name)) return [name, link(`account ${value}`)];
+  if (name === "asset" || name === "cash") return [name, assetLink(value)];
   if (AMOUNT_FIELDS.includes(name)) return [name, whole(value)];
   if (name === "txs")
     return [name, html("div", {}, ...value.map((inner) => table(Object.entries(inner).map(field))))];
@@ -40,21 +36,31 @@ async function transaction(seq) {
   const amount = entry.amount === "0" ? "" : `, for ${whole(entry.amount)}`;
   const result = html("b", { class: entry.status === "ok" ? "teal" : "red" }, entry.status + amount);
   const place = batch === null ? "not sealed yet" : link(`batch ${batch}`);
-  return [steps(stage), table([["result", result], ...Object.entries(entry.tx).map(field), ["in", place]])];
+  const legs = entry.legs.slice(0, LEGS_SHOWN_MAX);
+  await learnSymbols([entry.tx, ...(entry.tx.txs ?? []), ...legs].map(({ asset }) => asset));
+  const rows = [
+    ["result", result],
+    ...(entry.member === undefined ? [] : [["failed at", `member ${entry.member}, counted from 0`]]),
+    ["sequenced", `${moment(entry.time)} UTC`],
+    ["business day", entry.date],
+    ...(entry.stream === undefined ? [] : [["reference", `${entry.stream}, number ${whole(entry.number)}`]]),
+    ...Object.entries(entry.tx).map(field),
+    ["in", place],
+  ];
+  const legRow = (leg) => [leg.kind, accountLink(leg.from), accountLink(leg.to), assetLink(leg.asset), whole(leg.amount)];
+  const more = entry.legs.length - legs.length;
+  return [
+    steps(stage),
+    table(rows),
+    ...(legs.length ? [grid(["leg", "from", "to", "asset", "amount"], legs.map(legRow))] : []),
+    ...(more ? [note(`And ${whole(more)} more legs.`)] : []),
+  ];
 }
 
-async function account(number) {
-  const { seq, accounts } = await call("v1/query", { accounts: [number] });
-  const balances = Object.entries(accounts[0].balances);
-  if (balances.length === 0) return [note("It holds nothing, or is not open.")];
-  const rows = balances
-    .slice(0, BALANCES_SHOWN_MAX)
-    .map(([asset, amount]) => [`asset ${asset}`, whole(amount)]);
-  const more = balances.length - rows.length;
-  return [
-    table(rows),
-    note(`${more ? `And ${whole(more)} more assets, a` : "A"}s of transaction ${whole(seq)}.`),
-  ];
+async function asset(number) {
+  const { asset, ...record } = await call(`v1/assets/${number}`);
+  await learnSymbols([asset, record.cash]);
+  return [table(Object.entries(record).map(field))];
 }
 
 async function batch(number) {
@@ -70,33 +76,39 @@ async function batch(number) {
   return [steps(header.stage), table(rows)];
 }
 
-const KINDS = { transaction, account, batch };
+const KINDS = { transaction, account, batch, asset };
 const OTHER_WORDS = { tx: "transaction", seq: "transaction" };
 
-async function card(kind, number) {
+async function card(kind, number, from) {
   const excuse = (error) => [
     note(error.code === "malformed" ? "That number is out of range." : error.message),
   ];
-  const parts = await KINDS[kind](number).catch(excuse);
+  const parts = await KINDS[kind](number, from).catch(excuse);
   return html("section", { class: `card ${kind}` }, html("h2", {}, `${kind} ${whole(number)}`), ...parts);
 }
 
 async function cards(query) {
   if (query === "") return [];
-  const [, word, digits] = /^([a-z]*)[\s#]*(\d[\d,]*)$/.exec(query.toLowerCase()) ?? [];
-  const kinds = digits
-    ? Object.keys(KINDS).filter((kind) => kind.startsWith(word) || OTHER_WORDS[word] === kind)
-    : [];
-  if (kinds.length > 0) return Promise.all(kinds.map((kind) => card(kind, digits.replaceAll(",", ""))));
-  const advice = `Nothing is called “${query}”. Try a number, or “tx 88”, “account 7” or “batch 3”.`;
+  const [, word, digits, from] = /^([a-z]*)[\s#]*(\d[\d,]*)(?: from (\d+))?$/.exec(query.toLowerCase()) ?? [];
+  const isMeant = (kind) => (word ? kind.startsWith(word) || OTHER_WORDS[word] === kind : kind !== "asset");
+  const kinds = digits ? Object.keys(KINDS).filter(isMeant) : [];
+  if (kinds.length > 0) return Promise.all(kinds.map((kind) => card(kind, digits.replaceAll(",", ""), from)));
+  const called = await assetCalled(query);
+  if (called !== undefined) return [await card("asset", called)];
+  const advice = `Nothing is called “${query}”. Try a number, a symbol, or “tx 88”, “account 7” or “batch 3”.`;
   return [html("section", { class: "card" }, note(advice))];
 }
 
 // The query is kept in the address, so that results can be linked to and the back button works.
 export const currentQuery = () => new URLSearchParams(location.hash.slice(1)).get("find")?.trim() ?? "";
 
+// The queries that are being looked up. A slow one is not asked again meanwhile.
+const pending = new Set();
+
 export async function showFound() {
   const query = currentQuery();
-  const found = await cards(query);
+  if (pending.has(query)) return;
+  pending.add(query);
+  const found = await cards(query).finally(() => pending.delete(query));
   if (query === currentQuery()) update(byId("found"), found);
 }

@@ -72,6 +72,8 @@ fn shows_a_live_venue(browser: &mut Browser) {
         browser.see(figure, |text| number(text) > 0.0);
     }
     browser.see("#hottest li", |text| text.starts_with("account 1\n"));
+    browser.see_text("#recent", "trade");
+    browser.see_text("#batches", "executed");
     let lines = "[...document.querySelectorAll('.plot')].every(plot => plot.querySelector('polyline'))";
     assert_eq!(browser.evaluate(lines), true);
 }
@@ -86,7 +88,17 @@ fn finds_a_transaction_its_batch_and_its_account(browser: &mut Browser, seq: u64
     browser.click("#found a[href*=batch]");
     browser.see_text("#found .batch", "root after");
     browser.enter("#query", "account 7");
-    browser.see_text("#found .account", "asset 1");
+    browser.see("#found .account", |text| text.contains("Carried by broker 1") && text.contains("Statement"));
+    browser.enter("#query", &format!("account 7 from {seq}"));
+    browser
+        .see("#found .account tr:nth-child(2)", |text| text.contains("delivery") && text.ends_with("+500"));
+    browser.click("#found .account tr:nth-child(2) a[href*=asset]");
+    browser.see_text("#found .asset", "supply");
+    let symbol = browser.see_text("#found .asset dd", "");
+    browser.enter("#query", &format!("tx {seq}"));
+    browser.see_text("#found .transaction table", &format!("delivery\t1\t7\t{symbol}\t500"));
+    browser.enter("#query", &symbol.to_lowercase());
+    browser.see_text("#found .asset", "cash");
 }
 
 fn carries_on_without(browser: &mut Browser, node: &str) {
@@ -108,7 +120,9 @@ fn offers_no_killing_to_a_broker_or_at_a_gateway(browser: &mut Browser, manifest
     browser.enter("#key", "not-a-key");
     browser.see_text("#sign-in-problem", "unknown or revoked");
     browser.enter("#key", &manifest.keys[&2]);
-    browser.see_text("#hottest", "Only the venue");
+    browser.see_text("#recent-hint", "your accounts");
+    browser.see_text("#recent table", "");
+    assert_eq!(browser.evaluate("document.querySelector('#hottest').checkVisibility()"), false);
     assert_eq!(browser.evaluate(offers_killing), false);
     browser.enter("#query", "account 7");
     browser.see_text("#found", "does not carry account 7");
