@@ -98,13 +98,14 @@ fn assert_is_recent(time: &str) {
 
 async fn references_find_only_the_callers_own(buyer: &Caller, seller: &Caller, trade: &Value) {
     assert_eq!(&buyer.get("/v1/streams/desk%2Fa/1").await.unwrap(), trade);
-    assert_eq!(buyer.get("/v1/streams/desk/a/2").await.unwrap()["member"], 1);
-    assert_eq!(buyer.get("/v1/streams/desk/a").await.unwrap(), json!({"next": 3}));
+    assert_eq!(buyer.get("/v1/streams/desk%2Fa/2").await.unwrap()["member"], 1);
+    assert_eq!(buyer.get("/v1/streams/desk%2Fa").await.unwrap(), json!({"next": 3}));
     assert_eq!(buyer.get("/v1/streams/desk%2F2").await.unwrap(), json!({"next": 1}));
+    assert_refused(buyer.get("/v1/streams/desk/a").await, 400, "malformed");
     for number in [0, 3, u64::MAX] {
-        assert_refused(buyer.get(&format!("/v1/streams/desk/a/{number}")).await, 404, "not_found");
+        assert_refused(buyer.get(&format!("/v1/streams/desk%2Fa/{number}")).await, 404, "not_found");
     }
-    assert_refused(seller.get("/v1/streams/desk/a/1").await, 404, "not_found");
+    assert_refused(seller.get("/v1/streams/desk%2Fa/1").await, 404, "not_found");
 }
 
 async fn statements_add_up(seller: &Caller, buyer: &Caller) {

@@ -3,9 +3,12 @@
 mod access;
 mod books;
 mod contract;
+mod description;
 mod door;
 mod faults;
 mod floods;
+#[path = "../common/programs.rs"]
+mod programs;
 
 use std::{
     path::Path,

@@ -9,7 +9,7 @@ use keelhaul_api_types::{
 };
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 
-use crate::{caller::Caller, handlers, service::Service, session};
+use crate::{caller::Caller, grpc_health, handlers, service::Service, session};
 
 /// The largest packed request, and room for others beside it.
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
@@ -21,10 +21,19 @@ pub fn routes(service: Service) -> Router {
     Router::new().route_service(&path_of(&server), server)
 }
 
+pub fn health(service: Service) -> Router {
+    let server = grpc_health::server(service, KeelhaulServer::<Grpc>::NAME)
+        .max_decoding_message_size(REFLECTION_BYTES_MAX);
+    Router::new().route_service(&path_of(&server), server)
+}
+
 /// Both versions, as tools differ in which they speak.
 pub fn reflection() -> Router {
-    let builder =
-        || tonic_reflection::server::Builder::configure().register_encoded_file_descriptor_set(DESCRIPTORS);
+    let builder = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
     let current = builder()
         .build_v1()
         .expect("the descriptors were generated")

@@ -17,6 +17,7 @@ mod entries;
 mod error_response;
 mod gateway_node;
 mod grpc;
+mod grpc_health;
 mod handlers;
 mod http;
 mod live_log;
@@ -40,6 +41,10 @@ pub fn router(gateway: Handle<GatewayNode>, keys: KeyWatch, store: Option<Shared
     let auth = middleware::from_fn_with_state(service.clone(), auth::authenticate);
     let guarded = http::routes().with_state(service.clone()).merge(grpc::routes(service.clone()));
     let snapshots = http::snapshots::routes(service.clone(), store);
-    let open = http::open_routes().with_state(service).merge(grpc::reflection()).merge(console::routes());
+    let open = http::open_routes()
+        .with_state(service.clone())
+        .merge(grpc::reflection())
+        .merge(grpc::health(service))
+        .merge(console::routes());
     guarded.layer(auth).merge(open).merge(snapshots)
 }

@@ -93,8 +93,9 @@ pub async fn assets(
 pub async fn stream_entry(
     service: ServiceState,
     caller: Authenticated,
-    request: rpc::ReferenceRequest,
+    Name((stream, number)): Name<(String, u64)>,
 ) -> Answer<rpc::LogEntry> {
+    let request = rpc::ReferenceRequest { stream, number };
     answer(handlers::log::by_reference(&service, &caller, request).await)
 }
 

@@ -28,7 +28,7 @@ const QUICK_BYTES_MAX: usize = 256 << 10;
 pub struct Body<T>(pub T);
 /// The query string.
 pub struct Parameters<T>(pub T);
-/// The last part of the path.
+/// The parts of the path that vary.
 pub struct Name<T>(pub T);
 
 fn malformed(problem: impl fmt::Display) -> ErrorResponse {

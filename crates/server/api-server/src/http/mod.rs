@@ -1,6 +1,7 @@
 //! The HTTP transport, and its OpenAPI description.
 
 mod books;
+mod description;
 mod input;
 mod parameters;
 pub mod snapshots;
@@ -9,9 +10,9 @@ use axum::{
     Extension, Json, Router,
     body::Bytes,
     extract::State,
-    http::{StatusCode, Uri, header::CONTENT_TYPE},
+    http::{StatusCode, header::CONTENT_TYPE},
     middleware,
-    response::{IntoResponse, Response},
+    response::IntoResponse,
     routing::{delete, get, post},
 };
 use keelhaul_api_types as rpc;
@@ -46,7 +47,8 @@ pub fn routes() -> Router<Service> {
         .route("/v1/transactions", post(submit))
         .route("/v1/transactions/{seq}", get(transaction))
         .route("/v1/query", post(query))
-        .route("/v1/streams/{*name}", get(stream_or_entry))
+        .route("/v1/streams/{name}", get(stream))
+        .route("/v1/streams/{name}/{number}", get(books::stream_entry))
         .route("/v1/log", get(log))
         .route("/v1/feed", get(books::feed))
         .route("/v1/accounts/{account}", get(books::account))
@@ -70,7 +72,7 @@ pub fn routes() -> Router<Service> {
 
 /// The routes that need none.
 pub fn open_routes() -> Router<Service> {
-    let description = Bytes::from(Description::openapi().to_json().expect("the description is JSON"));
+    let description = Bytes::from(description::refine(&Description::openapi()).to_string());
     Router::new()
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], description)))
         .route("/metrics", get(metrics).layer(Extension(SharedMetrics::default())))
@@ -143,27 +145,6 @@ async fn query(
     let accounts = body.accounts.into_iter().map(|account| account.0).collect();
     let request = rpc::QueryRequest { accounts, min_seq: body.min_seq.map(|seq| seq.0) };
     answer(handlers::reads::query(&service, &caller, request).await)
-}
-
-/// A stream's name may hold slashes. Digits after the last one that is not escaped are a number in the stream.
-async fn stream_or_entry(
-    service: ServiceState,
-    caller: Authenticated,
-    uri: Uri,
-    Name(name): Name<String>,
-) -> Response {
-    let escaped = uri.path().trim_start_matches("/v1/streams/");
-    let digits = escaped.rsplit_once('/').map(|(_, last)| last);
-    let Some(digits) =
-        digits.filter(|last| !last.is_empty() && last.bytes().all(|byte| byte.is_ascii_digit()))
-    else {
-        return stream(service, caller, Name(name)).await.into_response();
-    };
-    let Ok(number) = digits.parse() else {
-        return ErrorResponse(Code::Malformed.because("the number is out of range")).into_response();
-    };
-    let request = rpc::ReferenceRequest { stream: name[..name.len() - digits.len() - 1].to_owned(), number };
-    books::stream_entry(service, caller, request).await.into_response()
 }
 
 /// The number that one of the caller's streams expects next.
