@@ -62,6 +62,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The settlement backlog has used three quarters of its budget." }
 
+      - alert: KeelhaulHistoryNotStored
+        expr: max(delta(keelhaul_history_stored_seq[5m])) == 0 and max(keelhaul_stored_seq) > max(keelhaul_history_stored_seq)
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Transactions wait for the object store, and none has been stored for five minutes." }
+
       - alert: KeelhaulDiskDamage
         expr: max by (node) (increase(keelhaul_damaged_files_total[15m]) or increase(keelhaul_log_repairs_total[15m])) > 0
         labels: { severity: ticket }

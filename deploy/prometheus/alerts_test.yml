@@ -142,3 +142,15 @@ tests:
         exp_alerts:
           - exp_labels: { node: resolver-0, severity: ticket }
             exp_annotations: { summary: "resolver-0 has no processor time to spare." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_stored_seq{node="archive-0"}', values: 0+100x100 }
+      - { series: 'keelhaul_history_stored_seq{node="archive-0"}', values: 0+90x40 3600x60 }
+    alert_rule_test:
+      - { eval_time: 14m, alertname: KeelhaulHistoryNotStored, exp_alerts: [] }
+      - eval_time: 18m
+        alertname: KeelhaulHistoryNotStored
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Transactions wait for the object store, and none has been stored for five minutes." }

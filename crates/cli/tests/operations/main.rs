@@ -16,10 +16,10 @@ mod operator;
 #[cfg(target_os = "linux")]
 mod procedures;
 mod process;
-mod recovery;
 #[path = "../common/programs.rs"]
 mod programs;
 mod reconciliation;
+mod recovery;
 mod strangers;
 mod up;
 
