@@ -8,6 +8,7 @@ import { health, showHealth, showHottest, showReruns, showStages } from "./panel
 import { WINDOW_MS, plot } from "./plot.js";
 import { showRecent } from "./recent.js";
 import { currentQuery, showFound } from "./search.js";
+import { showUsage } from "./usage.js";
 
 const REFRESH_MS = 1000;
 // Loads are averaged over this many statuses, so that they do not flicker.
@@ -64,6 +65,7 @@ function show({ status, rate, refused, median, p99 }) {
   showNodes(status, new Span(statuses.slice(-LOAD_STATUSES)));
   showReruns(new Span(statuses));
   showHottest(status);
+  showUsage(status);
 }
 
 // Returns false if the key is no good.

@@ -64,7 +64,7 @@ export function showStages(status) {
   }
 }
 
-const bar = (name, share, text) =>
+export const bar = (name, share, text) =>
   html("li", {}, name, html("progress", { value: share }), html("b", {}, text));
 
 export function showReruns(span) {

@@ -54,8 +54,8 @@ async fn a_costly_request_is_split(venue: &Venue, broker: &Caller) {
         Err(Refused(413, _, error)) => Some(error),
         _ => None,
     });
-    assert_eq!(error.await["fits"], 26);
-    broker.post("/v1/transactions", json!({"txs": txs[..26]})).await.unwrap();
+    assert_eq!(error.await["fits"], 10);
+    broker.post("/v1/transactions", json!({"txs": txs[..10]})).await.unwrap();
 
     let options =
         Options { patience: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };

@@ -14,7 +14,7 @@ pub struct Settings {
     pub broker_window_ms: u64,
     /// as long as it cannot cost more than this, by the `cost_max` of the assets that it names.
     pub broker_cost_max: u64,
-    /// A broker's request that cannot cost more than this is never too large, nor is one with 16 calls to rules.
+    /// A broker's request whose rules cannot cost more than this is never too large.
     pub request_cost_max: u64,
     /// A broker may add this many balances and authorities to the state. Half of them are forgotten each hour.
     pub broker_new_entries_max: u64,
@@ -31,7 +31,7 @@ impl Default for Settings {
             queue_delay_ms: 90,
             broker_window_ms: 10,
             broker_cost_max: 250_000_000,
-            request_cost_max: 20_000_000,
+            request_cost_max: 8_000_000,
             broker_new_entries_max: 1_000_000,
             bundle_period_us: 500,
             slow_request_ms: 20,

@@ -34,6 +34,8 @@ pub enum Attack {
     TwoFaced,
     /// The same, after the attacker has earned the widest window with cheap calls.
     Turncoat,
+    /// Groups of 16 calls to a rule that uses up nearly all of its cost. A group cannot be split.
+    CostlyGroups,
     /// As two-faced, with the slowest loop known for its cost: chasing pointers through its memory.
     SlowestRule,
     /// A rule that does nothing, but starts with 16 pages and a full table.
@@ -104,14 +106,20 @@ fn rule(fields: &str, body: &str) -> String {
 }
 
 impl Attack {
-    fn rule(self) -> Option<String> {
-        // This costs about as much as a call in the `heavy` workload.
-        let work = "(loop (br_if 0 (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 270000))))";
+    fn rule(self, cost_max: u32) -> Option<String> {
+        // Each turn of this loop costs 7.
+        let work = |cost: u32| {
+            let turn = "(local.tee $i (i32.add (local.get $i) (i32.const 1)))";
+            format!("(loop (br_if 0 (i32.lt_u {turn} (i32.const {}))))", cost.min(cost_max / 20 * 19) / 7)
+        };
+        // This is about as much as a call in the `heavy` workload.
+        let (work, utmost) = (work(1_900_000), work(u32::MAX));
         let when_triggered = |slow: &str| {
             format!("(if (i64.eq (local.get $quantity) (i64.const {TRIGGER})) (then {slow})) (i64.const 0)")
         };
         Some(match self {
             Self::NotPermitted | Self::LastLeg => rule("", &format!("{work} (i64.const 0)")),
+            Self::CostlyGroups => rule("", &format!("{utmost} (i64.const 0)")),
             Self::Decoy => rule(
                 r#"(import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))"#,
                 &format!(
@@ -154,7 +162,7 @@ impl Attack {
         for first in own.clone().chain([arena.base]) {
             txs.extend([cash, fund].map(|asset| issue(asset, first, 2, 1 << 50)));
         }
-        if let Some(wasm) = self.rule() {
+        if let Some(wasm) = self.rule(arena.cost_max.unwrap_or(10_000_000)) {
             txs.push(json!({"op": "install_rule", "rule": arena.base, "wasm": wasm}));
             let mut set_rule = json!({"op": "set_rule", "asset": fund, "rule": arena.base});
             if let Some(cost_max) = arena.cost_max {
@@ -177,7 +185,7 @@ impl Attack {
     /// What the attacker sends while it still behaves, if it begins so.
     pub(crate) fn overture(self, arena: &Arena, attacker: u16) -> Option<Request> {
         let cheap = transfer(arena.account(attacker, 0), arena.account(attacker, 1), arena.fund(), 1);
-        (self == Self::Turncoat).then(|| Request::Submit(vec![cheap; 4]))
+        (self == Self::Turncoat).then(|| Request::Submit(vec![cheap]))
     }
 
     /// The attacker's request with this number. Those of most attacks are all alike.
@@ -190,6 +198,7 @@ impl Attack {
             Self::None => return None,
             Self::Flood => full(transfer(one, other, arena.cash(), 1)),
             Self::NotPermitted => group(vec![arena.trade(arena.base, arena.base + 1, 1); GROUP_MAX]),
+            Self::CostlyGroups => group(vec![arena.trade(one, other, 1); GROUP_MAX]),
             Self::LastLeg => {
                 let mut txs = vec![arena.trade(one, other, 1); GROUP_MAX - 1];
                 txs.push(arena.trade(one, other, 1 << 55));
@@ -201,8 +210,8 @@ impl Attack {
                 Request::Submit(pair.into_iter().cycle().take(REQUEST_MAX).collect())
             }
             Self::TwoFaced | Self::SlowestRule => full(transfer(one, other, arena.fund(), TRIGGER)),
-            // Small requests are never too large, so they go through the window at once.
-            Self::Turncoat => Request::Submit(vec![transfer(one, other, arena.fund(), TRIGGER); 4]),
+            // A single call is never too large, so these fill the window at once.
+            Self::Turncoat => Request::Submit(vec![transfer(one, other, arena.fund(), TRIGGER)]),
             Self::LargeInstance => full(transfer(one, other, arena.fund(), 1)),
             Self::Modules => {
                 let noise: String = (0..60_000).map(|_| format!("\\{:02x}", random.random::<u8>())).collect();

@@ -130,6 +130,8 @@ pub async fn prepare(manifest: &Manifest, attack: Attack, settings: Settings) ->
         key_ids.push(text("id")?.to_owned());
         let (numbers, request) =
             (Arc::default(), attack.request(&arena, attacker, 0).map(|it| Arc::new(it.into())));
+        // A turncoat needs many requests open to earn a window, and to fill it.
+        let connections = if attack == Attack::Turncoat { 4 * connections } else { connections };
         for gateway in 0..manifest.gateways.len() {
             let caller = Caller::new(manifest, gateway, text("key")?)?;
             let sender = || Sender {

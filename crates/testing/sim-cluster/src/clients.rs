@@ -122,11 +122,13 @@ impl Clients {
 
     /// Sends again what each idle stream has in doubt.
     pub fn settle(&mut self, cluster: &mut Cluster) {
-        for place in 0..self.streams.len() {
-            let stream = &self.streams[place];
-            if stream.in_flight == 0 && !stream.is_settled() {
-                self.send(Request::Submit(stream.unsettled(), Some(place)), cluster);
-            }
+        (0..self.streams.len()).for_each(|place| self.settle_stream(place, cluster));
+    }
+
+    fn settle_stream(&mut self, place: usize, cluster: &mut Cluster) {
+        let stream = &self.streams[place];
+        if stream.in_flight == 0 && !stream.is_settled() {
+            self.send(Request::Submit(stream.unsettled(), Some(place)), cluster);
         }
     }
 
@@ -184,11 +186,16 @@ impl Clients {
     pub fn listen(&mut self, cluster: &mut Cluster) {
         for (call_id, reply) in cluster.take_replies() {
             if let Some(pending) = self.pending.remove(&call_id) {
+                let mut split_stream = None;
                 if let Request::Submit(_, Some(place)) = pending.request {
-                    self.streams[place].fits = reply.as_ref().err().and_then(|error| error.fits);
+                    let fits = reply.as_ref().err().and_then(|error| error.fits);
+                    let was_piece = std::mem::replace(&mut self.streams[place].fits, fits).is_some();
+                    split_stream = (fits.is_some() || (was_piece && reply.is_ok())).then_some(place);
                 }
                 let reply = reply.inspect_err(|error| self.last_error = error.to_string());
                 self.conclude(pending, reply.map_err(Failed::from), cluster);
+                // Like the real clients, it goes on with the rest of a split request at once.
+                split_stream.into_iter().for_each(|place| self.settle_stream(place, cluster));
             }
         }
         let mut lost = Vec::new();

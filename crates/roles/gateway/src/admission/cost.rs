@@ -3,13 +3,14 @@
 //! Costs are in the units of an asset's `cost_max`, which bounds every call to its rule as a gas limit does.
 
 use keelhaul_clearing::{AssetId, BrokerId, Operation, Packed, Transaction};
+use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
+use keelhaul_rules::limits::COST_MAX;
 use rustc_hash::FxHashMap;
 
 use crate::call::Submission;
 
 /// The checks and legs of one movement, or the bookkeeping for one request, take about as long as this much of a rule.
 const MOVEMENT_COST: u64 = 1_000;
-const GROUP_CALLS_MAX: usize = 16;
 /// An urgent request of the venue's holds no more transactions than this, so that it cannot be a flood itself.
 const URGENT_TRANSACTIONS_MAX: usize = 256;
 
@@ -28,10 +29,28 @@ impl Cost {
         self.fixed + self.rules
     }
 
-    /// A group cannot be split, so as many calls as one can make must be taken whatever they cost. It would protect
-    /// nobody to refuse the same calls as separate transactions.
-    fn is_within(self, limit: u64) -> bool {
-        self.total() <= limit || (self.calls <= GROUP_CALLS_MAX && self.fixed <= limit)
+    fn is_within(self, limit: RequestLimit) -> bool {
+        (self.rules <= limit.rule_cost || self.calls <= limit.calls) && self.fixed <= limit.fixed_cost
+    }
+}
+
+/// The most that one request may cost.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestLimit {
+    pub rule_cost: u64,
+    /// So many calls are taken whatever they may cost.
+    pub calls: usize,
+    pub fixed_cost: u64,
+}
+
+impl RequestLimit {
+    /// The venue may put a call to the costliest rule in every transaction of a request.
+    pub const VENUE: Self =
+        Self { rule_cost: REQUEST_TRANSACTIONS_MAX as u64 * COST_MAX as u64, calls: 0, fixed_cost: u64::MAX };
+
+    /// A broker's checks and legs may take about 10 ms.
+    pub fn of_broker(rule_cost: u64) -> Self {
+        Self { rule_cost, calls: 0, fixed_cost: 20_000 * MOVEMENT_COST }
     }
 }
 
@@ -53,14 +72,14 @@ impl CostLimits {
 
     /// The cost of a request, or `None` if it is above `limit`. A single transaction cannot be split, and so is
     /// never too costly. The work of finding out is bounded by the limit too.
-    pub fn cost_within(&self, transactions: &Packed<Transaction>, limit: u64) -> Option<Cost> {
+    pub fn cost_within(&self, transactions: &Packed<Transaction>, limit: RequestLimit) -> Option<Cost> {
         let mut costs = self.running_costs(transactions);
         let first = costs.next()?;
         costs.try_fold(first, |_, cost| cost.is_within(limit).then_some(cost))
     }
 
     /// How many of a request's first transactions are within `limit`.
-    pub fn fits(&self, transactions: &Packed<Transaction>, limit: u64) -> u32 {
+    pub fn fits(&self, transactions: &Packed<Transaction>, limit: RequestLimit) -> u32 {
         self.running_costs(transactions).take_while(|cost| cost.is_within(limit)).count().max(1) as u32
     }
 

@@ -24,7 +24,7 @@ use std::{
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
     NodeId, Report, Time,
-    api::{Code, Failure, REQUEST_TRANSACTIONS_MAX, Share},
+    api::{Code, Failure, Share},
     log::StreamId,
     timing::{FAILOVER_MAX, LogLimiter},
     usage::{BrokerUsage, RequestUsage},
@@ -33,15 +33,15 @@ use tracing::warn;
 
 pub(crate) use self::{cost::is_urgent, usage::Backlog};
 use self::{
-    cost::{Cost, CostLimits},
+    cost::{Cost, CostLimits, RequestLimit},
     overload::Overload,
     usage::{FRACTION_OF_OTHERS, Shares, UsageRecord},
     window::{Slot, Window, Work},
 };
 use crate::{call::Submission, settings::Settings};
 
-/// The venue may put a call to the costliest rule in every transaction of a request.
-const VENUE_REQUEST_COST_MAX: u64 = REQUEST_TRANSACTIONS_MAX as u64 * 10_100_000;
+/// On a quiet venue a request may make as many calls as one group can, whatever their `cost_max`.
+const QUIET_REQUEST_CALLS: usize = 16;
 /// The venue's window holds this many times a broker's expected time, as it submits the trades between brokers.
 const VENUE_WINDOWS: u32 = 5;
 /// However slow the cluster is, a window holds this many transactions: 50 ms of a broker that sends half the peak.
@@ -224,17 +224,19 @@ impl<Job> Admission<Job> {
     }
 
     fn cost_of(&self, submission: &Submission, broker: &Broker<Job>) -> Result<Cost, Failure> {
-        let (always_taken, earned) = match submission.broker {
-            BrokerId::VENUE => (VENUE_REQUEST_COST_MAX, self.request_cost_max),
+        let (mut always_taken, mut limit) = (RequestLimit::VENUE, RequestLimit::VENUE);
+        if submission.broker != BrokerId::VENUE {
+            always_taken = RequestLimit::of_broker(self.request_cost_max);
             // A broker that has earned a wide window may as well fill it with one request.
-            id => (self.request_cost_max, broker.window.capacity(self.window_size(id, broker))),
-        };
-        let limit = always_taken.max(earned);
+            let earned = broker.window.capacity(self.window_size(submission.broker, broker));
+            limit = RequestLimit::of_broker(earned.max(self.request_cost_max));
+            limit.calls = if self.shares.is_quiet(&broker.usage) { QUIET_REQUEST_CALLS } else { 0 };
+        }
         self.cost_limits.cost_within(&submission.transactions, limit).ok_or_else(|| {
             let fits = self.cost_limits.fits(&submission.transactions, always_taken);
             let message = format!(
-                "this request could cost more than {always_taken} to execute, by its assets' `cost_max`: send its \
-                 first {fits} transactions alone"
+                "this request could keep others waiting too long, by the `cost_max` of the assets that it names: \
+                 send its first {fits} transactions alone"
             );
             Code::TooLarge.because(message).with_fits(fits)
         })

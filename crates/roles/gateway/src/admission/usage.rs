@@ -35,14 +35,15 @@ const HEAVY_EXECUTION: f64 = 0.06;
 const HEAVY_SHARERS_MAX: usize = 8;
 /// One transaction keeps a broker's throughput above this for three seconds.
 const ACTIVE_THROUGHPUT_MIN: f64 = 0.05;
+const QUIET_THROUGHPUT_MAX: f64 = 300.0;
 
 /// One broker's usage.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct UsageRecord {
     pub here: BrokerUsage,
     elsewhere: BrokerUsage,
-    /// Whether it was sending at the last review.
-    is_active: bool,
+    /// Its throughput at the last review.
+    reviewed_throughput: f64,
     /// Whether it takes much of the cluster's time.
     pub is_heavy: bool,
 }
@@ -56,8 +57,12 @@ impl UsageRecord {
 
     /// The part of the broker's work that comes through this gateway, which is the part of its window that it gets here.
     pub fn portion(&self, gateways: usize) -> f64 {
-        const IDLE: f64 = 1e-3;
-        ((self.here.execution + IDLE) / (self.total().execution + IDLE)).max(1.0 / gateways as f64)
+        // Counting execution time instead would widen the window just when the broker's calls turn slow.
+        ((self.here.throughput + 1.0) / (self.total().throughput + 1.0)).max(1.0 / gateways as f64)
+    }
+
+    fn is_active(&self) -> bool {
+        self.reviewed_throughput > ACTIVE_THROUGHPUT_MIN
     }
 
     /// Counts a request that was executed.
@@ -152,9 +157,9 @@ impl Shares {
         for (broker, record) in records {
             fade(&mut record.here, elapsed, unpublished);
             record.elsewhere = elsewhere.get(&broker).copied().unwrap_or_default();
-            record.is_active = record.total().throughput > ACTIVE_THROUGHPUT_MIN;
+            record.reviewed_throughput = record.total().throughput;
             self.everybody += record.total();
-            self.active += usize::from(record.is_active);
+            self.active += usize::from(record.is_active());
             let threshold = if record.is_heavy { heavy_from / 4.0 } else { heavy_from };
             record.is_heavy = record.total().execution > threshold;
             self.heavy += usize::from(record.is_heavy);
@@ -177,7 +182,12 @@ impl Shares {
 
     /// Whether any other broker has sent anything lately.
     pub fn has_company(&self, record: &UsageRecord) -> bool {
-        self.active > usize::from(record.is_active)
+        self.active > usize::from(record.is_active())
+    }
+
+    /// Whether the other brokers send so little that hardly any of them could notice a delay.
+    pub fn is_quiet(&self, record: &UsageRecord) -> bool {
+        self.everybody.throughput - record.reviewed_throughput < QUIET_THROUGHPUT_MAX
     }
 
     /// Takes a broker to be heavy until the next review, which it would otherwise have to wait for.

@@ -29,9 +29,9 @@ fn attackers(count: u16) -> Load {
 
 #[test]
 fn brokers_who_flood_with_costly_calls_keep_nobody_else_waiting() {
-    for (asset, rule_us, size) in [(CASH, 1, 8_000), (TIGHT, 40, 49), (TIGHT, 2_400, 1), (LOOSE, 2_000, 4)] {
+    for (asset, rule_us, size) in [(CASH, 1, 8_000), (TIGHT, 40, 20), (TIGHT, 2_400, 1), (LOOSE, 2_000, 1)] {
         for (count, honest_rate) in [(1, 2_000), (5, 80_000)] {
-            let flood = Load { asset, rule_us, size, rate: size * 1_000, ..attackers(count) };
+            let flood = Load { asset, rule_us, size, rate: size * 2_000, ..attackers(count) };
             let [flood, others] = offer(&mut scene(), [flood, honest(honest_rate)], |_, _| {});
             println!("{count} with calls of {rule_us} us: {flood:?}\n    the others: {others:?}");
             assert!(
@@ -52,7 +52,7 @@ fn brokers_who_flood_with_costly_calls_keep_nobody_else_waiting() {
 fn without_windows_one_broker_keeps_all_waiting() {
     let settings =
         Settings { broker_window_ms: 60_000, broker_cost_max: u64::MAX / 4, ..Settings::default() };
-    let flood = Load { asset: TIGHT, rule_us: 40, size: 49, rate: 100_000, ..attackers(1) };
+    let flood = Load { asset: TIGHT, rule_us: 40, size: 20, rate: 100_000, ..attackers(1) };
     let [_, others] = offer(&mut Scene::new(1, CAPACITY, settings), [flood, honest(2_000)], |_, _| {});
     println!("without windows: {others:?}");
     assert!(others.within_50_ms < others.confirmed() / 2, "{others:?}");
@@ -60,7 +60,7 @@ fn without_windows_one_broker_keeps_all_waiting() {
 
 #[test]
 fn a_broker_that_earns_a_wide_window_and_then_abuses_it_does_so_only_once() {
-    let polite = Load { asset: LOOSE, rate: 4_000, size: 4, during_ms: 0..3_000, ..attackers(1) };
+    let polite = Load { asset: LOOSE, rate: 4_000, size: 1, during_ms: 0..3_000, ..attackers(1) };
     let abuse = Load { rule_us: 5_000, during_ms: 3_000..SECONDS * 1_000, ..polite.clone() };
     let [polite, abuse, others] = offer(&mut scene(), [polite, abuse, honest(2_000)], |_, _| {});
     println!("polite: {polite:?}\nthen: {abuse:?}\nthe others: {others:?}");
@@ -95,7 +95,7 @@ fn one_honest_broker_can_send_half_the_peak_even_through_a_failover_and_an_attac
     let large = Load { brokers: 6..7, asset: TIGHT, rule_us: 10, rate: 20_000, size: 20, ..market(0) };
     let payments = Load { asset: CASH, ..large.clone() };
     let flood =
-        Load { asset: TIGHT, rule_us: 40, size: 49, rate: 100_000, during_ms: 6_000..9_000, ..attackers(1) };
+        Load { asset: TIGHT, rule_us: 40, size: 20, rate: 100_000, during_ms: 6_000..9_000, ..attackers(1) };
     let failover = |scene: &mut Scene, now_ms| match now_ms {
         3_000 => scene.model.borrow_mut().leader = None,
         3_130 => scene.model.borrow_mut().leader = Some((2, 1)),
@@ -112,16 +112,23 @@ fn one_honest_broker_can_send_half_the_peak_even_through_a_failover_and_an_attac
 #[test]
 fn a_request_that_is_too_costly_is_told_how_much_of_it_fits() {
     let mut scene = scene();
-    for (asset, fits) in [(TIGHT, 49), (LOOSE, 16)] {
+    for (asset, fits) in [(TIGHT, 20), (LOOSE, 1)] {
         let refusal = scene.ask(0, submit(1, transfers(asset, 1, 8_000))).unwrap_err();
         assert_eq!((refusal.code, refusal.fits), (Code::TooLarge, Some(fits)));
         scene.ask(0, submit(1, transfers(asset, 1, fits.into()))).unwrap();
         scene.ask(0, submit(0, transfers(asset, 1, 8_000))).expect("the venue is trusted");
     }
+    let mut scene = self::scene();
+    scene
+        .ask(0, submit(1, transfers(LOOSE, 1, 16)))
+        .expect("a quiet venue takes as many calls as a group makes");
+    scene.ask(0, submit(2, transfers(CASH, 1, 1_000))).unwrap();
+    scene.world.run_for(ms(150));
+    assert_eq!(scene.ask(0, submit(3, transfers(LOOSE, 1, 16))).unwrap_err().fits, Some(1));
     let movements = transfers(LOOSE, 1, 16).iter().map(|transaction| transaction.movements()[0]).collect();
     let group = Transaction { by: BrokerId(1), operation: Operation::Atomic(movements) };
-    assert_eq!(scene.ask(0, submit(1, [&group; 2].into_iter().collect())).unwrap_err().fits, Some(1));
-    scene.ask(0, submit(1, [&group].into_iter().collect())).expect("one transaction cannot be split");
+    assert_eq!(scene.ask(0, submit(4, [&group; 2].into_iter().collect())).unwrap_err().fits, Some(1));
+    scene.ask(0, submit(4, [&group].into_iter().collect())).expect("one transaction cannot be split");
 }
 
 #[test]
