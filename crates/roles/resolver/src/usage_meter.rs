@@ -16,6 +16,8 @@ const BLOCKING_MIN: Duration = Duration::from_millis(5);
 const CHUNK_SLACK: Duration = Duration::from_millis(5);
 /// Far more chunks than can be waiting for their turn.
 const CHUNKS_MAX: usize = 4_096;
+/// Far more transactions than can be executed while their entries are unfinished.
+const UNFINISHED_MAX: u64 = 1 << 20;
 
 /// How quickly an executor got through a chunk.
 struct ChunkSpeed {
@@ -60,7 +62,10 @@ impl UsageMeter {
     /// Counts the calls of one step of execution, which begins at `first`. [`Self::end_step`] must follow.
     pub fn on_calls(&mut self, first: Seq, calls: &[RuleCall]) {
         while self.chunks.pop_front_if(|chunk| *chunk.seqs.end() < first).is_some() {}
-        if self.spent.is_empty() {
+        // After loading a checkpoint, execution goes on from somewhere else, before or after.
+        let is_elsewhere = first.0.checked_sub(self.first.0).is_none_or(|ahead| ahead > UNFINISHED_MAX);
+        if self.spent.is_empty() || is_elsewhere {
+            self.spent.clear();
             self.first = first;
         }
         // Calls come in runs of the same chunk, so the last one found is tried first.
@@ -182,6 +187,16 @@ mod tests {
             meter.end_step(Duration::from_millis(elapsed_ms));
             assert_eq!(charges(&mut meter), expected);
         }
+    }
+
+    #[test]
+    fn it_starts_afresh_when_execution_goes_on_from_a_checkpoint() {
+        let mut meter = UsageMeter::default();
+        for first in [50, u64::MAX / 2, 1] {
+            meter.on_calls(Seq(first), &[call(first, 1_000_000, Source::Untraced)]);
+            meter.end_step(Duration::from_millis(1));
+        }
+        assert_eq!(charges(&mut meter), [1_000, 0]);
     }
 
     #[test]

@@ -24,6 +24,7 @@ const FILES: &[(&str, &str)] = &files![
     "page.js",
     "panels.js",
     "plot.js",
+    "usage.js",
     "search.js"
 ];
 
