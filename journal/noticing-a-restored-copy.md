@@ -38,10 +38,12 @@ neither a leader nor all its replicas, or if another gateway is serving, which p
 - We meant to remember a match until the ledger's tip moved. But posters and gateways have no disk, so an operator may well leave them running
   through the restore. A match now allows posting for 3 s and is renewed every second. And a gateway that is given a sequence number which it had seen
   executed before the request arrived answers `outcome_unknown`, and stops.
+- That last check was not enough. It fires only once the fork is in the log, and another gateway could then answer the resent request as a repeat.
+  So a gateway now also stops as soon as the resolvers that it hears have gone back behind the ledger, and sends them nothing.
 
 ## What remains
 
 Transactions that were acknowledged, but whose header never reached the ledger, are lost without a sign if every disk goes back to before them.
 And a venue that starts while the ledger is away may fork. It stops when the ledger returns, with nothing posted.
 
-The planted bug `post-on-a-fork` takes the comparison out, and a test catches it. Two tests on real processes restore a copy, with the ledger up and down.
+The planted bug `post-on-a-fork` takes the comparison out, and a test catches it. Three tests on real processes restore a copy: with the ledger up, with it down, and with gateways and posters running.

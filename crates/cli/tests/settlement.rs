@@ -192,9 +192,8 @@ impl Venue {
         self.cluster.nodes().into_iter().filter(|id| id.role != Role::Ledger).collect()
     }
 
-    /// Stops the venue's own nodes, and runs `change` on each one's data folder and its place in a backup.
-    fn while_stopped(&mut self, change: impl Fn(&Path, &Path)) {
-        let nodes = self.own_nodes();
+    /// Stops some nodes, and runs `change` on each one's data folder and its place in a backup.
+    fn while_stopped(&mut self, nodes: &[NodeId], change: impl Fn(&Path, &Path)) {
         nodes.iter().for_each(|&id| self.cluster.kill(id).unwrap());
         for &id in nodes.iter().filter(|&&id| self.cluster.data_dir(id).exists()) {
             change(&self.cluster.data_dir(id), &self.folder.path().join(format!("backup-{id}")));
@@ -205,14 +204,16 @@ impl Venue {
     /// Submits some traffic before a backup and some after it, and waits until all of it is final.
     fn outlive_a_backup(&mut self, workload: &Workload) {
         self.submit(workload.setup());
-        self.while_stopped(copy_folder);
+        self.while_stopped(&self.own_nodes(), copy_folder);
         self.cluster.wait_until_ready(&self.own_nodes()).unwrap();
         self.submit(workload.traffic().take(100));
         self.wait_until_final();
     }
 
-    fn restore_the_backup(&mut self) {
-        self.while_stopped(|data, backup| copy_folder(backup, data));
+    /// Puts the backup back on all of the venue's nodes but those of some roles, which keep running.
+    fn restore_the_backup(&mut self, running: &[Role]) {
+        let nodes: Vec<_> = self.own_nodes().into_iter().filter(|id| !running.contains(&id.role)).collect();
+        self.while_stopped(&nodes, |data, backup| copy_folder(backup, data));
     }
 
     /// Waits until the venue gives this reason for being out of service, and checks that it really is.
@@ -239,10 +240,21 @@ fn copy_folder(from: &Path, to: &Path) {
 fn a_venue_restored_from_an_earlier_copy_gives_out_no_number_that_the_ledger_holds() {
     let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
     venue.outlive_a_backup(&workload);
-    venue.restore_the_backup();
+    venue.restore_the_backup(&[]);
     let transaction = workload.traffic().nth(100).unwrap();
     assert!(venue.try_submit(std::slice::from_ref(&transaction)).is_err());
     venue.assert_refuses("holds transactions that this venue lacks", transaction);
+}
+
+#[test]
+fn gateways_and_posters_that_run_through_a_restore_acknowledge_nothing_after_it() {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    venue.outlive_a_backup(&workload);
+    venue.restore_the_backup(&[Role::Gateway, Role::Poster]);
+    // More than was lost, so that the shorter log would at once be the longer one.
+    let other_history: Vec<_> = workload.traffic().skip(100).take(300).collect();
+    assert!(venue.try_submit(&other_history).is_err());
+    venue.assert_refuses("holds transactions that this venue lacks", other_history[0].clone());
 }
 
 #[test]
@@ -251,7 +263,7 @@ fn a_venue_that_forked_while_the_ledger_was_away_stops_when_it_returns() {
     venue.outlive_a_backup(&workload);
     let ledgers: Vec<_> = venue.cluster.topology().of(Role::Ledger).collect();
     ledgers.iter().for_each(|&id| venue.cluster.kill(id).unwrap());
-    venue.restore_the_backup();
+    venue.restore_the_backup(&[]);
     let other_history: Vec<_> = workload.traffic().skip(100).take(300).collect();
     let gateways: Vec<_> = venue.cluster.topology().of(Role::Gateway).collect();
     venue.cluster.wait_until_ready(&gateways).unwrap();

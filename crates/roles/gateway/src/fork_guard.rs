@@ -10,6 +10,7 @@ use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     NodeId, Report, Role, Time, Topology,
     settlement::{Finding, ForkCheck},
+    timing::RESOLVER_TIMEOUT,
 };
 
 /// After a cold start, the ledger has this long to show that it is up. A report counts for as long.
@@ -24,6 +25,11 @@ pub(crate) struct ForkGuard {
     check: Option<ForkCheck>,
     /// Proof that history was lost. It stands until this gateway restarts.
     fork: Option<String>,
+    /// What each resolver last said that it has executed, and when. Unlike the gateway's other view of that, this
+    /// goes back if the resolvers are restored while the gateway keeps running.
+    resolvers: BTreeMap<NodeId, (Seq, Time)>,
+    /// The last transaction that was both executed here and on the ledger.
+    anchored: Seq,
     ledger_heard_at: BTreeMap<NodeId, Time>,
     ledger_leader_heard_at: Option<Time>,
     ready_gateway_heard_at: Option<Time>,
@@ -35,7 +41,7 @@ impl ForkGuard {
     pub fn new(topology: &Topology) -> Self {
         let ledger_replicas = topology.of(Role::Ledger).count();
         let mut guard = Self { ledger_replicas, has_started: ledger_replicas == 0, ..Self::default() };
-        guard.update(Seq(0), Time::ZERO);
+        guard.update(Time::ZERO);
         guard
     }
 
@@ -44,6 +50,10 @@ impl ForkGuard {
             self.fork = check.objection();
         }
         self.check = Some(check);
+    }
+
+    pub fn on_progress(&mut self, resolver: NodeId, executed: Seq, now: Time) {
+        self.resolvers.insert(resolver, (executed, now));
     }
 
     pub fn on_report(&mut self, from: NodeId, report: &Report, now: Time) {
@@ -67,13 +77,23 @@ impl ForkGuard {
         });
     }
 
-    /// Decides whether the gateway may serve, given the last transaction that the venue has executed.
-    pub fn update(&mut self, executed: Seq, now: Time) {
+    /// Decides whether the gateway may serve.
+    pub fn update(&mut self, now: Time) {
+        let live = self.resolvers.values().filter(|(_, heard_at)| now <= *heard_at + RESOLVER_TIMEOUT);
+        // With no resolver in touch the gateway cannot serve anyway, and has a better reason to give.
+        let executed = live.map(|&(executed, _)| executed).max().unwrap_or(self.anchored);
+        if let Some(check) = self.check {
+            self.anchored = self.anchored.max(check.seq.min(executed));
+        }
         self.has_started = self.has_started || self.may_start(executed, now);
         self.objection = match self.check {
             _ if self.fork.is_some() => self.fork.clone(),
             // If the log reaches that far, then it is only the archives that lag.
             Some(check) if check.finding == Finding::Missing && executed < check.seq => check.objection(),
+            _ if executed < self.anchored => Some(format!(
+                "no resolver has executed transaction {}, which is on the base ledger",
+                self.anchored
+            )),
             _ if self.has_started => None,
             _ => {
                 Some("waiting for a poster to check this venue's history against the base ledger".to_owned())
@@ -121,7 +141,8 @@ mod tests {
     }
 
     fn serves(guard: &mut ForkGuard, executed: u64, now: Time) -> bool {
-        guard.update(Seq(executed), now);
+        guard.on_progress(NodeId { role: Role::Resolver, index: 0 }, Seq(executed), now);
+        guard.update(now);
         guard.objection().is_none()
     }
 
@@ -146,6 +167,15 @@ mod tests {
         assert!(!serves(&mut guard, 0, LATER));
         guard.on_report(NodeId { role: Role::Gateway, index: 1 }, &Report::healthy(), LATER);
         assert!(serves(&mut guard, 0, LATER));
+    }
+
+    #[test]
+    fn resolvers_that_go_back_behind_the_ledger_stop_a_gateway_before_any_poster_notices() {
+        let mut guard = guard();
+        guard.on_check(check(Finding::Same));
+        assert!(serves(&mut guard, 150, Time::ZERO));
+        assert!(!serves(&mut guard, 99, LATER));
+        assert!(serves(&mut guard, 100, LATER));
     }
 
     #[test]

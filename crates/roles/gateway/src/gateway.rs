@@ -680,7 +680,10 @@ impl<Ticket> Node for Gateway<Ticket> {
                 self.cluster.on_resolver(now);
                 answers.iter().for_each(|answer| self.on_bundle_result(answer, io));
             }
-            Message::Results(ResultMessage::Progress(progress)) => self.cluster.on_progress(progress, now),
+            Message::Results(ResultMessage::Progress(progress)) => {
+                self.cluster.fork_guard.on_progress(from, progress.executed, now);
+                self.cluster.on_progress(progress, now);
+            }
             Message::Results(ResultMessage::ReadResult { id, seq, found }) => {
                 self.on_read_result(from, id, seq, found, io)
             }
@@ -701,7 +704,7 @@ impl<Ticket> Node for Gateway<Ticket> {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        self.cluster.fork_guard.update(self.cluster.progress.executed, io.now());
+        self.cluster.fork_guard.update(io.now());
         self.is_ready = self.is_connected(io.now());
         self.cluster.log_outage(io.now());
         self.stages.log_slowest(io.now());
