@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, thread};
 
 use anyhow::{Context, ensure};
-use keelhaul_audit::{Anchored, LedgerSource, RemoteLedger};
+use keelhaul_audit::{Anchored, LedgerSource, RemoteLedger, confirm_published};
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_state::BalanceProof;
@@ -60,9 +60,14 @@ impl Claim {
         };
         let proven = proof.verify(&header.root).context("the proof does not lead to the anchored root")?;
         ensure!(proven.to_string() == *amount, "the proof shows {proven}, not {amount}");
+        // This can take half a minute, so it is left to those who asked for finality.
+        if until_final {
+            confirm_published(ledger, self.batch).context("the venue says that the batch is published")?;
+        }
         say!("Proven: account {account} held {amount} of asset {asset} after transaction {}.", header.last);
         let depth = match (is_published, is_final) {
-            (_, true) => "final",
+            _ if until_final => "final",
+            (_, true) => "final, by the venue's watermarks",
             (true, false) => "published, but not yet final",
             (false, false) => "not yet published, so nobody outside can check that root yet",
         };

@@ -2,11 +2,11 @@
 //!
 //! Only final entries are executed, so a rewrite never has to be undone.
 
-use std::{collections::VecDeque, path::Path};
+use std::path::Path;
 
 use keelhaul_ledger_format::Watermarks;
 use keelhaul_protocol::{
-    ledger::{self, Height, PAGE_ENTRIES_MAX},
+    ledger::{self, Height},
     settlement::BatchNumber,
 };
 use keelhaul_snapshot::{Manifest, SnapshotSource};
@@ -16,7 +16,7 @@ use crate::{
     Error, Executed, LedgerSource,
     auditor::Auditor,
     seek::{self, Start},
-    source::unchecked,
+    source::{FinalEntries, unchecked},
     state_file,
 };
 
@@ -47,7 +47,7 @@ pub struct Summary {
 pub struct Audit<'a> {
     source: &'a mut dyn LedgerSource,
     auditor: Auditor,
-    page: VecDeque<ledger::Entry>,
+    entries: FinalEntries,
     /// The last final entry when the head was last read, and its watermarks.
     goal: Height,
     finalized: Watermarks,
@@ -110,7 +110,7 @@ impl<'a> Audit<'a> {
         let mut audit = Self {
             source,
             auditor,
-            page: VecDeque::new(),
+            entries: FinalEntries::default(),
             goal: Height(0),
             finalized,
             included,
@@ -150,7 +150,7 @@ impl<'a> Audit<'a> {
             if self.auditor.reader.is_stopped() || self.auditor.reader.state.link.height >= self.goal {
                 return self.auditor.invalid().map_or(Ok(None), |invalid| Err(invalid.into()));
             }
-            let entry = self.next_entry()?;
+            let entry = self.entries.after(self.source, self.auditor.reader.state.link)?;
             self.auditor.reader.take(&entry);
         }
     }
@@ -166,17 +166,6 @@ impl<'a> Audit<'a> {
         // The next range takes this entry's watermarks on trust, so the rest of it is read to check them.
         while self.auditor.reader.next_frame().is_some() {}
         self.auditor.invalid().map_or(Ok(()), |invalid| Err(invalid.into()))
-    }
-
-    fn next_entry(&mut self) -> Result<ledger::Entry, Error> {
-        let height = self.auditor.reader.state.link.height.next();
-        if self.page.is_empty() {
-            let (head, entries) = self.source.entries(height, PAGE_ENTRIES_MAX)?;
-            self.page.extend(entries.into_iter().take_while(|entry| entry.height <= head.finalized.height));
-        }
-        let entry = self.page.pop_front().filter(|entry| self.auditor.follows(entry));
-        entry
-            .ok_or_else(|| Error::Unchecked(format!("the ledger did not serve its final entry {}", height.0)))
     }
 
     /// Whether every batch whose body was final at the last refresh has been found to hold.

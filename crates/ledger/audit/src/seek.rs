@@ -38,7 +38,7 @@ pub(crate) fn refusal(batch: BatchNumber, reason: impl std::fmt::Display) -> Err
 pub(crate) struct Start {
     /// That batch's header, as the ledger has it.
     header: Header,
-    reader: Reader,
+    pub reader: Reader,
 }
 
 impl Start {

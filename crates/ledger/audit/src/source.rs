@@ -1,10 +1,15 @@
 //! Where an audit reads the ledger, and what can be looked up there without re-executing.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use keelhaul_base_ledger::{Chain, http::Client};
 use keelhaul_ledger_format::{Notice, Payload, Verdict, Watermarks};
 use keelhaul_protocol::{
-    ledger::{self, Author, ENTRY_BYTES_MAX, Head, Height, PAGE_NOTES_MAX, Reply, Request, Response},
+    ledger::{
+        self, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply,
+        Request, Response,
+    },
     settlement::{BatchNumber, Header},
 };
 use tokio::runtime::Runtime;
@@ -33,7 +38,7 @@ pub struct Anchored {
     pub header: Header,
     /// The entry that holds it.
     pub height: Height,
-    /// Whether the batch's transactions are on the ledger too.
+    /// Whether the venue's watermarks say that the batch's transactions are on the ledger too.
     pub is_published: bool,
     /// Whether they are, and deeper than any rewrite.
     pub is_final: bool,
@@ -130,6 +135,23 @@ fn venue_entry_by(
         }
     }
     Ok(None)
+}
+
+/// Reads final entries in order, a page at a time.
+#[derive(Default)]
+pub(crate) struct FinalEntries(VecDeque<ledger::Entry>);
+
+impl FinalEntries {
+    /// The child of an entry, which must be the last one that this gave, or any at first.
+    pub fn after(&mut self, source: &mut dyn LedgerSource, parent: EntryRef) -> Result<ledger::Entry, Error> {
+        let height = parent.height.next();
+        if self.0.is_empty() {
+            let (head, entries) = source.entries(height, PAGE_ENTRIES_MAX)?;
+            self.0.extend(entries.into_iter().take_while(|entry| entry.height <= head.finalized.height));
+        }
+        let entry = self.0.pop_front().filter(|entry| (entry.height, entry.parent) == (height, parent.hash));
+        entry.ok_or_else(|| unchecked(format!("the ledger did not serve its final entry {}", height.0)))
+    }
 }
 
 /// An entry of the venue's, and what it says.

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, iter::repeat, rc::Rc};
 
 use bytes::Bytes;
-use keelhaul_audit::{Defect, Error, InvalidBatch, LedgerSource, Referee};
+use keelhaul_audit::{Defect, Error, InvalidBatch, LedgerSource, Referee, confirm_published};
 use keelhaul_base_ledger::Chain;
 use keelhaul_clearing::{AssetId, Operation, Packed, Price, Seq, Transaction};
 use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Notice, Payload, Verdict, Watermarks, compose};
@@ -57,7 +57,7 @@ fn entries_of(history: &History) -> Vec<Payload> {
     entries(&history.headers, &history.transactions.chunks(BATCH).collect::<Vec<_>>())
 }
 
-pub fn chain_of(payloads: impl IntoIterator<Item = Bytes>) -> Chain {
+fn chain_of(payloads: impl IntoIterator<Item = Bytes>) -> Chain {
     let mut chain = Chain::default();
     for payload in payloads {
         let tip = chain.head().tip();
@@ -181,6 +181,19 @@ fn a_bad_header_does_not_hide_an_earlier_batch_whose_body_comes_later() {
     let mut chain = chain_of([&header_only, &header_only, &body_only].map(Payload::encode));
     let invalid = InvalidBatch { batch: BatchNumber(1), defect: Defect::Results };
     assert!(matches!(audit(&mut chain), Err(Error::Wrong(found)) if found == invalid));
+}
+
+#[test]
+fn a_batch_is_not_published_just_because_the_venue_says_so() {
+    let entries = with_entries(|entries| {
+        entries.truncate(3);
+        entries[2].body = Bytes::new();
+        entries[2].watermarks.cursor = entries[1].watermarks.cursor;
+    });
+    let mut chain = chain_of(entries.iter().map(Payload::encode));
+    assert!(chain.anchored_header(BatchNumber(3)).unwrap().unwrap().is_final, "the watermarks claim it");
+    assert!(confirm_published(&mut chain, BatchNumber(2)).is_ok());
+    assert!(matches!(confirm_published(&mut chain, BatchNumber(3)), Err(Error::Wrong(_))));
 }
 
 #[test]

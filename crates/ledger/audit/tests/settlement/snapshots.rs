@@ -2,7 +2,9 @@
 
 use std::{cell::Cell, iter::repeat, num::NonZeroUsize, rc::Rc, sync::Arc};
 
-use keelhaul_audit::{Audit, Defect, Error, InvalidBatch, LedgerSource, Referee, Summary, audit_ranges};
+use keelhaul_audit::{
+    Audit, Defect, Error, InvalidBatch, LedgerSource, Referee, Summary, audit_ranges, confirm_published,
+};
 use keelhaul_base_ledger::Chain;
 use keelhaul_clearing::{Date, Write};
 use keelhaul_ledger_format::Notice;
@@ -106,6 +108,7 @@ fn every_batch_can_be_checked_from_the_snapshot_before_it() {
         for header in &stage.history.headers {
             let (summary, executed) = check_batch(&mut *stage.chain(), &store, header.number.0).unwrap();
             assert_eq!((summary.first_batch, summary.root), (header.number.0, hex::encode(header.root)));
+            confirm_published(&mut *stage.chain(), header.number).unwrap();
             assert_eq!(executed, header.last.0 - header.first.0 + 1);
         }
         assert_ranges_agree(&stage.chain(), &store, "an honest chain");
