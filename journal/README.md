@@ -11,7 +11,7 @@ One file for each key decision: the problem, how we knew, what we tried, the num
 | gateways | [One port for HTTP and gRPC](one-port.md) · [Strangers](strangers.md) · [Resending safely](resending-safely.md) · [A gateway that lags](a-gateway-that-lags.md) · [Telling overload from a stall](telling-overload-from-a-stall.md) · [One broker against the rest](one-broker-against-the-rest.md) |
 | archives | [Archives hold the same bytes](archive-files.md) · [Checkpoints without the state](archive-checkpoints.md) · [Two workers for the archive](archive-workers.md) |
 | history | [History in the store](history-in-the-store.md) |
-| settlement | [A codec that learns](codec.md) · [Posting without memory](posting.md) · [How the base ledger keeps time](base-ledger.md) · [The audit and the referee](audit-and-referee.md) |
+| settlement | [A codec that learns](codec.md) · [Posting without memory](posting.md) · [How the base ledger keeps time](base-ledger.md) · [The audit and the referee](audit-and-referee.md) · [Auditing from snapshots](auditing-from-snapshots.md) · [Noticing a restored copy](noticing-a-restored-copy.md) · [Reads and restarts of the ledger](ledger-reads-and-restarts.md) |
 | processes | [One thread for a role](the-runtime.md) · [Leaving no process behind](leaving-no-process-behind.md) · [Killing nodes from the console](killing-nodes-from-the-console.md) |
 | testing | [Simulating the cluster](simulating-the-cluster.md) · [Faults on real processes](faults-on-real-processes.md) · [Bugs that the tests found](bugs-found.md) |
 
