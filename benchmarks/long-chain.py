@@ -21,7 +21,7 @@ from pathlib import Path
 RATE = 60_000
 # A short chain is grown slowly, so that it has some snapshots too.
 SECONDS_MIN = 25
-SAMPLES = 16
+SAMPLES = int(os.environ.get("SAMPLES", 16))
 
 program, folder, accounts = sys.argv[1], Path(sys.argv[2]).resolve(), sys.argv[3]
 cluster_file = folder / "cluster.json"

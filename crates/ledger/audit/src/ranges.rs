@@ -10,14 +10,16 @@ use std::{
     thread,
 };
 
-use keelhaul_ledger_format::BatchEnd;
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_snapshot::{Manifest, SnapshotSource};
 
-use crate::{Audit, Error, InvalidBatch, LedgerSource, Summary, audit::find_snapshot};
+use crate::{Audit, Error, InvalidBatch, LedgerSource, Summary, audit::find_snapshot, seek::find_body_end};
 
-/// Ranges differ in cost, so each thread gets a few. Each also costs a snapshot and up to a segment's decoding.
+/// Ranges differ in cost, so each thread gets a few.
 const RANGES_PER_THREAD: u64 = 2;
+/// A range first decodes what comes before it in its segment. One that would decode more than this many times its own
+/// length takes more work from the other threads than it spares them.
+const WARM_UP_RATIO_MAX: u64 = 2;
 
 /// What an audit found to hold, and the first batch that does not, if there is one.
 type Findings = (Summary, Option<InvalidBatch>);
@@ -30,9 +32,7 @@ pub fn audit_ranges<Ledger: LedgerSource>(
     threads: NonZeroUsize,
 ) -> Result<Findings, Error> {
     let mut ledger = connect()?;
-    let top = ledger.head()?.finalized.height;
-    let end = ledger.watermarks_at(top)?.published;
-    let starts = choose_starts(snapshots, end, threads.get() as u64 * RANGES_PER_THREAD)?;
+    let starts = choose_starts(&mut ledger, snapshots, threads.get() as u64 * RANGES_PER_THREAD)?;
     let audit_range = |range: usize, last: Option<BatchNumber>| -> Result<Findings, Error> {
         let mut ledger = connect()?;
         let mut audit = Audit::start_range(&mut ledger, snapshots, starts[range].as_ref(), last)?;
@@ -68,16 +68,24 @@ pub fn audit_ranges<Ledger: LedgerSource>(
 
 /// Where the ranges start: at the first entry, and then at snapshots that are about evenly spread.
 fn choose_starts(
+    ledger: &mut dyn LedgerSource,
     snapshots: &dyn SnapshotSource,
-    end: BatchEnd,
     ranges: u64,
 ) -> Result<Vec<Option<Manifest>>, Error> {
+    let top = ledger.head()?.finalized.height;
+    let end = ledger.watermarks_at(top)?.published;
     let (mut starts, mut before, mut range_end) = (Vec::new(), end.batch, end.seq.0);
     while before.0 > 1
         && let Some(manifest) = find_snapshot(snapshots, BatchNumber(before.0 - 1))?
     {
         before = manifest.batch();
-        if range_end.saturating_sub(manifest.header.last.0) >= end.seq.0 / ranges {
+        let length = range_end.saturating_sub(manifest.header.last.0);
+        if length < end.seq.0 / ranges {
+            continue;
+        }
+        let segment_start =
+            find_body_end(ledger, top, before)?.map_or(0, |(.., segment)| segment.after.seq.0);
+        if manifest.header.last.0.saturating_sub(segment_start) / WARM_UP_RATIO_MAX <= length {
             range_end = manifest.header.last.0;
             starts.push(Some(manifest));
         }

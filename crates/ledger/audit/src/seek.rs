@@ -54,14 +54,7 @@ impl Start {
     ) -> Result<Self, Error> {
         let lost = || Error::Unchecked(format!("the ledger's watermarks do not lead to batch {}", batch.0));
         let (header_height, header) = find_header(source, top, batch)?.ok_or_else(lost)?;
-        let (end_entry, end) =
-            first_entry_where(source, top, |at| at.published.batch >= batch)?.ok_or_else(lost)?;
-        let (through, claimed) = (end_entry.height, end.watermarks);
-        // That entry may go on into a later segment, but the entry before it cannot.
-        let segment = match claimed.segment {
-            segment if segment.after.batch <= batch => segment,
-            _ => source.watermarks_at(Height(through.0 - 1))?.segment,
-        };
+        let (through, claimed, segment) = find_body_end(source, top, batch)?.ok_or_else(lost)?;
         let (link, skipped_bytes) = find_segment(source, through, segment)?.ok_or_else(lost)?;
         let transactions = header.last.0.checked_sub(segment.after.seq.0).ok_or_else(lost)?;
 
@@ -93,6 +86,23 @@ impl Start {
         auditor.first_batch = auditor.verified.next_batch();
         Ok(auditor)
     }
+}
+
+/// The entry in which a batch's body ends, that entry's watermarks, and a segment from which to decode up to there.
+pub(crate) fn find_body_end(
+    source: &mut dyn LedgerSource,
+    top: Height,
+    batch: BatchNumber,
+) -> Result<Option<(Height, Watermarks, CodecSegment)>, Error> {
+    let Some((entry, payload)) = first_entry_where(source, top, |at| at.published.batch >= batch)? else {
+        return Ok(None);
+    };
+    // That entry may go on into a later segment, but the entry before it cannot.
+    let segment = match payload.watermarks.segment {
+        segment if segment.after.batch <= batch => segment,
+        _ => source.watermarks_at(Height(entry.height.0 - 1))?.segment,
+    };
+    Ok(Some((entry.height, payload.watermarks, segment)))
 }
 
 /// The entry before the one in which a segment begins, and how much of that one's body comes before the segment.
