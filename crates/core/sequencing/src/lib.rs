@@ -95,6 +95,7 @@ impl Registry {
                 self.position.batch.0 += 1;
                 Admitted::Sealed(self.position.batch)
             }
+            Command::Recovered(_) => unreachable!("authorizing a recovered bundle makes it an ordinary one"),
             Command::Halt(batch) => {
                 self.halted.get_or_insert(*batch);
                 Admitted::Nothing

@@ -56,6 +56,9 @@ impl Authorization {
                     );
                 }
             }
+            if let Command::Recovered(bundle) = command {
+                command = Command::Bundle(bundle);
+            }
             pipeline.push(index, command);
         }
     }

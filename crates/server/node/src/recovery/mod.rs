@@ -27,6 +27,7 @@ use keelhaul_audit::{LedgerSource, RemoteLedger};
 use keelhaul_base_ledger::http::Client;
 use keelhaul_disk::{Disk, FileDisk, SimulatedDisk};
 use keelhaul_protocol::{NodeId, Role, archive::Position, settlement::BatchNumber};
+use keelhaul_sequencing::Authorizer;
 use keelhaul_snapshot::SnapshotSource;
 use keelhaul_store::SharedStore;
 use serde::{Deserialize, Serialize};
@@ -117,6 +118,7 @@ fn prepare(dir: &Path, plan: &Plan) -> anyhow::Result<Decision> {
         archives: surviving_disks(dir, plan, Role::Archive, &mut report)?,
         sequencers: surviving_disks(dir, plan, Role::Sequencer, &mut report)?,
         backup_end: Position::default(),
+        authorizer: Authorizer::new(plan.config(nodes(plan, Role::Resolver)[0]).keys()?),
     };
     let mut ledger = open_ledger(dir, plan, &config)?;
     let mut damaged_key = None;

@@ -16,7 +16,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_replicated_log::StoppedLog;
 use keelhaul_sequencer::payload;
-use keelhaul_sequencing::{Admitted, Registry};
+use keelhaul_sequencing::{Admitted, Authorizer, Registry, Submitter};
 
 use super::ledger;
 
@@ -33,6 +33,8 @@ pub struct Survivors {
     pub sequencers: Vec<NamedDisk>,
     /// The last entry that was backed up. The world may have seen everything up to there.
     pub backup_end: Position,
+    /// Checks the entries that only the sequencers have, as a resolver would have.
+    pub authorizer: Authorizer,
 }
 
 /// What it kept.
@@ -90,7 +92,7 @@ impl Log {
                 let command = payload::decode(payload)?;
                 match self.since(index).first() {
                     None => self.push(name, command),
-                    Some(known) if *known == command => {}
+                    Some(known) if is_same_entry(known, &command) => {}
                     Some(_) => return Ok(Some("its log differs from the one that was executed")),
                 }
                 index = index.next();
@@ -98,6 +100,16 @@ impl Log {
         }
         Ok(None)
     }
+}
+
+/// Whether two sources have the same entry, although one may show it as it was after its keys were checked.
+fn is_same_entry(one: &Command, other: &Command) -> bool {
+    let (Command::Bundle(one) | Command::Recovered(one), Command::Bundle(other) | Command::Recovered(other)) =
+        (one, other)
+    else {
+        return one == other;
+    };
+    (one.channel, one.number, one.time) == (other.channel, other.number, other.time)
 }
 
 /// Writes an archive's files and a sequencer's to two empty disks.
@@ -123,22 +135,44 @@ pub fn rebuild(
     }
     let mut streams = BTreeSet::new();
     let mut log = read_archives(&mut salvage, &checkpoint, &mut streams)?;
+    let archived_count = log.since(start.index).len();
     read_sequencers(survivors.sequencers, &mut log, &mut account)?;
     for (source, last) in log.sources.iter().filter(|(_, last)| *last > start.index) {
         writeln!(account, "The log up to entry {} came from {source}.", last.0)?;
     }
-    let commands = log.since(start.index);
+    let mut commands = log.commands.split_off((start.index.0 - log.after.0) as usize);
+    authorize(&mut commands, archived_count, checkpoint.registry.clone(), &survivors.authorizer);
     commands.iter().for_each(|command| note_streams(command, &mut streams));
 
-    let registry = check_against_ledger(checkpoint.registry, commands, &mut salvage, ledger, &mut account)?;
+    let registry = check_against_ledger(checkpoint.registry, &commands, &mut salvage, ledger, &mut account)?;
     ensure!(
-        log.end() >= survivors.backup_end.index,
+        registry.position().index >= survivors.backup_end.index,
         "the store has held transactions up to {}, but only those up to {} can be had without a gap",
         survivors.backup_end.seq,
         registry.position().seq
     );
     write_log(sequencer, start.index, commands)?;
     Ok(Rebuilt { registry, streams, account })
+}
+
+/// Makes the entries that came from sequencers what their blocks would hold, as the first `archived_count` are already.
+fn authorize(
+    commands: &mut [Command],
+    archived_count: usize,
+    mut registry: Registry,
+    authorizer: &Authorizer,
+) {
+    for (place, command) in commands.iter_mut().enumerate() {
+        match command {
+            Command::Bundle(bundle) if place >= archived_count => {
+                let submitters: Vec<_> = bundle.requests.iter().map(Submitter::of).collect();
+                authorizer.authorize(bundle, &submitters, &registry);
+            }
+            Command::Recovered(bundle) => *command = Command::Bundle(bundle.clone()),
+            _ => {}
+        }
+        registry.admit(registry.position().index.next(), command);
+    }
 }
 
 fn note_streams(command: &Command, streams: &mut BTreeSet<StreamId>) {
@@ -240,10 +274,14 @@ fn check_against_ledger(
     Ok(registry)
 }
 
-fn write_log(disk: Box<dyn Disk>, pruned: LogIndex, commands: &[Command]) -> anyhow::Result<()> {
+fn write_log(disk: Box<dyn Disk>, pruned: LogIndex, commands: Vec<Command>) -> anyhow::Result<()> {
     let mut log = StoppedLog::create(disk, pruned)?;
     let (mut payloads, mut size_bytes) = (Vec::new(), 0);
-    for payload in commands.iter().map(payload::encode) {
+    for command in commands {
+        let payload = match command {
+            Command::Bundle(bundle) => payload::encode(&Command::Recovered(bundle)),
+            other => payload::encode(&other),
+        };
         size_bytes += payload.len();
         payloads.push(payload);
         if size_bytes >= APPEND_BYTES {
