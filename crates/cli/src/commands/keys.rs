@@ -40,8 +40,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         match args.action {
             Action::Add { broker, read_only, valid_for_days } => {
                 let valid_for_seconds = valid_for_days.map(|days| days * 86_400);
-                let request =
-                    AddKeyRequest { broker: broker.into(), read_only: Some(read_only), valid_for_seconds };
+                let request = AddKeyRequest {
+                    broker: broker.into(),
+                    read_only: Some(read_only),
+                    valid_for_seconds,
+                    ..Default::default()
+                };
                 let key = client.add_key_with(request).await?;
                 say!("broker {broker}{}\nid {}\nkey {}", limits(&key), key.id, key.key());
             }

@@ -135,6 +135,10 @@ impl Registry {
         if venue_keys == [&change.key] && change.grant != lasting {
             return Disposition::LastVenueKey;
         }
+        // This is a late copy of the request that added the key, and must not undo the revocation.
+        if self.keys.get(&change.key) == Some(&None) {
+            return Disposition::KeySet;
+        }
         // A revocation is never refused for lack of room.
         if self.keys.len() >= KEYS_MAX && change.grant.is_some() {
             return Disposition::TooManyKeys;

@@ -159,6 +159,8 @@ impl Client {
 
     /// As [`Self::add_key`], for a key that may be read-only or expire.
     pub async fn add_key_with(&self, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
+        // The call may reach several gateways, and each would otherwise make a key of its own.
+        let request = rpc::AddKeyRequest { seed: rand::random::<[u8; 32]>().to_vec().into(), ..request };
         call!(self, HEDGE_SLOW, add_key, request)
     }
 

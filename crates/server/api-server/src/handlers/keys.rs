@@ -19,6 +19,7 @@ use crate::{
     service::{Service, wrong_reply_kind},
 };
 
+const KEY_BYTES: usize = 24;
 /// Gateways tell each other ten times a second which changes they know, unless they are cut off.
 const SPREAD_WAIT_MAX: Duration = Duration::from_millis(1_200);
 const SPREAD_POLL: Duration = Duration::from_millis(20);
@@ -31,7 +32,14 @@ pub async fn add_key(
     caller.require_venue()?;
     let broker = u16::try_from(request.broker)
         .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
-    let key = hex::encode(rand::random::<[u8; 24]>());
+    let key = match request.seed.len() {
+        0 => hex::encode(rand::random::<[u8; KEY_BYTES]>()),
+        ..KEY_BYTES => return Err(Code::Malformed.because("field `seed` needs at least 24 random bytes")),
+        _ => hex::encode(
+            &blake3::derive_key("keelhaul API key", &[&broker.to_le_bytes(), &request.seed[..]].concat())
+                [..KEY_BYTES],
+        ),
+    };
     let id = KeyProof::of(&key).key_id();
     let expires =
         request.valid_for_seconds.map(|seconds| Timestamp(Timestamp::now().0 + 1000 * u64::from(seconds)));

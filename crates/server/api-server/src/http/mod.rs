@@ -234,6 +234,7 @@ async fn add_key(
         broker: body.broker.0,
         read_only: body.read_only,
         valid_for_seconds: body.valid_for_seconds.map(|seconds| seconds.0),
+        ..Default::default()
     };
     answer(handlers::keys::add_key(&service, &caller, request).await)
 }
