@@ -66,6 +66,11 @@ impl Encoder {
         }
         writer.finish()
     }
+
+    /// A decoder that carries on where the blocks encoded so far end.
+    pub fn to_decoder(&self) -> Decoder {
+        Decoder { model: self.model.clone() }
+    }
 }
 
 /// Undoes an [`Encoder`].

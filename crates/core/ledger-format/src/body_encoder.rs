@@ -5,7 +5,8 @@
 //! compresses better, and takes a restarted poster longer to make again.
 //!
 //! Every frame is decoded as soon as it is made, and a batch's bytes are held back until what was decoded
-//! has the hash in its header.
+//! has the hash in its header. Only frames that are final on the ledger already are not decoded, which halves the
+//! time that a restarted poster takes to catch up.
 
 use std::collections::VecDeque;
 
@@ -55,7 +56,10 @@ pub(crate) struct BodyEnd {
 #[derive(Debug)]
 pub struct BodyEncoder {
     encoder: Encoder,
-    checker: Decoder,
+    /// It is made from the encoder when the first frame of a segment is to be checked.
+    checker: Option<Decoder>,
+    /// The offset before which nothing will be posted again.
+    released: u64,
     segment: CodecSegment,
     segment_bytes: u64,
     segment_bytes_max: u64,
@@ -82,7 +86,8 @@ impl BodyEncoder {
     pub fn new(segment: CodecSegment) -> Self {
         Self {
             encoder: Encoder::new(),
-            checker: Decoder::new(),
+            checker: None,
+            released: 0,
             segment,
             segment_bytes: 0,
             segment_bytes_max: SEGMENT_BYTES,
@@ -133,10 +138,17 @@ impl BodyEncoder {
     }
 
     fn end_frame(&mut self, batch: BatchNumber) -> Result<(), BodyMismatch> {
+        // How long the frame will be is not known yet, so this leaves room for the longest.
+        if self.end.offset + 2 * FRAME_BYTES_MAX as u64 > self.released {
+            self.checker.get_or_insert_with(|| self.encoder.to_decoder());
+        }
         let block = self.encoder.encode(&self.gathered);
-        let decoded = self.checker.decode(&block).ok().filter(|decoded| *decoded == self.gathered);
-        let decoded: Packed<Transaction> = decoded.ok_or(BodyMismatch::Codec(batch))?.iter().collect();
-        self.hasher.update(decoded.bytes());
+        if let Some(checker) = &mut self.checker
+            && checker.decode(&block).ok().as_ref() != Some(&self.gathered)
+        {
+            return Err(BodyMismatch::Codec(batch));
+        }
+        self.hasher.update(self.gathered.iter().collect::<Packed<Transaction>>().bytes());
         let written = self.bytes.len();
         Frame { opens_segment: self.end == self.segment.start, block: &block }.write(&mut self.bytes);
         self.end = self.end.past(&self.bytes[written..]);
@@ -165,7 +177,8 @@ impl BodyEncoder {
         });
         let batches = self.done.batch.0 - self.segment.after.batch.0;
         if self.segment_bytes >= self.segment_bytes_max || batches >= SEGMENT_BATCHES {
-            (self.encoder, self.checker) = (Encoder::new(), Decoder::new());
+            self.encoder = Encoder::new();
+            self.checker = None;
             self.segment = CodecSegment { after: self.done, start: self.end };
             self.segment_bytes = 0;
         }
@@ -203,6 +216,7 @@ impl BodyEncoder {
 
     /// Lets go of what comes before an offset.
     pub fn release(&mut self, offset: u64) {
+        self.released = offset;
         let count = offset.min(self.end.offset).saturating_sub(self.start.offset) as usize;
         self.start = self.start.past(&self.bytes[..count]);
         self.bytes.drain(..count);

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// New transactions are refused while more than this waits to be published.
+    /// New transactions are refused while more than this waits to be published. The default holds 400,000,000
+    /// ordinary transactions, which is more than the ledger's day, with room for the busiest broker's share.
     pub backlog_budget_bytes: u64,
     /// Under overload, the queue is held to about this wait.
     pub queue_delay_ms: u64,
@@ -27,7 +28,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            backlog_budget_bytes: 3 << 30,
+            backlog_budget_bytes: 10 << 30,
             queue_delay_ms: 90,
             broker_window_ms: 10,
             broker_cost_max: 250_000_000,

@@ -34,7 +34,7 @@ pub async fn add_key(
         .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
     let key = match request.seed.len() {
         0 => hex::encode(rand::random::<[u8; KEY_BYTES]>()),
-        ..KEY_BYTES => return Err(Code::Malformed.because("field `seed` needs at least 24 random bytes")),
+        1..KEY_BYTES => return Err(Code::Malformed.because("field `seed` needs at least 24 random bytes")),
         _ => hex::encode(
             &blake3::derive_key("keelhaul API key", &[&broker.to_le_bytes(), &request.seed[..]].concat())
                 [..KEY_BYTES],
