@@ -7,7 +7,7 @@ use std::{
 };
 
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology, timing::LogLimiter,
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology, timing::{LogLimiter, REPORT_PERIOD},
 };
 
 use crate::{
@@ -20,7 +20,6 @@ use crate::{
     usage,
 };
 
-const REPORT_PERIOD: Duration = Duration::from_millis(500);
 /// Other threads can queue tasks faster than they are run, and must not keep the sockets waiting.
 const TASKS_PER_TURN_MAX: usize = 1024;
 

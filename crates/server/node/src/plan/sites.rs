@@ -92,7 +92,7 @@ fn check_survives_loss(topology: &Topology, lost: &SiteMembers) -> anyhow::Resul
 
 /// The name for a new executor in `site`, given the sites of those that are named already.
 ///
-/// Executor N holds shard N mod `shards`, so the name endpoints a copy of a shard. The shard that is in the fewest
+/// Executor N holds shard N mod `shards`, so the name places a copy of a shard. The shard that is in the fewest
 /// sites comes first, so that each gets a second site. Then each site gets every shard, so that reads stay in it.
 pub fn executor_name(named: &BTreeMap<u16, Option<&str>>, site: Option<&str>, shards: u16) -> Option<NodeId> {
     let first_free =
