@@ -7,10 +7,10 @@ use std::{
 
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{Fatal, Io, NodeId, Topology};
-use raft::{INVALID_ID, Raft, StateRole};
+use raft::{INVALID_ID, ProgressState, Raft, StateRole, eraftpb::Message};
 
 use crate::{
-    log::Log,
+    log::{Log, weight},
     raft_storage::RaftStorage,
     settings::Settings,
     timers::Timers,
@@ -19,8 +19,11 @@ use crate::{
 
 /// The entries in one message, unless a single one is larger. Copying this much takes well under 1 ms.
 pub const MESSAGE_BYTES_MAX: usize = 512 << 10;
-/// Appends on their way to one follower. At one batch every 2 ms, it covers the time of an election.
+/// Appends on their way to one follower. At one batch a millisecond, it covers the time of an election.
 const APPENDS_IN_FLIGHT_MAX: usize = 64;
+/// The same for large ones, as when a follower catches up. More would hold up the leader's other traffic, and
+/// overflow the link's queue, after which all would be sent again.
+const LARGE_APPENDS_IN_FLIGHT_MAX: usize = 4;
 
 /// One member of a Raft group.
 pub struct Member {
@@ -84,6 +87,23 @@ impl Member {
     pub fn step_down(&mut self, term: u64) {
         assert!(term >= self.raft.term, "terms only grow");
         self.raft.become_follower(term, INVALID_ID);
+    }
+
+    /// Bounds what an append, and those after it, put on the link to a follower that is behind.
+    pub fn pace(&mut self, append: &mut Message) {
+        // The library repeats a probe at every heartbeat until it is answered, and one entry probes as well as many.
+        if self.raft.prs().get(append.to).is_some_and(|follower| follower.state == ProgressState::Probe) {
+            append.entries.truncate(1);
+        }
+        let bytes: usize = append.entries.iter().map(|entry| weight(&entry.data)).sum();
+        if bytes > 0 {
+            let window = if bytes > MESSAGE_BYTES_MAX / 2 {
+                LARGE_APPENDS_IN_FLIGHT_MAX
+            } else {
+                APPENDS_IN_FLIGHT_MAX
+            };
+            self.raft.adjust_max_inflight_msgs(append.to, window);
+        }
     }
 
     pub fn log(&self) -> Ref<'_, Log> {

@@ -54,9 +54,10 @@ impl Persistence {
     fn send_early(&mut self, member: &mut Member, io: &mut dyn Io) {
         // Followers that keep up are all sent the same append, which is encoded once.
         let mut encoded = BTreeMap::new();
-        for message in std::mem::take(&mut member.raft.msgs) {
+        for mut message in std::mem::take(&mut member.raft.msgs) {
             match message.msg_type {
                 MessageType::MsgAppend => {
+                    member.pace(&mut message);
                     let identity = (message.term, message.index, message.entries.len(), message.commit);
                     let encode = || PeerMessage::Raft(RaftMessage::pack(&message)).encode();
                     io.send(
@@ -78,14 +79,17 @@ impl Persistence {
     }
 
     /// Holds a message. An acknowledgement replaces the one before it, if that says less.
+    ///
+    /// So does an answer to a heartbeat. The leader sends entries for each that it gets, and a follower that wakes
+    /// from a pause has hundreds of heartbeats to answer.
     fn hold(&mut self, message: Message) {
-        let acknowledges = |other: &Message| {
-            other.msg_type == MessageType::MsgAppendResponse
+        let is_alike = |other: &Message| {
+            matches!(other.msg_type, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse)
                 && !other.reject
-                && (other.to, other.term) == (message.to, message.term)
+                && (other.msg_type, other.to, other.term) == (message.msg_type, message.to, message.term)
         };
-        if acknowledges(&message) {
-            self.held.retain(|earlier| !acknowledges(earlier) || earlier.index > message.index);
+        if is_alike(&message) {
+            self.held.retain(|earlier| !is_alike(earlier) || earlier.index > message.index);
         }
         self.held.push(message);
     }

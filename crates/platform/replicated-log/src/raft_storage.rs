@@ -7,26 +7,34 @@ use std::{
 
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 
-use crate::log::{Entry, Log, Position};
+use crate::log::{Entry, Log, Position, weight};
+
+/// A full message for each of four followers.
+const READ_BYTES_PER_TURN: usize = 2 << 20;
 
 pub struct RaftStorage {
     pub log: RefCell<Log>,
     voters: Vec<u64>,
-    /// Whether old entries were read in this turn. Left alone, the library would read a follower's whole
+    /// What may still be read for followers in this turn. Left alone, the library would read a follower's whole
     /// window at once, and commits would wait.
-    read_old_entries: Cell<bool>,
+    read_budget_bytes: Cell<usize>,
     /// The library panics on an error of the disk, so that is kept from it, here.
     failure: Cell<Option<io::Error>>,
 }
 
 impl RaftStorage {
     pub fn new(log: Log, voters: Vec<u64>) -> Self {
-        Self { log: RefCell::new(log), voters, read_old_entries: Cell::new(false), failure: Cell::new(None) }
+        Self {
+            log: RefCell::new(log),
+            voters,
+            read_budget_bytes: Cell::new(READ_BYTES_PER_TURN),
+            failure: Cell::new(None),
+        }
     }
 
-    /// Allows another read of old entries, and reports a read that failed.
+    /// Renews the budget for reads, and reports a read that failed.
     pub fn end_turn(&self) -> io::Result<()> {
-        self.read_old_entries.set(false);
+        self.read_budget_bytes.set(READ_BYTES_PER_TURN);
         self.failure.take().map_or(Ok(()), Err)
     }
 
@@ -57,10 +65,20 @@ impl raft::Storage for RaftStorage {
         _: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         let mut log = self.log.borrow_mut();
-        if log.is_cached(low) || !self.read_old_entries.replace(true) {
+        let budget = self.read_budget_bytes.get();
+        if budget > 0 {
+            // A read that may reach the disk is the turn's last.
+            let is_cached = log.is_cached(low);
+            self.read_budget_bytes.set(0);
             match log.read(low, high - 1, max_size.into().map_or(usize::MAX, |size| size as usize)) {
                 Ok(entries) if entries.is_empty() => {}
-                Ok(entries) => return Ok(entries.into_iter().map(Into::into).collect()),
+                Ok(entries) => {
+                    if is_cached {
+                        let bytes = entries.iter().map(|entry| weight(&entry.payload)).sum();
+                        self.read_budget_bytes.set(budget.saturating_sub(bytes));
+                    }
+                    return Ok(entries.into_iter().map(Into::into).collect());
+                }
                 Err(error) => self.failure.set(Some(error)),
             }
         }

@@ -23,14 +23,29 @@ pub struct Cluster {
     pub world: World,
     pub disks: Vec<SimulatedDisk>,
     pub history: Rc<RefCell<History>>,
+    /// For replicas that start from now on.
+    pub settings: Settings,
     proposals: u64,
 }
 
 impl Cluster {
     /// A cluster that has started from empty disks and committed a little.
     pub fn new(size: usize, seed: u64) -> Self {
+        // Files and caches are so small that every test crosses their edges.
+        let settings = Settings {
+            segment_bytes: 4096,
+            tail_cache_bytes_max: 4096,
+            uncommitted_bytes_max: 16384,
+            scrub_ms: 50,
+            ..Settings::default()
+        };
+        Self::with_settings(size, seed, settings)
+    }
+
+    pub fn with_settings(size: usize, seed: u64, settings: Settings) -> Self {
         let disks = (0..size).map(|_| SimulatedDisk::new()).collect();
-        let mut cluster = Self { world: World::new(seed), disks, history: Rc::default(), proposals: 0 };
+        let mut cluster =
+            Self { world: World::new(seed), disks, history: Rc::default(), settings, proposals: 0 };
         cluster.all().for_each(|index| cluster.start(index));
         cluster.settle();
         cluster.load_for(60);
@@ -41,15 +56,7 @@ impl Cluster {
         0..self.disks.len()
     }
 
-    /// Starts a replica, with files and caches so small that every test crosses their edges.
     pub fn start(&mut self, index: usize) {
-        let settings = Settings {
-            segment_bytes: 4096,
-            tail_cache_bytes_max: 4096,
-            uncommitted_bytes_max: 16384,
-            scrub_ms: 50,
-            ..Settings::default()
-        };
         let topology = Topology {
             nodes: self.all().map(node).collect(),
             shards: 1,
@@ -59,7 +66,7 @@ impl Cluster {
         let (id, disk) = (node(index), self.disks[index].clone());
         disk.fail_syncs(false);
         disk.set_full(false);
-        let replica = Replica::open(id, &topology, settings, Box::new(disk.clone())).unwrap();
+        let replica = Replica::open(id, &topology, self.settings, Box::new(disk.clone())).unwrap();
         let (history, none) = (self.history.clone(), Duration::ZERO);
         self.world
             .start(id, Host { id, replica, history, checked: LogIndex(0), disk, sync_time: none, lag: none });

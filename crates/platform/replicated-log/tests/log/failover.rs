@@ -1,8 +1,8 @@
 //! Leaders are replaced quickly, and only when they must be. All times here are simulated.
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
-use keelhaul_protocol::NodeId;
+use keelhaul_protocol::{Message, NodeId};
 use keelhaul_replicated_log::Settings;
 use keelhaul_sim_world::{Delivery, NetworkConditions};
 
@@ -155,6 +155,37 @@ fn followers_that_come_back_or_lose_track_of_time_disturb_nobody() {
     cluster.all().for_each(|index| cluster.world.jump_clock(node(index), Duration::from_secs(3600)));
     stalls.push(cluster.load_for(500));
     assert!(stalls.iter().all(|&stall| stall < 10), "{stalls:?}");
+    assert_eq!(cluster.elections(), 1);
+}
+
+/// A flood of copies once stalled each leader in turn for as long as it takes to be replaced.
+#[test]
+fn a_follower_that_wakes_is_sent_what_it_missed_about_once() {
+    let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+    let [leader, sleeper] = cluster.ranks();
+    // The link loses some of what is sent to the sleeper, as a full queue does.
+    cluster.world.cut(node(leader), node(sleeper));
+    cluster.load_for(20);
+    cluster.world.heal();
+    cluster.world.set_paused(node(sleeper), true);
+    let before = cluster.committed();
+    cluster.load_for(2_000);
+    let missed_bytes: usize =
+        cluster.history.borrow().entries.range(before..).map(|(_, entry)| entry.len()).sum();
+
+    let sent_bytes = Rc::new(Cell::new(0));
+    let counter = sent_bytes.clone();
+    cluster.world.set_filter(move |_, to, message| {
+        if let Message::Consensus(bytes) = message
+            && to == node(sleeper)
+        {
+            counter.set(counter.get() + bytes.len());
+        }
+        Delivery::Pass
+    });
+    cluster.world.set_paused(node(sleeper), false);
+    cluster.settle();
+    assert!(sent_bytes.get() < missed_bytes * 3 / 2, "{} bytes for {missed_bytes}", sent_bytes.get());
     assert_eq!(cluster.elections(), 1);
 }
 
