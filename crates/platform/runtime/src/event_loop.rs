@@ -7,7 +7,8 @@ use std::{
 };
 
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology, timing::{LogLimiter, REPORT_PERIOD},
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
+    timing::{LogLimiter, REPORT_PERIOD},
 };
 
 use crate::{

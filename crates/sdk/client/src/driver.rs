@@ -23,6 +23,8 @@ use crate::{
 const TICK: Duration = Duration::from_millis(10);
 /// A gateway answers within 5 s.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(5_500);
+/// A new session is pinged for this long, so that a distant gateway is known before the first request.
+const WARM_UP: Duration = Duration::from_millis(250);
 const QUEUE_EVENTS_MAX: usize = 1024;
 const BURST_MAX: usize = 4096;
 
@@ -57,6 +59,8 @@ struct Driver {
     attempts: FxHashMap<u64, Attempt>,
     attempts_made: u64,
     tick_at: Option<Instant>,
+    /// Gateways are pinged until then even if nothing is in flight.
+    ping_until: Instant,
 }
 
 pub fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Order> {
@@ -67,7 +71,16 @@ pub fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Order> {
     }
     let links = shared.gateways.iter().map(|_| None).collect();
     let (lanes, stirred, attempts) = Default::default();
-    let driver = Driver { shared, links, lanes, stirred, attempts, attempts_made: 0, tick_at: None };
+    let driver = Driver {
+        shared,
+        links,
+        lanes,
+        stirred,
+        attempts,
+        attempts_made: 0,
+        tick_at: None,
+        ping_until: Instant::now(),
+    };
     tokio::spawn(driver.run(orders, events));
     order_sender
 }
@@ -130,7 +143,11 @@ impl Driver {
 
     fn handle_event(&mut self, link: usize, event: Event, now: Instant) {
         match event {
-            Event::Opened(sender) => self.links[link] = Some(Link::new(sender, now)),
+            Event::Opened(sender) => {
+                self.links[link] = Some(Link::new(sender, now));
+                self.ping_until = now + WARM_UP;
+                self.tick_at.get_or_insert(now);
+            }
             Event::Heard { answers, pong } => {
                 self.links[link].as_mut().expect("a link is opened before it is heard").hear(pong, now);
                 for (id, result) in answers {
@@ -164,7 +181,7 @@ impl Driver {
             }
         }
         lag::review(self.links.iter_mut().flatten().map(|link| &mut link.lag), now);
-        self.tick_at = None;
+        self.tick_at = (now < self.ping_until).then_some(now + TICK);
         self.lanes.retain(|&id, lane| {
             lane.pipeline.expire(now);
             let is_awaited = lane.pipeline.is_awaited();
@@ -203,26 +220,32 @@ impl Driver {
     }
 }
 
-/// The link that a lane should use now. Lanes start their search in different places, to spread the load.
+/// The link that a lane should use now.
 fn choose_link(links: &[Option<Link>], id: usize, lane: &Lane, now: Instant) -> Option<usize> {
-    let places = (0..links.len()).map(|step| (id + step) % links.len());
-    let mut open = places.filter_map(|place| Some((place, links[place].as_ref()?)));
-    let chosen = match &links[lane.link] {
-        Some(current) if !lane.pipeline.is_drained() => {
-            let better = match current.trouble(now) {
-                // Even a gateway that has no leader just now is better, as it holds requests until it has one.
-                Some(since) if current.is_silent(now) => open
-                    .filter(|(_, link)| link.has_answered_since(since, now))
-                    .min_by_key(|(_, link)| link.rank(now)),
-                Some(since) => open
-                    .filter(|(_, link)| link.outlasts(since, now))
-                    .min_by_key(|(_, link)| link.lag.is_shunned(now)),
-                None if current.lag.is_shunned(now) => open.find(|(_, link)| link.is_sound(now)),
-                None => None,
-            };
-            better.or(Some((lane.link, current)))
-        }
-        _ => open.min_by_key(|(_, link)| link.rank(now)),
+    let open = links.iter().enumerate().filter_map(|(place, link)| Some((place, link.as_ref()?)));
+    let Some(current) = links[lane.link].as_ref().filter(|_| !lane.pipeline.is_drained()) else {
+        return pick(open, id, now);
     };
-    chosen.map(|(place, _)| place)
+    let better = match current.trouble(now) {
+        // Even a gateway that has no leader just now is better, as it holds requests until it has one.
+        Some(since) if current.is_silent(now) => {
+            pick(open.filter(|(_, link)| link.has_answered_since(since, now)), id, now)
+        }
+        Some(since) => pick(open.filter(|(_, link)| link.outlasts(since, now)), id, now),
+        None if current.lag.is_shunned(now) => pick(open.filter(|(_, link)| link.is_sound(now)), id, now),
+        None => None,
+    };
+    better.or(Some(lane.link))
+}
+
+/// The best of some links. Lanes divide themselves evenly among those that are equally good.
+fn pick<'a>(
+    links: impl Iterator<Item = (usize, &'a Link)> + Clone,
+    lane: usize,
+    now: Instant,
+) -> Option<usize> {
+    let best_rank = links.clone().map(|(_, link)| link.rank(now)).min()?;
+    let mut best = links.filter(|(_, link)| link.rank(now) == best_rank);
+    let count = best.clone().count();
+    best.nth(lane % count).map(|(place, _)| place)
 }
