@@ -7,7 +7,7 @@ use std::{
     process::{Command, Output},
 };
 
-use keelhaul_audit::{LedgerSource, RemoteLedger};
+use keelhaul_audit::{GatewaySnapshots, LedgerSource, RemoteLedger};
 use keelhaul_base_ledger::http;
 use keelhaul_clearing::{AccountId, AssetId, Packed, Transaction};
 use keelhaul_client::{Client, Code, Failure, Results};
@@ -16,8 +16,9 @@ use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{
     NodeId, Role,
     ledger::{Append, Reply, Request, Rewrite},
-    settlement::Header,
+    settlement::{BatchNumber, Header},
 };
+use keelhaul_snapshot::SnapshotSource;
 use keelhaul_state::Serial;
 use keelhaul_workload::{Params, Workload};
 use serde_json::{Value, json};
@@ -317,6 +318,10 @@ fn a_batch_is_checked_from_a_snapshot_in_the_store_or_from_a_gateway() {
         assert_eq!(venue.json(&format!("audit --snapshot {source}"), 0), whole);
     }
     assert_eq!(venue.json(&format!("challenge --batch {last}"), 0)["upheld"], false);
+
+    let public = GatewaySnapshots::new(&sources[1], None).unwrap();
+    let manifest = public.newest_through(BatchNumber(u64::MAX)).unwrap().unwrap();
+    assert!(public.part(manifest.batch(), &manifest.registry[0]).is_err(), "the registry is not public");
 
     for part in files_under(&store.join("snapshots/parts")) {
         std::fs::write(part, "damaged").unwrap();
