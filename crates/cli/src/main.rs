@@ -26,7 +26,18 @@ struct Program {
 }
 
 fn main() -> ExitCode {
+    keep_freed_memory();
     Program::parse().command.run()
+}
+
+/// Has the allocator wait 30 s, rather than one, before it gives freed memory back to the system. Nodes free and
+/// reuse large buffers all the time, and at high rates having the kernel clear them again was a fifth of their work.
+#[expect(unsafe_code, reason = "the allocator's options have only a C interface")]
+fn keep_freed_memory() {
+    /// The place of `mi_option_purge_delay` among mimalloc's options, for which the bindings have no name.
+    const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t = 15;
+    // SAFETY: it only must not race with another thread, and there is none yet.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_MS, 30_000) };
 }
 
 /// Turns a command's result into the program's exit code, and a failure into one line.
