@@ -71,7 +71,7 @@ struct Load {
     /// Threads [default: one for every 400,000 a second]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     lanes: Option<u32>,
-    /// How often a thread sends what has come due [default: 1, rising to 10 at 1,000,000 a second]
+    /// How often a thread sends what has come due [default: 1, rising to 16 at 1,600,000 a second]
     #[arg(long, value_parser = value_parser!(u64).range(1..=1000))]
     tick_ms: Option<u64>,
 }
@@ -153,7 +153,7 @@ fn trial<'a>(
 ) -> Trial<'a> {
     let Args { load, split, .. } = args;
     let (part, rate) = (split.part.unwrap_or(Lane::WHOLE), schedule.peak_rate());
-    let tick_ms = load.tick_ms.unwrap_or(rate.div_ceil(RATE_PER_TICK_MS).clamp(1, 10).into());
+    let tick_ms = load.tick_ms.unwrap_or(rate.div_ceil(RATE_PER_TICK_MS).clamp(1, 16).into());
     Trial {
         manifest,
         source,

@@ -101,7 +101,8 @@ impl Sender<'_> {
         let read_schedule = Schedule { rates: vec![*read_rate; schedule.rates.len()], ..schedule.clone() };
         let (mut writes, mut reads) = (DueTimes::new(schedule, lane), DueTimes::new(&read_schedule, lane));
         let mut traffic = source.lane(lane, *traffic_seed).peekable();
-        let (mut tick, mut accounts) = (Duration::ZERO, vec![]);
+        // The lanes take turns, as brokers would, rather than all send in the same instant.
+        let (mut tick, mut accounts) = (self.trial.tick * lane.index / lane.count, vec![]);
         while traffic.peek().is_some() && writes.next_due().or(reads.next_due()).is_some() {
             self.wait_until(tick).await;
             let (now, oldest) = (self.log.start.elapsed(), writes.next_due());
