@@ -32,6 +32,15 @@ impl<T> Packed<T> {
         Self { count, bytes, item: PhantomData }
     }
 
+    /// Joins lists, without decoding them.
+    pub fn concat<'a>(lists: impl Iterator<Item = &'a Self> + Clone) -> Self
+    where
+        T: 'a,
+    {
+        let bytes = Vec::from_iter(lists.clone().map(|list| &list.bytes[..])).concat();
+        Self::from_parts(lists.map(|list| list.count).sum(), bytes.into())
+    }
+
     /// How many items there are.
     pub fn len(&self) -> usize {
         self.count as usize

@@ -6,9 +6,9 @@ use keelhaul_state::State;
 
 use crate::{
     exact::{Exact, WaveChanges},
-    journal::{Executed, Journal, Packers},
+    journal::{self, Executed, Journal, Packers, Piece},
     lookahead,
-    plan::Plans,
+    plan::{Plans, Wave},
     serial_pass::{Passed, SerialPass, Stop},
     traces::Traces,
     verdicts::{LatestCosts, RuleCall, Runs, Source, Verdicts},
@@ -19,6 +19,8 @@ use crate::{
 pub const WAVE_MAX: usize = 8192;
 /// The most transactions that go through a serial pass outside a wave, which take about 0.1 ms.
 const SERIAL_MAX: usize = 512;
+/// Once the workers are awake, a fork pays for work on this many times fewer transactions.
+const AWAKE_DISCOUNT: usize = 4;
 /// Several slices for each worker, so that all finish at about the same time.
 const SLICES_PER_WORKER: usize = 4;
 /// After a wave in which most plans were void, so many of the smallest waves' worth is executed without planning.
@@ -62,6 +64,8 @@ pub struct Engine {
     locals: Vec<Local>,
     /// Fewer transactions than this are done sooner on one thread than the workers can be woken.
     wave_min: usize,
+    /// Whether the last transactions were a wave, so that the workers are probably still awake.
+    is_in_waves: bool,
     plans: Vec<Plans>,
     changes: WaveChanges,
     calls: Vec<RuleCall>,
@@ -82,6 +86,7 @@ impl Engine {
             traces: Traces::default(),
             locals: (0..workers.count()).map(|_| Local::default()).collect(),
             wave_min: wave_min.max(1),
+            is_in_waves: false,
             plans: (0..workers.count() * SLICES_PER_WORKER).map(|_| Plans::default()).collect(),
             workers,
             changes: WaveChanges::default(),
@@ -96,7 +101,12 @@ impl Engine {
 
     /// Its workers, for other work of the node's on so many transactions, if that is enough to be worth waking them.
     pub fn workers_for(&mut self, transactions: usize) -> Option<&mut Workers> {
-        (transactions >= self.wave_min).then_some(&mut self.workers)
+        self.is_worth_forking(transactions).then_some(&mut self.workers)
+    }
+
+    /// Whether the last transactions that it executed were a wave.
+    pub fn is_in_waves(&self) -> bool {
+        self.is_in_waves
     }
 
     /// What it has done so far.
@@ -117,9 +127,11 @@ impl Engine {
     ) -> (usize, &[RuleCall]) {
         let wave = transactions.len().min(self.unstopped).min(WAVE_MAX);
         let few = &transactions[..transactions.len().min(SERIAL_MAX)];
+        self.is_in_waves =
+            self.workers.count() > 1 && self.unplanned_left == 0 && self.is_worth_forking(wave);
         let passed = if self.workers.count() == 1 {
             self.serial_pass(state, journal, first, few, [Runs::All; 2])
-        } else if wave >= self.wave_min && self.unplanned_left == 0 {
+        } else if self.is_in_waves {
             self.wave(state, journal, first, &transactions[..wave])
         } else {
             self.serial_pass_with_lookahead(state, journal, first, few)
@@ -139,21 +151,28 @@ impl Engine {
 
     /// Takes the oldest transactions out of `journal` and packs them, in runs of the given lengths.
     pub fn pack(&mut self, journal: &mut Journal, lengths: impl IntoIterator<Item = usize>) -> Vec<Executed> {
-        let mut end = 0;
-        let mut runs = Vec::from_iter(lengths.into_iter().map(|length| {
+        let (mut pieces, mut counts, mut end) = (Vec::new(), Vec::new(), 0);
+        for length in lengths {
+            let before = pieces.len();
+            pieces.extend(journal::pieces(end..end + length).map(|piece| (piece, Executed::default())));
+            counts.push(pieces.len() - before);
             end += length;
-            (end - length..end, Executed::default())
-        }));
-        let pack = |local: &mut Local, (run, packed): &mut (std::ops::Range<usize>, Executed)| {
-            *packed = journal.pack(run.clone(), &mut local.packers);
+        }
+        let pack = |local: &mut Local, (piece, packed): &mut (Piece, Executed)| {
+            *packed = journal.pack(piece, &mut local.packers);
         };
-        if end >= self.wave_min {
-            self.workers.for_each_with(&mut self.locals, runs.iter_mut(), pack);
+        if self.is_worth_forking(end) {
+            self.workers.for_each_with(&mut self.locals, pieces.iter_mut(), pack);
         } else {
-            runs.iter_mut().for_each(|run| pack(&mut self.locals[0], run));
+            pieces.iter_mut().for_each(|piece| pack(&mut self.locals[0], piece));
         }
         journal.release(end);
-        runs.into_iter().map(|(_, packed)| packed).collect()
+        let mut packed = pieces.into_iter().map(|(_, packed)| packed);
+        counts.into_iter().map(|count| Executed::join(packed.by_ref().take(count).collect())).collect()
+    }
+
+    fn is_worth_forking(&self, transactions: usize) -> bool {
+        transactions >= if self.is_in_waves { self.wave_min.div_ceil(AWAKE_DISCOUNT) } else { self.wave_min }
     }
 
     fn wave(
@@ -163,20 +182,26 @@ impl Engine {
         first: Seq,
         transactions: &[Transaction],
     ) -> Passed {
-        self.changes.balances.reset(transactions.len());
+        self.changes.prices.foresee(state, transactions);
+        let wave = Wave { snapshot: state, prices: &self.changes.prices, first, transactions };
         let slice_length = transactions.len().div_ceil(self.plans.len());
-        let slices = transactions.chunks(slice_length).zip(&mut self.plans).enumerate();
-        let (snapshot, slice_count) = (&*state, slices.len());
+        let slices = &mut self.plans[..transactions.len().div_ceil(slice_length)];
         self.locals.iter_mut().for_each(|local| local.spent = 0);
-        self.workers.for_each_with(&mut self.locals, slices, |local, (index, (slice, plans))| {
-            let Local { runner, calls, spent, .. } = local;
-            let mut verdicts =
-                Verdicts::new(&self.traces, &self.costs, runner, calls, Runs::CheapAndUntraced);
-            let first = Seq(first.0 + (index * slice_length) as u64);
-            verdicts.spent = *spent;
-            plans.make(snapshot, first, slice, &mut verdicts, BUDGET);
-            *spent = verdicts.spent;
-        });
+        self.workers.for_each_with(
+            &mut self.locals,
+            slices.iter_mut().enumerate(),
+            |local, (index, plans)| {
+                let Local { runner, calls, spent, .. } = local;
+                let mut verdicts =
+                    Verdicts::new(&self.traces, &self.costs, runner, calls, Runs::CheapAndUntraced);
+                let slice = index * slice_length..transactions.len().min((index + 1) * slice_length);
+                verdicts.spent = *spent;
+                plans.make(&wave, slice, &mut verdicts, BUDGET);
+                *spent = verdicts.spent;
+            },
+        );
+
+        self.changes.balances.gather(state, slices, &mut self.workers);
 
         let Local { runner, calls, .. } = &mut self.locals[0];
         let pass = SerialPass {
@@ -185,7 +210,7 @@ impl Engine {
             later_runs: Runs::All,
             budget: BUDGET,
         };
-        let passed = pass.run(first, transactions, self.plans[..slice_count].iter().flat_map(Plans::iter));
+        let passed = pass.run(first, transactions, slices.iter().flat_map(Plans::iter));
 
         self.changes.balances.commit(state, &mut self.workers);
         self.changes.records.clear();

@@ -6,6 +6,7 @@ use keelhaul_state::State;
 use crate::{
     journal::{Effect, Journal},
     overlay::Overlay,
+    prices::NewPrices,
     records::ChangedRecords,
     verdicts::LOOKUP_COST,
 };
@@ -15,13 +16,15 @@ use crate::{
 pub(crate) struct WaveChanges {
     pub balances: Overlay,
     pub records: ChangedRecords,
+    pub prices: NewPrices,
+    /// The place in the wave of the transaction that is being executed.
+    pub place: usize,
 }
 
 /// The state after every transaction before the present one. It writes each change in the journal.
 pub(crate) struct Exact<'a> {
     pub state: &'a mut State,
-    /// During a wave, balances change only here, so the values that plans took from the state stay true of it.
-    /// Outside a wave they change in the state itself.
+    /// During a wave, balances change only in its overlay. Outside a wave they change in the state itself.
     pub wave: Option<&'a mut WaveChanges>,
     pub journal: &'a mut Journal,
     /// The work that writes to ranges of accounts have taken, in a rule's instructions.
@@ -33,9 +36,11 @@ impl Exact<'_> {
     #[inline]
     fn transfer(&mut self, leg: Leg) -> Option<[Amount; 2]> {
         match &mut self.wave {
-            Some(wave) => wave
-                .balances
-                .transfer(leg, [leg.from, leg.to].map(|account| self.state.balance(account, leg.asset))),
+            Some(wave) => {
+                let cells =
+                    [leg.from, leg.to].map(|account| wave.balances.find((account, leg.asset), self.state));
+                wave.balances.transfer(cells, leg.amount)
+            }
             None => self.state.transfer(leg),
         }
     }
@@ -68,15 +73,18 @@ impl View for Exact<'_> {
         match (&mut self.wave, &write) {
             (None, _) => self.state.apply(&write),
             (Some(wave), &Write::Balance { account, asset, amount }) => {
-                *wave.balances.entry((account, asset), amount) = amount;
+                let cell = wave.balances.find((account, asset), self.state);
+                wave.balances[cell] = amount;
             }
             (Some(wave), &Write::Credit { first, count, asset, amount }) => {
                 for account in first.range(count) {
-                    wave.balances.entry((account, asset), self.state.balance(account, asset)).0 += amount.0;
+                    let cell = wave.balances.find((account, asset), self.state);
+                    wave.balances[cell].0 += amount.0;
                 }
             }
             (Some(wave), _) => {
-                wave.records.note(&write, self.state);
+                let planned = |asset| wave.prices.before(wave.place + 1, asset).or(self.state.asset(asset));
+                wave.records.note(&write, planned);
                 self.state.apply(&write);
             }
         }

@@ -10,6 +10,10 @@ use keelhaul_clearing::{
 };
 use keelhaul_state::{Sink, WriteCoalescer};
 
+/// A long run is packed in pieces of so many transactions, so that several workers can share it. Writes are coalesced
+/// only within a piece, so this is part of what makes every resolver's blocks the same.
+const PIECE: usize = 512;
+
 /// Something that a transaction did.
 pub(crate) enum Effect {
     /// A leg, with the balance that it left the payer and the one that it brought the payee to, and how many more
@@ -49,6 +53,37 @@ pub struct Executed {
     pub writes: Packed<Write>,
     /// How many balances and authorities transactions added, by their places in the run. Blocks leave it out.
     pub new_entries: Vec<(u32, i32)>,
+}
+
+impl Executed {
+    /// Joins the pieces of one run.
+    pub(crate) fn join(mut pieces: Vec<Self>) -> Self {
+        if pieces.len() <= 1 {
+            return pieces.pop().unwrap_or_default();
+        }
+        Self {
+            outcomes: Packed::concat(pieces.iter().map(|piece| &piece.outcomes)),
+            details: Packed::concat(pieces.iter().map(|piece| &piece.details)),
+            new_date: pieces.iter().rev().find_map(|piece| piece.new_date),
+            writes: Packed::concat(pieces.iter().map(|piece| &piece.writes)),
+            new_entries: pieces.into_iter().flat_map(|piece| piece.new_entries).collect(),
+        }
+    }
+}
+
+/// Part of a run, which one worker packs.
+pub(crate) struct Piece {
+    transactions: Range<usize>,
+    /// Its first transaction's place in the run.
+    first_place: u32,
+}
+
+/// The pieces that a run is always packed in.
+pub(crate) fn pieces(run: Range<usize>) -> impl Iterator<Item = Piece> {
+    run.clone().step_by(PIECE).map(move |start| Piece {
+        transactions: start..run.end.min(start + PIECE),
+        first_place: (start - run.start) as u32,
+    })
 }
 
 /// One worker's buffers for packing.
@@ -97,9 +132,9 @@ impl Journal {
         self.effects.truncate(self.effects_before(self.len()));
     }
 
-    /// Packs a run of transactions.
-    pub(crate) fn pack(&self, run: Range<usize>, packers: &mut Packers) -> Executed {
-        let new_date = self.feed(run, packers);
+    /// Packs one piece of a run.
+    pub(crate) fn pack(&self, piece: &Piece, packers: &mut Packers) -> Executed {
+        let new_date = self.feed(piece, packers);
         let Packers { outcomes, details, writes, new_entries } = packers;
         Executed {
             outcomes: outcomes.take_copy(),
@@ -117,9 +152,14 @@ impl Journal {
             return 0;
         }
         let mut packers = Packers::default();
-        self.feed(0..self.len(), &mut packers);
+        let mut made = 0;
+        for piece in pieces(0..self.len()) {
+            self.feed(&piece, &mut packers);
+            let is_whole = piece.transactions.len() == PIECE;
+            made += if is_whole { packers.writes.take().len() } else { packers.writes.abandon() };
+        }
         self.release(self.len());
-        packers.writes.abandon()
+        made
     }
 
     /// Forgets the first `count` transactions.
@@ -130,10 +170,10 @@ impl Journal {
         self.outcomes.iter_mut().for_each(|(_, end)| *end -= effects);
     }
 
-    /// Gives a run of transactions to the packers, and returns the last business date that it set.
-    fn feed(&self, run: Range<usize>, packers: &mut Packers) -> Option<Date> {
-        let (mut start, mut new_date) = (self.effects_before(run.start), None);
-        for (place, (outcome, end)) in (0u32..).zip(&self.outcomes[run]) {
+    /// Gives a piece to the packers, and returns the last business date that it set.
+    fn feed(&self, piece: &Piece, packers: &mut Packers) -> Option<Date> {
+        let (mut start, mut new_date) = (self.effects_before(piece.transactions.start), None);
+        for (place, (outcome, end)) in (piece.first_place..).zip(&self.outcomes[piece.transactions.clone()]) {
             packers.outcomes.push(outcome);
             let mut new_entries = 0;
             for effect in &self.effects[start..*end] {

@@ -1,11 +1,12 @@
 //! The resolver's execution engine: many cores, and exactly the results of executing one transaction at a time.
 //!
-//! The engine takes the next few thousand transactions as a *wave*, in three phases:
+//! The engine takes the next few thousand transactions as a *wave*, in four phases:
 //!
 //! | phase | on | does |
 //! |---|---|---|
-//! | `plan` | every core, by transaction | executes each on a snapshot: its checks, its prices, its rule or that rule's trace. This is nearly all of the work, and all of the waiting for memory. It leaves a list of legs. |
-//! | `serial_pass` | one core, in order | validates what each plan read and adds up its legs, in a small `overlay` of balances. It executes a transaction again if its plan is void. |
+//! | `plan` | every core, by transaction | executes each on a snapshot: its checks, its prices, its rule or that rule's trace. It leaves a list of legs. |
+//! | gather | every core, by account | loads the balances that the plans need into a small, dense `overlay` |
+//! | `serial_pass` | one core, in order | validates what each plan read and adds up its legs, in the overlay. It executes a transaction again if its plan is void. |
 //! | commit | every core, by account | writes the overlay back to the state |
 //!
 //! Legs are guarded deltas, so they never void a plan, however hot or nearly empty an account is. Only an exact
@@ -23,6 +24,7 @@ mod journal;
 mod lookahead;
 mod overlay;
 mod plan;
+mod prices;
 mod records;
 mod serial_pass;
 mod traces;

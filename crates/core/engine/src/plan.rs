@@ -1,32 +1,64 @@
 //! The first phase of a wave: executing every transaction at once, on the state as it was when the wave began.
 //!
 //! That state is a *snapshot*, and planning does not change it. Each worker runs the ordinary [`execute`] on a view
-//! that assumes every leg can be paid, and that notes all it was asked. The notes are the transaction's *plan*. They
-//! include the snapshot's value of each balance, so the serial pass never has to wait for the state's memory.
+//! that assumes every leg can be paid, and that notes all it was asked. The notes are the transaction's *plan*. A
+//! worker plans one *slice* of the wave at a time, and lists the balances that the slice needs, by stripe.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, ops::Range};
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Detail, Leg, Outcome, RuleId, Seq,
-    Transaction, View, Write, execute_in_detail,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Detail, Leg, Movement, Outcome,
+    RuleId, Seq, Transaction, View, Write, execute_in_detail,
 };
 use keelhaul_protocol::speculation::Key;
 use keelhaul_rules::Module;
-use keelhaul_state::{PREFETCH_BATCH, State};
+use keelhaul_state::{PREFETCH_BATCH, STRIPES, State, stripe_of};
 
-use crate::{records::RecordId, verdicts::Verdicts};
+use crate::{prices::NewPrices, records::RecordId, verdicts::Verdicts};
 
 /// A transaction that needs more steps or records than this is left to the serial pass, which bounds a wave's memory.
 /// The largest group fits if each of its rules reads a few balances.
 const NOTES_MAX: usize = 128;
+/// The table of recently listed balances fits the nearest cache with room to spare.
+const RECENT_BITS: u32 = 10;
 
-/// Something that a transaction did with balances. `start` is always a balance's value in the snapshot.
+/// What all of a wave's planners share.
+pub(crate) struct Wave<'a> {
+    pub snapshot: &'a State,
+    pub prices: &'a NewPrices,
+    /// The number of the first transaction.
+    pub first: Seq,
+    pub transactions: &'a [Transaction],
+}
+
+/// Something that a transaction did with balances. A balance is named by where its slice has listed it.
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
-    /// A leg, with the start of the balance that pays and of the one that is paid.
-    Leg { from: AccountId, to: AccountId, asset: AssetId, amount: Amount, starts: [Amount; 2] },
+    /// A leg, with the balance that pays and the one that is paid.
+    Leg { from: AccountId, to: AccountId, asset: AssetId, amount: Amount, balances: [Listed; 2] },
     /// A read. The rest of the plan holds only if, at this point, the balance lies in `least..=most`.
-    Guard { key: Key, start: Amount, least: Amount, most: Amount },
+    Guard { balance: Listed, least: Amount, most: Amount },
+}
+
+/// A place in one of a slice's lists of balances, and which stripe's list that is.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Listed(u32);
+
+impl Listed {
+    #[inline]
+    fn new(stripe: usize, place: usize) -> Self {
+        Self((place * STRIPES + stripe) as u32)
+    }
+
+    #[inline]
+    fn stripe(self) -> usize {
+        self.0 as usize % STRIPES
+    }
+
+    #[inline]
+    fn place(self) -> u32 {
+        self.0 / STRIPES as u32
+    }
 }
 
 /// One transaction's plan.
@@ -36,6 +68,15 @@ pub(crate) struct Plan<'a> {
     pub detail: Option<&'a Detail>,
     pub steps: &'a [Step],
     pub records: &'a [RecordId],
+    list_starts: &'a [u32; STRIPES],
+}
+
+impl Plan<'_> {
+    /// A balance's place among the lists of all slices.
+    #[inline]
+    pub fn place(&self, balance: Listed) -> u32 {
+        self.list_starts[balance.stripe()] + balance.place()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +97,10 @@ struct Notes {
     steps: Vec<Step>,
     records: Vec<RecordId>,
     details: Vec<Detail>,
+    lists: [Vec<Key>; STRIPES],
+    /// By a balance's hash, where one with that hash was last listed. It keeps most repeats out of the lists, and
+    /// so spares the worker that gathers a hot account. It is never cleared, since what it says is checked.
+    recent: Vec<Listed>,
     /// Where those of the present transaction begin.
     first_step: usize,
     first_record: usize,
@@ -69,38 +114,40 @@ struct Notes {
 pub(crate) struct Plans {
     headers: Vec<Header>,
     notes: Notes,
+    /// Where each of its lists begins among those of all slices. The overlay sets these.
+    pub list_starts: [u32; STRIPES],
 }
 
 impl Plans {
-    /// Plans transactions from the one numbered `first`, until `verdicts` has spent `budget`.
-    pub fn make(
-        &mut self,
-        snapshot: &State,
-        first: Seq,
-        transactions: &[Transaction],
-        verdicts: &mut Verdicts<'_>,
-        budget: u64,
-    ) {
+    /// Plans one slice of a wave, until `verdicts` has spent `budget`.
+    pub fn make(&mut self, wave: &Wave<'_>, slice: Range<usize>, verdicts: &mut Verdicts<'_>, budget: u64) {
         self.headers.clear();
-        self.notes.steps.clear();
-        self.notes.records.clear();
-        self.notes.details.clear();
-        let mut planner = Planner { snapshot, notes: RefCell::new(&mut self.notes) };
-        for (place, transaction) in transactions.iter().enumerate() {
-            if place % PREFETCH_BATCH == 0 {
-                snapshot.prefetch_for(transactions[place..].iter().take(PREFETCH_BATCH));
+        self.notes.clear();
+        let Wave { snapshot, prices, .. } = *wave;
+        let mut planner = Planner { snapshot, prices, place: 0, notes: RefCell::new(&mut self.notes) };
+        let transactions = &wave.transactions[..slice.end];
+        for place in slice.clone() {
+            let transaction = &transactions[place];
+            if (place - slice.start).is_multiple_of(PREFETCH_BATCH) {
+                prefetch(snapshot, &transactions[place..slice.end.min(place + PREFETCH_BATCH)]);
             }
             // What is not a movement exists to write, so there is nothing to gain from trying it.
             if transaction.movements().is_empty() || verdicts.spent > budget {
                 self.headers.push(Header::UNPLANNED);
                 continue;
             }
+            planner.place = place;
             planner.notes.get_mut().begin();
-            verdicts.begin(Seq(first.0 + place as u64));
+            verdicts.begin(Seq(wave.first.0 + place as u64));
             let result = execute_in_detail(transaction, &mut planner, verdicts);
             planner.notes.get_mut().is_unplannable |= verdicts.is_put_off;
             self.headers.push(planner.notes.get_mut().end(result));
         }
+    }
+
+    /// The balances of one stripe that its plans need. Some may be there more than once.
+    pub fn listed(&self, stripe: usize) -> &[Key] {
+        &self.notes.lists[stripe]
     }
 
     /// The plan of each transaction in turn, where it has one.
@@ -111,12 +158,47 @@ impl Plans {
             let steps = steps.split_off(..usize::from(header.steps))?;
             let records = records.split_off(..usize::from(header.records))?;
             let detail = if header.has_detail { details.next() } else { None };
-            Some(Plan { outcome: header.outcome?, detail, steps, records })
+            Some(Plan { outcome: header.outcome?, detail, steps, records, list_starts: &self.list_starts })
         })
     }
 }
 
+/// Starts loading what planning will read: the accounts' records, and the balances of those movements that are
+/// likely to read any. All other balances are left to the worker that gathers their stripe.
+fn prefetch(snapshot: &State, batch: &[Transaction]) {
+    let (mut accounts, mut balances) = (Vec::with_capacity(2 * batch.len()), Vec::new());
+    for movement in batch.iter().flat_map(Transaction::movements) {
+        let has_rule = snapshot.asset(movement.asset()).is_some_and(|asset| asset.rule != RuleId::NONE);
+        if has_rule || matches!(movement, Movement::Sweep { .. }) {
+            movement.accounts().for_each(|account| balances.push((account, movement.asset())));
+        } else {
+            movement.accounts().for_each(|account| accounts.push(account));
+        }
+    }
+    snapshot.prefetch_records(accounts.iter().copied());
+    snapshot.prefetch_balances(balances.iter().copied());
+}
+
 impl Notes {
+    fn clear(&mut self) {
+        self.steps.clear();
+        self.records.clear();
+        self.details.clear();
+        self.lists.iter_mut().for_each(Vec::clear);
+        self.recent.resize(1 << RECENT_BITS, Listed::default());
+    }
+
+    #[inline]
+    fn list(&mut self, key: Key) -> Listed {
+        let hash = (key.0.0 ^ key.1.0.rotate_left(16)).wrapping_mul(0x9e37_79b9) >> (u32::BITS - RECENT_BITS);
+        let (stripe, recent) = (stripe_of(key.0), &mut self.recent[hash as usize]);
+        if self.lists[recent.stripe()].get(recent.place() as usize) != Some(&key) {
+            *recent = Listed::new(stripe, self.lists[stripe].len());
+            self.lists[stripe].push(key);
+        }
+        *recent
+    }
+
     #[inline]
     fn begin(&mut self) {
         self.first_step = self.steps.len();
@@ -140,6 +222,9 @@ impl Notes {
 
 struct Planner<'a> {
     snapshot: &'a State,
+    prices: &'a NewPrices,
+    /// The place in the wave of the transaction that is being planned.
+    place: usize,
     notes: RefCell<&'a mut Notes>,
 }
 
@@ -159,9 +244,8 @@ impl Planner<'_> {
     #[inline]
     fn guard(&self, key: Key, bounds: impl FnOnce(Amount) -> (Amount, Amount)) -> Amount {
         let mut notes = self.notes.borrow_mut();
-        let start = self.snapshot.balance(key.0, key.1);
-        let mut value = start;
-        for step in notes.steps[notes.first_step..].iter().take(NOTES_MAX) {
+        let mut value = self.snapshot.balance(key.0, key.1);
+        for step in notes.steps[notes.first_step..].iter() {
             if let Step::Leg { from, to, asset, amount, .. } = *step {
                 if (from, asset) == key {
                     value.0 = value.0.saturating_sub(amount.0);
@@ -171,8 +255,12 @@ impl Planner<'_> {
                 }
             }
         }
-        let (least, most) = bounds(value);
-        notes.steps.push(Step::Guard { key, start, least, most });
+        if notes.steps.len() - notes.first_step < NOTES_MAX {
+            let (balance, (least, most)) = (notes.list(key), bounds(value));
+            notes.steps.push(Step::Guard { balance, least, most });
+        } else {
+            notes.is_unplannable = true;
+        }
         value
     }
 }
@@ -188,7 +276,8 @@ impl View for Planner<'_> {
 
     #[inline]
     fn asset(&self, asset: AssetId) -> Option<&Asset> {
-        self.read(RecordId::asset(asset)).asset(asset)
+        let snapshot = self.read(RecordId::asset(asset));
+        self.prices.before(self.place, asset).or_else(|| snapshot.asset(asset))
     }
 
     fn rule(&self, rule: RuleId) -> Option<&Module> {
@@ -216,8 +305,9 @@ impl View for Planner<'_> {
 
     #[inline]
     fn try_leg(&mut self, Leg { from, to, asset, amount }: Leg) -> bool {
-        let starts = [from, to].map(|account| self.snapshot.balance(account, asset));
-        self.notes.get_mut().steps.push(Step::Leg { from, to, asset, amount, starts });
+        let notes = self.notes.get_mut();
+        let balances = [notes.list((from, asset)), notes.list((to, asset))];
+        notes.steps.push(Step::Leg { from, to, asset, amount, balances });
         true
     }
 

@@ -4,8 +4,7 @@
 //! change, so a plan notes only a short hash of each one that it read. If two hashes collide, a transaction is
 //! executed again needlessly, and nothing worse happens.
 
-use keelhaul_clearing::{AccountId, Asset, AssetId, BrokerId, View, Write};
-use keelhaul_state::State;
+use keelhaul_clearing::{AccountId, Asset, AssetId, BrokerId, Write};
 
 /// The hash of a record's name.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,8 +49,8 @@ impl Default for ChangedRecords {
 }
 
 impl ChangedRecords {
-    /// Notes a write that is about to be made to `state`.
-    pub fn note(&mut self, write: &Write, state: &State) {
+    /// Notes a write that is about to be made. `planned` gives the terms that later plans have assumed for an asset.
+    pub fn note<'a>(&mut self, write: &Write, planned: impl FnOnce(AssetId) -> Option<&'a Asset>) {
         match *write {
             Write::Accounts { first, count, .. } => {
                 first.range(count).for_each(|account| self.insert(RecordId::account(account)));
@@ -60,7 +59,7 @@ impl ChangedRecords {
             Write::Asset { asset, ref record } => {
                 // No movement reads a supply. Without this, one deposit of cash would void every plan after it.
                 let has_same_terms = |old: &Asset| Asset { supply: record.supply, ..old.clone() } == **record;
-                if !state.asset(asset).is_some_and(has_same_terms) {
+                if !planned(asset).is_some_and(has_same_terms) {
                     self.insert(RecordId::asset(asset));
                 }
             }

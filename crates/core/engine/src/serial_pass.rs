@@ -4,7 +4,7 @@
 //! that are in the cache. A transaction without a plan, or whose plan is void, is executed on the exact state.
 
 use keelhaul_clearing::{Amount, Detail, Leg, Outcome, Seq, Status, Transaction, execute_in_detail};
-use keelhaul_state::PREFETCH_BATCH;
+use keelhaul_state::{PREFETCH_BATCH, prefetch};
 
 use crate::{
     exact::Exact,
@@ -13,6 +13,9 @@ use crate::{
     plan::{Plan, Step},
     verdicts::{Runs, Verdicts},
 };
+
+/// How far ahead steps are prefetched, which is about as long as a cache miss takes.
+const STEPS_AHEAD: usize = 32;
 
 /// How far a pass came.
 #[derive(Default)]
@@ -64,6 +67,9 @@ impl SerialPass<'_> {
                 prefetched = place + PREFETCH_BATCH;
             }
             last_executed = place;
+            if let Some(wave) = &mut self.exact.wave {
+                wave.place = place;
+            }
             self.verdicts.begin(Seq(first.0 + place as u64));
             let outcome = execute_in_detail(transaction, &mut self.exact, &mut self.verdicts);
             if self.verdicts.is_put_off {
@@ -90,18 +96,22 @@ impl SerialPass<'_> {
         if wave.records.contains_any(plan.records) {
             return None;
         }
+        // The steps are in the cache of the core that planned them. Most plans take up one or two lines.
+        prefetch(plan.steps.as_ptr().wrapping_add(STEPS_AHEAD));
+        prefetch(plan.steps.as_ptr().wrapping_add(STEPS_AHEAD + 2));
         let (mut taken, mut outcome) = (0, Some((plan.outcome, plan.detail)));
         for step in plan.steps {
             match *step {
-                Step::Guard { key, start, least, most } => {
-                    if !(least..=most).contains(&wave.balances.get(key).unwrap_or(start)) {
+                Step::Guard { balance, least, most } => {
+                    if !(least..=most).contains(&wave.balances[wave.balances.listed(plan.place(balance))]) {
                         outcome = None;
                         break;
                     }
                 }
-                Step::Leg { from, to, asset, amount, starts } => {
+                Step::Leg { from, to, asset, amount, balances } => {
+                    let cells = balances.map(|balance| wave.balances.listed(plan.place(balance)));
                     let leg = Leg { from, to, asset, amount };
-                    let Some([left, reached]) = wave.balances.transfer(leg, starts) else {
+                    let Some([left, reached]) = wave.balances.transfer(cells, amount) else {
                         // Up to this leg the transaction did exactly as planned, so here it fails. A group must
                         // also say which member failed, and the plan does not know.
                         let failure = Outcome { status: Status::InsufficientFunds, amount: Amount(0) };
@@ -114,18 +124,18 @@ impl SerialPass<'_> {
             taken += 1;
         }
         if outcome.is_none_or(|(outcome, _)| outcome.status != Status::Ok) {
-            take_back(&plan.steps[..taken], &mut wave.balances);
+            take_back(plan, taken, &mut wave.balances);
         }
         outcome.map(|(outcome, detail)| (outcome, detail.cloned()))
     }
 }
 
-/// Takes back the legs among some steps that were taken.
-fn take_back(steps: &[Step], balances: &mut Overlay) {
-    for step in steps.iter().rev() {
-        if let Step::Leg { from, to, asset, amount, starts: [payer, payee] } = *step {
-            let reversed = Leg { from, to, asset, amount }.reversed();
-            balances.transfer(reversed, [payee, payer]).expect("legs are taken back in reverse order");
+/// Takes back the legs among the first `taken` steps of a plan.
+fn take_back(plan: &Plan<'_>, taken: usize, overlay: &mut Overlay) {
+    for step in plan.steps[..taken].iter().rev() {
+        if let Step::Leg { amount, balances: [payer, payee], .. } = *step {
+            let cells = [payee, payer].map(|balance| overlay.listed(plan.place(balance)));
+            overlay.transfer(cells, amount).expect("legs are taken back in reverse order");
         }
     }
 }

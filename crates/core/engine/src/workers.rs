@@ -110,11 +110,16 @@ impl Threads {
         }
         self.activity.events.fetch_add(1, Ordering::Relaxed);
         self.keep_awake();
-        // Tasks are taken one at a time, so a worker that is slow to start only does fewer of them.
         let tasks = Vec::from_iter(tasks.map(|task| Mutex::new(Some(task))));
-        let (taken, unfinished) = (AtomicUsize::new(0), AtomicUsize::new(helpers));
-        let next = || tasks.get(taken.fetch_add(1, Ordering::Relaxed))?.lock().ok()?.take();
-        let drain = |local: &mut L| std::iter::from_fn(next).for_each(|task| work(local, task));
+        let unfinished = AtomicUsize::new(helpers);
+        // Each thread begins with the same places in every list, so a stripe tends to stay in one core's cache.
+        // Then it takes whatever is left, so a thread that is slow to start only does fewer tasks.
+        let drain = |local: &mut L| {
+            let thread = self.pool.current_thread_index().unwrap_or(0);
+            let preferred = tasks.iter().skip(thread).step_by(self.pool.current_num_threads());
+            let taken = preferred.chain(&tasks).filter_map(|task| task.try_lock().ok()?.take());
+            taken.for_each(|task| work(local, task));
+        };
         self.pool.in_place_scope(|scope| {
             for local in &mut others[..helpers] {
                 scope.spawn(|_| {

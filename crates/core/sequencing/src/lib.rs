@@ -47,7 +47,7 @@ impl Admitted {
     pub fn sequenced<'a>(
         &'a self,
         command: &'a Command,
-    ) -> impl Iterator<Item = (Seq, &'a Packed<Transaction>)> {
+    ) -> impl Iterator<Item = (Seq, &'a Packed<Transaction>)> + Clone {
         let (requests, dispositions) = match (command, self) {
             (Command::Bundle(bundle), Self::Bundle(dispositions)) => {
                 (&bundle.requests[..], &dispositions[..])

@@ -74,18 +74,24 @@ pub(crate) trait Lookup {
         Some(&self.directory(account)?[path.page].as_ref()?[path.slot])
     }
 
+    /// Starts loading a batch of slots: first all of the directories' entries, and then all that they point to.
+    #[inline]
+    fn prefetch_slots(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
+        for account in accounts.clone() {
+            if let Some(directory) = self.directory(account) {
+                prefetch(&raw const directory[Path::of(account).page]);
+            }
+        }
+        accounts.filter_map(|account| self.slot(account)).for_each(|slot| prefetch(slot));
+    }
+
     /// Starts loading a batch of balances, with their accounts' records.
     ///
     /// A balance is behind a chain of cache misses: the directory's entry, the slot, and for a spilled one each
     /// step of a binary search. In a virtual machine every miss also walks two page tables, which stalls even
     /// a prefetch. But the misses of *different* balances can overlap, so they all go down their chains together.
     fn prefetch_balances(&self, balances: impl Iterator<Item = (AccountId, AssetId)> + Clone) {
-        for (account, _) in balances.clone() {
-            if let Some(directory) = self.directory(account) {
-                prefetch(&raw const directory[Path::of(account).page]);
-            }
-        }
-        balances.clone().filter_map(|(account, _)| self.slot(account)).for_each(|slot| prefetch(slot));
+        self.prefetch_slots(balances.clone().map(|(account, _)| account));
         let mut spilled = Vec::with_capacity(PREFETCH_BATCH);
         spilled.extend(balances.filter_map(|(account, asset)| {
             let slot = self.slot(account).filter(|slot| !slot.has_inline(asset))?;

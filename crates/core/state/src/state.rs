@@ -101,6 +101,11 @@ impl State {
         self.prefetch_balances(balances.iter().copied());
     }
 
+    /// Starts loading the records of about [`PREFETCH_BATCH`] accounts.
+    pub fn prefetch_records(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
+        self.accounts.prefetch_slots(accounts);
+    }
+
     /// Starts loading about [`PREFETCH_BATCH`] balances, with their accounts' records.
     pub fn prefetch_balances(&self, balances: impl Iterator<Item = (AccountId, AssetId)> + Clone) {
         self.accounts.prefetch_balances(balances);

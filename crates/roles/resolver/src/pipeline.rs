@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use keelhaul_clearing::{Date, Seq, Transaction, View};
+use keelhaul_clearing::{Date, Packed, Seq, Transaction, View};
 use keelhaul_engine::{Engine, Executed, Journal, WAVE_MAX};
 use keelhaul_protocol::{
     archive::Block,
@@ -21,6 +21,8 @@ use super::{usage_meter::UsageMeter, validator::Validator};
 /// The most transactions that are decoded in one step, and the most that wait decoded.
 const UNPACK_STEP: u64 = 4 * WAVE_MAX as u64;
 const UNPACKED_MAX: u64 = 200_000;
+/// About so many are decoded by one worker in one go.
+const UNPACK_TASK: u64 = 256;
 
 struct Entry {
     index: LogIndex,
@@ -34,12 +36,10 @@ struct Entry {
     made: Option<Executed>,
 }
 
-impl Entry {
-    fn unpack(&self) -> Vec<Transaction> {
-        let mut list = Vec::with_capacity(self.length);
-        self.admitted.sequenced(&self.command).for_each(|(_, transactions)| list.extend(transactions.iter()));
-        list
-    }
+fn unpack<'a>(requests: impl Iterator<Item = (Seq, &'a Packed<Transaction>)> + Clone) -> Vec<Transaction> {
+    let mut list = Vec::with_capacity(requests.clone().map(|(_, transactions)| transactions.len()).sum());
+    requests.for_each(|(_, transactions)| list.extend(transactions.iter()));
+    list
 }
 
 /// A queue of decoded transactions that is always one slice, so that a wave can be cut anywhere in it.
@@ -159,7 +159,7 @@ impl Pipeline {
         let place = (seq.0 - self.executed.0 - 1) as usize;
         while place >= self.transactions.waiting().len() {
             let entry = self.entries.get((self.unpacked.0 - self.finished.0) as usize)?;
-            self.transactions.append(entry.unpack());
+            self.transactions.append(unpack(entry.admitted.sequenced(&entry.command)));
             self.unpacked = entry.index;
         }
         self.transactions.waiting().get(place)
@@ -170,20 +170,29 @@ impl Pipeline {
         &self.transactions.waiting()[(seq.0 - self.executed.0 - 1) as usize]
     }
 
+    /// The transactions after `seq` that are decoded already.
+    pub fn unpacked_after(&self, seq: Seq) -> &[Transaction] {
+        self.transactions.waiting().get((seq.0 - self.executed.0) as usize..).unwrap_or_default()
+    }
+
     /// Decodes the next entries on all cores, if so many wait that it is worth waking them.
     pub fn unpack_ahead(&mut self, engine: &mut Engine) {
         let reached = self.executed.0 + self.transactions.waiting().len() as u64;
         let goal = (reached + UNPACK_STEP).min(self.executed.0 + UNPACKED_MAX);
         let entries = self.entries.range((self.unpacked.0 - self.finished.0) as usize..);
         // An entry whose block is at hand need not be executed.
-        let entries = entries.take_while(|entry| entry.last.0 <= goal && entry.made.is_none());
-        let mut lists = Vec::from_iter(entries.map(|entry| (entry, Vec::new())));
-        let Some(&(&Entry { index, last, .. }, _)) = lists.last() else { return };
-        if let Some(workers) = engine.workers_for((last.0 - reached) as usize) {
-            workers.for_each(lists.iter_mut(), |(entry, list)| *list = entry.unpack());
-            lists.into_iter().for_each(|(_, list)| self.transactions.append(list));
-            self.unpacked = index;
-        }
+        let entries =
+            entries.take_while(|entry| entry.last.0 - (entry.length as u64) < goal && entry.made.is_none());
+        let Some(&Entry { index, last, .. }) = entries.clone().last() else { return };
+        let Some(workers) = engine.workers_for((last.0 - reached) as usize) else { return };
+        // Entries differ too much in length to share the work out evenly, so it goes by requests.
+        let requests = Vec::from_iter(entries.flat_map(|entry| entry.admitted.sequenced(&entry.command)));
+        let is_same_task = |a: &(Seq, _), b: &(Seq, _)| a.0.0 / UNPACK_TASK == b.0.0 / UNPACK_TASK;
+        let mut tasks =
+            Vec::from_iter(requests.chunk_by(is_same_task).map(|requests| (requests, Vec::new())));
+        workers.for_each(tasks.iter_mut(), |(requests, list)| *list = unpack(requests.iter().copied()));
+        tasks.into_iter().for_each(|(_, list)| self.transactions.append(list));
+        self.unpacked = index;
     }
 
     /// Executes transactions for about a millisecond, and none after `through`. False if there was none to execute.

@@ -12,8 +12,8 @@ use keelhaul_state::{Serial, State};
 use keelhaul_workload::{Params, Workload, conflict};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-/// Transactions in an entry of the log. It is a prime, so that entries and waves seldom end together.
-const ENTRY: usize = 97;
+/// Transactions in an entry of the log. It is packed in three pieces, and seldom ends where a wave does.
+const ENTRY: usize = 1103;
 
 /// Stands in for an executor.
 struct Tracer {
@@ -169,12 +169,12 @@ fn a_deposit_of_cash_is_seen_by_the_rest_of_its_wave_and_voids_no_plan() {
         let deposit = Operation::Issue { asset, first: AccountId(account), count: 1, amount };
         let payment = Movement::Transfer { from: AccountId(account), to: AccountId(1), asset, amount };
         log.extend(
-            [deposit, Operation::Move(payment)]
+            [deposit, Operation::Move(payment), Operation::Move(payment)]
                 .map(|operation| Transaction { by: BrokerId::VENUE, operation }),
         );
     }
     let totals = check(&log, &[], 4).totals;
-    assert!(totals.plans_followed > 1000 && totals.plans_void <= setup + 1500, "{totals:?}");
+    assert!(totals.plans_followed > 2000 && totals.plans_void <= setup + 1500, "{totals:?}");
 }
 
 #[test]
@@ -183,4 +183,32 @@ fn rules_that_each_read_the_last_ones_charge_are_still_run_side_by_side_and_seld
         check(&workload_log(Params { param: Some(250), ..Params::named("storm", 2000, 5) }, 2000), &[], 5);
     let (needed, ahead) = (run.sources.len() as u64, run.totals.lookahead_runs);
     assert!(ahead > needed / 2 && ahead < needed * 5 / 4, "{ahead} were run ahead, and {needed} needed");
+}
+
+#[test]
+fn another_nodes_block_finishes_an_entry_that_is_any_part_of_the_way_executed() {
+    let log = conflict::random(6, ENTRY);
+    let whole = check(&log, &[], 6);
+    for done in [0, 1, 300, 511, 512, 513, 1024, ENTRY - 1] {
+        let mut engine = Engine::new(Workers::simulated(3.try_into().unwrap(), 6), 2);
+        let (mut state, mut journal, mut executed) = (State::genesis(Shard::WHOLE), Journal::default(), 0);
+        while executed < done {
+            executed +=
+                engine.execute(&mut state, &mut journal, Seq(executed as u64 + 1), &log[executed..done]).0;
+        }
+        state.apply_all(whole.blocks[0].writes.iter().skip(journal.abandon()));
+        assert!(state.writes().eq(whole.state.writes()), "after {done} transactions");
+    }
+}
+
+#[test]
+fn a_new_price_voids_no_plan() {
+    let params = Params { set_price_percent: 10.0, ..Params::named("plain", 70_000, 7) };
+    let (setup, log) = (workload_log(params.clone(), 0).len(), workload_log(params, 20_000));
+    let prices = log.iter().filter(|it| matches!(it.operation, Operation::SetPrice { .. })).count();
+    let totals = check(&log, &[], 7).totals;
+    assert!(
+        totals.plans_followed > 15_000 && totals.plans_void < (setup + prices + 400) as u64,
+        "{totals:?}"
+    );
 }

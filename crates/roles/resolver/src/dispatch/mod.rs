@@ -17,6 +17,7 @@ mod lead;
 mod open_chunk;
 mod sender;
 mod speculation_policy;
+mod survey;
 mod upcoming;
 
 use std::time::Duration;
@@ -29,6 +30,7 @@ use keelhaul_protocol::{
     speculation::{ChunkHeader, Traces},
     timing::LogLimiter,
 };
+use keelhaul_state::State;
 
 use self::{
     executor_pool::{ExecutorPool, Urgency},
@@ -37,13 +39,14 @@ use self::{
     open_chunk::OpenChunk,
     sender::Sender,
     speculation_policy::SpeculationPolicy,
+    survey::{Finding, Survey},
     upcoming::Upcoming,
 };
 use crate::{
     Reruns, Settings,
     pipeline::Pipeline,
     read_predictor::{self, ReadPredictor},
-    validator::Validator,
+    validator::{CostEstimator, Validator},
 };
 
 /// Transactions looked at in one turn.
@@ -62,6 +65,7 @@ pub(crate) struct Dispatcher {
     cursor: Seq,
     /// The last transaction whose traces the validator has been given.
     released: Seq,
+    survey: Survey,
     open: OpenChunk,
     flights: Flights,
     policy: SpeculationPolicy,
@@ -77,6 +81,7 @@ impl Dispatcher {
             lead: Lead::new(id),
             cursor: Seq(0),
             released: Seq(0),
+            survey: Survey::default(),
             open: OpenChunk::default(),
             flights: Flights::default(),
             policy: SpeculationPolicy::default(),
@@ -184,11 +189,26 @@ impl Dispatcher {
         }
         validator.cost_estimator.catch_up(executed);
         self.review_policy(validator, now);
-        let mut wake = self.hedge(made_elsewhere, pipeline, validator, io);
+        let hedge_at = self.hedge(made_elsewhere, pipeline, validator, now);
+        let cut_at = self.cut_and_book(made_elsewhere, pipeline, validator, now);
+        self.sender.flush(pipeline, validator, io);
+        hedge_at.min(cut_at)
+    }
+
+    /// Cuts chunks for as long as executors have room, and says when there may be more to do.
+    fn cut_and_book(
+        &mut self,
+        made_elsewhere: Seq,
+        pipeline: &mut Pipeline,
+        validator: &mut Validator,
+        now: Time,
+    ) -> Time {
+        let (executed, mut wake) = (pipeline.executed(), Time::MAX);
         let mut budget = CUT_SLICE;
         loop {
+            self.survey_ahead(pipeline, validator);
             let is_full = self.cut(pipeline, validator, &mut budget);
-            if !self.predict(pipeline, validator, io) || (budget == 0 && !is_full) {
+            if !self.predict(pipeline, validator, now) || (budget == 0 && !is_full) {
                 return now;
             }
             let Some(range) = self.open.range().filter(|range| *range.end() > made_elsewhere) else {
@@ -209,7 +229,7 @@ impl Dispatcher {
             }
             self.sender.counters.leads_taken += u64::from(self.lead.on_send(*range.end(), now));
             let mut flight = self.sender.launch(std::mem::take(&mut self.open), self.lead.is_held(), false);
-            self.sender.send(&mut flight, &executors, pipeline, validator, io);
+            self.sender.send(&mut flight, &executors, pipeline, now);
             wake = wake.min(flight.deadline);
             self.flights.insert(flight);
         }
@@ -234,7 +254,9 @@ impl Dispatcher {
         let mut covered =
             self.flights.next_covered(self.open.range().map_or(Seq(self.cursor.0 + 1), |it| *it.start()));
         while self.open.cost < full_cost && *budget > 0 && self.cursor < end {
-            let seq = Seq(self.cursor.0 + 1);
+            let surveyed = self.survey.covers(self.cursor).then(|| self.survey.next(self.cursor));
+            let surveyed = surveyed.filter(|&(seq, _)| seq <= end);
+            let seq = surveyed.map_or(Seq(self.cursor.0 + 1), |(seq, _)| seq);
             // A chunk stops short of one that the other resolver has sent.
             if !self.open.seqs.is_empty() && covered.as_ref().is_some_and(|range| *range.start() <= seq) {
                 return true;
@@ -247,21 +269,52 @@ impl Dispatcher {
             if seq <= pipeline.sequenced() {
                 pipeline.transaction(seq);
             }
+            *budget = budget.saturating_sub((seq.0 - self.cursor.0) as usize);
             self.cursor = seq;
-            *budget -= 1;
             let transaction = Upcoming { pipeline, uncommitted: &self.sender.uncommitted }.get(seq);
-            if changes_catalog(transaction) {
-                if let Operation::SetRule { asset, rule, .. } = transaction.operation {
-                    validator.cost_estimator.expect_rule(seq, asset, rule);
+            let examine = || self.examine(seq, transaction, &pipeline.state, &validator.cost_estimator);
+            match surveyed.map_or_else(examine, |(_, finding)| finding) {
+                Some(Finding::ChangesCatalog) => {
+                    if let Operation::SetRule { asset, rule, .. } = transaction.operation {
+                        validator.cost_estimator.expect_rule(seq, asset, rule);
+                        // It took the asset's transactions to cost what they did under the old rule.
+                        self.survey = Survey::default();
+                    }
+                    self.sender.catalog_changes.push(seq, transaction);
                 }
-                self.sender.catalog_changes.push(seq, transaction);
-            } else if !is_covered
-                && let Some(cost) = self.worth_sending(seq, transaction, pipeline, validator)
-            {
-                self.open.push(seq, cost);
+                Some(Finding::Costly(cost)) if !is_covered => self.open.push(seq, cost),
+                _ => {}
             }
         }
         self.open.cost >= full_cost
+    }
+
+    /// Has the workers look at the next transactions, if enough wait to be cut.
+    fn survey_ahead(&mut self, pipeline: &Pipeline, validator: &mut Validator) {
+        let waiting = pipeline.unpacked_after(self.cursor);
+        let waiting = &waiting[..waiting.len().min(CUT_SLICE)];
+        // With costly rules the cutting waits for executors anyway, and estimates that were made long before their
+        // turn would have missed what was learnt meanwhile. So there is a survey only while there are waves.
+        if !self.survey.covers(self.cursor)
+            && validator.engine.is_in_waves()
+            && let Some(workers) = validator.engine.workers_for(waiting.len())
+        {
+            let examine = |seq, it: &_| self.examine(seq, it, &pipeline.state, &validator.cost_estimator);
+            self.survey = Survey::make(self.cursor, waiting, workers, examine);
+        }
+    }
+
+    fn examine(
+        &self,
+        seq: Seq,
+        transaction: &Transaction,
+        state: &State,
+        costs: &CostEstimator,
+    ) -> Option<Finding> {
+        if changes_catalog(transaction) {
+            return Some(Finding::ChangesCatalog);
+        }
+        self.worth_sending(seq, transaction, state, costs).map(Finding::Costly)
     }
 
     /// What a transaction's rules are expected to cost, if they should run on an executor.
@@ -269,22 +322,16 @@ impl Dispatcher {
         &self,
         seq: Seq,
         transaction: &Transaction,
-        pipeline: &Pipeline,
-        validator: &Validator,
+        state: &State,
+        costs: &CostEstimator,
     ) -> Option<u64> {
-        let cost = validator.cost_estimator.cost(transaction, &pipeline.state)?;
+        let cost = costs.cost(transaction, state)?;
         (cost >= self.settings.speculation_cost_min && self.policy.speculates_on(seq)).then_some(cost)
     }
 
     /// Deals with overdue chunks, and says when the next will be.
-    fn hedge(
-        &mut self,
-        made_elsewhere: Seq,
-        pipeline: &Pipeline,
-        validator: &Validator,
-        io: &mut dyn Io,
-    ) -> Time {
-        let (now, mut next) = (io.now(), Time::MAX);
+    fn hedge(&mut self, made_elsewhere: Seq, pipeline: &Pipeline, validator: &Validator, now: Time) -> Time {
+        let mut next = Time::MAX;
         let mut flights = std::mem::take(&mut self.flights);
         for flight in flights.iter_mut().filter(|flight| flight.traces.is_none()) {
             // The other resolver may have claimed transactions that have not come here, and perhaps never will.
@@ -303,11 +350,12 @@ impl Dispatcher {
                         .map(Seq)
                         .filter(|&seq| seq > pipeline.executed());
                     let is_sent = |&seq: &Seq| {
-                        self.worth_sending(seq, upcoming.get(seq), pipeline, validator).is_some()
+                        self.worth_sending(seq, upcoming.get(seq), &pipeline.state, &validator.cost_estimator)
+                            .is_some()
                     };
                     flight.seqs = range.filter(is_sent).collect();
                 }
-                self.sender.hedge(flight, pipeline, validator, io);
+                self.sender.hedge(flight, pipeline, now);
             } else if now >= flight.deadline {
                 // Its executors must not stay booked for ever.
                 self.sender.release(flight);
@@ -337,19 +385,19 @@ impl Dispatcher {
 
     /// Has the read predictor, if there is one, catch up with the cutting, and sends its repairs. False if it is
     /// not there yet.
-    fn predict(&mut self, pipeline: &Pipeline, validator: &Validator, io: &mut dyn Io) -> bool {
+    fn predict(&mut self, pipeline: &Pipeline, validator: &Validator, now: Time) -> bool {
         let Some(predictor) = &mut self.sender.read_predictor else { return true };
         let goal = self.cursor.min(pipeline.sequenced());
         let is_there = predictor.advance(goal, self.lead.frontier(), pipeline, validator);
         let sizes = self.settings.chunk_cost_min..=self.settings.chunk_cost_max;
         while self.lead.is_held()
-            && let Some(executors) = self.sender.pick(*sizes.start(), Urgency::Urgent, None, io.now())
+            && let Some(executors) = self.sender.pick(*sizes.start(), Urgency::Urgent, None, now)
             && let Some(predictor) = &mut self.sender.read_predictor
             && let Some(chunk) =
                 OpenChunk::repair(&mut predictor.outdated, sizes.clone(), self.sender.pool.usable())
         {
             let mut flight = self.sender.launch(chunk, false, true);
-            self.sender.send(&mut flight, &executors, pipeline, validator, io);
+            self.sender.send(&mut flight, &executors, pipeline, now);
             self.flights.insert(flight);
         }
         is_there

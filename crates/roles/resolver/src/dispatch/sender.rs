@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::Packed;
+use keelhaul_clearing::{Packed, Seq};
 use keelhaul_protocol::{
     Io, NodeId, Time, Topology,
     speculation::{Chunk, ChunkHeader, PackedTraces, SpeculationMessage},
@@ -29,6 +29,16 @@ pub(super) struct Sender {
     pub read_predictor: Option<ReadPredictor>,
     pub counters: Counters,
     last_number: u64,
+    outbox: Vec<Unsent>,
+}
+
+/// A chunk that is booked with an executor, and still lacks its transactions and their reads.
+struct Unsent {
+    executor: NodeId,
+    /// The last transaction whose writes that executor has.
+    head: Seq,
+    seqs: Vec<Seq>,
+    chunk: Chunk,
 }
 
 impl Sender {
@@ -42,6 +52,7 @@ impl Sender {
             read_predictor: None,
             counters: Counters::default(),
             last_number: 0,
+            outbox: Vec::new(),
         }
     }
 
@@ -89,39 +100,50 @@ impl Sender {
         )
     }
 
-    pub fn send(
-        &mut self,
-        flight: &mut Flight,
-        executors: &[NodeId],
-        pipeline: &Pipeline,
-        validator: &Validator,
-        io: &mut dyn Io,
-    ) {
-        let (seqs, upcoming) = (&flight.seqs, Upcoming { pipeline, uncommitted: &self.uncommitted });
-        let predictions = match (&self.read_predictor, self.settings.reads) {
-            (Some(predictor), _) => chunk_builder::predicted_reads(seqs, predictor),
-            (None, Reads::Inlined) => {
-                chunk_builder::current_reads(seqs, upcoming, &validator.access_patterns)
-            }
-            (None, Reads::Fetched) => Packed::default(),
-        };
+    /// Books a chunk with its executors. It goes out with the next [`Self::flush`].
+    pub fn send(&mut self, flight: &mut Flight, executors: &[NodeId], pipeline: &Pipeline, now: Time) {
+        let seqs = &flight.seqs;
         self.counters.dispatched_early +=
             (seqs.len() - seqs.partition_point(|&seq| seq <= pipeline.sequenced())) as u64;
         let slack = Duration::from_micros(self.settings.hedge_slack_us);
         for &executor in executors {
+            let (transactions, predictions) = Default::default();
             let chunk = Chunk {
                 header: flight.header,
-                transactions: self.catalog_changes.interleave(seqs, self.pool.head(executor), upcoming),
-                predictions: predictions.clone(),
+                transactions,
+                predictions,
                 sources: self.pool.sources(executor),
             };
-            io.send(executor, SpeculationMessage::Chunk(chunk).into());
-            let booked = self.pool.book(executor, flight.header.cost, true, io.now());
+            self.outbox.push(Unsent { executor, head: self.pool.head(executor), seqs: seqs.clone(), chunk });
+            let booked = self.pool.book(executor, flight.header.cost, true, now);
             let (attempt, usual) = booked.expect("it was picked from the pool");
             flight.attempts.push(attempt);
             flight.deadline = flight.deadline.max(usual + slack);
             self.counters.chunks += 1;
-            self.counters.reads_inlined += predictions.len() as u64;
+        }
+    }
+
+    /// Fills in the chunks that are booked, and sends them. Looking up the balances that go with a chunk takes
+    /// about as long as executing it will, so a busy resolver does this on all of its cores.
+    pub fn flush(&mut self, pipeline: &Pipeline, validator: &mut Validator, io: &mut dyn Io) {
+        let upcoming = Upcoming { pipeline, uncommitted: &self.uncommitted };
+        let fill = |Unsent { head, seqs, chunk, .. }: &mut Unsent| {
+            chunk.transactions = self.catalog_changes.interleave(seqs, *head, upcoming);
+            chunk.predictions = match (&self.read_predictor, self.settings.reads) {
+                (Some(predictor), _) => chunk_builder::predicted_reads(seqs, predictor),
+                (None, Reads::Inlined) => {
+                    chunk_builder::current_reads(seqs, upcoming, &validator.access_patterns)
+                }
+                (None, Reads::Fetched) => Packed::default(),
+            };
+        };
+        match validator.engine.workers_for(self.outbox.iter().map(|unsent| unsent.seqs.len()).sum()) {
+            Some(workers) => workers.for_each(self.outbox.iter_mut(), fill),
+            None => self.outbox.iter_mut().for_each(fill),
+        }
+        for Unsent { executor, chunk, .. } in self.outbox.drain(..) {
+            self.counters.reads_inlined += chunk.predictions.len() as u64;
+            io.send(executor, SpeculationMessage::Chunk(chunk).into());
         }
     }
 
@@ -140,14 +162,7 @@ impl Sender {
     }
 
     /// Sends an overdue chunk again, or abandons it if that was tried or nobody has room.
-    pub fn hedge(
-        &mut self,
-        flight: &mut Flight,
-        pipeline: &Pipeline,
-        validator: &Validator,
-        io: &mut dyn Io,
-    ) {
-        let now = io.now();
+    pub fn hedge(&mut self, flight: &mut Flight, pipeline: &Pipeline, now: Time) {
         let others = self.pick(flight.header.cost, Urgency::Urgent, Some(flight), now);
         flight.attempts.drain(..).for_each(|attempt| self.pool.on_overdue(attempt, now));
         flight.seqs.retain(|&seq| seq > pipeline.executed());
@@ -165,7 +180,7 @@ impl Sender {
                 }
                 flight.header.is_leading = false;
                 flight.is_hedged = true;
-                self.send(flight, &executors, pipeline, validator, io);
+                self.send(flight, &executors, pipeline, now);
                 self.counters.hedged += 1;
             }
             _ => {

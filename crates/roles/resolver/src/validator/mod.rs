@@ -15,7 +15,8 @@ use keelhaul_protocol::{
 use keelhaul_speculation::AccessPatterns;
 use keelhaul_state::State;
 
-use self::{cost_estimator::CostEstimator, hot_accounts::HotAccounts};
+pub(crate) use self::cost_estimator::CostEstimator;
+use self::hot_accounts::HotAccounts;
 use crate::usage_meter::UsageMeter;
 
 /// Of a long run of valid traces, the cost estimator is shown only about so many. Looking at all of them would be
