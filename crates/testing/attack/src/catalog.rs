@@ -48,6 +48,10 @@ pub enum Attack {
     Dust,
     /// Queries of 10,000 accounts of others that hold 200 assets each, and of as much of its own as it may read.
     LargeReads,
+    /// With no key: HTTP/2 requests to gateways and ledgers, whose answers are never read.
+    UnreadAnswers,
+    /// With no key: thousands of silent connections to each gateway, on loopback from as many addresses.
+    Crowd,
 }
 
 /// The ids that one run of an attack has to itself.
@@ -195,7 +199,7 @@ impl Attack {
         let group = |txs: Vec<Value>| full(json!({"op": "atomic", "txs": txs}));
         let mut random = rand::rng();
         Some(match self {
-            Self::None => return None,
+            Self::None | Self::UnreadAnswers | Self::Crowd => return None,
             Self::Flood => full(transfer(one, other, arena.cash(), 1)),
             Self::NotPermitted => group(vec![arena.trade(arena.base, arena.base + 1, 1); GROUP_MAX]),
             Self::CostlyGroups => group(vec![arena.trade(one, other, 1); GROUP_MAX]),

@@ -20,6 +20,7 @@ use tokio::{task::JoinSet, time::sleep};
 use crate::{
     api::Caller,
     catalog::{Arena, Attack, Request},
+    strangers::{self, Stranger},
 };
 
 /// An attacker tries again this soon after a refusal, whatever it was told.
@@ -70,6 +71,7 @@ pub struct Prepared {
     venue: Caller,
     key_ids: Vec<String>,
     senders: Vec<Sender>,
+    strangers: Vec<Stranger>,
 }
 
 /// One of an attacker's connections.
@@ -143,17 +145,28 @@ pub async fn prepare(manifest: &Manifest, attack: Attack, settings: Settings) ->
             senders.extend(std::iter::repeat_with(sender).take(connections));
         }
     }
-    Ok(Prepared { attack, arena, venue, key_ids, senders })
+    Ok(Prepared {
+        attack,
+        arena,
+        venue,
+        key_ids,
+        senders,
+        strangers: strangers::for_attack(attack, manifest)?,
+    })
 }
 
 impl Prepared {
     /// Attacks for this long, and then for as long as the venue needs to stop it.
     pub async fn run(self, duration: Duration) -> Outcome {
-        let Self { attack, arena, venue, key_ids, senders } = self;
+        let Self { attack, arena, venue, key_ids, senders, strangers } = self;
         let requests = Arc::new(Mutex::new(BTreeMap::new()));
         let mut tasks = JoinSet::new();
         for sender in senders {
             tasks.spawn(sender.run(attack, arena, requests.clone()));
+        }
+        for stranger in strangers {
+            let requests = requests.clone();
+            tasks.spawn(stranger.run(move |ending| count(&requests, ending.to_owned())));
         }
         sleep(duration).await;
         let requests = requests.lock().expect("nothing panics under this lock").clone();
@@ -185,7 +198,7 @@ impl Sender {
         let send = async |encoded: &Encoded| {
             let answer = self.caller.call(Method::POST, encoded.path, encoded.body.clone()).await;
             let ending = answer.as_ref().map_or_else(describe, |_| "ok".to_owned());
-            *tally.lock().expect("nothing panics under this lock").entry(ending).or_default() += 1;
+            count(&tally, ending);
             if answer.is_err() {
                 sleep(RETRY_PAUSE).await;
             }
@@ -213,6 +226,10 @@ impl Sender {
             }
         }
     }
+}
+
+fn count(tally: &Mutex<BTreeMap<String, u64>>, ending: String) {
+    *tally.lock().expect("nothing panics under this lock").entry(ending).or_default() += 1;
 }
 
 fn describe(error: &Value) -> String {
