@@ -78,3 +78,8 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.node }} has no processor time to spare." }
+
+      - alert: KeelhaulCertificateExpiring
+        expr: min by (node) (keelhaul_certificate_valid_seconds) < 30 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "A certificate of {{ $labels.node }} expires within 30 days." }

@@ -154,3 +154,14 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "Transactions wait for the object store, and none has been stored for five minutes." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'keelhaul_certificate_valid_seconds{node="gateway-0"}', values: 2592300-60x10 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: KeelhaulCertificateExpiring, exp_alerts: [] }
+      - eval_time: 7m
+        alertname: KeelhaulCertificateExpiring
+        exp_alerts:
+          - exp_labels: { node: gateway-0, severity: ticket }
+            exp_annotations: { summary: "A certificate of gateway-0 expires within 30 days." }

@@ -71,7 +71,7 @@ fn inline(in_flight: usize) -> io::Result<Duration> {
     let ((done, finished), mut handles) = (channel(), Vec::new());
     for (id, listener) in NODES.into_iter().zip(listeners) {
         let (runtime, handle) = Runtime::new(
-            Identity { id, secret: [0; 32], tls: None },
+            Identity { id, secret: [0; 32], other_secret: None, tls: None },
             cluster_view.clone(),
             listener,
             Sockets::Inline,

@@ -134,7 +134,7 @@ fn source(args: &Args) -> anyhow::Result<Source> {
 
 impl Own {
     fn start(&self, dir: &Path) -> anyhow::Result<LocalCluster> {
-        let Tuning { shards, slot_ms, tls, store, settings } = self.tuning.clone();
+        let Tuning { shards, slot_ms, tls, store, settings, .. } = self.tuning.clone();
         let counts = [(Role::Sequencer, self.sequencers), (Role::Executor, self.executors)].into();
         let (slot_ms, base_port) = (slot_ms.or(Some(SLOT_MS)), self.base_port);
         let options =

@@ -17,6 +17,7 @@ mod prove;
 mod reap;
 mod recover;
 mod replay;
+mod rotate;
 mod rule;
 mod show;
 mod simulate;
@@ -61,6 +62,7 @@ pub enum Command {
     Simulate(simulate::Args),
     Init(init::Args),
     Recover(recover::Args),
+    Rotate(rotate::Args),
     Node(node::Args),
     Reap(reap::Args),
     OneCore(one_core::Args),
@@ -94,6 +96,7 @@ impl Command {
             Self::Chaos(args) => conclude(chaos::run(*args)),
             Self::Simulate(args) => conclude(simulate::run(args)),
             Self::Init(args) => conclude(init::run(args)),
+            Self::Rotate(args) => conclude(rotate::run(args)),
             Self::Recover(args) => conclude(recover::run(args)),
             Self::Node(args) => conclude(node::run(args)),
             Self::Reap(args) => conclude(reap::run(args)),

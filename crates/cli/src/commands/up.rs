@@ -69,7 +69,7 @@ impl Args {
             (Role::Referee, self.referees),
         ];
         let counts = counts.into_iter().filter_map(|(role, count)| Some((role, count?))).collect();
-        let Tuning { shards, slot_ms, tls, store, settings } = self.tuning;
+        let Tuning { shards, slot_ms, tls, store, settings, .. } = self.tuning;
         let options =
             Options { counts, shards, slot_ms, base_port: self.base_port, tls, store, settings, interrupted };
         LocalCluster::start(&std::env::current_exe()?, &self.dir, options)

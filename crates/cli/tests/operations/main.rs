@@ -20,6 +20,7 @@ mod process;
 mod programs;
 mod reconciliation;
 mod recovery;
+mod rotation;
 mod strangers;
 mod up;
 

@@ -22,7 +22,7 @@ const DURABLE_ROLES: [Role; 3] = [Role::Sequencer, Role::Archive, Role::Ledger];
 type Procedure = fn(&mut Operator);
 
 /// By the words in the table's first column.
-const PROCEDURES: [(&str, Procedure); 8] = [
+const PROCEDURES: [(&str, Procedure); 10] = [
     ("add an executor", add_an_executor),
     ("remove an executor", remove_an_executor),
     ("replace a sequencer, archive or ledger", replace_every_node_with_a_disk),
@@ -30,6 +30,8 @@ const PROCEDURES: [(&str, Procedure); 8] = [
     ("change a setting", change_a_setting),
     ("recover from a damaged disk", recover_from_damaged_disks),
     ("change `--shards` or `--slot-ms`", change_the_shards_and_the_slot),
+    ("renew the certificates", renew_the_certificates),
+    ("replace the secrets", replace_the_secrets),
     ("recover from a disaster", recover_from_a_disaster),
 ];
 
@@ -117,6 +119,22 @@ fn change_the_shards_and_the_slot(operator: &mut Operator) {
     operator.stop_all();
     operator.init(&format!("--shards 1 --slot-ms {}", 2 * SLOT_MS));
     operator.start_all();
+}
+
+/// This venue has no TLS, so its nodes have nothing to take. The tests in rotation.rs have.
+fn renew_the_certificates(operator: &mut Operator) {
+    keelhaul(&operator.dir, "rotate --dir venue --certificates");
+    operator.copy_files_out();
+}
+
+fn replace_the_secrets(operator: &mut Operator) {
+    for step in 1..=3 {
+        keelhaul(&operator.dir, "rotate --dir venue");
+        operator.copy_files_out();
+        let has_taken =
+            |(host, _): &(String, Role)| operator.log(host).matches("took new credentials").count() == step;
+        until("every node has taken its file", || operator.machines.iter().all(has_taken));
+    }
 }
 
 /// All the archives' disks are gone, and one sequencer's. The other two hold all that was acknowledged.

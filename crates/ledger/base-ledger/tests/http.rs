@@ -29,7 +29,7 @@ async fn start(slot: Duration) -> Vec<String> {
     for (id, listener) in listeners {
         let topology = cluster_view.topology.clone();
         let (runtime, handle) = Runtime::new(
-            Identity { id, secret: [1; 32], tls: None },
+            Identity { id, secret: [1; 32], other_secret: None, tls: None },
             cluster_view.clone(),
             listener,
             Sockets::Inline,
@@ -42,7 +42,14 @@ async fn start(slot: Duration) -> Vec<String> {
         let public = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(format!("http://{}", public.local_addr().unwrap()));
         tokio::spawn(
-            axum::serve(public, http::router(handle, blake3::hash(TOKEN.as_bytes()).into())).into_future(),
+            axum::serve(
+                public,
+                http::router(
+                    handle,
+                    tokio::sync::watch::channel(vec![blake3::hash(TOKEN.as_bytes()).into()]).1,
+                ),
+            )
+            .into_future(),
         );
     }
     urls

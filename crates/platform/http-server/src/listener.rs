@@ -40,10 +40,10 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 /// When accepting fails the process is probably out of files, and trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Serves for ever, unless the listener cannot be used at all.
+/// Serves for ever, unless the listener cannot be used at all. `tls` is asked anew for each connection.
 pub async fn serve(
     listener: std::net::TcpListener,
-    tls: Option<Arc<ServerConfig>>,
+    tls: impl Fn() -> Option<Arc<ServerConfig>>,
     routes: Router,
     budgets: Budgets,
 ) -> io::Result<()> {
@@ -55,7 +55,7 @@ pub async fn serve(
             tokio::time::sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let (connections, tls, routes) = (connections.clone(), tls.clone(), routes.clone());
+        let (connections, tls, routes) = (connections.clone(), tls(), routes.clone());
         let connection = connections.admit(address);
         tokio::spawn(async move {
             tokio::select! {

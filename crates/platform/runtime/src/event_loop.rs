@@ -3,7 +3,7 @@
 use std::{
     io,
     net::TcpListener,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use keelhaul_protocol::{
@@ -21,6 +21,7 @@ use crate::{
     usage,
 };
 
+const CENTURY: Duration = Duration::from_secs(36_525 * 86_400);
 /// Other threads can queue tasks faster than they are run, and must not keep the sockets waiting.
 const TASKS_PER_TURN_MAX: usize = 1024;
 
@@ -44,6 +45,7 @@ pub struct Runtime<N> {
     idle: Duration,
     longest_turn: Duration,
     messages_received: u64,
+    certificate_expires: Option<SystemTime>,
     messages_denied: u64,
     denial_log: LogLimiter,
 }
@@ -93,6 +95,7 @@ impl<N: Node> Runtime<N> {
     ) -> io::Result<(Self, Handle<N>)> {
         let ClusterView { topology, addresses, faults } = cluster_view;
         let id = identity.id;
+        let certificate_expires = identity.tls.as_ref().map(|tls| tls.expires);
         let started = Instant::now();
         let mut poller = Poller::new()?;
         let links = Links::new(Membership { identity, addresses }, listener, poller.registry()?)?;
@@ -117,6 +120,7 @@ impl<N: Node> Runtime<N> {
             idle: Duration::ZERO,
             longest_turn: Duration::ZERO,
             messages_received: 0,
+            certificate_expires,
             messages_denied: 0,
             denial_log: LogLimiter::default(),
         };
@@ -196,6 +200,10 @@ impl<N: Node> Runtime<N> {
             match task {
                 Task::Call(call) => call(node, &mut self.io),
                 Task::Report(sender) => drop(sender.send(self.report(node))),
+                Task::SetIdentity(identity) => {
+                    self.certificate_expires = identity.tls.as_ref().map(|tls| tls.expires);
+                    self.io.transport.set_identity(*identity);
+                }
                 Task::Reconfigure(cluster_view) => self.reconfigure(node, *cluster_view),
             }
             count += 1;
@@ -213,7 +221,13 @@ impl<N: Node> Runtime<N> {
 
     fn report(&self, node: &N) -> Report {
         let (traffic, uptime) = (self.io.transport.traffic(), self.io.now());
+        let time_left = |expires: SystemTime| expires.duration_since(SystemTime::now()).unwrap_or_default();
         node.report()
+            .gauge(
+                "certificate_valid_seconds",
+                "Time until the first of its certificates expires, or a century if it uses no TLS.",
+                self.certificate_expires.map_or(CENTURY, time_left),
+            )
             .gauge("uptime_seconds", "Time since the process started.", uptime)
             .gauge(
                 "memory_resident_bytes",

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use keelhaul_protocol::{Io, Report};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{config::ClusterView, poller::Waker};
+use crate::{
+    config::{ClusterView, Identity},
+    poller::Waker,
+};
 
 /// About a second of a busy gateway's requests. Beyond it, callers are told at once.
 const QUEUED_TASKS_MAX: usize = 65_536;
@@ -17,6 +20,7 @@ pub enum Task<N> {
     Call(Call<N>),
     Report(oneshot::Sender<Report>),
     Reconfigure(Box<ClusterView>),
+    SetIdentity(Box<Identity>),
 }
 
 /// The node has stopped or is too far behind. The call did not run, and never will.
@@ -87,6 +91,11 @@ impl<N> Handle<N> {
     /// Tells the node that the cluster has changed.
     pub fn reconfigure(&self, cluster_view: ClusterView) -> Result<(), Busy> {
         self.enqueue(Task::Reconfigure(Box::new(cluster_view)))
+    }
+
+    /// Gives the node new credentials. Within a few seconds it has no connection left that was made with the old.
+    pub fn set_identity(&self, identity: Identity) -> Result<(), Busy> {
+        self.enqueue(Task::SetIdentity(Box::new(identity)))
     }
 
     fn enqueue(&self, task: Task<N>) -> Result<(), Busy> {

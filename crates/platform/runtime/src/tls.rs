@@ -1,13 +1,18 @@
 //! Mutual TLS. Each node's certificate is signed by the cluster's own authority, and bears the node's name.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use keelhaul_protocol::NodeId;
 use rustls::{
     ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
     client::verify_server_name,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
-    server::{ParsedCertificate, WebPkiClientVerifier},
+    server::{ClientHello, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier},
+    sign::CertifiedKey,
     version::TLS13,
 };
 
@@ -20,6 +25,8 @@ pub struct Tls {
     pub dialing: Arc<ClientConfig>,
     /// For HTTP clients, which show no certificate.
     pub public: Arc<ServerConfig>,
+    /// When the first of the certificates that it shows, or the last of the authorities, expires.
+    pub expires: SystemTime,
     accepting: Arc<ServerConfig>,
 }
 
@@ -30,6 +37,12 @@ impl Tls {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(CertificateDer::pem_slice_iter(authority.as_bytes()).flatten());
         let roots = Arc::new(roots);
+        let expires = certificate_expiry(certificate)?.min(certificate_expiry(authority)?);
+        if expires < SystemTime::now() {
+            return Err(invalid(
+                "the certificate or its authority has expired: renew it with `keelhaul rotate`",
+            ));
+        }
         let certificate: CertificateDer = decode(certificate, "the certificate")?;
         let key: PrivateKeyDer = decode(key, "the key")?;
 
@@ -59,7 +72,23 @@ impl Tls {
                 builder.with_root_certificates(roots).with_client_auth_cert(vec![certificate], key)
             })
             .map_err(invalid)?;
-        Ok(Self { dialing: dialing.into(), public: public.into(), accepting: accepting.into() })
+        Ok(Self { dialing: dialing.into(), public: public.into(), expires, accepting: accepting.into() })
+    }
+
+    /// Shows the operator's own chain of certificates to each HTTP client that asks for one of its names. Any other
+    /// client, such as one that goes by `cluster.json`, is still shown the node's.
+    pub fn with_public_certificate(self, chain: &str, key: &str) -> io::Result<Self> {
+        let chain: Vec<_> = CertificateDer::pem_slice_iter(chain.as_bytes()).flatten().collect();
+        let own = CertifiedKey::from_der(
+            chain,
+            decode(key, "the public certificate's key")?,
+            self.public.crypto_provider(),
+        );
+        let operators = Arc::new(own.map_err(invalid)?);
+        let expires = self.expires.min(expiry_of(operators.end_entity_cert().map_err(invalid)?)?);
+        let mut public = ServerConfig::clone(&self.public);
+        public.cert_resolver = Arc::new(ByName { operators, nodes: public.cert_resolver });
+        Ok(Self { public: public.into(), expires, ..self })
     }
 
     /// The name that a node's certificate bears. No real host can have it.
@@ -77,6 +106,40 @@ impl Tls {
         }
         .map_err(invalid)
     }
+}
+
+/// Chooses between two certificates by the name that the client asks for.
+#[derive(Debug)]
+struct ByName {
+    operators: Arc<CertifiedKey>,
+    nodes: Arc<dyn ResolvesServerCert>,
+}
+
+impl ResolvesServerCert for ByName {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let certificate = ParsedCertificate::try_from(self.operators.end_entity_cert().ok()?).ok()?;
+        let name = hello.server_name().and_then(|name| ServerName::try_from(name).ok());
+        if name.is_some_and(|name| verify_server_name(&certificate, &name).is_ok()) {
+            Some(self.operators.clone())
+        } else {
+            self.nodes.resolve(hello)
+        }
+    }
+}
+
+/// When the last of the certificates in a PEM text expires.
+pub fn certificate_expiry(pem: &str) -> io::Result<SystemTime> {
+    let expiries = CertificateDer::pem_slice_iter(pem.as_bytes()).flatten().map(|der| expiry_of(&der));
+    expiries
+        .collect::<io::Result<Vec<_>>>()?
+        .into_iter()
+        .max()
+        .ok_or_else(|| invalid("a certificate is not valid PEM"))
+}
+
+fn expiry_of(certificate: &CertificateDer) -> io::Result<SystemTime> {
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate).map_err(invalid)?;
+    Ok(UNIX_EPOCH + Duration::from_secs(parsed.validity().not_after.timestamp().max(0) as u64))
 }
 
 /// Checks that a certificate was made for this node.

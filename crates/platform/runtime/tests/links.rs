@@ -146,7 +146,12 @@ impl Network {
     }
 
     fn identity(&self, id: NodeId) -> Identity {
-        Identity { id, secret: [7; 32], tls: self.authority.as_ref().map(|signer| tls(id, signer, signer)) }
+        Identity {
+            id,
+            secret: [7; 32],
+            other_secret: None,
+            tls: self.authority.as_ref().map(|signer| tls(id, signer, signer)),
+        }
     }
 
     fn start(&self, id: NodeId) -> Running {
@@ -196,6 +201,26 @@ fn a_message_that_the_senders_role_may_not_send_never_reaches_the_node() {
         ann.handle.cast(|_, io| io.send(BEN, release.into())).unwrap();
         ann.reach(BEN, &ben, "still there?");
         assert_eq!(ben.metric("messages_denied_total"), 1);
+    }
+}
+
+#[test]
+fn a_secret_is_replaced_in_three_steps_and_whoever_keeps_the_old_one_is_cut_off() {
+    let (old, new) = ([7; 32], [8; 32]);
+    for network in Network::plain_and_tls() {
+        let (ann, ben, thief) = (network.start(ANN), network.start(BEN), network.start(CAT));
+        thief.reach(BEN, &ben, "before");
+        for (secret, other_secret) in [(old, Some(new)), (new, Some(old)), (new, None)] {
+            for (id, node) in [(ANN, &ann), (BEN, &ben)] {
+                node.handle.set_identity(Identity { secret, other_secret, ..network.identity(id) }).unwrap();
+                ann.reach(BEN, &ben, &format!("{id} {secret:?} {other_secret:?}"));
+            }
+        }
+        until(|| {
+            thief.say(BEN, "still here");
+            ben.metric("connections_refused_total") > 0
+        });
+        ann.reach(BEN, &ben, "after");
     }
 }
 

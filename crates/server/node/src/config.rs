@@ -37,6 +37,8 @@ pub struct Config {
     pub slot_ms: u64,
     /// The cluster's secret, in hexadecimal.
     pub secret: String,
+    /// While the secret is being replaced: the next or the previous one, which is accepted too.
+    pub other_secret: Option<String>,
     /// The venue's name, which marks the store as its own. It is random, and no secret.
     #[serde(default)]
     pub venue: String,
@@ -58,6 +60,8 @@ pub struct Config {
     pub faults: Faults,
     /// Required unless every node is on loopback.
     pub tls: Option<Certificates>,
+    /// The operator's own certificate, for HTTP clients that ask for one of its names.
+    pub public_certificate: Option<PublicCertificate>,
     /// For a sequencer or the referee: the secret that an order to halt is signed with, in hexadecimal.
     pub halt_key: Option<String>,
     /// For a gateway or a resolver: the id of each API key that the cluster started with, and its broker. For a
@@ -74,6 +78,16 @@ pub struct SiteMembers {
     pub name: String,
     /// Its nodes.
     pub nodes: Vec<NodeId>,
+}
+
+/// Two PEM files on the node's own machine. A running node follows changes to them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicCertificate {
+    /// The certificate, and then any intermediate ones.
+    pub chain_file: PathBuf,
+    /// Its private key.
+    pub key_file: PathBuf,
 }
 
 /// Three PEM texts.
@@ -169,8 +183,28 @@ impl Config {
         let tls =
             self.tls.as_ref().map(|pem| Tls::new(self.name, &pem.authority, &pem.certificate, &pem.key));
         let tls = tls.transpose().context("[tls] cannot be used; take a fresh copy from `keelhaul init`")?;
-        let secret = blake3::keyed_hash(&self.secret()?, &self.generation.to_le_bytes()).into();
-        Ok(Identity { id: self.name, secret, tls })
+        let of_generation = |secret: Hash| blake3::keyed_hash(&secret, &self.generation.to_le_bytes()).into();
+        let other_secret = self.other_secret.as_deref().map(from_hex).transpose().context("other_secret")?;
+        Ok(Identity {
+            id: self.name,
+            secret: of_generation(self.secret()?),
+            other_secret: other_secret.map(of_generation),
+            tls,
+        })
+    }
+
+    /// As [`Self::identity`], with the public certificate, whose files only the node's own machine has.
+    pub(crate) fn identity_on_own_machine(&self) -> anyhow::Result<Identity> {
+        let mut identity = self.identity()?;
+        if let Some(PublicCertificate { chain_file, key_file }) = &self.public_certificate {
+            let read = |path: &Path| {
+                fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+            };
+            let tls = identity.tls.context("[public_certificate] needs [tls] too")?;
+            let tls = tls.with_public_certificate(&read(chain_file)?, &read(key_file)?);
+            identity.tls = Some(tls.context("[public_certificate] cannot be used")?);
+        }
+        Ok(identity)
     }
 
     pub(crate) fn secret(&self) -> anyhow::Result<Hash> {

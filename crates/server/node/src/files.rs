@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::Write,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -33,14 +33,20 @@ pub fn write_private(path: &Path, contents: &str) -> anyhow::Result<()> {
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Makes a folder if it is missing, and keeps other processes out for as long as the result is open.
+/// Makes a private folder if it is missing, and keeps other processes out for as long as the result is open.
 pub fn lock_folder(path: &Path) -> anyhow::Result<File> {
-    let folder = fs::create_dir_all(path).and_then(|()| File::open(path));
+    let folder =
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path).and_then(|()| File::open(path));
     let folder = folder.with_context(|| format!("cannot open the folder {}", path.display()))?;
     retry_until_released(|| folder.try_lock())
         .ok()
         .with_context(|| format!("{} is in use by another process", path.display()))?;
     Ok(folder)
+}
+
+/// Makes every file and folder that this process creates from now on private to its owner.
+pub fn keep_new_files_private() {
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
 }
 
 /// Keeps trying to take something that a dying process may still hold.

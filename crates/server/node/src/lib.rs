@@ -11,9 +11,9 @@ mod plan;
 mod process;
 mod recovery;
 
-pub use config::{Certificates, Config, SiteMembers};
+pub use config::{Certificates, Config, PublicCertificate, SiteMembers};
 pub use keelhaul_runtime::{Cut, Faults};
 pub use local::{LocalCluster, Options, hold_lock, interrupt_flag, reap};
-pub use plan::{Plan, Tuning, init};
+pub use plan::{Plan, RotationStep, Tuning, init, rotate};
 pub use process::{LogFormat, run, start_logging};
 pub use recovery::recover;

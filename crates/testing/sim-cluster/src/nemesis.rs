@@ -146,7 +146,7 @@ impl Nemesis {
         };
         let Some((nodes, phases)) = builder.build(kind) else { return };
         let began = cluster.world.now();
-        let ended = began + phases.iter().map(|phase| phase.duration).sum();
+        let ended = began + phases.iter().map(|phase| phase.duration).sum::<Duration>();
         // A phase ends at the first step after its time, so the script may overrun a little.
         let actions = phases.iter().flat_map(|phase| &phase.actions);
         actions.for_each(|&action| self.untrusted_disks.note(action, ended + REVIEW_PERIOD));

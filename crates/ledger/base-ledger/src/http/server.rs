@@ -18,7 +18,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_runtime::Handle;
 use serde::Serialize;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRITE_PATH};
 use crate::Ledger;
@@ -32,16 +32,15 @@ const PUBLIC_REQUESTS_MAX: usize = 8;
 
 struct Server {
     ledger: Handle<Ledger>,
-    /// Hashes compare in constant time.
-    token: blake3::Hash,
+    token_hashes: watch::Receiver<Vec<Hash>>,
     public_permits: Semaphore,
 }
 
 type Shared = State<Arc<Server>>;
 type Handled = Result<HttpResponse, Failure>;
 
-/// The public API of one replica. Whoever shows the token with this BLAKE3 hash speaks as the venue.
-pub fn router(ledger: Handle<Ledger>, token_hash: Hash) -> Router {
+/// The public API of one replica. Whoever shows a token with one of these BLAKE3 hashes speaks as the venue.
+pub fn router(ledger: Handle<Ledger>, token_hashes: watch::Receiver<Vec<Hash>>) -> Router {
     let public_permits = Semaphore::new(PUBLIC_REQUESTS_MAX);
     Router::new()
         .route(HEAD_PATH, get(head))
@@ -50,7 +49,7 @@ pub fn router(ledger: Handle<Ledger>, token_hash: Hash) -> Router {
         .route(APPEND_PATH, post(append))
         .route(REWRITE_PATH, post(rewrite))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
-        .with_state(Arc::new(Server { ledger, token: token_hash.into(), public_permits }))
+        .with_state(Arc::new(Server { ledger, token_hashes, public_permits }))
 }
 
 async fn head(server: Shared) -> Handled {
@@ -87,7 +86,11 @@ async fn rewrite(
 impl Server {
     fn author(&self, headers: &HeaderMap) -> Author {
         let shown = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-        if shown.is_some_and(|shown| blake3::hash(shown) == self.token) {
+        // These hashes compare in constant time.
+        if shown
+            .map(blake3::hash)
+            .is_some_and(|shown| self.token_hashes.borrow().iter().any(|hash| shown == *hash))
+        {
             Author::Venue
         } else {
             Author::Public

@@ -69,7 +69,8 @@ impl Handshake {
         }
         let Some(theirs) = &self.theirs else { return Ok(None) };
         let Some(shown) = inbox.pop::<Hash>(HANDSHAKE_BYTES_MAX)? else { return Ok(None) };
-        if proof(secret, theirs, &self.ours) != shown {
+        let mut accepted = std::iter::once(secret).chain(&membership.identity.other_secret);
+        if !accepted.any(|secret| proof(secret, theirs, &self.ours) == shown) {
             return Err(invalid("it does not know the cluster's secret"));
         }
         if membership.identity.tls.is_some() {

@@ -9,6 +9,7 @@
 pub mod connection;
 pub mod handshake;
 mod peer;
+mod renewal;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,8 +30,9 @@ use self::{
     connection::{Connection, Inbox, Stage},
     handshake::Membership,
     peer::Peer,
+    renewal::Renewal,
 };
-use crate::poller::WAKER;
+use crate::{config::Identity, poller::WAKER};
 
 const LISTENER: Token = Token(WAKER.0 + 1);
 
@@ -70,6 +72,7 @@ pub struct Links {
     unflushed: BTreeSet<Token>,
     scratch: Box<[u8]>,
     next_timer: Time,
+    renewal: Option<Renewal>,
     /// Whoever can reach the port must not be able to fill the log.
     refusal_log: LogLimiter,
 }
@@ -96,6 +99,7 @@ impl Links {
             unflushed: BTreeSet::new(),
             scratch: vec![0; READ_BYTES_MAX].into(),
             next_timer: Time::MAX,
+            renewal: None,
             refusal_log: LogLimiter::default(),
         })
     }
@@ -113,6 +117,31 @@ impl Links {
             self.peers.entry(id).or_default();
         }
         self.membership.addresses = addresses;
+    }
+
+    /// Takes new credentials, and begins to replace every connection that was made with the old ones.
+    pub fn set_identity(&mut self, identity: Identity) {
+        assert_eq!(identity.id, self.membership.identity.id, "a node keeps its name");
+        self.membership.identity = identity;
+        let connected = self.peers.iter().filter(|(_, peer)| peer.current.is_some());
+        self.renewal = Some(Renewal::new(self.last_token, connected.map(|(&id, _)| id).collect()));
+        self.next_timer = Time::ZERO;
+    }
+
+    fn renew(&mut self, now: Time) {
+        let Some(renewal) = self.renewal.as_mut().filter(|renewal| renewal.due <= now) else { return };
+        let last_old = renewal.last_old;
+        if let Some(id) = renewal.next_peer(now) {
+            // The peer may have dialed us meanwhile, or left the cluster.
+            if self.peers.get(&id).and_then(|peer| peer.current).is_some_and(|token| token <= last_old) {
+                self.dial(id, now);
+            }
+            return;
+        }
+        self.renewal = None;
+        let old: Vec<_> = self.connections.keys().copied().filter(|&token| token <= last_old).collect();
+        let reason = io::Error::other("it was made with this node's earlier credentials");
+        old.into_iter().for_each(|token| self.close(token, &reason));
     }
 
     /// When there is next something to do, unless a socket becomes ready first.
@@ -274,6 +303,7 @@ impl Links {
         if now < self.next_timer {
             return;
         }
+        self.renew(now);
         self.connections.retain(|_, connection| connection.deadline().is_none_or(|deadline| now < deadline));
         self.unauthenticated.retain(|token| self.connections.contains_key(token));
         let due = self.peers.iter().filter(|(_, peer)| peer.dial_due().is_some_and(|due| due <= now));
@@ -282,7 +312,11 @@ impl Links {
         }
         let deadlines = self.connections.values().filter_map(Connection::deadline);
         let dials = self.peers.values().filter_map(Peer::dial_due);
-        self.next_timer = deadlines.chain(dials).min().unwrap_or(Time::MAX);
+        self.next_timer = deadlines
+            .chain(dials)
+            .chain(self.renewal.as_ref().map(|renewal| renewal.due))
+            .min()
+            .unwrap_or(Time::MAX);
     }
 
     fn dial(&mut self, id: NodeId, now: Time) {

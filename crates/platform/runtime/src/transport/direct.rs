@@ -7,6 +7,7 @@ use mio::Events;
 
 use super::Transport;
 use crate::{
+    config::Identity,
     faults::{FaultInjector, Faults},
     links::{Links, TrafficCounters, connection::Inbox},
 };
@@ -47,6 +48,10 @@ impl Transport for DirectTransport {
     fn reconfigure(&mut self, addresses: BTreeMap<NodeId, String>, faults: Faults) {
         self.links.set_addresses(addresses);
         self.fault_injector.set(faults);
+    }
+
+    fn set_identity(&mut self, identity: Identity) {
+        self.links.set_identity(identity);
     }
 
     fn traffic(&self) -> TrafficCounters {

@@ -17,6 +17,7 @@ use mio::Events;
 
 use super::{Transport, direct::DirectTransport};
 use crate::{
+    config::Identity,
     faults::Faults,
     links::{TrafficCounters, connection::Inbox},
     poller::{Poller, Waker},
@@ -33,6 +34,7 @@ const COMMANDS_MAX: usize = 65_536;
 enum Command {
     Send(NodeId, Message),
     Reconfigure(BTreeMap<NodeId, String>, Faults),
+    SetIdentity(Box<Identity>),
 }
 
 #[derive(Default)]
@@ -128,7 +130,7 @@ impl Transport for IoThread {
         let count = self.unflushed.len();
         if queues.commands.len() >= COMMANDS_MAX {
             // Messages may be lost, but a new configuration may not.
-            self.unflushed.retain(|order| matches!(order, Command::Reconfigure(..)));
+            self.unflushed.retain(|order| !matches!(order, Command::Send(..)));
             self.messages_dropped += (count - self.unflushed.len()) as u64;
         }
         queues.commands.append(&mut self.unflushed);
@@ -141,6 +143,10 @@ impl Transport for IoThread {
         self.departed.extend(before.keys().filter(|id| before.get(id) != addresses.get(id)));
         self.reconfigure_count += 1;
         self.unflushed.push(Command::Reconfigure(addresses, faults));
+    }
+
+    fn set_identity(&mut self, identity: Identity) {
+        self.unflushed.push(Command::SetIdentity(Box::new(identity)));
     }
 
     fn traffic(&self) -> TrafficCounters {
@@ -199,6 +205,7 @@ impl IoLoop {
         for order in commands {
             match order {
                 Command::Send(to, message) => self.direct.send(to, message, now),
+                Command::SetIdentity(identity) => self.direct.set_identity(*identity),
                 Command::Reconfigure(addresses, faults) => {
                     self.direct.reconfigure(addresses, faults);
                     self.queues.lock().reconfigured_count += 1;

@@ -10,6 +10,7 @@ use keelhaul_protocol::{Message, NodeId, Time};
 use mio::Events;
 
 use crate::{
+    config::Identity,
     faults::Faults,
     links::{TrafficCounters, connection::Inbox},
 };
@@ -26,5 +27,7 @@ pub trait Transport: Send {
     fn flush(&mut self, now: Time);
     /// Takes over new addresses and faults, and disconnects the nodes that have moved or left.
     fn reconfigure(&mut self, addresses: BTreeMap<NodeId, String>, faults: Faults);
+    /// Takes over new credentials.
+    fn set_identity(&mut self, identity: Identity);
     fn traffic(&self) -> TrafficCounters;
 }

@@ -70,6 +70,7 @@ impl Options {
             tls,
             store: self.store.clone(),
             settings: self.settings.clone(),
+            public_certificate: None,
         })
     }
 }

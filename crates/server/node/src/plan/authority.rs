@@ -1,7 +1,9 @@
 //! The cluster's own certificate authority.
 
+use std::time::{Duration, SystemTime};
+
 use keelhaul_protocol::NodeId;
-use keelhaul_runtime::Tls;
+use keelhaul_runtime::{Tls, certificate_expiry};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -11,7 +13,14 @@ use serde::{Deserialize, Serialize};
 /// Every client knows it, and a handshake with it is cheap enough for the thread that runs the role.
 const ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 
-/// A certificate and its private key, in PEM. Certificates do not expire, so no clock can stop a cluster.
+pub const DAY: Duration = Duration::from_secs(86_400);
+/// A node's certificate lasts a year and a month, so that a yearly renewal comes before any warning.
+pub const CERTIFICATE_DAYS: u32 = 397;
+const AUTHORITY_DAYS: u32 = 3_653;
+/// Once a certificate has less than this left, its node warns, and `init` and `up` renew it.
+pub const RENEWAL_PERIOD: Duration = DAY.saturating_mul(30);
+
+/// A certificate and its private key, in PEM.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credential {
     pub certificate: String,
@@ -22,11 +31,19 @@ impl Credential {
     /// A new authority.
     pub fn authority() -> anyhow::Result<Self> {
         let key = KeyPair::generate_for(ALGORITHM)?;
-        Ok(Self { certificate: authority_params().self_signed(&key)?.pem(), key: key.serialize_pem() })
+        Ok(Self {
+            certificate: valid_for(authority_params(), AUTHORITY_DAYS).self_signed(&key)?.pem(),
+            key: key.serialize_pem(),
+        })
+    }
+
+    pub fn is_due_for_renewal(&self) -> bool {
+        !certificate_expiry(&self.certificate)
+            .is_ok_and(|expires| expires > SystemTime::now() + RENEWAL_PERIOD)
     }
 
     /// Signs, as the authority, for a node: under its name for other nodes, and under its host for clients.
-    pub fn issue(&self, id: NodeId, host: &str) -> anyhow::Result<Self> {
+    pub fn issue(&self, id: NodeId, host: &str, days: u32) -> anyhow::Result<Self> {
         let mut params = CertificateParams::new([Tls::subject(id).to_str().into_owned(), host.to_owned()])?;
         params.distinguished_name.push(DnType::CommonName, id.to_string());
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -35,8 +52,19 @@ impl Credential {
         params.use_authority_key_identifier_extension = true;
         let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&self.key)?);
         let key = KeyPair::generate_for(ALGORITHM)?;
-        Ok(Self { certificate: params.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
+        Ok(Self {
+            certificate: valid_for(params, days).signed_by(&key, &issuer)?.pem(),
+            key: key.serialize_pem(),
+        })
     }
+}
+
+/// It is valid from yesterday, in case a machine's clock is behind this one's.
+fn valid_for(mut params: CertificateParams, days: u32) -> CertificateParams {
+    let now = SystemTime::now();
+    params.not_before = (now - DAY).into();
+    params.not_after = (now + DAY * days).into();
+    params
 }
 
 fn authority_params() -> CertificateParams {

@@ -5,6 +5,7 @@
 
 mod authority;
 mod machines;
+mod rotation;
 mod sites;
 #[cfg(test)]
 mod tests;
@@ -25,11 +26,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Config,
-    config::{Certificates, SiteMembers, is_loopback},
+    config::{Certificates, PublicCertificate, SiteMembers, is_loopback},
     files::write_private,
 };
-use authority::Credential;
+use authority::{CERTIFICATE_DAYS, Credential};
+pub(crate) use authority::{DAY, RENEWAL_PERIOD};
 pub use machines::init;
+use rotation::{Rotation, Secrets};
+pub use rotation::{RotationStep, rotate};
 pub use tuning::Tuning;
 
 /// The venue and this many brokers start with a key. More can be added while the cluster runs.
@@ -82,15 +86,14 @@ pub struct Plan {
     store: Option<String>,
     is_store_beside: bool,
     settings: BTreeMap<Role, toml::Table>,
-    secret: String,
+    secrets: Secrets,
+    rotation: Option<Rotation>,
+    public_certificate: Option<PublicCertificate>,
     halt_key: String,
-    authority: Credential,
     members: BTreeMap<NodeId, Member>,
     #[serde(default)]
     sites: Vec<SiteMembers>,
     keys: BTreeMap<u16, String>,
-    /// Not an API key, as those can be revoked and the base ledger would never hear of it.
-    ledger_token: String,
 }
 
 impl Plan {
@@ -117,13 +120,13 @@ impl Plan {
             store: None,
             is_store_beside: false,
             settings: BTreeMap::new(),
-            secret: hex::encode(rand::random::<[u8; 32]>()),
+            secrets: Secrets::generate()?,
+            rotation: None,
+            public_certificate: None,
             halt_key: hex::encode(rand::random::<[u8; 32]>()),
-            authority: Credential::authority()?,
             members: BTreeMap::new(),
             sites: Vec::new(),
             keys: (0..=BROKERS_WITH_KEYS).map(key).collect(),
-            ledger_token: hex::encode(rand::random::<[u8; 20]>()),
         })
     }
 
@@ -137,7 +140,7 @@ impl Plan {
         self.members.iter().map(|(&id, member)| (id, member.place.clone())).collect()
     }
 
-    /// Makes these the cluster's nodes. One that stays on its host keeps its certificate.
+    /// Makes these the cluster's nodes. One that stays on its host keeps its certificate, unless that is about to expire.
     pub(crate) fn place(&mut self, endpoints: BTreeMap<NodeId, Endpoint>) -> anyhow::Result<()> {
         // Another set of members would have other majorities, which could forget what the old ones decided.
         for role in sites::VOTING_ROLES {
@@ -150,8 +153,12 @@ impl Plan {
         let mut members = BTreeMap::new();
         for (id, place) in endpoints {
             let credential = match self.members.get(&id) {
-                Some(member) if member.place.host == place.host => member.credential.clone(),
-                _ => self.authority.issue(id, &place.host)?,
+                Some(member)
+                    if member.place.host == place.host && !member.credential.is_due_for_renewal() =>
+                {
+                    member.credential.clone()
+                }
+                _ => self.secrets.authority.issue(id, &place.host, CERTIFICATE_DAYS)?,
             };
             self.tls |= !is_loopback(&place.host);
             members.insert(id, Member { place, credential });
@@ -190,7 +197,9 @@ impl Plan {
             listen: None,
             shards: self.shards(),
             slot_ms: self.slot_ms(),
-            secret: self.secret.clone(),
+            secret: self.secrets.secret.clone(),
+            other_secret: self.other_secrets().map(|other| other.secret.clone()),
+            public_certificate: self.public_certificate.clone().filter(|_| id.role == Role::Gateway),
             venue: self.venue.clone(),
             generation: self.generation,
             store: self.store(),
@@ -199,7 +208,7 @@ impl Plan {
             sites: self.sites.clone(),
             faults: self.faults.clone(),
             tls: self.tls.then(|| Certificates {
-                authority: self.authority.certificate.clone(),
+                authority: self.authorities(),
                 certificate: credential.certificate.clone(),
                 key: credential.key.clone(),
             }),
@@ -215,7 +224,8 @@ impl Plan {
         match role {
             Role::Gateway | Role::Resolver => self.keys.iter().map(id).collect(),
             Role::Ledger => {
-                [(blake3::hash(self.ledger_token.as_bytes()).to_string(), BrokerId::VENUE)].into()
+                let hashed = |secrets: &Secrets| blake3::hash(secrets.ledger_token.as_bytes()).to_string();
+                self.accepted_secrets().map(|secrets| (hashed(secrets), BrokerId::VENUE)).collect()
             }
             _ => BTreeMap::new(),
         }
@@ -241,8 +251,8 @@ impl Plan {
             gateways: urls(Role::Gateway),
             ledgers: urls(Role::Ledger),
             keys: self.keys.clone(),
-            ledger_token: self.ledger_token.clone(),
-            ca: self.tls.then(|| self.authority.certificate.clone()),
+            ledger_token: self.secrets.ledger_token.clone(),
+            ca: self.tls.then(|| self.authorities()),
             nodes,
         }
     }
@@ -262,7 +272,7 @@ impl Plan {
 
     pub(crate) fn write_manifest(&self, manifest: &Manifest) -> anyhow::Result<()> {
         if self.tls {
-            write_private(&self.dir.join("ca.pem"), &self.authority.certificate)?;
+            write_private(&self.dir.join("ca.pem"), &self.authorities())?;
         }
         write_private(&self.manifest_path(), &serde_json::to_string_pretty(manifest)?)
     }

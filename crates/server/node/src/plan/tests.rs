@@ -53,7 +53,7 @@ fn no_node_is_given_an_api_key_or_the_authoritys_key() {
         assert!(
             plan.keys
                 .values()
-                .chain([&plan.authority.key, &plan.ledger_token])
+                .chain([&plan.secrets.authority.key, &plan.secrets.ledger_token])
                 .all(|secret| !text.contains(secret))
         );
     }
@@ -123,12 +123,12 @@ fn a_wrong_configuration_is_explained_without_quoting_a_secret() {
         (text(Config { tls: None, ..config.clone() }), "[tls] is required"),
         (text(Config { tls: read(&plan, "executor-1").tls, ..config.clone() }), "not executor-0's"),
         (
-            good.replace(&plan.authority.certificate, &Credential::authority().unwrap().certificate),
+            good.replace(&plan.secrets.authority.certificate, &Credential::authority().unwrap().certificate),
             "[tls] cannot be used",
         ),
     ] {
         let error = format!("{:#}", Config::parse(&wrong).err().unwrap());
-        assert!(error.contains(explanation) && !error.contains(&plan.secret), "{error}");
+        assert!(error.contains(explanation) && !error.contains(&plan.secrets.secret), "{error}");
     }
 }
 

@@ -5,6 +5,7 @@ use keelhaul_protocol::Role;
 use keelhaul_store::Location;
 
 use super::{Plan, count};
+use crate::config::PublicCertificate;
 
 const DEFAULT_SLOT_MS: u64 = 12_000;
 /// A chunk's reads cost a message for each shard, so beyond this many, executors become copies instead.
@@ -31,6 +32,9 @@ pub struct Tuning {
     /// Change one of a role's settings; may be repeated
     #[arg(long = "set", value_name = "ROLE.KEY=VALUE")]
     pub settings: Vec<String>,
+    /// The operator's own certificate for the gateways.
+    #[arg(skip)]
+    pub public_certificate: Option<PublicCertificate>,
 }
 
 impl Plan {
@@ -40,6 +44,10 @@ impl Plan {
         self.shards = Some(tuning.shards.unwrap_or(self.shards()));
         self.slot_ms = tuning.slot_ms.or(self.slot_ms);
         self.tls |= tuning.tls;
+        if let Some(certificate) = &tuning.public_certificate {
+            self.public_certificate = Some(certificate.clone());
+            self.tls = true;
+        }
         if let Some(store) = &tuning.store {
             self.store = Some(store.to_string());
         }

@@ -26,14 +26,14 @@ impl DataDir {
     pub fn claim(path: &Path, config: &Config) -> anyhow::Result<Self> {
         let lock = lock_folder(path)?;
         Self::check_owner(path, config)?;
-        let stamp = File::create(path.join(format!("{STAMP_PREFIX}{}", owner(config)?)));
+        let stamp = File::create(path.join(format!("{STAMP_PREFIX}{}", owner(config))));
         stamp.with_context(|| format!("cannot write in {}", path.display()))?;
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
 
     /// Fails if the folder bears another stamp than this node's.
     pub fn check_owner(path: &Path, config: &Config) -> anyhow::Result<()> {
-        let owner = owner(config)?;
+        let owner = owner(config);
         for file in fs::read_dir(path)? {
             if let Some(other) = file?.file_name().to_string_lossy().strip_prefix(STAMP_PREFIX)
                 && other != owner
@@ -68,12 +68,12 @@ impl DataDir {
 }
 
 /// The name that a node's folder bears. A recovery gives the log another future, but not the base ledger.
-fn owner(config: &Config) -> anyhow::Result<String> {
-    let cluster = hex::encode(&blake3::derive_key("keelhaul cluster name", &config.secret()?)[..8]);
-    Ok(match (config.name.role, config.generation) {
+fn owner(config: &Config) -> String {
+    let cluster = &config.venue;
+    match (config.name.role, config.generation) {
         (Role::Sequencer | Role::Archive, generation @ 1..) => {
             format!("{}.{cluster}.{generation}{FORMAT}", config.name)
         }
         _ => format!("{}.{cluster}{FORMAT}", config.name),
-    })
+    }
 }

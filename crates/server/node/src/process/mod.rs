@@ -1,20 +1,18 @@
 //! One node's process. The role has a thread to itself; the main thread serves HTTP and watches the
 //! configuration file. There is no orderly shutdown, as every role must survive a crash anyway.
 
+mod config_watcher;
 mod data_dir;
 mod logging;
 mod monitor;
 mod roles;
 
 use std::{
-    fs,
     net::{SocketAddr, TcpListener},
     num::NonZero,
-    os::unix::fs::MetadataExt,
     path::Path,
     sync::Arc,
     thread,
-    time::Duration,
 };
 
 use anyhow::Context;
@@ -25,6 +23,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::{Config, files::retry_until_released};
+use config_watcher::ConfigWatcher;
 pub(crate) use data_dir::DataDir;
 pub use logging::{LogFormat, start_logging};
 
@@ -32,18 +31,19 @@ pub use logging::{LogFormat, start_logging};
 const ROLE_STACK_BYTES: usize = 256 << 20;
 /// A gateway parses and prints on up to this many threads. Every other role needs only one.
 const GATEWAY_THREADS_MAX: usize = 8;
-const CONFIG_POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// Runs the node that a configuration file describes. It returns only if the node fails.
 pub fn run(config_path: &Path, data_dir: &Path) -> anyhow::Result<()> {
     exit_on_signals()?;
+    crate::files::keep_new_files_private();
     let config = Config::read(config_path)?;
     let files = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let data = DataDir::claim(data_dir, &config)?;
-    roles::start(&Process { config_path, config, data })
+    let watcher = ConfigWatcher::new(config_path, config.clone())?;
+    roles::start(&Process { config, data, watcher })
 }
 
 /// Process 1, which a node is in a container, ignores every signal that it has no handler for.
@@ -55,79 +55,38 @@ fn exit_on_signals() -> std::io::Result<()> {
 }
 
 /// All that a role needs from its process.
-struct Process<'a> {
-    config_path: &'a Path,
+struct Process {
+    watcher: ConfigWatcher,
     config: Config,
     data: DataDir,
 }
 
-impl Process<'_> {
+impl Process {
     /// Runs the node that `open` makes on its own thread, and serves the routes that `api` makes for it.
     fn host<N: Node + 'static>(
         &self,
         open: impl FnOnce() -> Result<N, Fatal> + Send + 'static,
         api: impl FnOnce(Handle<N>) -> Router,
     ) -> anyhow::Result<()> {
-        let (id, identity) = (self.config.name, self.config.identity()?);
+        let (id, identity) = (self.config.name, self.watcher.identity());
         let (interface, port) = self.config.endpoint();
         let (peers, clients) = (listen((interface, port))?, listen((interface, self.config.http_port))?);
-        let tls = identity.tls.as_ref().map(|tls| tls.public.clone());
+        let tls = || self.watcher.identity().tls.map(|tls| tls.public);
         let (runtime, handle) = Runtime::new(identity, self.config.cluster_view(), peers, sockets(id.role))?;
 
         let (stopped, stop) = tokio::sync::oneshot::channel();
         let role = thread::Builder::new().name(id.to_string()).stack_size(ROLE_STACK_BYTES);
         role.spawn(move || stopped.send(open().and_then(|node| runtime.run(node))))?;
-        tracing::info!(node = %id, port, http_port = self.config.http_port, tls = tls.is_some(), "started");
+        tracing::info!(node = %id, port, http_port = self.config.http_port, tls = tls().is_some(), "started");
 
         http_threads(id.role)?.block_on(async {
             let routes = monitor::routes(id, handle.clone()).fallback_service(api(handle.clone()));
             tokio::select! {
                 failure = stop => failure.context("the role panicked")?.with_context(|| format!("{id} stopped")),
                 failure = keelhaul_http_server::serve(clients, tls, routes, Default::default()) => failure.context("cannot serve HTTP"),
-                () = self.follow_config(&handle) => Ok(()),
+                () = self.watcher.follow(&handle) => Ok(()),
             }
         })
-    }
-
-    async fn follow_config<N>(&self, handle: &Handle<N>) {
-        let (mut applied, mut seen) = (self.config.clone(), None);
-        loop {
-            tokio::time::sleep(CONFIG_POLL_PERIOD).await;
-            let Ok(file) = fs::metadata(self.config_path) else { continue };
-            let version = Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
-            if version != std::mem::replace(&mut seen, version) {
-                match self.reread(&applied) {
-                    Ok(config) if config == applied => {}
-                    Ok(config) if handle.reconfigure(config.cluster_view()).is_err() => seen = None,
-                    Ok(config) => {
-                        tracing::info!(
-                            nodes = config.nodes.len(),
-                            faults = !config.faults.is_empty(),
-                            "reconfigured"
-                        );
-                        applied = config;
-                    }
-                    Err(error) => tracing::warn!("kept the old configuration: {error:#}"),
-                }
-            }
-        }
-    }
-
-    /// The configuration that results from taking over what can change while the node runs.
-    fn reread(&self, applied: &Config) -> anyhow::Result<Config> {
-        let written = Config::read(self.config_path)?;
-        let address = |config: &Config| config.nodes.get(&applied.name).cloned();
-        anyhow::ensure!(address(&written) == address(applied), "this node's own address has changed");
-        let merged = Config {
-            nodes: written.nodes.clone(),
-            sites: written.sites.clone(),
-            faults: written.faults.clone(),
-            ..applied.clone()
-        };
-        if merged != written {
-            tracing::warn!("changes outside [nodes], [[sites]] and [faults] take effect at the next start");
-        }
-        merged.check().map(|()| merged)
     }
 }
 

@@ -1,22 +1,19 @@
 //! Which state machine each role is, and what it is given.
 
-use anyhow::Context;
 use axum::Router;
 use keelhaul_api_server::GatewayNode;
 use keelhaul_archive::{Archive, Destination};
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
-use keelhaul_clearing::BrokerId;
 use keelhaul_executor::Executor;
 use keelhaul_gateway::Gateway;
 use keelhaul_poster::Poster;
-use keelhaul_protocol::{Hash, Role};
+use keelhaul_protocol::Role;
 use keelhaul_resolver::Resolver;
 use keelhaul_runtime::Handle;
 use keelhaul_sequencer::Sequencer;
 
 use super::Process;
-use crate::Config;
 
 pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let Process { config, data, .. } = process;
@@ -56,7 +53,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             process.host(open, no_api)
         }
         Role::Ledger => {
-            let (settings, disk, venue) = (config.settings()?, data.disk()?, venue_key_hash(config)?);
+            let (settings, disk, venue) = (config.settings()?, data.disk()?, process.watcher.token_hashes());
             let api = |handle| keelhaul_base_ledger::http::router(handle, venue);
             process.host(move || Ledger::new(id, &topology, settings, disk), api)
         }
@@ -66,11 +63,6 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             process.host(move || Ok(Referee::new(id, &topology, halt_key, shared_store)), no_api)
         }
     }
-}
-
-fn venue_key_hash(config: &Config) -> anyhow::Result<Hash> {
-    let venue = config.keys()?.into_iter().find(|(_, grant)| grant.broker == BrokerId::VENUE);
-    venue.map(|(hash, _)| hash).context("[key_hashes] has no key of the venue, which is broker 0")
 }
 
 fn no_api<N>(_: Handle<N>) -> Router {

@@ -63,6 +63,7 @@ struct Decision {
 
 /// Recovers the venue whose plan is in `dir`, and returns a report for the operator.
 pub fn recover(dir: &Path) -> anyhow::Result<String> {
+    crate::files::keep_new_files_private();
     ensure!(dir.join("plan.json").is_file(), "{} has no plan.json; put your copy of it there", dir.display());
     let _lock = lock_folder(dir).context("stop the venue first")?;
     let dir = &fs::canonicalize(dir)?;

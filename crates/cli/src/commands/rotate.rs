@@ -1,0 +1,45 @@
+//! `keelhaul rotate`.
+
+use std::path::PathBuf;
+
+use keelhaul_node::RotationStep;
+
+/// Replaces a cluster's certificates and secrets, while it runs
+///
+/// Replacing the authority, the certificates, the cluster's secret and the ledger's token takes three runs. Each
+/// writes new files, which must reach every node before the next. No node needs a restart.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that `init` or `up` wrote
+    #[arg(long, default_value = ".keelhaul")]
+    dir: PathBuf,
+    /// Only renew the nodes' certificates, which takes one run and changes nothing for clients
+    #[arg(long)]
+    certificates: bool,
+    /// How long new certificates last [default: 397]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=3_650))]
+    days: Option<u32>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let step = keelhaul_node::rotate(&args.dir, args.certificates, args.days)?;
+    let dir = args.dir.display();
+    let copy = format!("Copy {dir}/config/NAME.toml to each node's machine");
+    let wait = "Once every node has logged that it took new credentials, run this again.";
+    match step {
+        RotationStep::Renewed => say!("Every node has a new certificate.\n{copy}."),
+        RotationStep::AcceptNew => say!(
+            "Step 1 of 3: the new secrets are accepted, and the old ones still used.\n\
+             {copy}. If the cluster uses TLS, give every client {dir}/ca.pem, which now holds both authorities.\n{wait}"
+        ),
+        RotationStep::UseNew => say!(
+            "Step 2 of 3: the new secrets are used, and the old ones still accepted.\n\
+             {copy}. The ledger's new token is in {dir}/cluster.json.\n{wait}"
+        ),
+        RotationStep::DropOld => say!(
+            "Step 3 of 3: the old secrets are no longer accepted.\n\
+             {copy}. If the cluster uses TLS, give every client {dir}/ca.pem, which now holds only the new authority."
+        ),
+    }
+    Ok(())
+}

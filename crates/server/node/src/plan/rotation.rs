@@ -1,0 +1,110 @@
+//! Replacing a running cluster's certificates and secrets.
+//!
+//! Nodes take new files one by one, so at every moment each must accept what any other may show. That takes three
+//! steps, and the files must have reached every node before the next.
+
+use std::{mem, path::Path};
+
+use anyhow::{Context, ensure};
+use keelhaul_manifest::Manifest;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Plan,
+    authority::{CERTIFICATE_DAYS, Credential},
+};
+
+/// What shows that a node, or the venue at the base ledger, belongs to the cluster.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Secrets {
+    pub secret: String,
+    pub authority: Credential,
+    /// Not an API key, as those can be revoked and the base ledger would never hear of it.
+    pub ledger_token: String,
+}
+
+impl Secrets {
+    pub fn generate() -> anyhow::Result<Self> {
+        Ok(Self {
+            secret: hex::encode(rand::random::<[u8; 32]>()),
+            authority: Credential::authority()?,
+            ledger_token: hex::encode(rand::random::<[u8; 20]>()),
+        })
+    }
+}
+
+/// A rotation that is under way, with the secrets that are accepted but not used.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Rotation {
+    Next(Secrets),
+    Previous(Secrets),
+}
+
+/// What a call to [`rotate`] has written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RotationStep {
+    /// Nodes and clients accept the new secrets too, and still use the old.
+    AcceptNew,
+    /// They use the new ones, and still accept the old.
+    UseNew,
+    /// They accept only the new ones.
+    DropOld,
+    /// Each node has a new certificate from the same authority, and nothing else has changed.
+    Renewed,
+}
+
+/// Takes the plan in a folder one step further in replacing its authority, all its certificates, the cluster's
+/// secret and the ledger's token. With `certificates_only`, it just renews the certificates.
+pub fn rotate(dir: &Path, certificates_only: bool, days: Option<u32>) -> anyhow::Result<RotationStep> {
+    ensure!(
+        dir.join("plan.json").exists(),
+        "{} holds no plan.json: name the folder of `init` or `up`",
+        dir.display()
+    );
+    let mut plan = Plan::open(&std::path::absolute(dir)?)?;
+    let step = if certificates_only { RotationStep::Renewed } else { plan.advance_rotation()? };
+    if matches!(step, RotationStep::Renewed | RotationStep::UseNew) {
+        for (&id, member) in &mut plan.members {
+            member.credential =
+                plan.secrets.authority.issue(id, &member.place.host, days.unwrap_or(CERTIFICATE_DAYS))?;
+        }
+    }
+    plan.write()?;
+    // `up` has put its processes into the manifest, so that is amended and not made anew.
+    let Manifest { ca, ledger_token, .. } = plan.manifest();
+    let manifest = Manifest::read(&plan.manifest_path()).unwrap_or_else(|_| plan.manifest());
+    plan.write_manifest(&Manifest { ca, ledger_token, ..manifest })
+        .context("the nodes' files were written")?;
+    Ok(step)
+}
+
+impl Plan {
+    fn advance_rotation(&mut self) -> anyhow::Result<RotationStep> {
+        Ok(match self.rotation.take() {
+            None => {
+                self.rotation = Some(Rotation::Next(Secrets::generate()?));
+                RotationStep::AcceptNew
+            }
+            Some(Rotation::Next(next)) => {
+                self.rotation = Some(Rotation::Previous(mem::replace(&mut self.secrets, next)));
+                RotationStep::UseNew
+            }
+            Some(Rotation::Previous(_)) => RotationStep::DropOld,
+        })
+    }
+
+    /// The secrets that are accepted besides those in use.
+    pub(super) fn other_secrets(&self) -> Option<&Secrets> {
+        self.rotation.as_ref().map(|(Rotation::Next(secrets) | Rotation::Previous(secrets))| secrets)
+    }
+
+    pub(super) fn accepted_secrets(&self) -> impl Iterator<Item = &Secrets> {
+        std::iter::once(&self.secrets).chain(self.other_secrets())
+    }
+
+    /// The certificates of the authorities to trust, in PEM.
+    pub(super) fn authorities(&self) -> String {
+        self.accepted_secrets().map(|secrets| secrets.authority.certificate.as_str()).collect()
+    }
+}

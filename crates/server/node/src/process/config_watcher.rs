@@ -1,0 +1,150 @@
+//! Follows a running node's configuration file: the list of nodes, injected faults, and its credentials.
+
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::ensure;
+use keelhaul_protocol::{Hash, Role, timing::Periodic};
+use keelhaul_runtime::{Handle, Identity};
+use tokio::sync::watch;
+
+use crate::{
+    Config,
+    plan::{DAY, RENEWAL_PERIOD},
+};
+
+const POLL_PERIOD: Duration = Duration::from_millis(200);
+const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(3_600);
+
+/// Differs whenever a file may have changed. It is `None` for one that is missing.
+type FileVersion = Option<(u64, u64, i64, i64)>;
+
+pub(super) struct ConfigWatcher {
+    path: PathBuf,
+    initial: Config,
+    identity: watch::Sender<Identity>,
+    key_hashes: watch::Sender<Vec<Hash>>,
+}
+
+/// What the node is running with.
+struct Applied {
+    config: Config,
+    public_certificate: Vec<FileVersion>,
+}
+
+impl ConfigWatcher {
+    pub fn new(path: &Path, config: Config) -> anyhow::Result<Self> {
+        Ok(Self {
+            path: path.to_owned(),
+            identity: watch::Sender::new(config.identity_on_own_machine()?),
+            key_hashes: watch::Sender::new(config.keys()?.into_keys().collect()),
+            initial: config,
+        })
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity.borrow().clone()
+    }
+
+    /// For a ledger: the hashes of the tokens that the venue may show.
+    pub fn token_hashes(&self) -> watch::Receiver<Vec<Hash>> {
+        self.key_hashes.subscribe()
+    }
+
+    /// Runs for ever.
+    pub async fn follow<N>(&self, handle: &Handle<N>) {
+        let config = self.initial.clone();
+        let mut applied = Applied { public_certificate: public_certificate_versions(&config), config };
+        let (started, mut warnings, mut seen) = (Instant::now(), Periodic::new(EXPIRY_WARNING_PERIOD), None);
+        loop {
+            tokio::time::sleep(POLL_PERIOD).await;
+            let versions = Some((version(&self.path), public_certificate_versions(&applied.config)));
+            if versions != seen {
+                seen = versions;
+                match self.reread(&mut applied, handle) {
+                    Ok(()) => {}
+                    // The node is too busy to be told, so the file is read again at the next look.
+                    Err(error) if error.is::<keelhaul_runtime::Busy>() => seen = None,
+                    Err(error) => tracing::warn!("kept the old configuration: {error:#}"),
+                }
+            }
+            if let Some(left) = self.certificate_time_left().filter(|left| *left < RENEWAL_PERIOD)
+                && warnings.due(started.elapsed())
+            {
+                let days_left = left.as_secs() / DAY.as_secs();
+                tracing::warn!(
+                    days_left,
+                    "a certificate of this node's expires soon: renew it with `keelhaul rotate`"
+                );
+            }
+        }
+    }
+
+    fn certificate_time_left(&self) -> Option<Duration> {
+        Some(self.identity().tls?.expires.duration_since(SystemTime::now()).unwrap_or_default())
+    }
+
+    fn reread<N>(&self, applied: &mut Applied, handle: &Handle<N>) -> anyhow::Result<()> {
+        let old = &applied.config;
+        let new = merge(old, Config::read(&self.path)?)?;
+        let public_certificate = public_certificate_versions(&new);
+        let has_new_secrets =
+            (&new.secret, &new.other_secret, &new.tls) != (&old.secret, &old.other_secret, &old.tls);
+        if has_new_secrets || public_certificate != applied.public_certificate {
+            let identity = new.identity_on_own_machine()?;
+            handle.set_identity(identity.clone())?;
+            self.identity.send_replace(identity);
+            tracing::info!(is_rotating = new.other_secret.is_some(), "took new credentials");
+        }
+        self.key_hashes.send_replace(new.keys()?.into_keys().collect());
+        if (&new.nodes, &new.sites, &new.faults) != (&old.nodes, &old.sites, &old.faults) {
+            handle.reconfigure(new.cluster_view())?;
+            tracing::info!(nodes = new.nodes.len(), faults = !new.faults.is_empty(), "reconfigured");
+        }
+        *applied = Applied { config: new, public_certificate };
+        Ok(())
+    }
+}
+
+/// The configuration that results from taking over what can change while the node runs.
+fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
+    let address = |config: &Config| config.nodes.get(&applied.name).cloned();
+    ensure!(address(&written) == address(applied), "this node's own address has changed");
+    // Another venue's secrets would let this node's data into that cluster.
+    ensure!(written.venue == applied.venue, "the file is that of another venue");
+    let mut merged = Config {
+        nodes: written.nodes.clone(),
+        sites: written.sites.clone(),
+        faults: written.faults.clone(),
+        secret: written.secret.clone(),
+        other_secret: written.other_secret.clone(),
+        ..applied.clone()
+    };
+    // Its clients and peers could not follow a node that began or stopped speaking TLS.
+    if applied.tls.is_some() && written.tls.is_some() {
+        merged.tls = written.tls.clone();
+        merged.public_certificate = written.public_certificate.clone();
+    }
+    if applied.name.role == Role::Ledger {
+        merged.key_hashes = written.key_hashes.clone();
+    }
+    if merged != written {
+        tracing::warn!(
+            "changes other than to nodes, sites, faults and credentials take effect at the next start"
+        );
+    }
+    merged.check().map(|()| merged)
+}
+
+fn public_certificate_versions(config: &Config) -> Vec<FileVersion> {
+    let files = config.public_certificate.iter().flat_map(|files| [&files.chain_file, &files.key_file]);
+    files.map(|path| version(path)).collect()
+}
+
+fn version(path: &Path) -> FileVersion {
+    fs::metadata(path).ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
+}
