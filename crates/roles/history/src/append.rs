@@ -26,6 +26,9 @@ use crate::{
     tail::Tail,
 };
 
+/// Rows are copied this many at a time before they are written, so that their cache misses overlap.
+const GATHER_ROWS: usize = 256;
+
 /// A range, encoded but not stored.
 struct Draft {
     run: Manifest,
@@ -128,6 +131,10 @@ fn store_sorted<T: Table<WIDTH>, const WIDTH: usize>(
 ) -> io::Result<Vec<Key>> {
     let mut order: Vec<(i64, u32)> = rows.iter().map(|row| row[0]).zip(0..).collect();
     order.sort_by_key(|&(leading, _)| leading);
-    order.into_iter().try_for_each(|(_, place)| writer.push(rows[place as usize]))?;
+    let mut gathered = Vec::new();
+    for places in order.chunks(GATHER_ROWS) {
+        gathered.extend(places.iter().map(|&(_, place)| rows[place as usize]));
+        gathered.drain(..).try_for_each(|row| writer.push(row))?;
+    }
     writer.finish()
 }

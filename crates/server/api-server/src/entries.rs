@@ -26,7 +26,7 @@ pub const STRETCH_ENTRIES_MAX: u64 = 8_192;
 
 /// Consecutive entries, sorted out by who may see them.
 pub struct Stretch {
-    pub first: Seq,
+    first: Seq,
     /// Each without its reference, which is beside it.
     entries: Vec<(Entry<'static>, Option<(StreamId, u64)>)>,
     /// For each broker but the venue, the places of the entries that it sees.
@@ -51,11 +51,6 @@ pub fn entries_from(bundles: &[ExecutedBundle], from: Seq) -> impl Iterator<Item
 }
 
 impl Stretch {
-    /// No entries, just before this one.
-    pub fn empty(first: Seq) -> Self {
-        Self { first, entries: Vec::new(), visible: FxHashMap::default() }
-    }
-
     /// Up to `count` entries from one that is executed, and at least that one.
     pub async fn fetch(service: &Service, from: Seq, count: u64) -> Result<Self, Failure> {
         let bundles = bundles(service, from, count, from).await?;
@@ -64,8 +59,9 @@ impl Stretch {
 
     pub async fn sort_out(service: &Service, entries: Vec<Entry<'_>>, first: Seq) -> Result<Self, Failure> {
         service.directory().learn(service, &entries).await?;
-        let (known, mut stretch) = (service.directory().known(), Self::empty(first));
-        stretch.entries.reserve(entries.len());
+        let known = service.directory().known();
+        let mut stretch =
+            Self { first, entries: Vec::with_capacity(entries.len()), visible: FxHashMap::default() };
         for (place, entry) in (0..).zip(entries) {
             assert_eq!(entry.seq, stretch.end(), "an archive gives consecutive entries");
             let mut admit = |broker| {
@@ -89,9 +85,17 @@ impl Stretch {
         Ok(stretch)
     }
 
+    pub fn len(&self) -> u64 {
+        self.entries.len() as u64
+    }
+
+    pub fn holds(&self, seq: Seq) -> bool {
+        (self.first..self.end()).contains(&seq)
+    }
+
     /// The transaction after its last.
     pub fn end(&self) -> Seq {
-        Seq(self.first.0 + self.entries.len() as u64)
+        Seq(self.first.0 + self.len())
     }
 
     /// The first transaction from `from` on that a broker sees here.

@@ -1,22 +1,23 @@
 //! Following the log as it grows, for feeds and for submissions that ask for their legs.
 //!
-//! While anybody follows, one task asks the archives for each new stretch, sorts it out by broker, and hands it to
-//! all followers. So two hundred feeds cost the cluster what one does. Nobody waits for a follower: one that falls
-//! behind, or starts in the past, fetches stretches for itself until it has caught up.
+//! While anybody follows, one task asks the archives for each new stretch, sorts it out by broker, and keeps it for
+//! a moment. So two hundred feeds cost the cluster what one does. Nobody waits for a follower: one that falls
+//! behind, or starts in the past, fetches older stretches until it has caught up.
+//!
+//! Those stretches are shared too. Followers fall behind together, as when another gateway dies, and if each then
+//! read the log for itself, none would read it as fast as it grows.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::api::{Code, Failure};
-use tokio::sync::{
-    Notify, OnceCell, Semaphore,
-    broadcast::{self, error::RecvError},
+use tokio::{
+    sync::{Notify, OnceCell, Semaphore, watch},
+    time::{Instant, sleep, sleep_until},
 };
 
 use crate::{
@@ -25,53 +26,108 @@ use crate::{
     service::Service,
 };
 
-/// How many stretches a follower may be behind before it must fetch for itself: about half a second's at the close.
-const STRETCHES_KEPT: usize = 64;
-/// However many followers are catching up, only this many at a time use the archives and this gateway's threads.
-const CATCHING_UP_MAX: usize = 2;
+/// How many of the newest entries are kept: about a second's at the close, in 20 MB.
+const NEWEST_ENTRIES: u64 = 80_000;
+/// How many of the older entries that were fetched last are kept, for other followers that are near.
+const FETCHED_ENTRIES: u64 = 160_000;
+/// Followers that are less far behind than this do not queue behind those that go through all of history.
+const NEAR_ENTRIES: u64 = 1_000_000;
+/// Each stretch costs a write to every feed, so they come no more often than this.
+const STRETCH_PERIOD: Duration = Duration::from_millis(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-type News = Result<Arc<Stretch>, Failure>;
+/// The stretches that were added last, up to some number of entries.
+#[derive(Default)]
+struct Stretches {
+    kept: VecDeque<Arc<Stretch>>,
+    entry_count: u64,
+}
+
+impl Stretches {
+    fn push(&mut self, stretch: Arc<Stretch>, entries_max: u64) {
+        self.entry_count += stretch.len();
+        self.kept.push_back(stretch);
+        while self.entry_count > entries_max && self.kept.len() > 1 {
+            self.entry_count -= self.kept.pop_front().map_or(0, |oldest| oldest.len());
+        }
+    }
+
+    fn find(&self, seq: Seq) -> Option<Arc<Stretch>> {
+        self.kept.iter().rev().find(|stretch| stretch.holds(seq)).cloned()
+    }
+}
+
+#[derive(Default)]
+struct Shared {
+    /// Consecutive, up to `next`.
+    newest: Stretches,
+    fetched: Stretches,
+    /// The first transaction that the task has not come to. All before it are executed.
+    next: Seq,
+}
 
 pub struct LiveLog {
-    news: broadcast::Sender<News>,
-    /// The first transaction that has not been handed out. All before it are executed.
-    next: AtomicU64,
+    shared: Mutex<Shared>,
+    /// Changes whenever the task has moved on, or failed to. Each follower has a receiver.
+    news: watch::Sender<Result<(), Failure>>,
     /// Wakes the task when somebody begins to follow.
     has_followers: Notify,
     task: OnceCell<()>,
-    catching_up: Semaphore,
+    /// One fetch at a time for those that are near the end, and one for those that are far from it.
+    turns: [Semaphore; 2],
 }
 
 impl Default for LiveLog {
     fn default() -> Self {
         Self {
-            news: broadcast::Sender::new(STRETCHES_KEPT),
-            next: AtomicU64::new(1),
+            shared: Mutex::default(),
+            news: watch::Sender::new(Ok(())),
             has_followers: Notify::new(),
             task: OnceCell::new(),
-            catching_up: Semaphore::new(CATCHING_UP_MAX),
+            turns: [Semaphore::new(1), Semaphore::new(1)],
         }
+    }
+}
+
+impl LiveLog {
+    fn shared(&self) -> MutexGuard<'_, Shared> {
+        self.shared.lock().expect("nothing panics while it holds the stretches")
+    }
+
+    /// A stretch that holds a transaction, if one is at hand.
+    pub fn find(&self, seq: Seq) -> Option<Arc<Stretch>> {
+        let shared = self.shared();
+        if seq >= shared.next {
+            return None;
+        }
+        shared.newest.find(seq).or_else(|| shared.fetched.find(seq))
     }
 }
 
 async fn run(service: Service) {
     let log = service.live_log();
     loop {
-        // What happened while nobody followed is skipped. An empty stretch tells followers where the log goes on.
-        if let Ok(overview) = service.overview().await {
-            let next = log.next.load(Ordering::Acquire).max(overview.progress.executed.0 + 1);
-            log.publish(Stretch::empty(Seq(next)));
-        }
+        // What happened while nobody followed is skipped.
+        let executed =
+            service.overview().await.map(|overview| overview.progress.executed).unwrap_or_default();
+        let mut next = log.shared().next.max(Seq(executed.0 + 1));
+        log.shared().next = next;
+        _ = log.news.send_replace(Ok(()));
         while log.news.receiver_count() > 0 {
-            match next_stretch(&service, Seq(log.next.load(Ordering::Acquire))).await {
-                Ok(stretch) => log.publish(stretch),
-                Err(failure) => {
-                    _ = log.news.send(Err(failure));
-                    tokio::time::sleep(RETRY_PAUSE).await;
+            let began = Instant::now();
+            let outcome = next_stretch(&service, next).await.map(|stretch| {
+                next = stretch.end();
+                let mut shared = log.shared();
+                shared.next = next;
+                if stretch.len() > 0 {
+                    shared.newest.push(Arc::new(stretch), NEWEST_ENTRIES);
                 }
-            }
+            });
+            let pause = if outcome.is_ok() { STRETCH_PERIOD } else { RETRY_PAUSE };
+            _ = log.news.send_replace(outcome);
+            sleep_until(began + pause).await;
         }
+        *log.shared() = Shared { next, ..Shared::default() };
         log.has_followers.notified().await;
     }
 }
@@ -88,27 +144,15 @@ async fn next_stretch(service: &Service, from: Seq) -> Result<Stretch, Failure> 
     Stretch::sort_out(service, entries_from(&bundles, from).collect(), from).await
 }
 
-impl LiveLog {
-    /// The position moves first, so that a newcomer who misses the stretch knows to fetch it.
-    fn publish(&self, stretch: Stretch) {
-        self.next.store(stretch.end().0, Ordering::Release);
-        _ = self.news.send(Ok(Arc::new(stretch)));
-    }
-}
-
 /// One broker's way through the log.
 pub struct Follower {
     service: Service,
     broker: BrokerId,
-    news: broadcast::Receiver<News>,
-    /// The last stretch that was heard of or fetched.
-    current: Arc<Stretch>,
-    /// The last that was heard of.
-    heard: Arc<Stretch>,
+    news: watch::Receiver<Result<(), Failure>>,
 }
 
 impl Follower {
-    /// Begins to keep what is executed from now on. The service must hold no permit.
+    /// Has the log followed from now on. The service must hold no permit.
     pub fn new(service: &Service, broker: BrokerId) -> Self {
         let log = service.live_log();
         let news = log.news.subscribe();
@@ -116,37 +160,39 @@ impl Follower {
             tokio::spawn(run(service.clone()));
         }
         log.has_followers.notify_one();
-        let heard = Arc::new(Stretch::empty(Seq(log.next.load(Ordering::Acquire))));
-        Self { service: service.clone(), broker, news, current: heard.clone(), heard }
+        Self { service: service.clone(), broker, news }
     }
 
-    /// A stretch that holds a transaction, once that is executed. It may be given up at any time, and asked again.
+    /// A stretch that holds a transaction, once that is executed.
     pub async fn stretch_with(&mut self, seq: Seq) -> Result<Arc<Stretch>, Failure> {
-        while !(self.current.first..self.current.end()).contains(&seq) {
-            if seq >= self.heard.end() {
-                match self.news.recv().await {
-                    Ok(news) => self.heard = news?,
-                    Err(RecvError::Lagged(_)) => {}
-                    Err(RecvError::Closed) => unreachable!("the service keeps the sender"),
-                }
-            } else if seq >= self.heard.first {
-                self.current = self.heard.clone();
-            } else {
-                self.current = Arc::new(self.catch_up(seq, self.heard.first.0 - seq.0).await?);
-            }
+        let log = self.service.live_log();
+        while seq >= log.shared().next {
+            self.news.changed().await.expect("the service keeps the sender");
+            self.news.borrow_and_update().clone()?;
         }
-        Ok(self.current.clone())
+        match log.find(seq) {
+            Some(stretch) => Ok(stretch),
+            None => self.fetch(seq).await,
+        }
     }
 
-    async fn catch_up(&self, from: Seq, count: u64) -> Result<Stretch, Failure> {
+    async fn fetch(&self, from: Seq) -> Result<Arc<Stretch>, Failure> {
         // A broker's followers queue behind each other before they queue behind other brokers'.
         let service = loop {
             match self.service.with_permit(self.broker, Work::Lookup).await {
                 Ok(service) => break service,
-                Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+                Err(_) => sleep(RETRY_PAUSE).await,
             }
         };
-        let _turn = self.service.live_log().catching_up.acquire().await;
-        Stretch::fetch(&service, from, count).await
+        let log = service.live_log();
+        let behind = log.shared().next.0 - from.0;
+        let _turn = log.turns[usize::from(behind > NEAR_ENTRIES)].acquire().await;
+        // Those ahead in the queue have often just fetched it.
+        if let Some(stretch) = log.find(from) {
+            return Ok(stretch);
+        }
+        let stretch = Arc::new(Stretch::fetch(&service, from, behind).await?);
+        log.shared().fetched.push(stretch.clone(), FETCHED_ENTRIES);
+        Ok(stretch)
     }
 }

@@ -52,7 +52,9 @@ pub async fn open(
             let Ok((follower, stretch)) = timeout_at(feed.heartbeat_due, &mut fetching).await else {
                 break Ok(rpc::LogReply { entries: Vec::new(), next: feed.next.0 });
             };
-            let batch = stretch.map(|stretch| feed.take_batch(&stretch));
+            let batch = stretch.map(|stretch| feed.take_batch(stretch));
+            // Entries that are at hand need no waiting, so a feed that is far behind could keep a thread to itself.
+            tokio::task::yield_now().await;
             fetching.set(self::fetch(follower, feed.next));
             if !batch.as_ref().is_ok_and(|batch| batch.entries.is_empty())
                 || Instant::now() >= feed.heartbeat_due
@@ -73,13 +75,16 @@ async fn fetch(mut follower: Follower, seq: Seq) -> (Follower, Result<Arc<Stretc
 }
 
 impl Feed {
-    fn take_batch(&mut self, stretch: &Stretch) -> rpc::LogReply {
+    /// Takes entries from this stretch, and from those that follow it and are at hand.
+    fn take_batch(&mut self, mut stretch: Arc<Stretch>) -> rpc::LogReply {
         let (broker, known) = (self.caller.broker, self.service.directory().known());
         let (mut entries, mut bytes) = (Vec::new(), 0);
         while bytes < BATCH_BYTES_MAX {
             let Some(seq) = stretch.next_visible(broker, self.next) else {
                 self.next = stretch.end();
-                break;
+                let Some(following) = self.service.live_log().find(self.next) else { break };
+                stretch = following;
+                continue;
             };
             let entry = stretch.show(seq, broker, self.form, &known);
             bytes += size_bytes(&entry);
