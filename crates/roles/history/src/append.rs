@@ -16,25 +16,22 @@ use crate::{
     index::{
         Manifest, Span,
         catalog::{Catalog, commit},
-        lines::{self, Lines},
+        lines::{Lines, UnsortedLines},
         references::{self, References},
-        sorted::{SortedWriter, Table},
+        sorted::SortedWriter,
     },
-    parquet_file::{Files, Key},
+    parquet_file::Files,
     snapshot::Snapshot,
     tables::{legs, transactions},
     tail::Tail,
 };
-
-/// Rows are copied this many at a time before they are written, so that their cache misses overlap.
-const GATHER_ROWS: usize = 256;
 
 /// A range, encoded but not stored.
 struct Draft {
     run: Manifest,
     transactions: Bytes,
     legs: Bytes,
-    lines: Vec<lines::Row>,
+    lines: UnsortedLines,
     references: Vec<references::Row>,
 }
 
@@ -74,7 +71,8 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
     let mut terms = (*snapshot.catalog.terms).clone();
     let mut date = snapshot.catalog.dates().next_back().map(|(_, date)| date).unwrap_or_default();
     let (mut transactions, mut legs) = (transactions::Writer::new(), legs::Writer::new());
-    let (mut lines, mut references, mut listed, mut dates) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    let mut lines = UnsortedLines::default();
+    let (mut references, mut listed, mut dates) = (Vec::new(), Vec::new(), Vec::new());
     let mut last = snapshot.catalog.stored();
     for entry in snapshot.unstored(|_| true) {
         assert_eq!(entry.seq.0, last.0 + 1, "the tail follows the store without a gap");
@@ -94,13 +92,13 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
         let take = |leg| {
             legs.push(&entry, place, &leg);
             place += 1;
-            lines.extend(lines::sides(&entry, leg).map(|(account, line)| lines::row_of(account, &line)));
+            lines.push(&entry, leg);
         };
         entry.for_each_leg(|asset| terms.get(&asset).copied(), take);
 
         let is_full = |Sizes { file_transactions, .. }| {
             last.0 - first.0 + 1 >= file_transactions
-                || lines.len() as u64 >= file_transactions * Sizes::LINES_PER_TRANSACTION
+                || lines.leg_count() as u64 >= file_transactions * Sizes::LEGS_PER_TRANSACTION
         };
         if last == limit || sizes.is_some_and(is_full) {
             break;
@@ -114,27 +112,14 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
 
 /// Stores all that follows from a range's file of transactions.
 fn complete(snapshot: &Snapshot, draft: Draft, sizes: Sizes) -> io::Result<Manifest> {
-    let Draft { mut run, legs, lines, references, .. } = draft;
+    let Draft { mut run, legs, lines, mut references, .. } = draft;
     let files = &snapshot.files;
     files.store.create(&legs::key(run.span.first), legs)?;
-    run.lines = store_sorted(SortedWriter::<Lines, _>::new(files, run.span, sizes.layout()), &lines)?;
+    run.lines =
+        SortedWriter::<Lines, _>::new(files, run.span, sizes.layout()).write_all(lines.into_sorted())?;
+    references.sort_unstable();
     run.references =
-        store_sorted(SortedWriter::<References, _>::new(files, run.span, sizes.layout()), &references)?;
+        SortedWriter::<References, _>::new(files, run.span, sizes.layout()).write_all(references)?;
     commit(&*files.store, &run)?;
     Ok(run)
-}
-
-/// The rows come in the order of the sequence, so sorting by their first column and their place sorts by key.
-fn store_sorted<T: Table<WIDTH>, const WIDTH: usize>(
-    mut writer: SortedWriter<T, WIDTH>,
-    rows: &[[i64; WIDTH]],
-) -> io::Result<Vec<Key>> {
-    let mut order: Vec<(i64, u32)> = rows.iter().map(|row| row[0]).zip(0..).collect();
-    order.sort_by_key(|&(leading, _)| leading);
-    let mut gathered = Vec::new();
-    for places in order.chunks(GATHER_ROWS) {
-        gathered.extend(places.iter().map(|&(_, place)| rows[place as usize]));
-        gathered.drain(..).try_for_each(|row| writer.push(row))?;
-    }
-    writer.finish()
 }

@@ -46,8 +46,9 @@ use crate::{
 const READER_POLL_PERIOD: Duration = Duration::from_millis(1);
 /// How soon the end of other work is noticed.
 const WORKER_POLL_PERIOD: Duration = Duration::from_millis(5);
-/// Storing may lag and catch up, so it yields the processor to the work that brokers wait for.
-const BACKGROUND_NICENESS: i32 = 10;
+/// Storing may lag and catch up, so it yields the processor to the work that brokers wait for. At this
+/// niceness it still gets a quarter of a core that it must share, which is about what the close needs.
+const BACKGROUND_NICENESS: i32 = 5;
 
 /// The store that a historian uses, and how.
 #[derive(Clone)]

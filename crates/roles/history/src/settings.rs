@@ -5,7 +5,7 @@ use crate::index::sorted::Layout;
 /// The historian's sizes. Nodes that share a store must agree on them, so only simulations change them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sizes {
-    /// A file ends after this many transactions, or [`Self::LINES_PER_TRANSACTION`] times as many lines.
+    /// A file ends after this many transactions, or [`Self::LEGS_PER_TRANSACTION`] times as many legs.
     pub(crate) file_transactions: u64,
     /// No more is taken in while this much waits to be stored.
     pub(crate) tail_bytes: usize,
@@ -28,8 +28,8 @@ impl Default for Sizes {
 }
 
 impl Sizes {
-    /// A file's lines are sorted in memory, and one `issue` can have a thousand.
-    pub(crate) const LINES_PER_TRANSACTION: u64 = 5;
+    /// A file's legs are sorted in memory, and one `issue` can have a thousand.
+    pub(crate) const LEGS_PER_TRANSACTION: u64 = 3;
 
     /// Tiny files and early merges, so that a few thousand transactions reach every path.
     pub fn small() -> Self {

@@ -69,7 +69,9 @@ pub(crate) fn statement(snapshot: &Snapshot, query: StatementQuery) -> io::Resul
             break;
         }
         let take = |leg| {
-            for (_, line) in lines::sides(&entry, leg).filter(|&(account, _)| account == query.account) {
+            for (_, line) in
+                lines::sides(entry.seq, entry.time, leg).filter(|&(account, _)| account == query.account)
+            {
                 if line.seq < from {
                     add(&mut sums, line.asset, line.amount);
                 } else {

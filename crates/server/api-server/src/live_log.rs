@@ -14,7 +14,10 @@ use std::{
 };
 
 use keelhaul_clearing::{BrokerId, Seq};
-use keelhaul_protocol::api::{Code, Failure};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    timing::FAILOVER_MAX,
+};
 use tokio::{
     sync::{Notify, OnceCell, Semaphore, watch},
     time::{Instant, sleep, sleep_until},
@@ -35,6 +38,8 @@ const NEAR_ENTRIES: u64 = 1_000_000;
 /// Each stretch costs a write to every feed, so they come no more often than this.
 const STRETCH_PERIOD: Duration = Duration::from_millis(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A failure is passed on to followers only once it has lasted this long, so that a failover ends no feed.
+const FAILURE_TIME_MAX: Duration = FAILOVER_MAX.saturating_mul(2);
 
 /// The stretches that were added last, up to some number of entries.
 #[derive(Default)]
@@ -115,7 +120,7 @@ async fn run(service: Service) {
         _ = log.news.send_replace(Ok(()));
         while log.news.receiver_count() > 0 {
             let began = Instant::now();
-            let outcome = next_stretch(&service, next).await.map(|stretch| {
+            let outcome = patiently(|| next_stretch(&service, next)).await.map(|stretch| {
                 next = stretch.end();
                 let mut shared = log.shared();
                 shared.next = next;
@@ -129,6 +134,21 @@ async fn run(service: Service) {
         }
         *log.shared() = Shared { next, ..Shared::default() };
         log.has_followers.notified().await;
+    }
+}
+
+async fn patiently<Attempt>(attempt: impl Fn() -> Attempt) -> Result<Stretch, Failure>
+where
+    Attempt: Future<Output = Result<Stretch, Failure>>,
+{
+    let deadline = Instant::now() + FAILURE_TIME_MAX;
+    loop {
+        match attempt().await {
+            Err(failure) if failure.code.is_retryable() && Instant::now() < deadline => {
+                sleep(RETRY_PAUSE).await
+            }
+            outcome => return outcome,
+        }
     }
 }
 
@@ -191,7 +211,7 @@ impl Follower {
         if let Some(stretch) = log.find(from) {
             return Ok(stretch);
         }
-        let stretch = Arc::new(Stretch::fetch(&service, from, behind).await?);
+        let stretch = Arc::new(patiently(|| Stretch::fetch(&service, from, behind)).await?);
         log.shared().fetched.push(stretch.clone(), FETCHED_ENTRIES);
         Ok(stretch)
     }

@@ -15,12 +15,13 @@ use std::{
 use anyhow::Context;
 use axum::{
     Json, Router,
-    body::Bytes,
+    body::{Body, Bytes},
     extract::{Path, State},
-    http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header::AUTHORIZATION},
+    http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, header::AUTHORIZATION},
     response::{IntoResponse, Response},
     routing::post,
 };
+use futures_util::stream;
 use keelhaul_clearing::BrokerId;
 use keelhaul_manifest::Manifest;
 use keelhaul_node::LocalCluster;
@@ -36,6 +37,7 @@ use tokio::{
 
 /// A gateway answers within 5 s.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(6);
+const PASSED_HEADERS: [HeaderName; 2] = [AUTHORIZATION, HeaderName::from_static("last-event-id")];
 /// More clicks than anybody makes while one is carried out.
 const COMMANDS_MAX: usize = 64;
 
@@ -81,7 +83,8 @@ struct Front {
 pub fn front(listener: TcpListener, manifest: Manifest) -> anyhow::Result<NodeCommands> {
     let key = manifest.keys.get(&BrokerId::VENUE.0).context("the cluster has no key of the venue")?;
     let venue = blake3::hash(format!("Bearer {key}").as_bytes());
-    let mut http = reqwest::Client::builder().no_proxy().timeout(ANSWER_TIME_MAX);
+    let mut http =
+        reqwest::Client::builder().no_proxy().connect_timeout(ANSWER_TIME_MAX).read_timeout(ANSWER_TIME_MAX);
     if let Some(authority) = &manifest.ca {
         http = http.add_root_certificate(reqwest::Certificate::from_pem(authority.as_bytes())?);
     }
@@ -120,7 +123,9 @@ async fn pass_on(
     body: Bytes,
 ) -> Response {
     let path = uri.path_and_query().map(|path| path.as_str()).filter(|path| path.starts_with('/'));
-    let headers = HeaderMap::from_iter(headers.remove(AUTHORIZATION).map(|key| (AUTHORIZATION, key)));
+    let headers = HeaderMap::from_iter(
+        PASSED_HEADERS.into_iter().filter_map(|name| Some((name.clone(), headers.remove(name)?))),
+    );
     let (gateways, first) = (&front.manifest.gateways, front.preferred.load(Ordering::Relaxed));
     for place in (first..).take(gateways.len()).map(|place| place % gateways.len()) {
         let request =
@@ -142,6 +147,13 @@ async fn relay(request: reqwest::RequestBuilder) -> reqwest::Result<Response> {
     let answer = request.send().await?;
     let (status, mut headers) = (answer.status(), answer.headers().clone());
     headers.insert("keelhaul-demo", HeaderValue::from_static("true"));
+    // A feed has no end, and no length, so it is passed on as it comes.
+    if answer.content_length().is_none() {
+        let pieces = stream::try_unfold(answer, async |mut answer| {
+            Ok::<_, reqwest::Error>(answer.chunk().await?.map(|piece| (piece, answer)))
+        });
+        return Ok((status, headers, Body::from_stream(pieces)).into_response());
+    }
     Ok((status, headers, answer.bytes().await?).into_response())
 }
 

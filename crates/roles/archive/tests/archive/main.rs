@@ -5,6 +5,7 @@ mod finality;
 mod questions;
 mod rig;
 mod script;
+mod stored;
 
 use std::time::Duration;
 

@@ -128,7 +128,8 @@ pub struct Rig {
     pub stage: Rc<Stage>,
     pub disks: [SimulatedDisk; 3],
     pub lookups: u64,
-    pub store: MemoryStore,
+    /// Each archive's. They start as one that all share.
+    pub stores: [MemoryStore; 3],
     topology: Topology,
     settings: Settings,
 }
@@ -142,13 +143,14 @@ impl Rig {
         let counts =
             [(Role::Sequencer, 1), (Role::Resolver, 2), (Role::Executor, SHARDS), (Role::Archive, 3)];
         let nodes = counts.iter().flat_map(|&(role, count)| (0..count).map(move |index| node(role, index)));
+        let store = MemoryStore::default();
         let mut rig = Self {
             world: World::new(seed),
             script: Rc::new(script),
             stage: Rc::default(),
             disks: ARCHIVES.map(|_| SimulatedDisk::new()),
             lookups: 0,
-            store: MemoryStore::default(),
+            stores: ARCHIVES.map(|_| store.clone()),
             topology: Topology {
                 nodes: nodes.collect(),
                 shards: SHARDS,
@@ -174,7 +176,7 @@ impl Rig {
                         &self.topology,
                         self.settings,
                         disk,
-                        Destination::small(Arc::new(self.store.clone())),
+                        Destination::small(Arc::new(self.stores[usize::from(id.index)].clone())),
                     )
                     .unwrap(),
                 );

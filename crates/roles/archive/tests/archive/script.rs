@@ -93,7 +93,7 @@ impl Script {
             let stream = self.streams.get(chosen).map(|used| (stream(chosen), used.len() as u64 + slip));
             let transactions = (0..rng.random_range(1..8)).map(|_| Transaction {
                 by: BrokerId(rng.random()),
-                operation: Operation::SetDate { date: Date(rng.random()) },
+                operation: Operation::SetDate { date: Date(rng.random::<u32>() % Date::MAX.0) },
             });
             Request::Submit { stream, transactions: transactions.collect() }
         });

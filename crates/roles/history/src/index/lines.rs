@@ -80,8 +80,12 @@ impl Table<WIDTH> for Lines {
 
 /// A leg's lines, each with its account: the giver's, and then the receiver's.
 #[inline]
-pub(crate) fn sides(entry: &Entry, leg: SettledLeg) -> impl Iterator<Item = (AccountId, Line)> + use<> {
-    let (seq, time, amount) = (entry.seq, entry.time, leg.amount.0.cast_signed());
+pub(crate) fn sides(
+    seq: Seq,
+    time: Timestamp,
+    leg: SettledLeg,
+) -> impl Iterator<Item = (AccountId, Line)> + use<> {
+    let amount = leg.amount.0.cast_signed();
     let line = move |amount, counterparty| Line {
         seq,
         time,
@@ -94,8 +98,48 @@ pub(crate) fn sides(entry: &Entry, leg: SettledLeg) -> impl Iterator<Item = (Acc
     giving.into_iter().chain(leg.to.map(|account| (account, line(amount, leg.from))))
 }
 
+/// The lines of one range, in the order of the sequence. They are kept as legs, which take a third of the room.
+#[derive(Default)]
+pub(crate) struct UnsortedLines(Vec<(Seq, Timestamp, SettledLeg)>);
+
+impl UnsortedLines {
+    /// Legs are copied this many at a time before they are used, so that their cache misses overlap.
+    const GATHERED: usize = 256;
+
+    pub fn push(&mut self, entry: &Entry, leg: SettledLeg) {
+        self.0.push((entry.seq, entry.time, leg));
+    }
+
+    pub fn leg_count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn into_sorted(self) -> impl Iterator<Item = Row> {
+        // For each line: its account, its leg's place, and which of the leg's lines it is, all in one number.
+        let mut order = Vec::with_capacity(2 * self.0.len());
+        for (place, (.., leg)) in (0_u64..).zip(&self.0) {
+            order.extend(
+                (0..)
+                    .zip(leg.accounts())
+                    .map(|(side, account)| u64::from(account.0) << 32 | place << 1 | side),
+            );
+        }
+        order.sort_unstable();
+        (0..order.len()).step_by(Self::GATHERED).flat_map(move |start| {
+            let keys = order[start..].iter().take(Self::GATHERED);
+            let gathered: Vec<_> =
+                keys.map(|&key| (self.0[(key as u32 >> 1) as usize], key as usize & 1)).collect();
+            gathered.into_iter().map(|((seq, time, leg), side)| {
+                let (account, line) =
+                    sides(seq, time, leg).nth(side).expect("a leg has a line for each account");
+                row_of(account, &line)
+            })
+        })
+    }
+}
+
 #[inline]
-pub(crate) fn row_of(account: AccountId, line: &Line) -> Row {
+fn row_of(account: AccountId, line: &Line) -> Row {
     [
         account.0.into(),
         line.seq.0.cast_signed(),

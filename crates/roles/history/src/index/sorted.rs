@@ -104,6 +104,12 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
         self.files.store.create(&self.span.part_key(T::NAME, self.parts.len() - 1), file.finish()).map(drop)
     }
 
+    /// Writes a whole table, and gives the first key of each part.
+    pub fn write_all(mut self, rows: impl IntoIterator<Item = [i64; WIDTH]>) -> io::Result<Vec<Key>> {
+        rows.into_iter().try_for_each(|row| self.push(row))?;
+        self.finish()
+    }
+
     /// Stores what is left, and gives the first key of each part.
     pub fn finish(&mut self) -> io::Result<Vec<Key>> {
         self.file.write_group(&mut self.rows);
