@@ -270,3 +270,13 @@ fn a_recovery_that_is_stopped_while_it_moves_the_folders_is_finished_by_the_next
     assert!(kept >= acknowledged);
     venue.check(kept);
 }
+
+#[test]
+fn it_refuses_to_end_before_the_rows_that_the_store_shows() {
+    let venue = Venue::new();
+    venue.trade_and_die();
+    // With no header on the ledger, only the tables remember that there was more.
+    venue.destroy(&[SEQUENCERS, ARCHIVES, ["ledger-0", "ledger-1", "ledger-2"]].concat());
+    fs::remove_dir_all(venue.path("store/backup")).unwrap();
+    assert!(venue.recovery_fails().contains("the store has transactions up to"));
+}

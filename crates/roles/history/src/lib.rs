@@ -50,6 +50,21 @@ const WORKER_POLL_PERIOD: Duration = Duration::from_millis(5);
 /// niceness it still gets a quarter of a core that it must share, which is about what the close needs.
 const BACKGROUND_NICENESS: i32 = 5;
 
+/// The last transaction that an SQL engine would find in a store. A recovery must not end before it.
+pub fn last_in_tables(store: SharedStore) -> io::Result<Seq> {
+    let first_of = |key: &str| key.rsplit_once('/')?.1.strip_suffix(".parquet")?.parse().ok().map(Seq);
+    let Some(first) = store.list("transactions")?.iter().filter_map(|object| first_of(&object.key)).max()
+    else {
+        return Ok(Seq(0));
+    };
+    match tables::transactions::open(&Files::new(store), first) {
+        Ok(file) => Ok(Seq(first.0 + file.row_count() - 1)),
+        // Nobody can read its rows, but those before it are there.
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(Seq(first.0 - 1)),
+        Err(error) => Err(error),
+    }
+}
+
 /// The store that a historian uses, and how.
 #[derive(Clone)]
 pub struct Destination {

@@ -16,7 +16,7 @@ use keelhaul_protocol::{
     keys::HaltKey,
     log::{Command, LogIndex, LogMessage, Proposal, SequencerStatus},
     timing::LogLimiter,
-    timing::{Periodic, SEQUENCER_STATUS_PERIOD},
+    timing::{CatchUp, Periodic, SEQUENCER_STATUS_PERIOD},
 };
 use keelhaul_replicated_log::Replica;
 pub use keelhaul_replicated_log::Settings;
@@ -33,6 +33,8 @@ pub struct Sequencer {
     /// Present while this node leads.
     leadership: Option<Leadership>,
     subscribers: Subscribers,
+    /// Whether its own log holds what its leader has committed.
+    catch_up: CatchUp<LogIndex>,
     status_timer: Periodic,
     /// The term and leader that were last announced.
     announced: Option<(u64, NodeId)>,
@@ -61,6 +63,7 @@ impl Sequencer {
             leadership: None,
             subscribers: Subscribers::default(),
             status_timer: Periodic::new(SEQUENCER_STATUS_PERIOD),
+            catch_up: CatchUp::default(),
             announced: None,
             released: BTreeMap::new(),
             bundles_appended: 0,
@@ -190,6 +193,10 @@ impl Node for Sequencer {
         self.publish(io)?;
         let committed = self.replica.committed();
         let due = self.replica.advance(io)?;
+        if let Some(head) = self.replica.head() {
+            self.catch_up.hear(head, io.now());
+        }
+        self.catch_up.review(io.now(), |&head| self.replica.committed() >= head);
         if self.subscribers.has_more() || self.replica.committed() != committed {
             return Ok(io.now());
         }
@@ -203,6 +210,7 @@ impl Node for Sequencer {
     fn report(&self) -> Report {
         self.replica
             .report()
+            .not_ready_if(!self.catch_up.is_current(), "it is behind its leader")
             .counter("bundles_appended_total", "Bundles appended as leader.", self.bundles_appended)
             .counter(
                 "bundles_ignored_total",

@@ -1,5 +1,6 @@
 //! Archives in a simulated world, checked against a script of the log.
 
+mod backup;
 mod faults;
 mod finality;
 mod questions;

@@ -130,6 +130,8 @@ pub struct Rig {
     pub lookups: u64,
     /// Each archive's. They start as one that all share.
     pub stores: [MemoryStore; 3],
+    /// Whether the archives that are started from now on keep a backup in that store.
+    pub keeps_backup: bool,
     topology: Topology,
     settings: Settings,
 }
@@ -151,6 +153,7 @@ impl Rig {
             disks: ARCHIVES.map(|_| SimulatedDisk::new()),
             lookups: 0,
             stores: ARCHIVES.map(|_| store.clone()),
+            keeps_backup: false,
             topology: Topology {
                 nodes: nodes.collect(),
                 shards: SHARDS,
@@ -169,19 +172,15 @@ impl Rig {
             Role::Archive => {
                 self.world.kill(id);
                 let disk = Box::new(self.disks[usize::from(id.index)].clone());
-                self.world.start(
-                    id,
-                    Archive::new(
-                        id,
-                        &self.topology,
-                        self.settings,
-                        disk,
-                        Destination::small(Arc::new(self.stores[usize::from(id.index)].clone())),
-                    )
-                    .unwrap(),
-                );
+                let destination = Destination::small(Arc::new(self.stores[usize::from(id.index)].clone()));
+                let (store, venue) = (destination.store.clone(), destination.venue.clone());
+                let archive = Archive::new(id, &self.topology, self.settings, disk, destination).unwrap();
+                self.world
+                    .start(id, if self.keeps_backup { archive.with_backup(store, venue) } else { archive });
             }
-            Role::Sequencer => self.world.start(id, Probe { stage: self.stage.clone(), ..Probe::default() }),
+            Role::Sequencer | Role::Poster => {
+                self.world.start(id, Probe { stage: self.stage.clone(), ..Probe::default() })
+            }
             _ => {
                 let (script, stage) = (self.script.clone(), self.stage.clone());
                 let hashed = self.position().batch.0 as usize;

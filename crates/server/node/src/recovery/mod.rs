@@ -119,6 +119,7 @@ fn prepare(dir: &Path, plan: &Plan) -> anyhow::Result<Decision> {
         archives: surviving_disks(dir, plan, Role::Archive, &mut report)?,
         sequencers: surviving_disks(dir, plan, Role::Sequencer, &mut report)?,
         backup_end: Position::default(),
+        last_in_tables: Default::default(),
         authorizer: Authorizer::new(plan.config(nodes(plan, Role::Resolver)[0]).keys()?),
     };
     let mut ledger = open_ledger(dir, plan, &config)?;
@@ -129,6 +130,8 @@ fn prepare(dir: &Path, plan: &Plan) -> anyhow::Result<Decision> {
         damaged.iter().try_for_each(|key| writeln!(report, "Left out {key} of the store: it is damaged."))?;
         damaged_key = damaged.into_iter().next();
         survivors.backup_end = end;
+        survivors.last_in_tables =
+            keelhaul_history::last_in_tables(store).context("cannot read the store")?;
         survivors.archives.insert(0, ("the store".to_owned(), Box::new(disk)));
     }
 

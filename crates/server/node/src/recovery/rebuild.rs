@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, fmt::Write};
 use anyhow::{Context, bail, ensure};
 use keelhaul_archive::{Salvage, SalvagedCheckpoint};
 use keelhaul_audit::LedgerSource;
+use keelhaul_clearing::Seq;
 use keelhaul_disk::{Disk, OverlayDisk};
 use keelhaul_protocol::{
     archive::Position,
@@ -31,8 +32,10 @@ pub struct Survivors {
     /// The archives' folders. The one that was downloaded from the store comes first.
     pub archives: Vec<NamedDisk>,
     pub sequencers: Vec<NamedDisk>,
-    /// The last entry that was backed up. The world may have seen everything up to there.
+    /// The last entry that the backup still has, which a new history must not be mixed with.
     pub backup_end: Position,
+    /// The last transaction in the Parquet tables, whose rows are never taken back.
+    pub last_in_tables: Seq,
     /// Checks the entries that only the sequencers have, as a resolver would have.
     pub authorizer: Authorizer,
 }
@@ -146,9 +149,10 @@ pub fn rebuild(
 
     let registry = check_against_ledger(checkpoint.registry, &commands, &mut salvage, ledger, &mut account)?;
     ensure!(
-        registry.position().index >= survivors.backup_end.index,
-        "the store has held transactions up to {}, but only those up to {} can be had without a gap",
-        survivors.backup_end.seq,
+        registry.position().index >= survivors.backup_end.index
+            && registry.position().seq >= survivors.last_in_tables,
+        "the store has transactions up to {}, but only those up to {} can be had without a gap",
+        survivors.backup_end.seq.max(survivors.last_in_tables),
         registry.position().seq
     );
     write_log(sequencer, start.index, commands)?;

@@ -1,0 +1,123 @@
+//! The backup in the store: what waits for it, who keeps it up, and what can be made from it.
+
+use std::{sync::Arc, time::Duration};
+
+use keelhaul_archive::{Settings, download_backup};
+use keelhaul_disk::Disk;
+use keelhaul_protocol::{
+    Role,
+    archive::{ArchiveMessage, Lookup, LookupResult},
+    settlement::{BatchNumber, SettlementProgress},
+};
+use keelhaul_store::{Condition, SharedStore, Store};
+
+use crate::rig::{ARCHIVES, Probe, Rig, archive, node};
+
+/// Longer than the last archive waits before it steps in.
+const A_WHILE: Duration = Duration::from_secs(10);
+
+fn rig_with_backup(length: u64, settings: Settings) -> Rig {
+    let mut rig = Rig::new(8, length, settings);
+    rig.keeps_backup = true;
+    ARCHIVES.into_iter().for_each(|index| rig.start(archive(index)));
+    rig
+}
+
+fn keeping_nothing() -> Settings {
+    Settings { history_bytes: 0, history_ms: 0, history_batches: 0, ..Settings::small() }
+}
+
+fn settle_everything(rig: &mut Rig) {
+    let seq = rig.position().seq;
+    rig.post(&SettlementProgress { published: seq, finalized: seq, released: seq, ..Default::default() });
+}
+
+/// The last transaction whose header an archive gives to a poster.
+fn anchorable_seq(rig: &mut Rig, index: u16) -> u64 {
+    let (poster, lookup) = (node(Role::Poster, 1), Lookup::Headers { from: BatchNumber(1), limit: u32::MAX });
+    rig.start(poster);
+    rig.world.send(poster, archive(index), ArchiveMessage::Lookup { id: 0, lookup }.into());
+    rig.world.run_for(Duration::from_millis(50));
+    match &rig.world.node::<Probe>(poster).unwrap().answers[..] {
+        [ArchiveMessage::LookupResult { result: LookupResult::Headers(headers), .. }] => {
+            headers.last().map_or(0, |header| header.last.0)
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn nothing_is_anchored_pruned_or_released_beyond_the_backup() {
+    let mut rig = rig_with_backup(1000, keeping_nothing());
+    rig.play(300);
+    rig.world.run_for(A_WHILE);
+    let backed_up = rig.position();
+    rig.stores[0].set_condition(Condition::Away);
+    rig.play_out();
+    settle_everything(&mut rig);
+    for index in ARCHIVES {
+        assert!((1..=backed_up.seq.0).contains(&anchorable_seq(&mut rig, index)));
+        assert!(rig.metric(index, "pruned_seq") <= backed_up.seq.0);
+        assert!(rig.released(index).is_some_and(|released| released <= backed_up.index));
+    }
+
+    rig.stores[0].set_condition(Condition::Healthy);
+    rig.world.run_for(A_WHILE);
+    assert!(ARCHIVES.into_iter().all(|index| anchorable_seq(&mut rig, index) == rig.position().seq.0));
+}
+
+#[test]
+fn any_one_archive_keeps_the_backup_up_and_it_gives_the_same_files_again() {
+    let mut rig = rig_with_backup(4000, Settings::small());
+    rig.stores[0].set_condition(Condition::Flaky(7));
+    for survivor in [1, 0, 2] {
+        ARCHIVES
+            .into_iter()
+            .filter(|&index| index != survivor)
+            .for_each(|index| rig.world.kill(archive(index)));
+        rig.play(1000);
+        rig.world.run_for(A_WHILE);
+        assert_eq!(rig.metric(survivor, "backup_seq"), rig.position().seq.0);
+        ARCHIVES.into_iter().for_each(|index| rig.start(archive(index)));
+        rig.settle();
+    }
+    rig.play_out();
+    rig.world.run_for(A_WHILE);
+    assert!(!rig.stores[0].list("backup/headers").unwrap().is_empty(), "a page of headers was filled");
+
+    let mut restored = keelhaul_disk::SimulatedDisk::new();
+    let store: SharedStore = Arc::new(rig.stores[0].clone());
+    assert_eq!(download_backup(&store, restored.share()).unwrap().end, rig.position());
+    let original = &mut rig.disks[0];
+    for name in original.list().unwrap().iter().filter(|name| name.starts_with('h')) {
+        assert!(
+            restored.read(name, 0, 1 << 30).unwrap() == original.read(name, 0, 1 << 30).unwrap(),
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn old_pieces_are_deleted_and_an_archive_still_starts_from_the_rest() {
+    let mut rig = rig_with_backup(6000, keeping_nothing());
+    let pieces = |rig: &Rig| rig.stores[0].list("backup/pieces").unwrap();
+    rig.play(500);
+    let oldest = pieces(&rig).remove(0);
+    for _ in 0..11 {
+        rig.play(500);
+        settle_everything(&mut rig);
+        rig.world.run_for(A_WHILE);
+    }
+    assert!(!pieces(&rig).contains(&oldest));
+
+    ARCHIVES.into_iter().for_each(|index| rig.world.kill(archive(index)));
+    rig.disks[0].wipe();
+    let store: SharedStore = Arc::new(rig.stores[0].clone());
+    download_backup(&store, rig.disks[0].share()).unwrap();
+    rig.start(archive(0));
+    let checkpoint = rig.metric(0, "checkpoint_index");
+    assert!(checkpoint > 4000 && rig.metric(0, "files_lacking") == 0);
+    rig.stage.dropped.set(checkpoint as usize);
+    rig.settle();
+    assert_eq!(rig.read_headers(0), Some(rig.position().batch.0));
+}
