@@ -38,7 +38,7 @@ in a loop would have been stopped by it. Ending a stream is always safe, so the 
 | a checkpoint's manifest, between archives | no bound | pieces of 1 MiB |
 | the balances of 10,000 accounts with 2,000 assets each | 160 MB | the resolver stops at 1,000,000, where the gateway used to check afterwards |
 | what 8,000 numbers of a stream were used for | 512 MB of rules | it stops once it is longer than any request, which proves a conflict |
-| the list of keys | no bound | 262,144 keys, or 9 MB |
+| the list of keys | no bound | 65,536 keys, or 3 MB |
 
 These sizes are by arithmetic. The simulated network now panics at a message of over 4 MiB, a sixteenth of the real limit. It at once caught a
 stand-in for the archive in another test, which sent 41 MB.

@@ -28,8 +28,8 @@ pub use crate::streams::{STREAMS_PER_BROKER_MAX, StreamKey, TEMPORARY_STREAMS_PE
 use crate::{channels::Channels, streams::Streams};
 
 /// The most API keys that can ever be added. A revoked key is remembered too, and gateways are sent all of them in
-/// one message of at most 9 MB.
-pub const KEYS_MAX: usize = 262_144;
+/// one message, of at most 3 MB, at each change.
+pub const KEYS_MAX: usize = 65_536;
 
 /// What one entry of the log amounts to.
 #[derive(Clone, Debug, PartialEq, Eq)]
