@@ -38,4 +38,7 @@ file has lost several of them, and one procedure can be rehearsed.
 
 A connection is checked only when it is made, so after each step a node closes all older ones, or a thief's would live on. It first dials each peer anew, one every 10 ms, so that no message waits for a handshake.
 
+Three steps were taken during 24 s of `close` at 10,000 a second, under TLS. Nothing was refused, there was no election, and the longest wait was 174 ms. That was one run of a development
+build on a machine so busy with other work that the wait says little.
+
 A data folder's stamp was derived from the cluster's secret. After a rotation, no node would have known its own disk. It now names the venue.

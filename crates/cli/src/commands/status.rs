@@ -1,5 +1,7 @@
 //! `keelhaul status`.
 
+use std::collections::BTreeSet;
+
 use anyhow::bail;
 use indicatif::{HumanBytes, HumanCount};
 use keelhaul_client::rpc::{NodeStatus, StatusReply};
@@ -35,9 +37,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// One line for each role, which names only the nodes that stand out.
 fn print_nodes(nodes: &[NodeStatus]) {
+    let running: BTreeSet<_> =
+        nodes.iter().filter(|node| node.up).map(|node| node.version.as_str()).collect();
+    let is_mixed = running.len() > 1;
     for role in nodes.chunk_by(|one, other| one.role == other.role) {
         let up = role.iter().filter(|node| node.up).count();
         let mut line = format!("{:<10} {up} of {} up", role[0].role, role.len());
+        let versions: BTreeSet<_> = role.iter().filter(|node| node.up).map(|node| &node.version).collect();
         for node in role {
             let remark = match node {
                 NodeStatus { up: false, .. } => "is down".to_owned(),
@@ -47,9 +53,16 @@ fn print_nodes(nodes: &[NodeStatus]) {
             };
             line += &format!("; {} {remark}", node.name);
         }
+        // In the middle of an upgrade, this says how far each role has come.
+        if is_mixed {
+            for version in versions {
+                let count = role.iter().filter(|node| node.up && node.version == *version).count();
+                line += &format!("; {count} on {version}");
+            }
+        }
         say!("{line}");
     }
-    say!("");
+    say!("{:<10} {}\n", "version", Vec::from_iter(running).join(" and "));
 }
 
 fn print_stages(status: &StatusReply) {

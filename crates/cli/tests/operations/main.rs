@@ -8,6 +8,7 @@ mod chaos;
 mod common;
 mod deployment;
 mod equivalence;
+mod kept_venues;
 mod limits;
 mod maxima;
 mod monitoring;

@@ -169,3 +169,10 @@ impl Payload {
         Ok(Self { headers, watermarks, body: payload.slice_ref(body) })
     }
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default()
+        .with::<Front>("what precedes the body")
+        .assert_pinned("ledger-payload");
+}

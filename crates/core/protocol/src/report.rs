@@ -14,6 +14,8 @@ pub struct Report {
     pub not_ready: Option<String>,
     /// Whether it leads its role.
     pub leader: bool,
+    /// The release of Keelhaul that it runs.
+    pub version: Cow<'static, str>,
     /// Its metrics. Several may have one name if their labels differ.
     pub metrics: Vec<Metric>,
 }
@@ -75,14 +77,19 @@ impl Quantity for Duration {
 /// What is known of a node that has not answered.
 impl Default for Report {
     fn default() -> Self {
-        Self::healthy().not_ready_if(true, "it has not reported")
+        Self { version: Cow::Borrowed(""), ..Self::healthy().not_ready_if(true, "it has not reported") }
     }
 }
 
 impl Report {
     /// The report of a healthy node, with no metrics yet.
     pub fn healthy() -> Self {
-        Self { not_ready: None, leader: false, metrics: Vec::new() }
+        Self {
+            not_ready: None,
+            leader: false,
+            version: env!("CARGO_PKG_VERSION").into(),
+            metrics: Vec::new(),
+        }
     }
 
     /// Marks the node as not ready if `condition` holds. Of several reasons, the first is kept.

@@ -55,3 +55,8 @@ fn in_pages<T>(mut entries: impl Iterator<Item = T>) -> impl Iterator<Item = Vec
         (!page.is_empty()).then_some(page)
     })
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default().with::<Page>("a page").assert_pinned("registry");
+}

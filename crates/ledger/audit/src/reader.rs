@@ -278,3 +278,8 @@ impl Reader {
         Ok(())
     }
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default().with::<ReaderState>("the reader's state").assert_pinned("audit-state");
+}

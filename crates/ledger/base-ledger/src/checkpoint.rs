@@ -135,3 +135,11 @@ fn slot_offset(height: Height) -> u64 {
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("encoding into memory cannot fail")
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default()
+        .with::<Checkpoint>("a checkpoint")
+        .with::<FinalEntry>("a final entry")
+        .assert_pinned("base-ledger-checkpoint");
+}

@@ -159,3 +159,10 @@ impl StateMachine {
         Ok(Some(Entry { payload: append.payload, ..entry }))
     }
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default()
+        .with::<Command>("an entry of the log")
+        .assert_pinned("base-ledger-log");
+}

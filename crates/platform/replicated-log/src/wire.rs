@@ -154,3 +154,8 @@ impl RaftMessage {
         })
     }
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default().with::<PeerMessage>("a message").assert_pinned("consensus");
+}

@@ -56,6 +56,14 @@ impl Frames {
 
     /// Takes the first frame, if all of it is here. After an error the stream is of no further use.
     pub fn pop<T: DeserializeOwned>(&mut self, payload_bytes_max: usize) -> io::Result<Option<T>> {
+        self.pop_leniently(payload_bytes_max)?.transpose().map_err(invalid)
+    }
+
+    /// As [`Self::pop`], but an intact frame that holds no `T` is an inner error, after which the stream goes on.
+    pub fn pop_leniently<T: DeserializeOwned>(
+        &mut self,
+        payload_bytes_max: usize,
+    ) -> io::Result<Option<postcard::Result<T>>> {
         let Some((mut header, rest)) = self.bytes.split_at_checked(HEADER_BYTES) else { return Ok(None) };
         let (length, checksum) = (header.get_u32_le() as usize, header.get_u32_le());
         if length > payload_bytes_max {
@@ -65,7 +73,7 @@ impl Frames {
         if crc32fast::hash(payload) != checksum {
             return Err(invalid("a frame's checksum is wrong"));
         }
-        let value = postcard::from_bytes(payload).map_err(invalid)?;
+        let value = postcard::from_bytes(payload);
         self.consume(HEADER_BYTES + length);
         Ok(Some(value))
     }

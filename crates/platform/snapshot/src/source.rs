@@ -110,3 +110,8 @@ pub fn remove_after(store: &dyn Store, last: BatchNumber) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default().with::<Chunk>("a chunk").assert_pinned("snapshot");
+}

@@ -63,3 +63,8 @@ impl BalanceProof {
         (join(&accounts, &self.catalog) == *root).then_some(amount)
     }
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default().with::<BalanceProof>("a proof").assert_pinned("proof");
+}

@@ -126,9 +126,14 @@ impl Connection {
             self.stage = peer.map_or(Stage::Handshake, Stage::Open);
         }
         while let Stage::Open(peer) = self.stage
-            && let Some(message) = self.inbox.pop(PAYLOAD_BYTES_MAX)?
+            && let Some(message) = self.inbox.pop_leniently(PAYLOAD_BYTES_MAX)?
         {
-            arrivals.push_back((peer, message));
+            match message {
+                Ok(message) => arrivals.push_back((peer, message)),
+                // A later release must do without an answer to a new message until every node has been upgraded.
+                Err(_) if self.handshake.is_peer_newer() => {}
+                Err(error) => return Err(invalid(error)),
+            }
         }
         Ok(())
     }

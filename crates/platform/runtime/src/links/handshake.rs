@@ -4,7 +4,7 @@
 //! TLS the name must also be the one in the certificate. The address must be the one that the listener has
 //! for that name, which shuts out a replaced machine that comes back to life.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, ops::RangeInclusive};
 
 use keelhaul_protocol::{Hash, NodeId};
 use rustls::pki_types::CertificateDer;
@@ -16,8 +16,11 @@ use crate::{
     tls,
 };
 
-/// Raise it whenever a message's encoding changes, or the block that a resolver makes of an entry.
-const WIRE_VERSION: u32 = 2;
+/// Raise it in each release that adds a message. docs/formats.md says what else such a release must keep to.
+const WIRE_VERSION: u32 = 3;
+/// A release works with the one before and the one after, so that nodes can be upgraded one at a time. But no release
+/// before this one pinned its formats.
+const WIRE_VERSIONS_ACCEPTED: RangeInclusive<u32> = WIRE_VERSION..=WIRE_VERSION + 1;
 /// Room for the longest host name, and all that a stranger can make a node hold.
 const HANDSHAKE_BYTES_MAX: usize = 512;
 
@@ -80,10 +83,17 @@ impl Handshake {
         Ok(Some(theirs.from))
     }
 
+    /// Whether the peer runs a later release, and so may send messages that this one does not know.
+    pub fn is_peer_newer(&self) -> bool {
+        self.theirs.as_ref().is_some_and(|theirs| theirs.version > WIRE_VERSION)
+    }
+
     fn check_membership(&self, membership: &Membership, hello: &Hello) -> io::Result<()> {
         let Hello { version, from, address, .. } = hello;
-        if *version != WIRE_VERSION {
-            return Err(invalid(format!("{from} speaks version {version}, not {WIRE_VERSION}")));
+        if !WIRE_VERSIONS_ACCEPTED.contains(version) {
+            return Err(invalid(format!(
+                "{from} speaks version {version}, which is too far from {WIRE_VERSION}"
+            )));
         }
         if *from == self.ours.from || self.dialed.is_some_and(|dialed| dialed != *from) {
             return Err(invalid(format!("{from} was not expected on this connection")));
@@ -99,4 +109,9 @@ impl Handshake {
 fn proof(secret: &Hash, sender: &Hello, receiver: &Hello) -> blake3::Hash {
     let both = postcard::to_stdvec(&(sender, receiver)).expect("encoding into memory cannot fail");
     blake3::keyed_hash(secret, &both)
+}
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default().with::<Hello>("the first frame").assert_pinned("handshake");
 }

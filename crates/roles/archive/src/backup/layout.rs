@@ -85,3 +85,8 @@ impl Piece {
         decode().ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, format!("{key} is damaged")))
     }
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default().with::<Piece>("a piece").assert_pinned("backup");
+}

@@ -181,3 +181,8 @@ impl Checkpoints {
         self.replaced.take_if(over).is_some()
     }
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default().with::<Manifest>("a manifest").assert_pinned("archive-checkpoint");
+}

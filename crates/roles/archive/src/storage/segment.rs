@@ -278,3 +278,11 @@ impl Tail {
         Ok(std::mem::replace(self, Self::new(self.segment.end.position)).segment)
     }
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default()
+        .with::<HistoryRecord>("a record of history")
+        .with::<WritesRecord>("a record of writes")
+        .assert_pinned("archive-segment");
+}

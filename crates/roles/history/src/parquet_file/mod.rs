@@ -132,3 +132,10 @@ pub(crate) fn unseal<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> io::Result
 pub(crate) fn damaged(key: &str, cause: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("{key} in the store is damaged: {cause}"))
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default()
+        .with::<Group>("the summary of a row group")
+        .assert_pinned("history-file");
+}

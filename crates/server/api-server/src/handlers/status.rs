@@ -153,5 +153,6 @@ fn describe_node(NodeView { id, is_up, report, .. }: NodeView) -> rpc::NodeStatu
         ready: report.is_ready(),
         metrics: crate::metrics::by_series_name(&report).into_iter().collect(),
         not_ready: report.not_ready,
+        version: report.version.into_owned(),
     }
 }
