@@ -22,8 +22,8 @@ pub struct ClusterArgs {
     #[arg(long = "as", global = true, value_name = "BROKER")]
     acting_as: Option<u16>,
     /// Ride out faults and refusals for this long
-    #[arg(long, global = true, value_name = "SECONDS", default_value_t = 120)]
-    patience: u32,
+    #[arg(long, alias = "patience", global = true, value_name = "SECONDS", default_value_t = 120)]
+    timeout: u32,
 }
 
 /// How recent a command's view of the state must be.
@@ -56,17 +56,17 @@ impl ClusterArgs {
         let key = key.with_context(|| {
             format!("{} has no key of broker {broker}: give --key", self.cluster.display())
         })?;
-        let client = |patience| {
+        let client = |timeout| {
             Client::new(Options {
                 key: key.clone(),
-                patience,
+                timeout,
                 on_refusal: OnRefusal::Retry,
                 ..Options::of(&manifest)
             })
         };
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
             let status = client(FIRST_PATIENCE)?.status().await?;
-            work(client(Duration::from_secs(self.patience.into()))?, status).await
+            work(client(Duration::from_secs(self.timeout.into()))?, status).await
         })
     }
 

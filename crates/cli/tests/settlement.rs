@@ -288,7 +288,7 @@ fn in_an_outage_status_fails_and_an_export_leaves_the_earlier_file_whole() {
     for id in venue.cluster.topology().of(Role::Archive) {
         venue.cluster.kill(id).unwrap();
     }
-    assert!(!succeeds("export log log --patience 1"));
+    assert!(!succeeds("export log log --timeout 1"));
     assert!(std::fs::read(folder.join("log")).unwrap() == exported);
     for id in venue.cluster.topology().of(Role::Sequencer) {
         venue.cluster.kill(id).unwrap();

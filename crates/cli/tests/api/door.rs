@@ -57,8 +57,7 @@ async fn a_costly_request_is_split(venue: &Venue, broker: &Caller) {
     assert_eq!(error.await["fits"], 10);
     broker.post("/v1/transactions", json!({"txs": txs[..10]})).await.unwrap();
 
-    let options =
-        Options { patience: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
+    let options = Options { timeout: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
     let stream = Client::new(options).unwrap().with_key(&broker.key).new_stream();
     let parsed = |amount| parse(bond_transfer(amount).to_string().as_bytes(), Some(BrokerId(1))).unwrap();
     let answers = [1..=200, 201..=400].map(|amounts| stream.submit(amounts.map(parsed).collect()));

@@ -140,7 +140,7 @@ async fn on_the_small_side_of_a_partition_no_command_passes_off_an_old_state_as_
     fs::write(venue.dir.path().join("out"), "earlier").unwrap();
     let lines = ["balance 10", "export log out", "export results out", "export balances out"];
     let outputs = lines.map(|line| {
-        let mut command = venue.command(&format!("{line} --patience 1 --cluster cluster.json"));
+        let mut command = venue.command(&format!("{line} --timeout 1 --cluster cluster.json"));
         std::thread::spawn(move || command.output().unwrap())
     });
     for output in outputs.map(|running| running.join().unwrap()) {

@@ -44,7 +44,7 @@ impl Connection {
     pub fn new(manifest: &Manifest) -> Self {
         let threads =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let options = Options { patience: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
+        let options = Options { timeout: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
         Self { client: threads.block_on(async { Client::new(options) }).unwrap(), threads }
     }
 

@@ -1,6 +1,7 @@
 //! The "musts" of the contract: what a transaction has to satisfy, whatever the state, to be sequenced.
 //!
-//! Execution relies on them, so every door checks them, whether a transaction came as JSON or in binary.
+//! Execution relies on them, so a gateway checks them, whether a transaction came as JSON or in binary, and a
+//! resolver checks them again.
 
 use std::fmt::Display;
 

@@ -36,11 +36,11 @@ pub fn page_of(account: AccountId) -> u32 {
 
 /// Where in a transaction an account is named.
 #[derive(Clone, Copy, Debug)]
-pub struct Seat {
+pub struct AccountContext {
     /// Tells apart operations, and places in a group.
     pub situation: u64,
     /// For an operation's second account, how the first was found.
-    pub after: Option<Found>,
+    pub after: Option<AccountSource>,
     /// The submitter.
     pub by: BrokerId,
     /// Whether the submitter needs this account's consent.
@@ -49,16 +49,16 @@ pub struct Seat {
 
 /// How an account was coded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Found {
-    /// It is the one that usually has this seat.
+pub enum AccountSource {
+    /// It is the one that usually stands in this context.
     Regular,
     /// The movement before named it.
     Recent,
     /// By its id.
-    Spelt,
+    Literal,
 }
 
-/// What is known about one seat.
+/// What is known about the accounts in one context.
 #[derive(Clone, Debug, Default)]
 struct Guesses {
     regular: AccountId,
@@ -81,35 +81,38 @@ impl Accounts {
         &mut self,
         coder: &mut impl Coder,
         predictor: &mut Predictor,
-        seat: Seat,
+        account_context: AccountContext,
         account: AccountId,
-    ) -> (AccountId, Found) {
-        let after = seat.after.map_or(0, |found| found as u64 + 1);
-        let key = (seat.situation << 3) | (after << 1) | u64::from(seat.by == BrokerId::VENUE);
+    ) -> (AccountId, AccountSource) {
+        let after = account_context.after.map_or(0, |found| found as u64 + 1);
+        let key = (account_context.situation << 3)
+            | (after << 1)
+            | u64::from(account_context.by == BrokerId::VENUE);
         let Guesses { regular, scores } = self.guesses.entry(key).or_default().clone();
         let guesses = [regular, self.recent[0], self.recent[1]];
         let right = (0..guesses.len()).filter(|&index| scores[index] >= GUESS_SCORE_OFFERED).find(|&index| {
-            let context = Context::new(Field::GuessedAccount, [key, index as u64], seat.by.0.into());
+            let context =
+                Context::new(Field::GuessedAccount, [key, index as u64], account_context.by.0.into());
             predictor.flag(coder, context, account == guesses[index])
         });
         let (account, found) = match right {
-            Some(0) => (regular, Found::Regular),
-            Some(index) => (guesses[index], Found::Recent),
-            None => (self.spell(coder, predictor, seat, account), Found::Spelt),
+            Some(0) => (regular, AccountSource::Regular),
+            Some(index) => (guesses[index], AccountSource::Recent),
+            None => (self.code_literal(coder, predictor, account_context, account), AccountSource::Literal),
         };
         self.guesses.entry(key).or_default().learn(guesses, account);
         (account, found)
     }
 
-    fn spell(
+    fn code_literal(
         &mut self,
         coder: &mut impl Coder,
         predictor: &mut Predictor,
-        seat: Seat,
+        account_context: AccountContext,
         account: AccountId,
     ) -> AccountId {
-        let mut context = Context::new(Field::ClientPage, [], seat.by.0.into());
-        if !seat.consents || seat.by == BrokerId::VENUE {
+        let mut context = Context::new(Field::ClientPage, [], account_context.by.0.into());
+        if !account_context.consents || account_context.by == BrokerId::VENUE {
             context = context.borrowed_by(Field::OtherPage);
         }
         let page = predictor.id(coder, context, page_of(account));

@@ -16,12 +16,12 @@ use crate::{
 
 /// Past this many assets, all are forgotten and learnt again.
 const ASSETS_MAX: usize = 1 << 18;
-/// How many assets are remembered for a page, and how many are offered before an id is spelt.
+/// How many assets are remembered for a page, and how many are offered before an id is coded in full.
 const HELD_MAX: usize = 8;
 /// The pages whose assets are offered, as distances from the account's own.
 const NEARBY_PAGES: [i32; 9] = [0, -1, 1, -2, 2, -3, 3, -4, 4];
 /// How many trades it takes at most to change which price is trusted.
-const LEAN_MAX: i8 = 32;
+const LAST_TRADE_BIAS_MAX: i8 = 32;
 /// No well-formed range is longer.
 const RANGE_ACCOUNTS_MAX: u32 = 1_000;
 
@@ -40,12 +40,12 @@ impl Kind {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Known {
+struct AssetHistory {
     kind: Kind,
     mark: Option<Price>,
     last_trade: Price,
     /// Above 0 if the last trade has lately been nearer than the mark.
-    lean: i8,
+    last_trade_bias: i8,
 }
 
 /// The assets of one page, the last used first.
@@ -54,7 +54,7 @@ type Held = [Option<AssetId>; HELD_MAX];
 /// Everything learnt about assets.
 #[derive(Clone, Debug, Default)]
 pub struct Assets {
-    known: FxHashMap<AssetId, Known>,
+    known: FxHashMap<AssetId, AssetHistory>,
     held: FxHashMap<u32, Held>,
 }
 
@@ -117,12 +117,13 @@ impl Assets {
         price: Price,
     ) -> Price {
         let known = self.entry(asset);
-        let mark = known.mark.filter(|_| known.lean <= 0);
+        let mark = known.mark.filter(|_| known.last_trade_bias <= 0);
         let basis = if mark.is_some() { Basis::Mark } else { Basis::LastTrade };
         let price = code_move(coder, predictor, (basis, asset), mark.unwrap_or(known.last_trade), price);
         if let Some(mark) = known.mark {
             let last_is_nearer = price.0.abs_diff(known.last_trade.0) < price.0.abs_diff(mark.0);
-            known.lean = (known.lean + if last_is_nearer { 1 } else { -1 }).clamp(-LEAN_MAX, LEAN_MAX);
+            known.last_trade_bias = (known.last_trade_bias + if last_is_nearer { 1 } else { -1 })
+                .clamp(-LAST_TRADE_BIAS_MAX, LAST_TRADE_BIAS_MAX);
         }
         known.last_trade = price;
         price
@@ -165,7 +166,7 @@ impl Assets {
         self.known.get(&asset).map_or(Kind::Unseen, |known| known.kind)
     }
 
-    fn entry(&mut self, asset: AssetId) -> &mut Known {
+    fn entry(&mut self, asset: AssetId) -> &mut AssetHistory {
         if self.known.len() >= ASSETS_MAX {
             self.known.clear();
         }
@@ -183,11 +184,11 @@ impl Assets {
     }
 }
 
-impl Known {
+impl AssetHistory {
     /// The first mark starts out trusted.
     fn set_mark(&mut self, price: Price) {
         if self.mark.replace(price).is_none() {
-            self.lean = -LEAN_MAX;
+            self.last_trade_bias = -LAST_TRADE_BIAS_MAX;
         }
     }
 }

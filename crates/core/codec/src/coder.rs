@@ -24,7 +24,7 @@ pub trait Coder {
     }
 }
 
-/// The numbers that the rest of the block may still spell.
+/// The numbers that the rest of the block may still stand for.
 struct Interval {
     low: u64,
     high: u64,

@@ -31,7 +31,7 @@ pub const BLOCK_TRANSACTIONS_MAX: usize = 65_536;
 
 /// Why a block could not be decoded. The decoder is of no more use afterwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Corrupt {
+pub enum DecodeError {
     /// The block is of another version.
     #[error("the block is of codec version {0}, and this program reads version {VERSION}")]
     Version(u8),
@@ -86,11 +86,11 @@ impl Decoder {
     }
 
     /// Decodes the next block. Garbage gives an error or other transactions, which need not be well formed.
-    pub fn decode(&mut self, block: &[u8]) -> Result<Vec<Transaction>, Corrupt> {
+    pub fn decode(&mut self, block: &[u8]) -> Result<Vec<Transaction>, DecodeError> {
         match block {
-            [VERSION, rest @ ..] => self.read(Reader::new(rest)).ok_or(Corrupt::Damaged),
-            [version, ..] => Err(Corrupt::Version(*version)),
-            [] => Err(Corrupt::Damaged),
+            [VERSION, rest @ ..] => self.read(Reader::new(rest)).ok_or(DecodeError::Damaged),
+            [version, ..] => Err(DecodeError::Version(*version)),
+            [] => Err(DecodeError::Damaged),
         }
     }
 

@@ -5,10 +5,10 @@ use keelhaul_clearing::{Amount, AssetId, BrokerId, Movement, Operation, Price, T
 use rustc_hash::FxHashMap;
 
 use crate::{
-    accounts::{Accounts, Found, Seat},
+    accounts::{AccountContext, AccountSource, Accounts},
     assets::Assets,
     coder::Coder,
-    movements::{Flat, Shape},
+    movements::{FlatMovement, Shape},
     predictor::{Context, Field, Predictor},
     verbatim::Verbatim,
 };
@@ -49,8 +49,8 @@ impl Model {
             Shape::SetPrice => self.set_price(coder, &given.operation),
             Shape::Verbatim => self.other_operation(coder, by, &given.operation)?,
             shape => {
-                let flat = given.movements().first().map(Flat::from).unwrap_or_default();
-                Operation::Move(self.movement(coder, by, 0, Flat { shape, ..flat })?)
+                let flat = given.movements().first().map(FlatMovement::from).unwrap_or_default();
+                Operation::Move(self.movement(coder, by, 0, FlatMovement { shape, ..flat })?)
             }
         };
         Some(Transaction { by, operation })
@@ -81,10 +81,10 @@ impl Model {
         let last = self.predictor.bits(coder, context, GROUP_SIZE_BITS, given.len().saturating_sub(1) as u64);
         (0..=last)
             .map(|index| {
-                let flat = given.get(index as usize).map(Flat::from).unwrap_or_default();
+                let flat = given.get(index as usize).map(FlatMovement::from).unwrap_or_default();
                 let place = (index + 1).min(GROUP_PLACE_MAX);
                 let shape = self.shape(coder, by, place, flat.shape);
-                self.movement(coder, by, place, Flat { shape, ..flat })
+                self.movement(coder, by, place, FlatMovement { shape, ..flat })
             })
             .collect()
     }
@@ -94,21 +94,22 @@ impl Model {
         coder: &mut impl Coder,
         by: BrokerId,
         place: u64,
-        given: Flat,
+        given: FlatMovement,
     ) -> Option<Movement> {
         let shape = given.shape;
         let situation = (place << Shape::BITS) | shape as u64;
-        let seat = Seat { situation, after: None, by, consents: true };
-        let (giver, found) = self.accounts.code(coder, &mut self.predictor, seat, given.giver);
+        let account_context = AccountContext { situation, after: None, by, consents: true };
+        let (giver, found) = self.accounts.code(coder, &mut self.predictor, account_context, given.giver);
         let mut taker = giver;
         if shape.has_taker() {
-            let seat = Seat { after: Some(found), consents: shape == Shape::Trade, ..seat };
-            (taker, _) = self.accounts.code(coder, &mut self.predictor, seat, given.taker);
+            let account_context =
+                AccountContext { after: Some(found), consents: shape == Shape::Trade, ..account_context };
+            (taker, _) = self.accounts.code(coder, &mut self.predictor, account_context, given.taker);
         }
         self.accounts.recent = [giver, taker];
 
         // An account that deals with everybody says little about the asset.
-        let holder = if found == Found::Regular { taker } else { giver };
+        let holder = if found == AccountSource::Regular { taker } else { giver };
         let usage = (situation, shape.implied_kind());
         let asset = self.assets.code(coder, &mut self.predictor, usage, holder, given.asset);
         let amount = self.amount(coder, situation, asset, given.amount);
@@ -116,7 +117,7 @@ impl Model {
         if shape == Shape::Trade {
             price = self.assets.code_trade_price(coder, &mut self.predictor, asset, given.price);
         }
-        Flat { shape, giver, taker, asset, amount, price }.movement()
+        FlatMovement { shape, giver, taker, asset, amount, price }.movement()
     }
 
     fn amount(&mut self, coder: &mut impl Coder, situation: u64, asset: AssetId, amount: Amount) -> Amount {
@@ -159,7 +160,7 @@ impl Model {
 
 fn shape_of(operation: &Operation) -> Shape {
     match operation {
-        Operation::Move(movement) => Flat::from(movement).shape,
+        Operation::Move(movement) => FlatMovement::from(movement).shape,
         Operation::Atomic(group) if (1..=1 << GROUP_SIZE_BITS).contains(&group.len()) => Shape::Atomic,
         Operation::SetPrice { .. } => Shape::SetPrice,
         _ => Shape::Verbatim,

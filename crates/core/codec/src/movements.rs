@@ -49,7 +49,7 @@ impl Shape {
 
 /// A movement's fields. With only one account, giver and taker are the same.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Flat {
+pub struct FlatMovement {
     pub shape: Shape,
     pub giver: AccountId,
     pub taker: AccountId,
@@ -58,7 +58,7 @@ pub struct Flat {
     pub price: Price,
 }
 
-impl From<&Movement> for Flat {
+impl From<&Movement> for FlatMovement {
     fn from(movement: &Movement) -> Self {
         let (shape, giver, taker, amount) = match *movement {
             Movement::Transfer { from, to, amount, .. } => (Shape::Transfer, from, to, amount),
@@ -74,7 +74,7 @@ impl From<&Movement> for Flat {
     }
 }
 
-impl Flat {
+impl FlatMovement {
     /// The movement, unless the shape is not one.
     pub fn movement(self) -> Option<Movement> {
         let Self { shape, giver, taker, asset, amount, price } = self;

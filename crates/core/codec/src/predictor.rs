@@ -1,7 +1,7 @@
 //! Codes flags and numbers by what was seen before in the same context.
 //!
-//! A value is spelt as a series of symbols of up to four bits. Each context that a symbol has appeared in
-//! owns a [`Line`]: a binary tree of counters that fills one cache line. Every bit is predicted from two
+//! A value is coded as a series of symbols of up to four bits. Each context that a symbol has appeared in
+//! owns a [`CounterTree`]: a binary tree of counters that fills one cache line. Every bit is predicted from two
 //! contexts, a broad and a narrow one, and a mixer finds out which of them knows better.
 
 use rustc_hash::FxHashMap;
@@ -11,8 +11,8 @@ use crate::{
     mixing::{Counter, Mixer},
 };
 
-/// 32 MiB of lines. Past that, all are forgotten and learnt again.
-const LINES_MAX: usize = 1 << 19;
+/// 32 MiB of trees. Past that, all are forgotten and learnt again.
+const COUNTER_TREES_MAX: usize = 1 << 19;
 const SYMBOL_BITS: u32 = 4;
 const SYMBOL_MAX: u64 = (1 << SYMBOL_BITS) - 1;
 /// The symbols of a value have mixers of their own up to this many. Later ones share the last.
@@ -80,16 +80,16 @@ fn extend(key: u64, part: u64) -> u64 {
     (key.wrapping_add(1).wrapping_mul(GOLDEN_RATIO).rotate_left(29) ^ part).wrapping_mul(GOLDEN_RATIO)
 }
 
-/// The counter for a bit is at the index spelt by a 1 and the symbol's bits before it.
+/// The counter for a bit is at the index formed by a 1 and the symbol's bits before it.
 #[derive(Clone, Debug)]
 #[repr(align(64))]
-struct Line([Counter; 1 << SYMBOL_BITS]);
+struct CounterTree([Counter; 1 << SYMBOL_BITS]);
 
 /// Everything learnt about symbols.
 #[derive(Clone, Debug)]
 pub struct Predictor {
     places: FxHashMap<u64, u32>,
-    lines: Vec<Line>,
+    lines: Vec<CounterTree>,
     mixers: Vec<[Mixer; MIXERS_PER_STEP]>,
 }
 
@@ -109,7 +109,7 @@ impl Predictor {
     pub fn bits(&mut self, coder: &mut impl Coder, mut context: Context, count: u32, value: u64) -> u64 {
         let (mut left, mut coded) = (count, 0);
         while left > 0 {
-            // The short symbol goes first, where contexts are few and half-empty lines cost little.
+            // The short symbol goes first, where contexts are few and half-empty trees cost little.
             let width = (left - 1) % SYMBOL_BITS + 1;
             left -= width;
             let symbol = self.symbol(coder, context, width, value >> left);
@@ -182,7 +182,7 @@ impl Predictor {
     }
 
     fn symbol(&mut self, coder: &mut impl Coder, context: Context, width: u32, value: u64) -> u64 {
-        if self.lines.len() + context.keys.len() > LINES_MAX {
+        if self.lines.len() + context.keys.len() > COUNTER_TREES_MAX {
             self.places.clear();
             self.lines.clear();
         }
@@ -216,7 +216,7 @@ impl Predictor {
 
     fn place(&mut self, key: u64) -> usize {
         *self.places.entry(key).or_insert_with(|| {
-            self.lines.push(Line([Counter::NEW; 1 << SYMBOL_BITS]));
+            self.lines.push(CounterTree([Counter::NEW; 1 << SYMBOL_BITS]));
             self.lines.len() as u32 - 1
         }) as usize
     }

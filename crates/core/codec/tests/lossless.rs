@@ -4,7 +4,7 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Coupon, Date, DayCount, Listing, Movement, Operation, Price,
     RuleId, Security, Symbol, Transaction,
 };
-use keelhaul_codec::{BLOCK_TRANSACTIONS_MAX, Corrupt, Decoder, Encoder, VERSION};
+use keelhaul_codec::{BLOCK_TRANSACTIONS_MAX, DecodeError, Decoder, Encoder, VERSION};
 use keelhaul_rules::Module;
 use proptest::{collection::vec, option, prelude::*, sample::Index};
 
@@ -135,7 +135,7 @@ proptest! {
 
 #[test]
 fn another_version_is_named() {
-    assert_eq!(Decoder::new().decode(&[VERSION + 1, 0]), Err(Corrupt::Version(VERSION + 1)));
+    assert_eq!(Decoder::new().decode(&[VERSION + 1, 0]), Err(DecodeError::Version(VERSION + 1)));
 }
 
 #[test]

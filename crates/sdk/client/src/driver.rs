@@ -13,10 +13,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 
 use crate::{
-    Code, Failure, Shared, lag,
+    Code, Failure, Shared, latency_monitor,
     link::{self, Event, Link},
-    pieces::Done,
     pipeline::Pipeline,
+    split_request::Done,
 };
 
 /// How often gateways are pinged and timers looked at, while anything is in flight.
@@ -29,14 +29,14 @@ const QUEUE_EVENTS_MAX: usize = 1024;
 const BURST_MAX: usize = 4096;
 
 /// What callers tell the driver. `id` names a stream.
-pub enum Order {
+pub enum Command {
     Open { id: usize, key: Arc<str>, name: String, next: u64 },
     Submit { id: usize, transactions: Packed<Transaction>, done: Done },
     Refuse { id: usize, failure: Failure, done: Done },
     Close { id: usize },
 }
 
-struct Lane {
+struct RoutedStream {
     key: Arc<str>,
     name: String,
     pipeline: Pipeline,
@@ -45,7 +45,7 @@ struct Lane {
 }
 
 struct Attempt {
-    lane: usize,
+    routed: usize,
     first: u64,
     sent_at: Instant,
 }
@@ -53,7 +53,7 @@ struct Attempt {
 struct Driver {
     shared: Arc<Shared>,
     links: Vec<Option<Link>>,
-    lanes: FxHashMap<usize, Lane>,
+    streams: FxHashMap<usize, RoutedStream>,
     /// The lanes that may have something to send.
     stirred: FxHashSet<usize>,
     attempts: FxHashMap<u64, Attempt>,
@@ -63,32 +63,32 @@ struct Driver {
     ping_until: Instant,
 }
 
-pub fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Order> {
-    let (order_sender, orders) = mpsc::unbounded_channel();
+pub fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Command> {
+    let (order_sender, commands) = mpsc::unbounded_channel();
     let (event_sender, events) = mpsc::channel(QUEUE_EVENTS_MAX);
     for (link, rpc) in shared.gateways.iter().enumerate() {
         tokio::spawn(link::maintain(link, rpc.clone(), shared.options.key.clone(), event_sender.clone()));
     }
     let links = shared.gateways.iter().map(|_| None).collect();
-    let (lanes, stirred, attempts) = Default::default();
+    let (streams, stirred, attempts) = Default::default();
     let driver = Driver {
         shared,
         links,
-        lanes,
+        streams,
         stirred,
         attempts,
         attempts_made: 0,
         tick_at: None,
         ping_until: Instant::now(),
     };
-    tokio::spawn(driver.run(orders, events));
+    tokio::spawn(driver.run(commands, events));
     order_sender
 }
 
 impl Driver {
     async fn run(
         mut self,
-        mut orders: mpsc::UnboundedReceiver<Order>,
+        mut commands: mpsc::UnboundedReceiver<Command>,
         mut events: mpsc::Receiver<(usize, Event)>,
     ) {
         let (mut new_orders, mut is_held, mut flush_at) = (Vec::new(), true, Instant::now());
@@ -96,7 +96,7 @@ impl Driver {
             let wake_at = if self.stirred.is_empty() { self.tick_at } else { Some(flush_at) };
             let alarm = tokio::time::sleep_until(wake_at.unwrap_or(flush_at).into());
             tokio::select! {
-                count = orders.recv_many(&mut new_orders, BURST_MAX), if is_held => is_held = count > 0,
+                count = commands.recv_many(&mut new_orders, BURST_MAX), if is_held => is_held = count > 0,
                 Some((link, event)) = events.recv() => self.handle_event(link, event, Instant::now()),
                 () = alarm, if wake_at.is_some() => {}
             }
@@ -106,7 +106,7 @@ impl Driver {
                 let Ok((link, event)) = events.try_recv() else { break };
                 self.handle_event(link, event, now);
             }
-            new_orders.drain(..).for_each(|order| self.handle_order(order, now));
+            new_orders.drain(..).for_each(|command| self.handle_order(command, now));
             let is_tick = self.tick_at.is_some_and(|tick_at| tick_at <= now);
             if is_tick {
                 self.tick(now);
@@ -118,27 +118,27 @@ impl Driver {
         }
     }
 
-    fn handle_order(&mut self, order: Order, now: Instant) {
+    fn handle_order(&mut self, command: Command, now: Instant) {
         let options = &self.shared.options;
-        match order {
-            Order::Open { id, key, name, next } => {
+        match command {
+            Command::Open { id, key, name, next } => {
                 let pipeline = Pipeline::new(next, options.on_refusal);
                 let link = id % self.links.len();
-                self.lanes.insert(id, Lane { key, name, pipeline, link, is_closed: false });
+                self.streams.insert(id, RoutedStream { key, name, pipeline, link, is_closed: false });
             }
-            Order::Submit { id, transactions, done } => {
-                let deadline = now + options.patience;
-                self.lane(id).pipeline.push(transactions, done, deadline);
+            Command::Submit { id, transactions, done } => {
+                let deadline = now + options.timeout;
+                self.routed(id).pipeline.push(transactions, done, deadline);
                 self.stirred.insert(id);
             }
-            Order::Refuse { id, failure, done } => self.lane(id).pipeline.refuse(failure, done),
-            Order::Close { id } => self.lane(id).is_closed = true,
+            Command::Refuse { id, failure, done } => self.routed(id).pipeline.refuse(failure, done),
+            Command::Close { id } => self.routed(id).is_closed = true,
         }
         self.tick_at.get_or_insert(now);
     }
 
-    fn lane(&mut self, id: usize) -> &mut Lane {
-        self.lanes.get_mut(&id).expect("a stream gives orders only while it is open")
+    fn routed(&mut self, id: usize) -> &mut RoutedStream {
+        self.streams.get_mut(&id).expect("a stream gives commands only while it is open")
     }
 
     fn handle_event(&mut self, link: usize, event: Event, now: Instant) {
@@ -152,21 +152,21 @@ impl Driver {
                 self.links[link].as_mut().expect("a link is opened before it is heard").hear(pong, now);
                 for (id, result) in answers {
                     let Some(attempt) = self.attempts.remove(&id) else { continue };
-                    let Some(lane) = self.lanes.get_mut(&attempt.lane) else { continue };
+                    let Some(routed) = self.streams.get_mut(&attempt.routed) else { continue };
                     if result.is_err() {
-                        self.stirred.insert(attempt.lane);
+                        self.stirred.insert(attempt.routed);
                     }
-                    lane.pipeline.answer(attempt.first, id, result, now);
+                    routed.pipeline.answer(attempt.first, id, result, now);
                 }
             }
             Event::Refused(failure) if self.links.iter().all(Option::is_none) => {
-                self.lanes.values_mut().for_each(|lane| lane.pipeline.fail_all(&failure));
+                self.streams.values_mut().for_each(|routed| routed.pipeline.fail_all(&failure));
             }
             Event::Refused(_) => {}
             Event::Closed => {
                 self.links[link] = None;
-                for (&id, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.link == link) {
-                    lane.pipeline.abandon(now);
+                for (&id, routed) in self.streams.iter_mut().filter(|(_, routed)| routed.link == link) {
+                    routed.pipeline.abandon(now);
                     self.stirred.insert(id);
                 }
             }
@@ -175,43 +175,43 @@ impl Driver {
 
     fn tick(&mut self, now: Instant) {
         for (id, attempt) in self.attempts.extract_if(|_, attempt| now > attempt.sent_at + ATTEMPT_TIMEOUT) {
-            if let Some(lane) = self.lanes.get_mut(&attempt.lane) {
+            if let Some(routed) = self.streams.get_mut(&attempt.routed) {
                 let failure = Code::OutcomeUnknown.because("the gateway did not answer");
-                lane.pipeline.answer(attempt.first, id, Err(failure), now);
+                routed.pipeline.answer(attempt.first, id, Err(failure), now);
             }
         }
-        lag::review(self.links.iter_mut().flatten().map(|link| &mut link.lag), now);
+        latency_monitor::review(self.links.iter_mut().flatten().map(|link| &mut link.latency), now);
         self.tick_at = (now < self.ping_until).then_some(now + TICK);
-        self.lanes.retain(|&id, lane| {
-            lane.pipeline.expire(now);
-            let is_awaited = lane.pipeline.is_awaited();
-            if is_awaited || !(lane.is_closed || lane.pipeline.is_drained()) {
+        self.streams.retain(|&id, routed| {
+            routed.pipeline.expire(now);
+            let is_awaited = routed.pipeline.is_awaited();
+            if is_awaited || !(routed.is_closed || routed.pipeline.is_drained()) {
                 self.stirred.insert(id);
                 self.tick_at = Some(now + TICK);
             }
-            is_awaited || !lane.is_closed
+            is_awaited || !routed.is_closed
         });
     }
 
     fn flush(&mut self, ping: bool, now: Instant) {
         for id in self.stirred.drain() {
-            let Some(lane) = self.lanes.get_mut(&id) else { continue };
-            let Some(chosen) = choose_link(&self.links, id, lane, now) else { continue };
-            if std::mem::replace(&mut lane.link, chosen) != chosen {
-                lane.pipeline.abandon(now);
+            let Some(routed) = self.streams.get_mut(&id) else { continue };
+            let Some(chosen) = choose_link(&self.links, id, routed, now) else { continue };
+            if std::mem::replace(&mut routed.link, chosen) != chosen {
+                routed.pipeline.abandon(now);
             }
             let link = self.links[chosen].as_mut().expect("only an open link is chosen");
-            lane.pipeline.poll(now, |first, transactions| {
+            routed.pipeline.poll(now, |first, transactions| {
                 self.attempts_made += 1;
-                self.attempts.insert(self.attempts_made, Attempt { lane: id, first, sent_at: now });
+                self.attempts.insert(self.attempts_made, Attempt { routed: id, first, sent_at: now });
                 let request = SubmitRequest {
                     legs: None,
-                    stream: Some(lane.name.clone()),
+                    stream: Some(routed.name.clone()),
                     first: Some(first),
                     txs: Vec::new(),
                     packed: transactions.bytes().clone(),
                 };
-                let key = lane.key.to_string();
+                let key = routed.key.to_string();
                 link.outbox.push(Submission { id: self.attempts_made, key, request: Some(request) });
                 self.attempts_made
             });
@@ -220,10 +220,10 @@ impl Driver {
     }
 }
 
-/// The link that a lane should use now.
-fn choose_link(links: &[Option<Link>], id: usize, lane: &Lane, now: Instant) -> Option<usize> {
+/// The link that a stream should use now.
+fn choose_link(links: &[Option<Link>], id: usize, routed: &RoutedStream, now: Instant) -> Option<usize> {
     let open = links.iter().enumerate().filter_map(|(place, link)| Some((place, link.as_ref()?)));
-    let Some(current) = links[lane.link].as_ref().filter(|_| !lane.pipeline.is_drained()) else {
+    let Some(current) = links[routed.link].as_ref().filter(|_| !routed.pipeline.is_drained()) else {
         return pick(open, id, now);
     };
     let better = match current.trouble(now) {
@@ -232,20 +232,20 @@ fn choose_link(links: &[Option<Link>], id: usize, lane: &Lane, now: Instant) -> 
             pick(open.filter(|(_, link)| link.has_answered_since(since, now)), id, now)
         }
         Some(since) => pick(open.filter(|(_, link)| link.outlasts(since, now)), id, now),
-        None if current.lag.is_shunned(now) => pick(open.filter(|(_, link)| link.is_sound(now)), id, now),
+        None if current.latency.is_avoided(now) => pick(open.filter(|(_, link)| link.is_sound(now)), id, now),
         None => None,
     };
-    better.or(Some(lane.link))
+    better.or(Some(routed.link))
 }
 
 /// The best of some links. Lanes divide themselves evenly among those that are equally good.
 fn pick<'a>(
     links: impl Iterator<Item = (usize, &'a Link)> + Clone,
-    lane: usize,
+    routed: usize,
     now: Instant,
 ) -> Option<usize> {
     let best_rank = links.clone().map(|(_, link)| link.rank(now)).min()?;
     let mut best = links.filter(|(_, link)| link.rank(now) == best_rank);
     let count = best.clone().count();
-    best.nth(lane % count).map(|(place, _)| place)
+    best.nth(routed % count).map(|(place, _)| place)
 }

@@ -10,7 +10,7 @@ use keelhaul_clearing::Seq;
 use tokio::time::{sleep, timeout};
 use tonic::Streaming;
 
-use crate::{Client, Code, Failure, link::signed};
+use crate::{Client, Code, Failure, link::with_key};
 
 /// A gateway sends something every second, so one that is silent for this long is left.
 const SILENCE_MAX: Duration = Duration::from_millis(2_500);
@@ -41,11 +41,11 @@ impl Feed {
 
     /// The next entries. It returns about once a second even if there are none, as the position may have moved.
     ///
-    /// It fails if no gateway has answered within the client's patience, or if the key is refused. After a failure,
+    /// It fails if no gateway has answered within the client's timeout, or if the key is refused. After a failure,
     /// or if the call is dropped, it can be called again.
     pub async fn next_entries(&mut self) -> Result<Vec<rpc::LogEntry>, Failure> {
         let shared = self.client.shared.clone();
-        let deadline = Instant::now() + shared.options.patience;
+        let deadline = Instant::now() + shared.options.timeout;
         for attempt in 1_usize.. {
             let failure = match timeout(SILENCE_MAX, self.receive()).await {
                 Ok(Ok(reply)) => {
@@ -65,7 +65,7 @@ impl Feed {
                 sleep(RETRY_PAUSE).await;
             }
         }
-        unreachable!("patience ends first")
+        unreachable!("the timeout comes first")
     }
 
     /// A failure of `None` is the transport's.
@@ -74,7 +74,7 @@ impl Feed {
         if let Some(replies) = &mut self.replies {
             return replies.message().await.map_err(failed)?.ok_or(None);
         }
-        let request = signed(rpc::FeedRequest { from: self.next.0, packed: false }, &self.client.key);
+        let request = with_key(rpc::FeedRequest { from: self.next.0, packed: false }, &self.client.key);
         let mut gateway = self.client.shared.gateways[self.gateway].clone();
         let replies = self.replies.insert(gateway.feed(request).await.map_err(failed)?.into_inner());
         replies.message().await.map_err(failed)?.ok_or(None)

@@ -14,14 +14,14 @@
 //! # Ok(()) }
 //! ```
 
-mod books;
+mod back_office;
 mod driver;
 mod feed;
-mod lag;
+mod latency_monitor;
 mod link;
-mod pieces;
 mod pipeline;
 mod reads;
+mod split_request;
 mod stream;
 
 use std::{
@@ -42,7 +42,7 @@ pub use reads::{Entry, LogPage};
 pub use stream::Stream;
 use tokio::sync::mpsc;
 
-use crate::{driver::Order, link::Rpc};
+use crate::{driver::Command, link::Rpc};
 
 /// The acknowledgement of a request: each transaction's sequence number and result.
 pub type Results = Vec<(Seq, Outcome)>;
@@ -52,7 +52,7 @@ pub type Results = Vec<(Seq, Outcome)>;
 pub enum OnRefusal {
     /// Fail that request. Later ones on its stream go ahead without it.
     Report,
-    /// Try again while patience lasts. No request overtakes another: if one fails, so do all after it.
+    /// Try again until the timeout. No request overtakes another: if one fails, so do all after it.
     Retry,
 }
 
@@ -66,7 +66,7 @@ pub struct Options {
     /// The API key.
     pub key: String,
     /// How long a request may take in all.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// What to do about refusals.
     pub on_refusal: OnRefusal,
     /// Submissions leave at once on a quiet client, and at most this often on a busy one.
@@ -74,13 +74,13 @@ pub struct Options {
 }
 
 impl Options {
-    /// The usual options: refusals are reported, and patience is 10 s.
+    /// The usual options: refusals are reported, and the timeout is 10 s.
     pub fn new(gateways: Vec<String>, key: &str) -> Self {
         Self {
             gateways,
             ca: None,
             key: key.to_owned(),
-            patience: Duration::from_secs(10),
+            timeout: Duration::from_secs(10),
             on_refusal: OnRefusal::Report,
             linger: Duration::from_millis(1),
         }
@@ -98,7 +98,7 @@ impl Options {
 pub struct Client {
     shared: Arc<Shared>,
     key: Arc<str>,
-    orders: mpsc::UnboundedSender<Order>,
+    commands: mpsc::UnboundedSender<Command>,
 }
 
 struct Shared {
@@ -131,7 +131,7 @@ impl Client {
             outstanding: 0.into(),
             streams_opened: start.into(),
         });
-        Ok(Self { orders: driver::spawn(shared.clone()), shared, key })
+        Ok(Self { commands: driver::spawn(shared.clone()), shared, key })
     }
 
     /// Acts with another key, over the same connections.

@@ -17,14 +17,14 @@ use tonic::{
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
 
-use crate::{Code, Failure, Results, lag::Lag};
+use crate::{Code, Failure, Results, latency_monitor::LatencyMonitor};
 
 /// With the time to the next ping and the resend, losing a gateway stays under 100 ms. To leave one needlessly costs
 /// only the resend.
 const SILENCE_MAX: Duration = Duration::from_millis(40);
 /// When the leader fails, all gateways lose the cluster and regain it, but their pings tell of it up to
 /// this far apart. That is no reason to move.
-const SKEW: Duration = Duration::from_millis(30);
+const SKEW_MAX: Duration = Duration::from_millis(30);
 /// A gateway that has just come back is busy with what piled up, and may go again.
 const PROBATION: Duration = Duration::from_millis(500);
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
@@ -76,7 +76,7 @@ pub fn dial(url: &str, ca: Option<&str>) -> Result<Rpc, Failure> {
 }
 
 /// A request that shows a key.
-pub fn signed<Message>(message: Message, key: &str) -> Request<Message> {
+pub fn with_key<Message>(message: Message, key: &str) -> Request<Message> {
     let mut request = Request::new(message);
     // What cannot go in a header is no key, and the gateway will say so.
     if let Ok(bearer) = format!("Bearer {key}").parse() {
@@ -92,7 +92,7 @@ pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Send
         loop {
             let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
             drop(sender.try_send(Submissions { ping: true, ..Submissions::default() }));
-            match rpc.session(signed(ReceiverStream::new(queue), &key)).await {
+            match rpc.session(with_key(ReceiverStream::new(queue), &key)).await {
                 Ok(response) => {
                     let mut messages = response.into_inner();
                     tell(Event::Opened(sender)).await;
@@ -145,7 +145,7 @@ fn decode(Answers { answers, connected, ping_id, log_round_trip_us }: Answers) -
 pub struct Link {
     sender: mpsc::Sender<Submissions>,
     pub outbox: Vec<Submission>,
-    pub lag: Lag,
+    pub latency: LatencyMonitor,
     /// When the first ping since the gateway last spoke was sent.
     pinged_at: Option<Instant>,
     /// What it last said of its touch with the cluster, when it began to say so, and when it last did.
@@ -159,7 +159,7 @@ impl Link {
         Self {
             sender,
             outbox: Vec::new(),
-            lag: Lag::new(now),
+            latency: LatencyMonitor::new(now),
             pinged_at: None,
             connected: true,
             changed_at: now,
@@ -173,7 +173,7 @@ impl Link {
         }
         self.pinged_at = None;
         if let Some(Pong { connected, ping_id, log_round_trip }) = pong {
-            self.lag.hear_answer(ping_id, log_round_trip, now);
+            self.latency.hear_answer(ping_id, log_round_trip, now);
             if connected != self.connected {
                 self.changed_at = now;
             }
@@ -183,12 +183,17 @@ impl Link {
 
     /// Lower is better, for a stream that is free to choose.
     pub fn rank(&self, now: Instant) -> impl Ord + use<> {
-        (self.is_silent(now), !self.connected, now < self.changed_at + PROBATION, self.lag.is_shunned(now))
+        (
+            self.is_silent(now),
+            !self.connected,
+            now < self.changed_at + PROBATION,
+            self.latency.is_avoided(now),
+        )
     }
 
     /// Whether there is nothing at all against this gateway.
     pub fn is_sound(&self, now: Instant) -> bool {
-        self.trouble(now).is_none() && now >= self.changed_at + PROBATION && !self.lag.is_shunned(now)
+        self.trouble(now).is_none() && now >= self.changed_at + PROBATION && !self.latency.is_avoided(now)
     }
 
     /// Whether a ping has gone unanswered for too long.
@@ -203,12 +208,12 @@ impl Link {
 
     /// Whether this gateway has answered a ping well after `time`.
     pub fn has_answered_since(&self, time: Instant, now: Instant) -> bool {
-        !self.is_silent(now) && self.confirmed_at >= time + SKEW
+        !self.is_silent(now) && self.confirmed_at >= time + SKEW_MAX
     }
 
     /// Whether this gateway has been well at a time when one in trouble since `trouble` was not.
     pub fn outlasts(&self, trouble: Instant, now: Instant) -> bool {
-        self.trouble(now).is_none() && self.confirmed_at >= trouble.max(self.changed_at) + SKEW
+        self.trouble(now).is_none() && self.confirmed_at >= trouble.max(self.changed_at) + SKEW_MAX
     }
 
     /// Sends the outbox, as far as there is room.
@@ -230,7 +235,7 @@ impl Link {
             permit.send(Submissions {
                 submissions,
                 ping: std::mem::take(&mut ping),
-                ping_id: self.lag.ping_id(now),
+                ping_id: self.latency.ping_id(now),
             });
         }
     }

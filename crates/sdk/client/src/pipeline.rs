@@ -16,7 +16,7 @@ use keelhaul_clearing::{Packed, Transaction};
 
 use crate::{
     Code, Failure, OnRefusal, Results,
-    pieces::{self, Done},
+    split_request::{self, Done},
 };
 
 /// Overload passes in about this time.
@@ -57,7 +57,7 @@ pub struct Pipeline {
     next: u64,
     /// While some request stands rejected: when it may be sent again.
     retry_at: Option<Instant>,
-    /// The latest refusal, which explains a request that runs out of patience.
+    /// The latest refusal, which explains a request that times out.
     refusal: Option<Failure>,
     /// Why the stream takes no more.
     broken: Option<Failure>,
@@ -218,7 +218,7 @@ impl Pipeline {
         let mut behind = self.numbered.split_off(place);
         let transactions: Vec<_> = request.transactions.iter().collect();
         let pieces = transactions.chunks(size);
-        let mut callbacks = request.done.map(|done| pieces::join(pieces.len(), done));
+        let mut callbacks = request.done.map(|done| split_request::join(pieces.len(), done));
         for (piece, first) in pieces.zip((first..).step_by(size)) {
             let done = callbacks.as_mut().and_then(Iterator::next);
             let request = Request {
@@ -246,7 +246,7 @@ impl Pipeline {
         }
     }
 
-    /// Answers the callers whose patience has run out.
+    /// Answers the callers whose time has run out.
     pub fn expire(&mut self, now: Instant) {
         let numbered = self.numbered.iter().map(|entry| &entry.request);
         let oldest = numbered.chain(&self.waiting).find(|request| request.done.is_some());

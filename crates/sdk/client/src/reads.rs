@@ -18,13 +18,13 @@ use tonic::{Request, Response};
 
 use crate::{
     Client, Code, Failure, OnRefusal,
-    link::{Rpc, signed},
+    link::{Rpc, with_key},
 };
 
 /// A small read takes a few milliseconds.
-pub(crate) const HEDGE: Duration = Duration::from_millis(80);
-/// A large page, or a change of keys, takes longer and is dearer to do twice.
-pub(crate) const HEDGE_SLOW: Duration = Duration::from_millis(1_500);
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(80);
+/// A large page, or a change of keys, takes longer and costs more to do twice.
+pub(crate) const SLOW_CALL_HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 /// A gateway answers within 5 s.
 const CALL_TIMEOUT: Duration = Duration::from_millis(5_500);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -71,21 +71,25 @@ impl Client {
         min_seq: Option<Seq>,
     ) -> Result<rpc::QueryReply, Failure> {
         let accounts = accounts.iter().map(|account| account.0).collect();
-        let reply =
-            call!(self, HEDGE, query, rpc::QueryRequest { accounts, min_seq: min_seq.map(|seq| seq.0) })?;
+        let reply = call!(
+            self,
+            HEDGE_DELAY,
+            query,
+            rpc::QueryRequest { accounts, min_seq: min_seq.map(|seq| seq.0) }
+        )?;
         self.shared.seen.fetch_max(reply.seq, Ordering::Release);
         Ok(reply)
     }
 
     /// The number that a stream expects next.
     pub async fn stream_next(&self, name: &str) -> Result<u64, Failure> {
-        Ok(call!(self, HEDGE, get_stream, rpc::StreamRequest { name: name.to_owned() })?.next)
+        Ok(call!(self, HEDGE_DELAY, get_stream, rpc::StreamRequest { name: name.to_owned() })?.next)
     }
 
     /// Up to `limit` entries of the log, perhaps fewer.
     pub async fn log(&self, from: Seq, limit: u64) -> Result<LogPage, Failure> {
         let request = rpc::LogRequest { from: from.0, limit: Some(limit), packed: true, brief: true };
-        let reply = call!(self, HEDGE_SLOW, get_log, request)?;
+        let reply = call!(self, SLOW_CALL_HEDGE_DELAY, get_log, request)?;
         let decode = |entry: &rpc::LogEntry| {
             let outcome = Outcome { status: Status::from_name(&entry.status)?, amount: Amount(entry.amount) };
             Some(Entry {
@@ -102,22 +106,27 @@ impl Client {
 
     /// The nodes, and the last sequence number at each stage.
     pub async fn status(&self) -> Result<rpc::StatusReply, Failure> {
-        call!(self, HEDGE, get_status, rpc::StatusRequest {})
+        call!(self, HEDGE_DELAY, get_status, rpc::StatusRequest {})
     }
 
     /// One transaction, with its stage and batch.
     pub async fn transaction(&self, seq: Seq) -> Result<rpc::TransactionReply, Failure> {
-        call!(self, HEDGE, get_transaction, rpc::TransactionRequest { seq: seq.0 })
+        call!(self, HEDGE_DELAY, get_transaction, rpc::TransactionRequest { seq: seq.0 })
     }
 
     /// A batch's header and stage.
     pub async fn batch(&self, number: BatchNumber) -> Result<rpc::Batch, Failure> {
-        call!(self, HEDGE, get_batch, rpc::BatchRequest { number: number.0 })
+        call!(self, HEDGE_DELAY, get_batch, rpc::BatchRequest { number: number.0 })
     }
 
     /// A proof of a balance against a recent state root.
     pub async fn proof(&self, account: AccountId, asset: AssetId) -> Result<rpc::ProofReply, Failure> {
-        call!(self, HEDGE_SLOW, get_proof, rpc::ProofRequest { account: account.0, asset: asset.0 })
+        call!(
+            self,
+            SLOW_CALL_HEDGE_DELAY,
+            get_proof,
+            rpc::ProofRequest { account: account.0, asset: asset.0 }
+        )
     }
 
     /// For the venue: every balance above 0, after exactly the returned number of transactions, which is at
@@ -128,7 +137,8 @@ impl Client {
     ) -> Result<(Seq, BTreeMap<(AccountId, AssetId), Amount>), Failure> {
         let (mut balances, mut cursor) = (BTreeMap::new(), Bytes::new());
         loop {
-            let page = call!(self, HEDGE_SLOW, get_state, rpc::StateRequest { cursor: cursor.clone() })?;
+            let page =
+                call!(self, SLOW_CALL_HEDGE_DELAY, get_state, rpc::StateRequest { cursor: cursor.clone() })?;
             if page.restart {
                 balances.clear();
             }
@@ -161,17 +171,17 @@ impl Client {
     pub async fn add_key_with(&self, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
         // The call may reach several gateways, and each would otherwise make a key of its own.
         let request = rpc::AddKeyRequest { seed: rand::random::<[u8; 32]>().to_vec().into(), ..request };
-        call!(self, HEDGE_SLOW, add_key, request)
+        call!(self, SLOW_CALL_HEDGE_DELAY, add_key, request)
     }
 
     /// For the venue: revokes the key with this id.
     pub async fn revoke_key(&self, id: &str) -> Result<rpc::Key, Failure> {
-        call!(self, HEDGE_SLOW, revoke_key, rpc::RevokeKeyRequest { id: id.to_owned() })
+        call!(self, SLOW_CALL_HEDGE_DELAY, revoke_key, rpc::RevokeKeyRequest { id: id.to_owned() })
     }
 
     /// For the venue: every key in force.
     pub async fn keys(&self) -> Result<Vec<rpc::Key>, Failure> {
-        Ok(call!(self, HEDGE, list_keys, rpc::ListKeysRequest {})?.keys)
+        Ok(call!(self, HEDGE_DELAY, list_keys, rpc::ListKeysRequest {})?.keys)
     }
 
     pub(crate) async fn call<
@@ -186,14 +196,14 @@ impl Client {
     ) -> Result<Reply, Failure> {
         let options = &self.shared.options;
         let ask = |gateway: usize| {
-            let request = signed(message.clone(), &self.key);
+            let request = with_key(message.clone(), &self.key);
             let call = timeout(CALL_TIMEOUT, method(self.shared.gateways[gateway].clone(), request));
             async move {
                 let result = call.await.map_err(|_| None);
                 (gateway, result.and_then(|result| result.map_err(|status| rpc::failure_of(&status))))
             }
         };
-        let deadline = Instant::now() + options.patience;
+        let deadline = Instant::now() + options.timeout;
         loop {
             match self.ask_each(hedge, ask).await {
                 Err(failure)

@@ -6,7 +6,7 @@ use keelhaul_clearing::{Packed, Transaction};
 use keelhaul_public_types::api::{REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
 use tokio::sync::oneshot;
 
-use crate::{Client, Code, Failure, Results, driver::Order};
+use crate::{Client, Code, Failure, Results, driver::Command};
 
 /// Two seconds of the fastest cluster. Past this, a client refuses by itself.
 const OUTSTANDING_TRANSACTIONS_MAX: usize = 2_000_000;
@@ -20,7 +20,12 @@ pub struct Stream {
 impl Stream {
     pub(crate) fn open(client: Client, name: &str, next: u64) -> Self {
         let id = client.shared.streams_opened.fetch_add(1, Ordering::Relaxed);
-        drop(client.orders.send(Order::Open { id, key: client.key.clone(), name: name.to_owned(), next }));
+        drop(client.commands.send(Command::Open {
+            id,
+            key: client.key.clone(),
+            name: name.to_owned(),
+            next,
+        }));
         Self { client, id }
     }
 
@@ -66,21 +71,21 @@ impl Stream {
             }
             done(results);
         });
-        let order = if too_large {
+        let command = if too_large {
             let failure = Code::TooLarge.because("a request holds at most 8,000 transactions and 6 MiB");
-            Order::Refuse { id: self.id, failure, done }
+            Command::Refuse { id: self.id, failure, done }
         } else if outstanding > OUTSTANDING_TRANSACTIONS_MAX {
             let failure = Code::Overloaded.because("this client has too much in flight");
-            Order::Refuse { id: self.id, failure, done }
+            Command::Refuse { id: self.id, failure, done }
         } else {
-            Order::Submit { id: self.id, transactions, done }
+            Command::Submit { id: self.id, transactions, done }
         };
-        drop(self.client.orders.send(order));
+        drop(self.client.commands.send(command));
     }
 }
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        drop(self.client.orders.send(Order::Close { id: self.id }));
+        drop(self.client.commands.send(Command::Close { id: self.id }));
     }
 }

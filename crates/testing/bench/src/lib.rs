@@ -43,11 +43,11 @@ fn status(manifest: &Manifest) -> anyhow::Result<StatusReply> {
 /// Does untimed work as the venue, with a client that waits out refusals.
 fn as_venue<T>(
     manifest: &Manifest,
-    patience: Duration,
+    timeout: Duration,
     work: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     // The worker keeps connections alive while the calling thread computes.
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    let options = Options { on_refusal: OnRefusal::Retry, patience, ..Options::of(manifest) };
+    let options = Options { on_refusal: OnRefusal::Retry, timeout, ..Options::of(manifest) };
     runtime.block_on(async { work(&Client::new(options)?).await })
 }

@@ -73,7 +73,7 @@ struct Sender<'a> {
 /// Offers one lane's share of the trial, and waits for every answer.
 pub(crate) async fn run(trial: &Trial<'_>, lane: Lane, log: Arc<Log>) -> anyhow::Result<()> {
     let client = Client::new(Options {
-        patience: MISS_LATENCY,
+        timeout: MISS_LATENCY,
         linger: Duration::ZERO,
         ..Options::of(trial.manifest)
     })?;

@@ -37,7 +37,7 @@ impl Load {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let _inside = runtime.enter();
         let options =
-            Options { patience: RECOVERY_TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
+            Options { timeout: RECOVERY_TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
         let venue = Client::new(options)?;
         let before = Seq(runtime.block_on(venue.query_at(&[AccountId::FEES], None))?.seq);
         Ok(Self { runtime, venue, before, notebook: SharedRecorder::default() })

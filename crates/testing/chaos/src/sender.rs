@@ -57,7 +57,7 @@ impl Sender {
         notebook: SharedRecorder,
         start: Instant,
     ) -> Result<Self, Failure> {
-        let options = Options { patience: RECOVERY_TIMEOUT, ..Options::of(manifest) };
+        let options = Options { timeout: RECOVERY_TIMEOUT, ..Options::of(manifest) };
         let reader = |url: &String| Client::new(Options { gateways: vec![url.clone()], ..options.clone() });
         let readers = manifest.gateways.iter().map(reader).collect::<Result<_, _>>()?;
         let writer = Client::new(options)?;

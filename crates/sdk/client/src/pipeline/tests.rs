@@ -38,7 +38,7 @@ fn serve(log: &mut Vec<Transaction>, attempt: &Attempt) -> Result<Results, Failu
 
 type Told = Vec<(u64, Result<Results, Failure>)>;
 
-fn run(seed: u64, on_refusal: OnRefusal, patience: Duration) -> (Vec<Transaction>, Told) {
+fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration) -> (Vec<Transaction>, Told) {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut pipeline = Pipeline::new(1, on_refusal);
     let (mut log, mut network, mut attempts) = (Vec::new(), Vec::new(), 0);
@@ -50,7 +50,7 @@ fn run(seed: u64, on_refusal: OnRefusal, patience: Duration) -> (Vec<Transaction
             let (told, request) = (told.clone(), step / 4);
             let transactions = (0..rng.random_range(1..4)).map(|_| marked(request)).collect();
             let done = Box::new(move |result| told.lock().unwrap().push((request, result)));
-            pipeline.push(transactions, done, now + patience);
+            pipeline.push(transactions, done, now + timeout);
         }
         pipeline.expire(now);
         pipeline.poll(now, |first, transactions| {
@@ -94,8 +94,8 @@ fn run(seed: u64, on_refusal: OnRefusal, patience: Duration) -> (Vec<Transaction
 fn results_name_the_right_transactions_and_a_refused_request_is_never_applied() {
     let (mut refused, mut unknown) = (0, 0);
     // Only an impatient client ever gives up in doubt. The refusals that count are the patient one's.
-    for (seed, patience_ms) in (0..500).flat_map(|seed| [(seed, 100), (seed, 15)]) {
-        let (log, told) = run(seed, OnRefusal::Report, Duration::from_millis(patience_ms));
+    for (seed, timeout_ms) in (0..500).flat_map(|seed| [(seed, 100), (seed, 15)]) {
+        let (log, told) = run(seed, OnRefusal::Report, Duration::from_millis(timeout_ms));
         for (request, result) in told {
             let applied = (1..).zip(&log).filter(|(_, logged)| **logged == marked(request));
             let applied: Vec<_> = applied.map(|(seq, _)| Seq(seq)).collect();
@@ -104,7 +104,7 @@ fn results_name_the_right_transactions_and_a_refused_request_is_never_applied() 
                 Err(failure) if failure.code == Code::OutcomeUnknown => unknown += 1,
                 Err(_) => {
                     assert_eq!(applied, [], "seed {seed}");
-                    refused += usize::from(patience_ms == 100);
+                    refused += usize::from(timeout_ms == 100);
                 }
             }
         }

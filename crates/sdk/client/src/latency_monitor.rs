@@ -3,7 +3,7 @@
 //! A gateway on a crowded machine, behind a slow link or in a distant site is never silent, yet it sets the wait of the
 //! slowest 1% for everybody. Late results prove nothing, as under overload all are late. Pings wait for no execution,
 //! so what is compared is the round trip to a gateway plus that gateway's own to the log. One that *lags* behind the
-//! middle one is *shunned* for a while.
+//! middle one is *avoided* for a while.
 
 use std::time::{Duration, Instant};
 
@@ -16,19 +16,19 @@ const SAMPLE_MAX: Duration = Duration::from_millis(20);
 /// A gateway lags if it takes a quarter longer than the middle one, and this much more.
 const MARGIN: Duration = Duration::from_millis(1);
 /// Moving sends all that is in flight again, so it must be rare, even if the lag goes with the load.
-const SHUNNED_FOR: Duration = Duration::from_secs(10);
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 
 /// The round trips of one session's pings.
-pub struct Lag {
+pub struct LatencyMonitor {
     opened_at: Instant,
     mean: Duration,
     samples: u32,
-    shunned_until: Option<Instant>,
+    avoided_until: Option<Instant>,
 }
 
-impl Lag {
+impl LatencyMonitor {
     pub fn new(opened_at: Instant) -> Self {
-        Self { opened_at, mean: Duration::ZERO, samples: 0, shunned_until: None }
+        Self { opened_at, mean: Duration::ZERO, samples: 0, avoided_until: None }
     }
 
     /// A ping is named by the session's age in microseconds, so its answer says when it was sent.
@@ -43,25 +43,30 @@ impl Lag {
         self.mean = (self.mean * (self.samples - 1) + sample) / self.samples;
     }
 
-    pub fn is_shunned(&self, now: Instant) -> bool {
-        self.shunned_until.is_some_and(|until| now < until)
+    pub fn is_avoided(&self, now: Instant) -> bool {
+        self.avoided_until.is_some_and(|until| now < until)
     }
 }
 
 /// Shuns the gateways that lag, but never more than half of them.
-pub fn review<'a>(gateways: impl Iterator<Item = &'a mut Lag>, now: Instant) {
-    let mut known: Vec<_> = gateways.filter(|lag| lag.samples >= SAMPLES_MIN).collect();
-    known.sort_by_key(|lag| lag.mean);
-    let Some(middle) = known.get(known.len().saturating_sub(1) / 2).map(|lag| lag.mean) else { return };
-    let mut room = (known.len() / 2).saturating_sub(known.iter().filter(|lag| lag.is_shunned(now)).count());
-    for lag in
-        known.into_iter().rev().filter(|lag| lag.mean > middle * 5 / 4 + MARGIN * SAMPLES / lag.samples)
+pub fn review<'a>(gateways: impl Iterator<Item = &'a mut LatencyMonitor>, now: Instant) {
+    let mut known: Vec<_> = gateways.filter(|latency| latency.samples >= SAMPLES_MIN).collect();
+    known.sort_by_key(|latency| latency.mean);
+    let Some(middle) = known.get(known.len().saturating_sub(1) / 2).map(|latency| latency.mean) else {
+        return;
+    };
+    let mut room =
+        (known.len() / 2).saturating_sub(known.iter().filter(|latency| latency.is_avoided(now)).count());
+    for latency in known
+        .into_iter()
+        .rev()
+        .filter(|latency| latency.mean > middle * 5 / 4 + MARGIN * SAMPLES / latency.samples)
     {
-        if !lag.is_shunned(now) {
+        if !latency.is_avoided(now) {
             let Some(left) = room.checked_sub(1) else { continue };
             room = left;
         }
-        lag.shunned_until = Some(now + SHUNNED_FOR);
+        latency.avoided_until = Some(now + AVOIDANCE_PERIOD);
     }
 }
 
@@ -72,21 +77,21 @@ mod tests {
     const PERIOD: Duration = Duration::from_millis(15);
 
     /// Four gateways, and the time.
-    struct Gateways([Lag; 4], Instant);
+    struct Gateways([LatencyMonitor; 4], Instant);
 
     impl Gateways {
         fn new() -> Self {
             let now = Instant::now();
-            Self([now; 4].map(Lag::new), now)
+            Self([now; 4].map(LatencyMonitor::new), now)
         }
 
-        /// Pings each so many times, and says which are shunned then.
+        /// Pings each so many times, and says which are avoided then.
         fn ping(&mut self, times: u32, round_trips_ms: [u64; 4]) -> [bool; 4] {
             let Self(lags, now) = self;
             for _ in 0..times {
-                for (lag, round_trip_ms) in lags.iter_mut().zip(round_trips_ms) {
-                    lag.hear_answer(
-                        lag.ping_id(*now),
+                for (latency, round_trip_ms) in lags.iter_mut().zip(round_trips_ms) {
+                    latency.hear_answer(
+                        latency.ping_id(*now),
                         Duration::ZERO,
                         *now + Duration::from_millis(round_trip_ms),
                     );
@@ -94,12 +99,12 @@ mod tests {
                 *now += PERIOD;
                 review(lags.iter_mut(), *now);
             }
-            lags.each_ref().map(|lag| lag.is_shunned(*now))
+            lags.each_ref().map(|latency| latency.is_avoided(*now))
         }
     }
 
     #[test]
-    fn one_that_lags_is_shunned_until_long_after_it_has_stopped() {
+    fn one_that_lags_is_avoided_until_long_after_it_has_stopped() {
         let mut gateways = Gateways::new();
         assert_eq!(gateways.ping(SAMPLES, [3, 8, 3, 4]), [false, true, false, false]);
         assert_eq!(gateways.ping(500, [3; 4]), [false, true, false, false]);
@@ -116,21 +121,21 @@ mod tests {
     }
 
     #[test]
-    fn a_gateway_is_shunned_at_once_while_another_is_much_nearer_to_the_log() {
-        let shunned = |to_log_ms: &[u64]| {
+    fn a_gateway_is_avoided_at_once_while_another_is_much_nearer_to_the_log() {
+        let avoided = |to_log_ms: &[u64]| {
             let now = Instant::now();
-            let mut lags: Vec<Lag> = to_log_ms.iter().map(|_| Lag::new(now)).collect();
-            for (lag, &ms) in lags.iter_mut().zip(to_log_ms) {
+            let mut lags: Vec<LatencyMonitor> = to_log_ms.iter().map(|_| LatencyMonitor::new(now)).collect();
+            for (latency, &ms) in lags.iter_mut().zip(to_log_ms) {
                 (0..SAMPLES_MIN)
-                    .for_each(|_| lag.hear_answer(0, Duration::from_millis(ms), now + PERIOD / 10));
+                    .for_each(|_| latency.hear_answer(0, Duration::from_millis(ms), now + PERIOD / 10));
             }
             review(lags.iter_mut(), now);
-            lags.iter().map(|lag| lag.is_shunned(now)).collect::<Vec<_>>()
+            lags.iter().map(|latency| latency.is_avoided(now)).collect::<Vec<_>>()
         };
-        assert_eq!(shunned(&[102, 2]), [true, false]);
-        assert_eq!(shunned(&[2, 2]), [false, false]);
-        assert_eq!(shunned(&[102, 102]), [false, false]);
-        assert_eq!(shunned(&[102]), [false]);
+        assert_eq!(avoided(&[102, 2]), [true, false]);
+        assert_eq!(avoided(&[2, 2]), [false, false]);
+        assert_eq!(avoided(&[102, 102]), [false, false]);
+        assert_eq!(avoided(&[102]), [false]);
     }
 
     #[test]

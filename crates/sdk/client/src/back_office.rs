@@ -6,7 +6,7 @@ use keelhaul_clearing::{AccountId, AssetId, Seq};
 use crate::{
     Client, Code, Failure, Results,
     link::Rpc,
-    reads::{HEDGE, HEDGE_SLOW, call},
+    reads::{HEDGE_DELAY, SLOW_CALL_HEDGE_DELAY, call},
 };
 
 impl Client {
@@ -14,7 +14,7 @@ impl Client {
     pub async fn entries(&self, from: Seq, limit: u64) -> Result<rpc::LogReply, Failure> {
         call!(
             self,
-            HEDGE_SLOW,
+            SLOW_CALL_HEDGE_DELAY,
             get_log,
             rpc::LogRequest { from: from.0, limit: Some(limit), ..Default::default() }
         )
@@ -37,29 +37,34 @@ impl Client {
 
     /// The entry that has a number in one of this broker's streams, however old it is.
     pub async fn stream_entry(&self, stream: &str, number: u64) -> Result<rpc::LogEntry, Failure> {
-        call!(self, HEDGE_SLOW, get_stream_entry, rpc::ReferenceRequest { stream: stream.to_owned(), number })
+        call!(
+            self,
+            SLOW_CALL_HEDGE_DELAY,
+            get_stream_entry,
+            rpc::ReferenceRequest { stream: stream.to_owned(), number }
+        )
     }
 
     /// One page of an account's statement. If it has a `next`, ask again with that as `from`.
     pub async fn statement(&self, request: rpc::StatementRequest) -> Result<rpc::Statement, Failure> {
-        call!(self, HEDGE_SLOW, get_statement, request)
+        call!(self, SLOW_CALL_HEDGE_DELAY, get_statement, request)
     }
 
     /// An account's record, with its authorities and its balances.
     pub async fn account(&self, account: AccountId) -> Result<rpc::AccountRecord, Failure> {
-        call!(self, HEDGE, get_account, rpc::AccountRequest { account: account.0 })
+        call!(self, HEDGE_DELAY, get_account, rpc::AccountRequest { account: account.0 })
     }
 
     /// An asset's terms, mark, supply and rule.
     pub async fn asset(&self, asset: AssetId) -> Result<rpc::AssetRecord, Failure> {
-        call!(self, HEDGE, get_asset, rpc::AssetRequest { asset: asset.0 })
+        call!(self, HEDGE_DELAY, get_asset, rpc::AssetRequest { asset: asset.0 })
     }
 
     /// Every asset, in order.
     pub async fn assets(&self) -> Result<Vec<rpc::AssetRecord>, Failure> {
         let (mut assets, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next {
-            let page = call!(self, HEDGE_SLOW, list_assets, rpc::AssetsRequest { from })?;
+            let page = call!(self, SLOW_CALL_HEDGE_DELAY, list_assets, rpc::AssetsRequest { from })?;
             assets.extend(page.assets);
             next = page.next;
         }
