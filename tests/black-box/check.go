@@ -52,6 +52,9 @@ func check(record *Record) *checker {
 	c.checkChain()
 	c.replay()
 	c.checkFreshness()
+	c.checkLookups()
+	c.checkTimes()
+	c.checkShares()
 	c.checkStatuses()
 	c.checkAnswers()
 	c.checkLostMajorities()
@@ -61,6 +64,11 @@ func check(record *Record) *checker {
 
 // hold puts a claim to the test. Its name begins with the promise that it belongs to.
 func (c *checker) hold(claim string, kept bool, evidence string, values ...any) bool {
+	return c.holdOften(claim, kept, func() string { return fmt.Sprintf(evidence, values...) })
+}
+
+// holdOften is for a claim on every transaction, whose evidence is put together only if it is needed.
+func (c *checker) holdOften(claim string, kept bool, evidence func() string) bool {
 	t := c.claims[claim]
 	if t == nil {
 		t = &tally{}
@@ -68,7 +76,7 @@ func (c *checker) hold(claim string, kept bool, evidence string, values ...any) 
 	}
 	if t.tested++; !kept {
 		if t.broken++; t.broken <= examplesMax {
-			t.examples = append(t.examples, fmt.Sprintf("%.600s", fmt.Sprintf(evidence, values...)))
+			t.examples = append(t.examples, fmt.Sprintf("%.600s", evidence()))
 		}
 	}
 	return kept

@@ -44,6 +44,12 @@ func (c *checker) checkChain() {
 	if a := c.Audit; a != nil {
 		c.hold("3 `keelhaul audit` gets the same root from the bodies", a.Batches >= reached.published.batch && c.agrees(a), "%+v", *a)
 	}
+	for _, a := range c.BatchAudits {
+		c.hold("snapshots: `audit --batch` gets that batch's root", a.Batches == a.Batch && a.FirstBatch <= a.Batch && c.agrees(&a.Audit), "%+v", a)
+		if a.FirstBatch > 1 {
+			c.counts["audits that began at a snapshot"]++
+		}
+	}
 	for i, a := range c.Followed {
 		c.hold("3 `audit --follow` gets each root, and never goes back", c.agrees(&a) && a.Batches >= c.Followed[max(i-1, 0)].Batches, "%+v", a)
 	}

@@ -3,6 +3,7 @@ package main
 // Promises 2 and 4: the model executes the log, and at each point must agree with every result, read and root.
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/blake3"
@@ -11,13 +12,14 @@ import (
 )
 
 // stops lists what to compare with the state after each sequence number.
-func (c *checker) stops() map[uint64][]func(*model.State) {
+func (c *checker) stops(books *books) map[uint64][]func(*model.State) {
 	stops := map[uint64][]func(*model.State){}
 	at := func(seq uint64, compare func(*model.State)) {
 		if c.hold("4 nothing that was shown lies beyond the last log", seq <= uint64(len(c.Log)), "%d", seq) {
 			stops[seq] = append(stops[seq], compare)
 		}
 	}
+	books.scheduleStatements(at)
 	for _, q := range c.Queries {
 		if q.Code == "ok" {
 			at(q.Seq, func(state *model.State) { c.compareQuery(&q, state) })
@@ -60,74 +62,37 @@ func (c *checker) compareQuery(q *Query, state *model.State) {
 }
 
 func (c *checker) replay() {
-	state, stops := model.Genesis(), c.stops()
-	audience := make([]uint64, 0, len(c.Log))
+	state, books := model.Genesis(), c.openBooks()
+	stops := c.stops(books)
+	for _, compare := range stops[0] {
+		compare(state)
+	}
 	var seq uint64
 	var text []byte
 	for _, id := range c.order {
-		for _, t := range c.transactions(id, &c.Chunks[id]) {
+		chunk := &c.Chunks[id]
+		for i, t := range c.transactions(id, chunk) {
 			entry := &c.Log[seq]
 			seq++
 			text = t.AppendJSON(text[:0], true)
 			status, amount := state.Apply(&t)
 			c.batchTransactions, c.batchResults = t.AppendCanonical(c.batchTransactions), model.AppendResult(c.batchResults, status, amount)
 			c.counts["result: "+status]++
-			audience = append(audience, 1<<t.By|audienceOf(&t, state))
-			c.hold("1 the log has each transaction as it was sent", entry.Seq == seq && entry.Fingerprint == model.Fingerprint(text), "%d should be %s", seq, text)
-			c.hold("2 every result is the model's", entry.Status == status && entry.Amount == amount, "%s gave %+v, not %s %d", text, entry, status, amount)
+			c.holdOften("1 the log has each transaction as it was sent", entry.Seq == seq && entry.Fingerprint == model.Fingerprint(text),
+				func() string { return fmt.Sprintf("%d should be %s", seq, text) })
+			c.holdOften("2 every result is the model's", entry.Status == status && entry.Amount == amount,
+				func() string { return fmt.Sprintf("%s gave %+v, not %s %d", text, entry, status, amount) })
+			var reference uint32
+			if chunk.Stream != "" {
+				reference = digestReference(chunk.Stream, chunk.First+uint64(i))
+			}
+			books.enter(step{seq, &t, chunk, reference, state})
 			for _, compare := range stops[seq] {
 				compare(state)
 			}
 		}
 	}
-	for _, page := range c.Pages {
-		if page.Code == "ok" {
-			c.comparePage(&page, audience)
-		}
-	}
-}
-
-// maybeAnyone marks a transaction that names an account which did not exist yet, and whose broker is thus open.
-const maybeAnyone = 1 << 63
-
-// audienceOf has a bit for each broker whose accounts a transaction names.
-func audienceOf(t *tx, state *model.State) (audience uint64) {
-	named := []uint32{t.From, t.To, t.Buyer, t.Seller, t.Account, t.Issuer}
-	for i := range t.Count {
-		named = append(named, t.First+i)
-	}
-	for _, account := range named {
-		if broker, open := state.Carrier(account); open {
-			audience |= 1 << broker
-		} else {
-			audience |= maybeAnyone
-		}
-	}
-	for i := range t.Txs {
-		audience |= audienceOf(&t.Txs[i], state)
-	}
-	return audience
-}
-
-func (c *checker) comparePage(page *Page, audience []uint64) {
-	const claim = "4 a page of the log is what its broker may see of the last log"
-	rest := page.Entries
-	for seq := page.From; seq < page.Next; seq++ {
-		shown := len(rest) > 0 && rest[0].Seq == seq
-		if seq > uint64(len(audience)) || shown && rest[0] != c.Log[seq-1] {
-			c.hold(claim, false, "%d differs %s", seq, page.describe())
-			return
-		}
-		due := page.Broker == 0 || audience[seq-1]>>page.Broker&1 == 1
-		if shown != due && (due || audience[seq-1]&maybeAnyone == 0) {
-			c.hold(claim, false, "%d to broker %d: shown is %t %s", seq, page.Broker, shown, page.describe())
-			return
-		}
-		if shown {
-			rest = rest[1:]
-		}
-	}
-	c.hold(claim, len(rest) == 0, "entries out of place: %v %s", rest, page.describe())
+	books.close(state)
 }
 
 func (c *checker) checkFreshness() {

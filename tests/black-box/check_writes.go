@@ -81,7 +81,7 @@ func (c *checker) checkOrder() {
 	for id, attempt := range c.earliestAttempts(func(a *Attempt) bool { return !a.refused() }) {
 		chunk, place := c.Chunks[id], c.place[id]
 		switch {
-		case chunk.Kind != "traffic" && chunk.Kind != "set-up":
+		case !chunk.mayBeTaken():
 			c.hold("1 a wrong request adds nothing", place == 0, "chunk %d %+v is at %d", id, chunk, place)
 		case attempt == nil:
 			c.hold("5 a refused request is never sequenced", place == 0, "chunk %d %+v is at %d", id, chunk, place)
@@ -104,7 +104,7 @@ func (c *checker) checkOrder() {
 // Any request may get these, with these HTTP statuses.
 var passingTroubles = map[string]int{"overloaded": 429, "settlement_backlog": 429, "unavailable": 503, "outcome_unknown": 504, notConnected: 0, noAnswer: 0}
 
-var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409}
+var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "unauthenticated": 401, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409}
 
 // away says whether a call's gateway was down, paused or out of reach. That may be noticed a little after it began.
 func (c *checker) away(call *Call) bool {
@@ -115,7 +115,7 @@ func (c *checker) checkAnswer(what string, call *Call, expected string) {
 	const deadline = 5 * time.Second
 	status, passing := passingTroubles[call.Code]
 	if !passing && c.Pruning {
-		status, passing = map[string]int{"already_applied": 409, "pruned": 410}[call.Code]
+		status, passing = map[string]int{"already_applied": 409}[call.Code]
 	}
 	c.hold("5 every answer is the right one, or a documented refusal", passing && call.HTTP == status || call.Code == expected && call.HTTP == answerStatuses[expected],
 		"%s should get %s: %s", what, expected, call.describe())
@@ -136,14 +136,44 @@ func (c *checker) noResolver(during Span) bool {
 	})
 }
 
+// checkTooLarge allows that answer only to a request that is new, and might call rules more often than any request may.
+func (c *checker) checkTooLarge(attempt *Attempt) {
+	const callsAlwaysTaken = 16
+	var count, calls int
+	for _, id := range attempt.Chunks {
+		for _, t := range c.transactions(id, &c.Chunks[id]) {
+			count++
+			for _, member := range append(t.Txs, t) {
+				if member.Asset >= firstBond && member.Asset < assetsEnd {
+					calls++
+				}
+			}
+		}
+	}
+	c.hold("shares: `too_large` is only for a costly request, and some of it fits", attempt.HTTP == 413 && calls > callsAlwaysTaken && 0 < attempt.Fits && attempt.Fits < count,
+		"%d of %d fit, with at most %d calls %s", attempt.Fits, count, calls, attempt.describe())
+	place := c.place[attempt.Chunks[len(attempt.Chunks)-1]]
+	c.hold("shares: a repeat is never `too_large`", place == 0 || place > c.acknowledgedBefore(attempt.Start), "at %d %s", place, attempt.describe())
+}
+
 func (c *checker) checkAnswers() {
 	for _, attempt := range c.Attempts {
-		expected := c.Chunks[attempt.Chunks[0]].Kind
-		if expected == "traffic" || expected == "set-up" {
+		chunk := &c.Chunks[attempt.Chunks[0]]
+		expected := chunk.Kind
+		switch {
+		case chunk.mayBeTaken():
 			expected = "ok"
+		case chunk.Kind == "read-only" && attempt.Code == "unauthenticated":
+			expected = attempt.Code // docs/api.md: a gateway that is cut off learns of a new key when it is back
+		case chunk.Kind == "read-only":
+			expected = "forbidden"
 		}
 		if place := c.place[attempt.Chunks[len(attempt.Chunks)-1]]; place > 0 && place <= c.acknowledgedBefore(attempt.Start) && !c.noResolver(attempt.Span) {
 			c.hold("5 a backlog does not refuse a repeat", attempt.Code != "settlement_backlog", "at %d %s", place, attempt.describe())
+		}
+		if attempt.Code == "too_large" {
+			c.checkTooLarge(&attempt)
+			continue
 		}
 		c.checkAnswer("a submission", &attempt.Call, expected)
 	}
@@ -155,6 +185,14 @@ func (c *checker) checkAnswers() {
 		c.counts["log page: "+page.Code]++
 		c.checkAnswer("a page of the log", &page.Call, "ok")
 	}
+	for _, s := range c.Statements {
+		c.counts["statement: "+s.Code]++
+		c.checkAnswer("a statement", &s.Call, map[bool]string{false: "ok", true: "forbidden"}[s.Trespasses])
+	}
+	for _, lookup := range c.Lookups {
+		c.counts["lookup: "+lookup.Code]++
+		c.checkAnswer("a lookup by reference", &lookup.Call, "ok")
+	}
 	for _, position := range c.Positions {
 		c.checkAnswer("a stream's position", &position.Call, "ok")
 	}
@@ -165,6 +203,27 @@ func (c *checker) checkAnswers() {
 		// Just after the set-up there may be no batch yet.
 		if c.counts["proof: "+proof.Code]++; proof.Code != "not_found" || proof.Start > c.Load.Start+5*time.Second {
 			c.checkAnswer("a proof", &proof.Call, "ok")
+		}
+	}
+}
+
+// checkShares looks at who was refused for being over a share. The waits that it counts depend on the machine, and are no claim.
+func (c *checker) checkShares() {
+	const longest = "modest broker: longest wait with no fault, ms"
+	for _, a := range c.Attempts {
+		broker := c.Chunks[a.Chunks[0]].Broker
+		who := cmp.Or(map[uint32]string{0: "the venue", hostileBroker: "the hostile broker", modestBroker: "the modest broker"}[broker], "the others")
+		if a.Share != "" {
+			c.counts["over the share of "+a.Share+": "+who]++
+			c.hold("shares: a refusal for a share names it, and is a 429", a.HTTP == 429 && slices.Contains([]string{"execution", "ledger", "state"}, a.Share), "%s %s", a.Share, a.describe())
+		}
+		if broker != modestBroker {
+			continue
+		}
+		c.hold("shares: a broker that asks for little is never over one", a.Share == "", "%s %s", a.Share, a.describe())
+		if !slices.ContainsFunc(c.Troubled, a.overlaps) {
+			c.counts["modest broker: with no fault, "+a.Code]++
+			c.counts[longest] = max(c.counts[longest], int((a.End - a.Start).Milliseconds()))
 		}
 	}
 }

@@ -4,9 +4,9 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,9 +19,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/segmentio/encoding/json"
 )
 
 const patience = 8 * time.Second // well past the promised 5
+
+const dialTimeout = 2 * time.Second
 
 type node struct {
 	Name, Role, URL string
@@ -42,10 +46,14 @@ type clusterFile struct {
 type run struct {
 	clusterFile
 	path, program string
+	store         string    // the folder of the store, if it is in reach
 	up            *exec.Cmd // if `keelhaul up` runs the cluster
 	client, http2 *http.Client
+	authorities   atomic.Pointer[x509.CertPool]
 	acknowledged  atomic.Uint64 // the highest sequence number so far
 	stopping      atomic.Bool
+	abandoned     atomic.Bool // the writers give up even the requests whose outcome they do not know
+	finishFeeds   func(last uint64)
 	lock          sync.Mutex // guards record, and Ledgers, as one may be replaced
 	record        *Record
 }
@@ -55,24 +63,24 @@ func newRun(path string) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{path: path, program: *program}
+	r := &run{path: path, program: *program, store: *store}
 	var fields map[string]any
 	if err := errors.Join(json.Unmarshal(text, &r.clusterFile), json.Unmarshal(text, &fields)); err != nil {
 		return nil, err
 	}
-	authorities := x509.NewCertPool()
 	for _, value := range fields { // the documents do not name the certificate's field
 		if pem, isText := value.(string); isText {
-			authorities.AppendCertsFromPEM([]byte(pem))
+			r.trust(pem)
 		}
 	}
 	r.client = &http.Client{Timeout: patience, Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
-		TLSClientConfig:     &tls.Config{RootCAs: authorities},
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialTLSContext:      r.dialTLS("http/1.1"),
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     time.Second, // so that no connection outlives a machine that lost power
 	}}
 	multiplexed := r.client.Transport.(*http.Transport).Clone()
+	multiplexed.DialTLSContext = r.dialTLS("h2")
 	multiplexed.Protocols = &http.Protocols{}
 	multiplexed.Protocols.SetHTTP2(true)
 	multiplexed.Protocols.SetUnencryptedHTTP2(true)
@@ -80,6 +88,25 @@ func newRun(path string) (*run, error) {
 	r.record = &Record{World: World{*seed, uint32(max(*accounts/20000, 1) * 500)}, Pruning: *pruning,
 		Began: time.Now(), Seen: map[[32]byte]LedgerEntry{}, Absences: map[int][]Span{}, Peaks: map[string]int{}}
 	return r, nil
+}
+
+// trust replaces the authorities, as a client does that is given a new `ca.pem`. It ignores a text without certificates.
+func (r *run) trust(pem string) {
+	if pool := x509.NewCertPool(); pool.AppendCertsFromPEM([]byte(pem)) {
+		r.authorities.Store(pool)
+	}
+}
+
+// dialTLS trusts the authorities of the moment, as they may change while requests are under way.
+func (r *run) dialTLS(protocol string) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		plain, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		host, _, _ := net.SplitHostPort(address)
+		return tls.Client(plain, &tls.Config{ServerName: host, RootCAs: r.authorities.Load(), NextProtos: []string{protocol}}), nil
+	}
 }
 
 func (r *run) now() time.Duration { return time.Since(r.record.Began) }
@@ -121,9 +148,16 @@ func (r *run) ask(gateway int, broker uint32, path string, body []byte, answer a
 
 // exchange is a POST if there is a body, and otherwise a GET.
 func (r *run) exchange(url, key string, body []byte, answer any) Call {
-	request, _ := http.NewRequest("GET", url, nil)
+	if body == nil {
+		return r.request("GET", url, key, nil, answer)
+	}
+	return r.request("POST", url, key, body, answer)
+}
+
+func (r *run) request(method, url, key string, body []byte, answer any) Call {
+	request, _ := http.NewRequest(method, url, nil)
 	if body != nil {
-		request, _ = http.NewRequest("POST", url, bytes.NewReader(body))
+		request, _ = http.NewRequest(method, url, bytes.NewReader(body))
 		request.GetBody = nil
 		request.Header.Set("Content-Type", "application/json")
 	}
@@ -140,7 +174,10 @@ func (r *run) exchange(url, key string, body []byte, answer any) Call {
 	call.End = r.now()
 	var network *net.OpError
 	var refusal struct {
-		Error struct{ Code, Message string }
+		Error struct {
+			Code, Message, Share string
+			Fits                 int
+		}
 	}
 	switch {
 	case errors.As(err, &network) && network.Op == "dial":
@@ -156,6 +193,7 @@ func (r *run) exchange(url, key string, body []byte, answer any) Call {
 		isLedger := strings.HasSuffix(url, "/v1/append") || strings.HasSuffix(url, "/v1/notes") // which promises no Retry-After
 		if json.Unmarshal(text, &refusal) == nil && (call.HTTP != 429 || isLedger || response.Header.Get("Retry-After") != "") {
 			call.Code, call.Message = intern(refusal.Error.Code), intern(refusal.Error.Message)
+			call.Share, call.Fits = intern(refusal.Error.Share), refusal.Error.Fits
 		}
 	}
 	return call

@@ -32,7 +32,7 @@ func endurance() (bool, error) {
 			must(syscall.Mount("none", p.disk(), "tmpfs", 0, roomyDisk))
 		}
 	}
-	return operate(mount, func(o *operator) []func() {
+	return operate(firstMachines, mount, func(o *operator) []func() {
 		rounds := []func(){o.stayAway, o.loseShard, o.loseSettlement}
 		for _, role := range everyRole {
 			rounds = append(rounds, func() { o.slow(o.role(role)[0]) })
@@ -79,7 +79,7 @@ func (o *operator) slow(p *process) {
 // there it waits until the other is seen to execute transactions itself, and not to copy them from the slow one.
 func (o *operator) expectRelieved(claim string, p *process) {
 	executedByOthers := func() (total uint64) {
-		for _, n := range o.Nodes {
+		for _, n := range o.all {
 			if n.Role == "resolver" && n.Name != p.Name {
 				total += n.metric("transactions_total")
 			}

@@ -134,6 +134,10 @@ func (s *saboteur) pause(nodes []*process) { s.pauseDuring(nodes, func() { sleep
 
 // mistreat changes every node's [faults] table by +1, and later by -1. A node needs up to a second to see it.
 func (s *saboteur) mistreat(kind string, named []*process, change func(p *process, by int)) {
+	s.mistreatDuring(kind, named, change, func() { sleepBetween(1800, 3000) })
+}
+
+func (s *saboteur) mistreatDuring(kind string, named []*process, change func(p *process, by int), meanwhile func()) {
 	apply := func(by int) {
 		s.network.Lock()
 		defer s.network.Unlock()
@@ -144,7 +148,7 @@ func (s *saboteur) mistreat(kind string, named []*process, change func(p *proces
 	}
 	apply(1)
 	began := s.now()
-	sleepBetween(1800, 3000)
+	meanwhile()
 	apply(-1)
 	s.note(kind, began, named)
 	time.Sleep(time.Second)

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"keelhaul/independent-check/model"
@@ -95,7 +96,7 @@ func (c *rpc) end(code, text string) {
 }
 
 func statusOf(code string) int {
-	return cmp.Or(passingTroubles[code], answerStatuses[code], map[string]int{"already_applied": 409}[code])
+	return cmp.Or(passingTroubles[code], answerStatuses[code], map[string]int{"already_applied": 409, "too_large": 413}[code])
 }
 
 func (c *rpc) receive() message {
@@ -112,6 +113,8 @@ func (c *rpc) receive() message {
 	}
 	trailer := func(name string) string { return cmp.Or(c.response.Trailer.Get(name), c.response.Header.Get(name)) }
 	if err == io.EOF {
+		c.Share = intern(trailer("keelhaul-share"))
+		c.Fits, _ = strconv.Atoi(trailer("keelhaul-fits"))
 		c.end(cmp.Or(trailer("keelhaul-code"), garbled), "gRPC status "+trailer("grpc-status")+" "+trailer("grpc-message"))
 	}
 	c.end(noAnswer, err.Error())
@@ -169,12 +172,7 @@ func (r *run) submitPacked(gateway int, parts []submission) Attempt {
 	for _, part := range parts {
 		attempt.Chunks, txs = append(attempt.Chunks, part.id), append(txs, r.record.transactions(part.id, &part.Chunk)...)
 	}
-	switch head.Kind {
-	case "malformed":
-		txs = append(txs, tx{Op: "transfer", By: head.Broker, From: 7, To: 7, Asset: cash, Amount: 1})
-	case "forbidden":
-		txs = append(txs, marker(0, 0))
-	}
+	txs = append(txs, offence(head)...)
 	if request := packedRequest(head.Stream, head.First, txs...); rand.IntN(2) == 0 {
 		reply, call := r.call(gateway, head.Broker, "Submit", request)
 		attempt.Call, attempt.Results = call, unpack(reply)
@@ -184,6 +182,7 @@ func (r *run) submitPacked(gateway int, parts []submission) Attempt {
 		code, results := outcome(answer)
 		session.end(code, string(answer.field(3).field(2)))
 		attempt.Call, attempt.Results = session.Call, results
+		attempt.Share, attempt.Fits = intern(string(answer.field(3).field(5))), int(answer.field(3).number(4))
 	}
 	return r.keepAttempt(attempt)
 }

@@ -70,8 +70,8 @@ func (r *run) writeWithPython() {
 		if watchdog.Stop(); !r.observe("the Python client brings every request to an outcome", answered, "chunk %d", chunk.id) {
 			return
 		}
-		call := Call{Span{began, r.now()}, library, statusOf(told.Code), told.Code, "from Python"}
-		attempt := r.keepAttempt(Attempt{call, []int{chunk.id}, told.Results})
+		call := libraryCall(Span{began, r.now()}, told.Code, "from Python")
+		attempt := r.keepAttempt(Attempt{Call: call, Chunks: []int{chunk.id}, Results: told.Results})
 		next += uint64(len(told.Results))
 		if told.Seq > 0 {
 			keep(r, &r.record.Queries, Query{call, []uint32{account}, attempt.lastSeq(), false, told.Seq, map[uint32][]model.Holding{account: told.Holdings}})
@@ -80,12 +80,12 @@ func (r *run) writeWithPython() {
 }
 
 func (r *run) submitFile() {
-	chunk, began := r.newChunk(Chunk{Kind: "traffic", Count: libraryChunk}), r.now()
+	chunk, began := r.newChunk(Chunk{Kind: "file", Count: libraryChunk}), r.now()
 	file, results := r.path+".file", r.path+".file-results"
 	must(os.WriteFile(file, r.jsonOf(chunk, "\n"), 0o600))
 	output, err := exec.Command(r.program, "submit", file, "--results", results, "--cluster", r.path).CombinedOutput()
 	if r.observe("`keelhaul submit` rides out faults and refusals", err == nil, "%s", output) {
-		r.keepAttempt(Attempt{Call{Span{began, r.now()}, library, 200, "ok", "from `submit`"}, []int{chunk.id}, readResults(results)})
+		r.keepAttempt(Attempt{Call: libraryCall(Span{began, r.now()}, "ok", "from `submit`"), Chunks: []int{chunk.id}, Results: readResults(results)})
 	}
 }
 

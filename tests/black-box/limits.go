@@ -21,6 +21,7 @@ func limits() (bool, error) {
 	}
 	r.ruleLimits()
 	r.twins()
+	r.costlyRequests()
 	r.strictPacking()
 	r.resumption()
 	r.requestSizes()

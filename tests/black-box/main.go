@@ -15,8 +15,8 @@ import (
 
 const usage = `usage: independent-check local --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check remote --cluster FILE --seconds S --quiet S [--keelhaul PROGRAM]
-       independent-check operations|endurance --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
-       independent-check surface|limits --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
+       independent-check operations|endurance|cuts|sites|impatient|disasters --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
+       independent-check surface|limits|false-root --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check recheck --record FILE
        independent-check tamper --record FILE
 It exits with 0 if all was kept, 1 if not, and 2 if it could not check.`
@@ -24,7 +24,7 @@ It exits with 0 if all was kept, 1 if not, and 2 if it could not check.`
 var (
 	program    = flag.String("keelhaul", "", "the program; remote needs it only for the audit")
 	folder     = flag.String("dir", "", "local: where to put the cluster")
-	rounds     = flag.Int("rounds", 20, "local: rounds of faults; 20 play every kind once")
+	rounds     = flag.Int("rounds", 20, "rounds of faults; for local, 20 play every kind once")
 	cluster    = flag.String("cluster", "cluster.json", "remote: the file of a new cluster")
 	seconds    = flag.Int("seconds", 120, "remote: how long the load runs")
 	quiet      = flag.Int("quiet", 30, "remote: no fault is in force in this many last seconds of the load")
@@ -36,12 +36,13 @@ var (
 	rate       = flag.Float64("rate", 40000, "transactions offered a second, besides the bursts")
 	accounts   = flag.Uint("accounts", 20000, "a multiple of 20,000, up to 600,000")
 	seed       = flag.Uint64("seed", 1, "fixes each request's contents, and the order of the rounds")
+	store      = flag.String("store", "", "the folder of the venue's store, or of a copy; local has its own, and without one the store's files are not read")
 	recordPath = flag.String("record", "", "the record's file")
 )
 
 func main() {
-	modes := map[string]func() (bool, error){"local": local, "remote": remote, "recheck": recheck, "surface": surface, "limits": limits,
-		"operations": operations, "endurance": endurance,
+	modes := map[string]func() (bool, error){"local": local, "remote": remote, "recheck": recheck, "surface": surface, "limits": limits, "false-root": falseRoot,
+		"operations": operations, "endurance": endurance, "cuts": cuts, "sites": sites, "impatient": impatient, "disasters": disasters,
 		"tamper": func() (bool, error) { return tamper(*recordPath), nil }}
 	if len(os.Args) < 2 || modes[os.Args[1]] == nil {
 		fmt.Println(usage)
@@ -79,6 +80,9 @@ func recheck() (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	if *store != "" {
+		(&run{store: *store, record: record}).readStore()
+	}
 	return check(record).report(), nil
 }
 
@@ -94,7 +98,7 @@ func launch() (*run, error) {
 	}
 	r, err := begin(path)
 	if err == nil {
-		r.up = up
+		r.up, r.store = up, filepath.Join(*folder, "store")
 	}
 	return r, err
 }

@@ -13,9 +13,9 @@ import (
 )
 
 func operations() (bool, error) {
-	return operate(func(*process) {}, func(o *operator) []func() {
+	return operate(firstMachines, func(*process) {}, func(o *operator) []func() {
 		return []func(){o.restartInTurn, o.files, o.swapExecutors, o.strangers, o.knock,
-			func() { o.replace("sequencer") }, func() { o.replace("archive") }, func() { o.replace("ledger") }, o.replaceAfterLostMajority}
+			func() { o.replace("sequencer") }, func() { o.replace("archive") }, func() { o.replace("ledger") }, o.replaceAfterLostMajority, o.renewCertificates, o.replaceSecrets}
 	})
 }
 

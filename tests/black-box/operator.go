@@ -68,7 +68,7 @@ func install(n *node, venue, machine string) *process {
 	must(os.MkdirAll(filepath.Join(home, "disk"), 0o700))
 	n.DataDir = filepath.Join(home, "disk", "data")
 	n.Command = []string{*program, "node", "--config", filepath.Join(home, "node.toml"), "--data-dir", n.DataDir}
-	p := &process{node: n, log: filepath.Join(home, "log"), config: fmt.Sprintf("listen = %q\n", n.host()) + readFile(filepath.Join(*folder, venue, "config", n.Name+".toml"))}
+	p := &process{node: n, cuts: map[string]int{}, log: filepath.Join(home, "log"), config: fmt.Sprintf("listen = %q\n", n.host()) + readFile(filepath.Join(*folder, venue, "config", n.Name+".toml"))}
 	p.writeConfig(p.config)
 	return p
 }
@@ -94,12 +94,15 @@ func (o *operator) deploy() (fresh []*process) {
 	return fresh
 }
 
-// operate makes a cluster, and plays each of some rounds alone, under load.
-func operate(prepare func(*process), rounds func(*operator) []func()) (bool, error) {
-	o := &operator{machines: firstMachines, flags: flag.Args()}
+// newOperator makes a cluster, starts it and sets it up.
+func newOperator(machines string, prepare func(*process)) (*operator, error) {
+	o := &operator{machines: machines, flags: flag.Args()}
+	if *store != "" {
+		o.flags = append(o.flags, "--store", "file://"+*store)
+	}
 	r, err := o.initialise("venue", o.machines)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	r.Nodes = nil
 	o.saboteur = newSaboteur(r)
@@ -110,10 +113,16 @@ func operate(prepare func(*process), rounds func(*operator) []func()) (bool, err
 	// Every recorded call must be answered, so none is made before the gateways have opened their ports.
 	for _, url := range r.Gateways {
 		if !eventually(serviceLimit, func() bool { return r.exchange(url+"/health", "", nil, nil).HTTP != 0 }) {
-			return false, fmt.Errorf("%s does not listen", url)
+			return nil, fmt.Errorf("%s does not listen", url)
 		}
 	}
-	if err := r.setUp(); err != nil {
+	return o, r.setUp()
+}
+
+// operate makes a cluster, and plays each of some rounds alone, under load.
+func operate(machines string, prepare func(*process), rounds func(*operator) []func()) (bool, error) {
+	o, err := newOperator(machines, prepare)
+	if err != nil {
 		return false, err
 	}
 	return o.underLoad(func() {

@@ -35,6 +35,16 @@ func (r *run) query(broker uint32, minSeq uint64) {
 	r.send(q, broker)
 }
 
+func holdingsIn(balances map[uint32]string) []model.Holding {
+	holdings := make([]model.Holding, 0, len(balances))
+	for asset, text := range balances {
+		amount, _ := strconv.ParseUint(text, 10, 64)
+		holdings = append(holdings, model.Holding{Asset: asset, Amount: amount})
+	}
+	slices.SortFunc(holdings, func(a, b model.Holding) int { return cmp.Compare(a.Asset, b.Asset) })
+	return holdings
+}
+
 func (r *run) send(q Query, broker uint32) bool {
 	request := map[string]any{"accounts": q.Accounts}
 	if q.MinSeq > 0 {
@@ -51,13 +61,7 @@ func (r *run) send(q Query, broker uint32) bool {
 	q.Call = r.ask(r.anyGateway(), broker, "/v1/query", body, &answer)
 	q.Seq, q.Holdings = answer.Seq, map[uint32][]model.Holding{}
 	for _, account := range answer.Accounts {
-		holdings := make([]model.Holding, 0, len(account.Balances))
-		for asset, text := range account.Balances {
-			amount, _ := strconv.ParseUint(text, 10, 64)
-			holdings = append(holdings, model.Holding{Asset: asset, Amount: amount})
-		}
-		slices.SortFunc(holdings, func(a, b model.Holding) int { return cmp.Compare(a.Asset, b.Asset) })
-		q.Holdings[account.Account] = holdings
+		q.Holdings[account.Account] = holdingsIn(account.Balances)
 	}
 	keep(r, &r.record.Queries, q)
 	return q.Code == "ok"
@@ -69,19 +73,10 @@ func (r *run) readPosition(broker uint32, stream string, expected uint64) {
 	keep(r, &r.record.Positions, Position{call, answer.Next, expected})
 }
 
-type loggedEntry struct {
-	Result
-	Tx json.RawMessage
-}
-
-func (e loggedEntry) digest() Entry {
-	return Entry{Result{e.Seq, e.Amount, intern(e.Status)}, model.Fingerprint(e.Tx)}
-}
-
 func (r *run) readPage(broker uint32, from, limit uint64) Page {
 	var answer struct {
 		Next    uint64 `json:",string"`
-		Entries []loggedEntry
+		Entries []shownEntry
 	}
 	call := r.ask(r.anyGateway(), broker, fmt.Sprintf("/v1/log?from=%d&limit=%d", from, limit), nil, &answer)
 	page := Page{call, broker, from, answer.Next, nil}
@@ -93,7 +88,7 @@ func (r *run) readPage(broker uint32, from, limit uint64) Page {
 
 // lookUp reads one acknowledged transaction, and records it as a page of one entry.
 func (r *run) lookUp() {
-	var answer struct{ Entry loggedEntry }
+	var answer struct{ Entry shownEntry }
 	seq := r.acknowledged.Load()
 	call := r.ask(r.anyGateway(), 0, fmt.Sprint("/v1/transactions/", seq), nil, &answer)
 	keep(r, &r.record.Pages, Page{call, 0, seq, seq + 1, []Entry{answer.Entry.digest()}})
@@ -163,6 +158,10 @@ func (r *run) startReaders(calls *sync.WaitGroup) {
 	every(200*time.Millisecond, func() { r.readStatus() })
 	every(200*time.Millisecond, r.readProof)
 	every(200*time.Millisecond, r.lookUp)
+	every(250*time.Millisecond, r.sampleStatement)
+	if r.store != "" {
+		calls.Go(func() { r.repeat(5*time.Second, r.countStored) })
+	}
 	every(60*time.Millisecond, func() {
 		newest := r.acknowledged.Load()
 		from := [...]uint64{newest, 1 + rand.Uint64N(newest)}[rand.IntN(2)]

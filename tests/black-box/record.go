@@ -26,10 +26,16 @@ type Call struct {
 	Span
 	Server, HTTP  int
 	Code, Message string
+	Share         string // the share that a refusal names
+	Fits          int    // how many transactions would have been taken, with `too_large`
 }
 
 // library is the Server of a call through one of Keelhaul's own clients, which may try many gateways for long.
 const library = -1
+
+func libraryCall(span Span, code, from string) Call {
+	return Call{Span: span, Server: library, HTTP: statusOf(code), Code: code, Message: from}
+}
 
 const notConnected, noAnswer, garbled = "(not connected)", "(no answer)", "(garbled)"
 
@@ -38,8 +44,8 @@ func (c *Call) refused() bool {
 	return c.Code != "ok" && c.Code != "outcome_unknown" && c.Code != noAnswer && c.Code != garbled
 }
 
-// A Chunk is some transactions that are always sent together. Kind is "set-up", "traffic",
-// or the code with which it must be refused.
+// A Chunk is some transactions that are always sent together. Kind is "set-up", "traffic", "file" if it went by
+// `keelhaul submit`, "read-only" if it went with such a key, or the code with which it must be refused.
 type Chunk struct {
 	Kind, Stream string
 	Broker       uint32
@@ -47,11 +53,17 @@ type Chunk struct {
 	Count        int
 }
 
+// mayBeTaken is false for the chunks that are wrong on purpose.
+func (c *Chunk) mayBeTaken() bool {
+	return c.Kind == "traffic" || c.Kind == "set-up" || c.Kind == "file"
+}
+
 // An Attempt is one POST /v1/transactions, of one chunk or of two that are adjacent in a stream.
 type Attempt struct {
 	Call
 	Chunks  []int
 	Results []Result
+	Legs    []uint32 // a digest of each result's legs, if they were asked for
 }
 
 // A Result is one transaction's acknowledgement.
@@ -64,8 +76,57 @@ type Result struct {
 // An Entry is one line of the log.
 type Entry struct {
 	Result
-	Fingerprint uint64
+	Fingerprint            uint64
+	Time                   int64  // Unix milliseconds
+	Terms, Legs, Reference uint32 // digests: of the date and the failed member, of the legs, and of the stream and number
 }
+
+// A Sighting is an entry in less room. Common is a digest of what is the same for every reader.
+type Sighting struct{ Seq, Common, Legs, Reference uint32 }
+
+// A Book is one account's balance in one asset.
+type Book struct{ Account, Asset uint32 }
+
+// A Feed is all that one broker heard, over many connections.
+type Feed struct {
+	Broker      uint32
+	Connections int
+	Next        uint64 // it has been told of everything before this
+	Seen        []Sighting
+	Balances    map[Book]int64 // made from those entries alone
+	Disorders   []string
+}
+
+// A Statement is one GET /v1/accounts/A/statement.
+type Statement struct {
+	Call
+	Account    uint32
+	Trespasses bool
+	Asked      struct { // 0 where it was left out
+		From, To, Limit uint64
+		Day             int64
+	}
+	From, To, Next              uint64
+	Opening, Closing            []model.Holding
+	Lines, Transactions, Digest uint64
+}
+
+// A Lookup is one GET /v1/streams/NAME/N, for a transaction of a chunk that had been acknowledged.
+type Lookup struct {
+	Call
+	Chunk  int
+	Offset uint64
+	Entry  Entry
+}
+
+// A StoredRow is a digest of a transaction's row in the store, or of all its rows of legs.
+type StoredRow struct{ Seq, Digest uint32 }
+
+// A Store is the two tables, in the order of their files.
+type Store struct{ Transactions, Legs []StoredRow }
+
+// A StoreCount is how many rows the tables had, just after a status had given Stored.
+type StoreCount struct{ Stored, Transactions, Legs uint64 }
 
 // A Query is one POST /v1/query.
 type Query struct {
@@ -94,8 +155,8 @@ type Position struct {
 // A Status is one GET /v1/status.
 type Status struct {
 	Call
-	Sequenced, Executed, Anchored, Published, Final uint64 `json:",string"`
-	Batch                                           struct {
+	Sequenced, Executed, Anchored, Published, Final, Stored uint64 `json:",string"`
+	Batch                                                   struct {
 		Number uint64
 		Hash   string
 	}
@@ -145,6 +206,13 @@ type Audit struct {
 	Ok                    bool
 	Batches, Transactions uint64
 	Root, Reason          string
+	FirstBatch            uint64 `json:"first_batch"`
+}
+
+// A BatchAudit is one `keelhaul audit --batch N --snapshot URL`.
+type BatchAudit struct {
+	Batch uint64
+	Audit
 }
 
 // A Fault is certain to have been in force only within its span.
@@ -157,20 +225,24 @@ type Fault struct {
 // A Record is one run.
 type Record struct {
 	World
-	Pruning   bool // the archives were told to keep less than the promised 10 minutes
-	Began     time.Time
-	Load      Span
-	Chunks    []Chunk
-	Attempts  []Attempt
-	Queries   []Query
-	Pages     []Page
-	Positions []Position
-	Statuses  []Status
-	Proofs    []Proof
-	Heads     []Head
-	Exports   []Export
-	Followed  []Audit                    // each line of `keelhaul audit --follow`
-	Seen      map[model.Hash]LedgerEntry // every entry that the ledger ever showed, rewritten or not
+	Pruning     bool // the archives were told to keep less than the promised 10 minutes
+	Began       time.Time
+	Load        Span
+	Chunks      []Chunk
+	Attempts    []Attempt
+	Queries     []Query
+	Pages       []Page
+	Positions   []Position
+	Statuses    []Status
+	Proofs      []Proof
+	Heads       []Head
+	Exports     []Export
+	Feeds       []Feed
+	Statements  []Statement
+	Lookups     []Lookup
+	StoreCounts []StoreCount
+	Followed    []Audit                    // each line of `keelhaul audit --follow`
+	Seen        map[model.Hash]LedgerEntry // every entry that the ledger ever showed, rewritten or not
 
 	Peaks map[string]int // the highest value that any node showed for some metrics
 
@@ -181,10 +253,12 @@ type Record struct {
 	Failures     []string // what did not come back, or ended by itself
 
 	// Read after the last fault.
-	Log     []Entry
-	Chain   []LedgerEntry
-	Audit   *Audit
-	Drained bool // whether everything had to become final
+	Log         []Entry
+	Chain       []LedgerEntry
+	Audit       *Audit
+	BatchAudits []BatchAudit
+	Store       *Store // nil if it is out of reach
+	Drained     bool   // whether everything had to become final
 }
 
 // intern keeps millions of equal statuses from each taking memory.

@@ -3,11 +3,12 @@ package main
 // One run: set-up, load, and then reading back what the cluster and the ledger kept.
 
 import (
-	"encoding/json"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -28,7 +29,7 @@ func (r *run) setUp() error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	chunk := r.newChunk(Chunk{"set-up", "set-up", 0, 1, 1 + len(r.record.setUp())})
-	if !eventually(recoveryLimit, func() bool { seq, _ := r.settle(&calls, chunk); return seq > 0 }) {
+	if !eventually(recoveryLimit, func() bool { answer, _ := r.settle(&calls, chunk); return answer.Code == "ok" }) {
 		return errors.New("the set-up was not acknowledged")
 	}
 	return nil
@@ -37,7 +38,10 @@ func (r *run) setUp() error {
 // load runs the clients for as long as meanwhile takes.
 func (r *run) load(rate float64, meanwhile func()) {
 	var calls sync.WaitGroup
-	r.record.Load.Start = r.now()
+	r.record.Load.Start = cmp.Or(r.record.Load.Start, r.now())
+	r.stopping.Store(false)
+	r.abandoned.Store(false)
+	r.finishFeeds = r.listen()
 	r.say("LOAD BEGINS at Unix time %d", time.Now().Unix())
 	r.startWriters(&calls, rate)
 	r.startReaders(&calls)
@@ -61,18 +65,20 @@ func (r *run) collect(drain bool) {
 	var calls sync.WaitGroup
 	var last uint64
 	closing := r.newChunk(Chunk{"traffic", "closing", 0, 1, 2})
-	eventually(recoveryLimit, func() bool { last, _ = r.settle(&calls, closing); return last > 0 })
+	eventually(recoveryLimit, func() bool { answer, _ := r.settle(&calls, closing); last = answer.lastSeq(); return last > 0 })
 	if last == 0 {
 		r.fail("the cluster takes no transactions after the faults")
 	}
 	last = r.acknowledged.Load()
 	r.record.Drained = drain
 	calls.Go(func() { r.collectLedger(last, drain) })
+	calls.Go(func() { r.collectStore(last) })
+	calls.Go(func() { r.finishFeeds(last) })
+	r.collectLog(last)
 	if r.record.Pruning {
 		r.exportLog()
-	} else {
-		r.collectLog(last)
 	}
+	r.collectStatements()
 	r.collectBalances()
 	if r.program != "" {
 		r.exportBalances()
@@ -81,7 +87,7 @@ func (r *run) collect(drain bool) {
 }
 
 func (r *run) collectLog(last uint64) {
-	const readers, pageMax = 4, 20000
+	const readers, pageMax = 8, 20000
 	r.record.Log = make([]Entry, last)
 	var group sync.WaitGroup
 	for i := range uint64(readers) {
@@ -103,7 +109,7 @@ func (r *run) collectLog(last uint64) {
 	r.say("read the log")
 }
 
-// exportLog is for a log whose beginning only the base ledger still has.
+// exportLog is for a log whose beginning the archives have pruned.
 func (r *run) exportLog() {
 	log, results := r.path+".log", r.path+".results"
 	var group sync.WaitGroup
@@ -117,13 +123,12 @@ func (r *run) exportLog() {
 		})
 	}
 	group.Wait()
-	for _, result := range readResults(results) {
-		r.record.Log = append(r.record.Log, Entry{Result: result})
+	exported, lines := readResults(results), slices.Collect(strings.Lines(readFile(log)))
+	same := len(exported) == len(r.record.Log) && len(lines) == len(exported)
+	for i := 0; same && i < len(lines); i++ {
+		same = exported[i] == r.record.Log[i].Result && model.Fingerprint([]byte(strings.TrimSpace(lines[i]))) == r.record.Log[i].Fingerprint
 	}
-	lines := strings.Split(readFile(log), "\n")
-	for i := range min(len(lines), len(r.record.Log)) {
-		r.record.Log[i].Fingerprint = model.Fingerprint([]byte(lines[i]))
-	}
+	r.observe("`export log` and `export results` give the whole log, pruned or not", same, "%d and %d of %d", len(lines), len(exported), len(r.record.Log))
 	r.say("exported the log")
 }
 
@@ -138,7 +143,7 @@ func readResults(path string) (results []Result) {
 }
 
 func (r *run) collectBalances() {
-	for first := uint32(0); first < r.record.hotAccount(brokers+1); first += 5000 {
+	for first := uint32(0); first < r.record.hotAccount(modestBroker+1); first += 5000 {
 		var q Query
 		for i := range uint32(5000) {
 			q.Accounts = append(q.Accounts, first+i)
@@ -171,10 +176,12 @@ func (r *run) collectLedger(last uint64, drain bool) {
 	if r.program == "" {
 		return
 	}
-	output, err := exec.Command(r.program, "audit", "--json", "--cluster", r.path).Output()
-	r.record.Audit = &Audit{}
-	if json.Unmarshal(output, r.record.Audit) != nil || err != nil {
-		r.record.Audit.Ok, r.record.Audit.Reason = false, fmt.Sprintf("%s (%v)", output, err)
+	var audits sync.WaitGroup
+	if reached.published.batch > 0 && r.store != "" {
+		audits.Go(func() { r.auditFromSnapshots(reached.published.batch) })
 	}
+	audit, _ := r.audit()
+	r.record.Audit = &audit
+	audits.Wait()
 	r.say("the audit is done")
 }

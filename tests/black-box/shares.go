@@ -4,10 +4,12 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,25 +27,56 @@ func (r *run) sessionCount() {
 	r.expectCall(claim, "ok", broker+1, "Submit", packedRequest("", 0, marker(0, broker+1)))
 }
 
-func (r *run) connectionCount() {
-	const claim, kept, extra = "a gateway keeps 4,096 connections, and a newcomer pushes out an idle one", 4096, 200
+// crowd opens connections to a gateway, each of which first sends a request if it has a key. It counts those that the gateway closes.
+func (r *run) crowd(claim string, count int, key string) int {
 	var closed atomic.Int64
 	var readers sync.WaitGroup
-	r.client.CloseIdleConnections()
-	for range kept + extra {
+	var connections []net.Conn
+	for range count {
 		connection, err := net.Dial("tcp", strings.TrimPrefix(r.Gateways[1], "http://"))
 		must(err)
+		defer connection.Close()
+		if connections = append(connections, connection); key != "" {
+			fmt.Fprintf(connection, "GET /v1/streams/none HTTP/1.1\r\nHost: venue\r\nAuthorization: Bearer %s\r\n\r\n", key)
+			connection.Read(make([]byte, 1)) // by its answer the key has been seen
+		}
+	}
+	r.expect(claim, "ok", r.ask(1, 1, "/v1/transactions", []byte(`{"txs":[`+payment+`]}`), nil))
+	for _, connection := range connections {
 		readers.Go(func() {
-			defer connection.Close()
-			connection.SetDeadline(time.Now().Add(3 * time.Second))
+			connection.SetDeadline(time.Now().Add(time.Second))
 			if _, err := io.Copy(io.Discard, connection); !os.IsTimeout(err) {
 				closed.Add(1)
 			}
 		})
 	}
-	r.expect(claim, "ok", r.ask(1, 1, "/v1/transactions", []byte(`{"txs":[`+payment+`]}`), nil))
 	readers.Wait()
-	r.observe(claim, extra <= closed.Load() && closed.Load() < 2*extra, "%d were closed", closed.Load())
+	return int(closed.Load())
+}
+
+func (r *run) connectionCount() {
+	const claim, extra = "a gateway keeps 2,048 connections of strangers and 4,096 of brokers, and a newcomer pushes out an idle one", 200
+	for key, kept := range map[string]int{"": 2048, r.Keys[80]: 4096} {
+		r.client.CloseIdleConnections()
+		closed := r.crowd(claim, kept+extra, key)
+		r.observe(claim, extra <= closed && closed < 2*extra, "%d were closed, where %d are kept", closed, kept)
+	}
+}
+
+// costlyRequests needs the set-up's rules, which declare a cost of 400,000.
+func (r *run) costlyRequests() {
+	const claim, broker = "shares: a request that is too costly says exactly how much of it fits, and adds nothing", 2
+	trade := tx{Op: "trade", By: broker, Buyer: marketMaker, Seller: r.record.hotAccount(broker), Asset: holdingsOf(broker)[0], Quantity: 10, Price: 1e6}
+	post := func(count int) Call {
+		return r.post(broker, strings.Join(slices.Repeat([]string{string(trade.AppendJSON(nil, true))}, count), ","))
+	}
+	before, whole := r.readStatus().Executed, post(8000)
+	if !r.observe(claim, whole.Code == "too_large" && whole.HTTP == 413 && whole.Fits > 0, "%s", whole.describe()) {
+		return
+	}
+	r.expect(claim, "too_large", post(whole.Fits+1))
+	r.observe(claim, r.readStatus().Executed == before, "something was sequenced")
+	r.expect(claim, "ok", post(whole.Fits))
 }
 
 // holdCalls begins calls whose bodies never end, and counts those that are refused for it.

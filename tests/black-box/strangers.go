@@ -25,7 +25,8 @@ func (o *operator) expectShutOut(p *process, what string) {
 		return p.metric("messages_received_total") == heard && p.metric("uptime_seconds") >= 2
 	}
 	o.observe(shutOut, eventually(serviceLimit, func() bool { return deaf(p) }), "%s still hears from the cluster, or has ended", what)
-	o.observe(shutOut, !deaf(o.role(p.Role)[0]), "no member hears anything either")
+	members := slices.DeleteFunc(o.role(p.Role), func(member *process) bool { return member == p })
+	o.observe(shutOut, !deaf(members[0]), "no member hears anything either")
 	kill(p)
 }
 

@@ -4,8 +4,10 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,13 +26,57 @@ func surface() (bool, error) {
 	r.vectors()
 	r.requestLimits()
 	r.keys()
+	r.atTheDoor()
 	r.revocationMissed()
 	r.proofs()
 	r.auditFlags()
-	r.repeatsAcross(r.falseRoot)
+	r.repeatsAcross(r.falseBody)
 	r.pendingEntries()
 	r.noticeBoard()
 	return observed(r.record).report(), nil
+}
+
+// falseRoot needs a cluster of its own, as a venue halts only once.
+func falseRoot() (bool, error) {
+	const claim = "a venue that finds another's header on the ledger acknowledges and reads nothing"
+	r, err := launch()
+	if err != nil {
+		return false, err
+	}
+	r.postFalsehood("a false root fails the audit, and is upheld when challenged", func(entry LedgerEntry, p posting) ([]byte, uint64) {
+		honest := p.headers[len(p.headers)-1]
+		forged := honest
+		forged.root[0]++
+		forgedHash := forged.hash()
+		return bytes.Replace(bytes.Replace(entry.Payload, honest.root[:], forged.root[:], 1), p.mark.headerHash[:], forgedHash[:], 1), forged.number
+	})
+	for gateway, url := range r.Gateways {
+		r.observe(claim, eventually(time.Minute, func() bool { return r.exchange(url+"/health", "", nil, nil).HTTP == 503 }), "%s is healthy", url)
+		written := r.ask(gateway, 1, "/v1/transactions", []byte(`{"txs":[`+payment+`]}`), nil)
+		r.observe(claim, written.HTTP == 503, "%s", written.describe())
+		r.expect(claim, "unavailable", r.ask(gateway, 1, "/v1/query", []byte(`{"accounts":[1000]}`), nil))
+	}
+	return observed(r.record).report(), nil
+}
+
+func (r *run) atTheDoor() {
+	const claim = "at the door: a broker's key may submit none of the venue's operations, and an unknown parameter is malformed"
+	before, tried := r.readStatus().Executed, map[string]bool{"set_authority": true}
+	d := r.dealer()
+	operations := r.record.setUp()
+	for range 1000 {
+		operations = append(operations, d.administration(0))
+	}
+	for _, t := range operations {
+		if !tried[t.Op] {
+			tried[t.Op] = true
+			r.expect(claim, "forbidden", r.post(1, payment+","+string(t.AppendJSON(nil, false))))
+		}
+	}
+	r.observe(claim, r.readStatus().Executed == before, "something was sequenced")
+	for _, path := range []string{"log", "feed", "status", "assets", "accounts/1000", "accounts/1000/statement", "streams/desk", "transactions/1"} {
+		r.expect(claim, "malformed", r.ask(0, 1, "/v1/"+path+"?form=1", nil, nil))
+	}
 }
 
 // command runs the program, and holds it to an exit code and to something that it must print.
@@ -86,6 +132,9 @@ func (r *run) keys() {
 	r.expect(private, "forbidden", r.ask(0, 2, "/v1/query", []byte(`{"accounts":[999]}`), nil))
 	r.expect(private, "forbidden", r.ask(0, 2, "/v1/proof?account=1000&asset=1", nil, nil))
 	r.expect(private, "not_found", r.ask(0, 2, "/v1/transactions/1", nil, nil))
+	r.expect(private, "forbidden", r.ask(0, 2, "/v1/accounts/1000", nil, nil))
+	r.expect(private, "forbidden", r.ask(0, 2, "/v1/accounts/999/statement", nil, nil))
+	r.expect(private, "not_found", r.ask(0, 2, "/v1/streams/set-up/1", nil, nil))
 	r.expect(private, "forbidden", r.ask(0, 2, "/v1/keys", []byte(`{"broker":1}`), nil))
 	r.expect(keyed, "unauthenticated", r.exchange(r.Gateways[0]+"/v1/status", "", nil, nil))
 	var made struct{ ID, Key string }
@@ -159,28 +208,48 @@ func (r *run) newestEntry() (newest LedgerEntry) {
 	return newest
 }
 
-// falseRoot plays a dishonest venue: it takes back the newest entry, and posts it again with another root.
-func (r *run) falseRoot() {
-	const claim = "a false root fails the audit, is upheld when challenged, and halts the venue"
+// falseBody leaves the headers as the venue made them, so that only the audit can tell that something is wrong.
+func (r *run) falseBody() {
+	const claim = "a false body fails the audit, is upheld when challenged, and halts the venue, whose reads go on"
+	r.postFalsehood(claim, func(entry LedgerEntry, p posting) ([]byte, uint64) {
+		var stream []byte
+		for height := uint64(1); height < entry.Height; height++ {
+			_, entries := r.readLedger(height)
+			earlier, _ := parsePosting(entries[0].Payload)
+			stream = append(stream, earlier.body...)
+		}
+		// The bytes after the last frame's length belong to the last batch.
+		body, last := slices.Clone(p.body), []byte(nil)
+		for frames := (scanner{rest: body}); len(frames.rest) > 0 && !frames.broken; {
+			length := frames.number() / 2
+			last, frames.rest = frames.rest[:length], frames.rest[length:]
+		}
+		for i := range last {
+			last[i] ^= 0x55
+		}
+		head := bytes.TrimSuffix(entry.Payload[:len(entry.Payload)-len(body)], binary.AppendUvarint(nil, p.mark.end.crc))
+		checksum := crc32.ChecksumIEEE(append(stream, body...))
+		return slices.Concat(head, binary.AppendUvarint(nil, uint64(checksum)), body), p.mark.published.batch
+	})
+	eventually(time.Minute, func() bool { return r.post(1, payment).Code == "halted" })
+	r.expect(claim, "halted", r.post(1, payment))
+	r.expect(claim, "ok", r.ask(0, 1, "/v1/query", []byte(`{"accounts":[1000]}`), nil))
+}
+
+// postFalsehood plays a dishonest venue: it takes back the newest entry, and posts a forgery of it, in which one batch is wrong.
+func (r *run) postFalsehood(claim string, forge func(LedgerEntry, posting) (payload []byte, batch uint64)) {
 	entry, posters := r.newestEntry(), newSaboteur(r).role("poster")
 	p, err := parsePosting(entry.Payload)
 	must(err)
 	kill(posters...)
-	honest := p.headers[len(p.headers)-1]
-	forged := honest
-	forged.root[0]++
-	forgedHash := forged.hash()
-	payload := bytes.Replace(bytes.Replace(entry.Payload, honest.root[:], forged.root[:], 1), p.mark.headerHash[:], forgedHash[:], 1)
+	payload, batch := forge(entry, p)
 	body, _ := json.Marshal(map[string]any{"height": entry.Height, "parent": entry.Parent, "payload": payload})
 	r.expect(claim, "ok", r.exchange(r.Ledgers[0]+"/v1/rewrite", r.LedgerToken, []byte(`{"depth":1,"replace":false}`), nil))
 	r.expect(claim, "ok", r.exchange(r.Ledgers[0]+"/v1/append", r.LedgerToken, body, nil))
 	r.expect("the ledger rejects a repeated append", "stale", r.exchange(r.Ledgers[0]+"/v1/append", r.LedgerToken, body, nil))
 	start(posters...)
-	r.command(claim, 0, "Upheld", "challenge", "--cluster", r.path, "--batch", fmt.Sprint(forged.number))
-	r.command(claim, 1, fmt.Sprintf(`"wrong_batch":%d`, forged.number), "audit", "--cluster", r.path, "--json")
-	eventually(time.Minute, func() bool { return r.post(1, payment).Code == "halted" })
-	r.expect(claim, "halted", r.post(1, payment))
-	r.expect(claim, "ok", r.ask(0, 1, "/v1/query", []byte(`{"accounts":[1000]}`), nil))
+	r.command(claim, 0, "Upheld", "challenge", "--cluster", r.path, "--batch", fmt.Sprint(batch))
+	r.command(claim, 1, fmt.Sprintf(`"wrong_batch":%d`, batch), "audit", "--cluster", r.path, "--json")
 }
 
 // auditFlags needs a first batch that is final.
@@ -206,7 +275,15 @@ func (r *run) repeatsAcross(halt func()) {
 	s := newSaboteur(r)
 	for _, restart := range []bool{false, true} {
 		if restart {
-			s.round(card{func() { s.crash("kill-everything", s.all, nil) }, true})
+			s.crash("kill-everything", s.all, nil)
+			// The ledger holds a body that the posters did not make, so they must not call themselves healthy.
+			posters := s.role("poster")
+			s.all = slices.DeleteFunc(s.all, func(p *process) bool { return p.Role == "poster" })
+			s.awaitHealth()
+			for _, p := range posters {
+				diverged := eventually(serviceLimit, func() bool { return p.metric("stream_diverged") == 1 && r.exchange(p.URL+"/health", "", nil, nil).HTTP == 503 })
+				r.observe("a poster whose stream is not the ledger's fails /health", diverged, "%s", p.Name)
+			}
 		}
 		for gateway := range r.Gateways {
 			var again struct{ Results []Result }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +27,20 @@ func looseAck(r *Record) *Attempt {
 
 func goodQuery(r *Record) *Query {
 	return middle(r.Queries, func(q *Query) bool { return q.Code == "ok" && q.MinSeq == 0 })
+}
+
+func goodStatement(r *Record) *Statement {
+	return middle(r.Statements, func(s *Statement) bool { return s.Code == "ok" && s.Lines > 0 && len(s.Opening) > 0 })
+}
+
+func modestAttempt(r *Record) *Attempt {
+	return middle(r.Attempts, func(a *Attempt) bool { return r.Chunks[a.Chunks[0]].Broker == modestBroker })
+}
+
+// foreignSighting finds an event of an ordinary broker's feed that differs from the entry in the venue's log.
+func foreignSighting(r *Record, differs func(*Sighting, *Entry) bool) *Sighting {
+	feed := middle(r.Feeds, func(f *Feed) bool { return f.Broker <= brokers })
+	return middle(feed.Seen, func(s *Sighting) bool { return differs(s, &r.Log[s.Seq-1]) })
 }
 
 func entryWithHeaders(r *Record) *LedgerEntry {
@@ -83,24 +99,72 @@ var forgeries = []struct {
 	{"stop for a change", "changes need no stop", func(r *Record) { r.Faults = []Fault{{r.Load, "change-all", nil}} }},
 	{"answer late", "within 5 s", func(r *Record) { r.Absences = nil; looseAck(r).End += 5 * time.Second }},
 	{"acknowledge without a majority", "nothing new is acknowledged", func(r *Record) { r.Faults = []Fault{{r.Load, "lost-majority", nil}} }},
+	{"change a leg", "the legs are the model's", func(r *Record) { r.Log[len(r.Log)/2].Legs++ }},
+	{"change a date", "the date, the failed member", func(r *Record) { r.Log[len(r.Log)/2].Terms++ }},
+	{"turn the clock back", "time never decreases", func(r *Record) { r.Log[len(r.Log)/2].Time -= 60000 }},
+	{"stamp an hour late", "the time lies between", func(r *Record) { r.Began = r.Began.Add(-time.Hour) }},
+	{"give a result other legs", "come with a result", func(r *Record) { middle(r.Attempts, func(a *Attempt) bool { return len(a.Legs) > 0 }).Legs[0]++ }},
+	{"look up the next number", "a reference leads", func(r *Record) {
+		middle(r.Lookups, func(l *Lookup) bool { return l.Code == "ok" && l.Offset > 0 }).Offset--
+	}},
+	{"skip an event of a feed", "each of its broker's entries once", func(r *Record) {
+		feed := &r.Feeds[0]
+		feed.Seen = slices.DeleteFunc(feed.Seen, func(s Sighting) bool { return s.Legs != 0 && s.Seq%1000 == 0 })
+	}},
+	{"repeat an event of a feed", "each of its broker's entries once", func(r *Record) { r.Feeds[0].Seen = slices.Insert(r.Feeds[0].Seen, 9, r.Feeds[0].Seen[9]) }},
+	{"give a broker another's feed", "each of its broker's entries once", func(r *Record) { r.Feeds[0].Broker = r.Feeds[1].Broker }},
+	{"show a broker a leg that is not its business", "its own legs and references", func(r *Record) {
+		seen := foreignSighting(r, func(s *Sighting, e *Entry) bool { return s.Legs != e.Legs })
+		seen.Legs = r.Log[seen.Seq-1].Legs
+	}},
+	{"show a broker another's reference", "its own legs and references", func(r *Record) {
+		seen := foreignSighting(r, func(s *Sighting, e *Entry) bool { return s.Reference != e.Reference })
+		seen.Reference = r.Log[seen.Seq-1].Reference
+	}},
+	{"give a feed another time", "the same for every reader", func(r *Record) { r.Feeds[0].Seen[9].Common++ }},
+	{"book a unit too much", "rebuilds each of its balances", func(r *Record) { r.Feeds[0].Balances[Book{r.hotAccount(r.Feeds[0].Broker), cash}]++ }},
+	{"change a statement's line", "the lines are", func(r *Record) { goodStatement(r).Digest++ }},
+	{"change a statement's opening", "opening and closing", func(r *Record) { goodStatement(r).Opening[0].Amount++ }},
+	{"end a statement early", "the range is", func(r *Record) {
+		middle(r.Statements, func(s *Statement) bool { return s.Code == "ok" && s.Next > 0 }).Next = 0
+	}},
+	{"show a statement to a stranger", "the right one", func(r *Record) { goodStatement(r).Trespasses = true }},
+	{"lose a row of the store", "each transaction has one row", func(r *Record) { r.Store.Transactions = r.Store.Transactions[:len(r.Log)-1] }},
+	{"repeat a leg in the store", "each leg of the model", func(r *Record) { r.Store.Legs = slices.Insert(r.Store.Legs, 9, r.Store.Legs[9]) }},
+	{"call too much stored", "all up to `stored`", func(r *Record) { r.StoreCounts[0].Stored = uint64(len(r.Log)) }},
+	{"audit another batch", "`audit --batch`", func(r *Record) { r.BatchAudits[0].Batch++ }},
+	{"take a revoked key's request", "a wrong request adds nothing", func(r *Record) { r.Chunks[looseAck(r).Chunks[0]].Kind = "unauthenticated" }},
+	{"blame the modest broker", "never over one", func(r *Record) { modestAttempt(r).Share = "ledger" }},
+	{"call a small request too large", "only for a costly request", func(r *Record) {
+		a := modestAttempt(r)
+		a.Code, a.HTTP, a.Fits = "too_large", 413, 1
+	}},
 }
 
-func tamper(path string) (allCaught bool) {
-	allCaught = true
-	var before map[string]*tally
-	for _, forgery := range forgeries {
+func tamper(path string) bool {
+	const atOnce = 6
+	load := func() *Record {
 		record, err := loadRecord(path)
 		must(err)
-		if before == nil {
-			before = check(record).claims
-		}
-		forgery.forge(record)
-		after := check(record)
-		caught := slices.ContainsFunc(after.broken(), func(claim string) bool {
-			return strings.Contains(claim, forgery.breaks) && (before[claim] == nil || after.claims[claim].broken > before[claim].broken)
-		})
-		fmt.Printf("%-7s %s\n", map[bool]string{true: "caught", false: "MISSED"}[caught], forgery.name)
-		allCaught = allCaught && caught
+		return record
 	}
-	return allCaught
+	before, turns := check(load()).claims, make(chan struct{}, atOnce)
+	var missed atomic.Bool
+	var group sync.WaitGroup
+	for _, forgery := range forgeries {
+		turns <- struct{}{}
+		group.Go(func() {
+			defer func() { <-turns }()
+			record := load()
+			forgery.forge(record)
+			after := check(record)
+			caught := slices.ContainsFunc(after.broken(), func(claim string) bool {
+				return strings.Contains(claim, forgery.breaks) && (before[claim] == nil || after.claims[claim].broken > before[claim].broken)
+			})
+			fmt.Printf("%-7s %s\n", map[bool]string{true: "caught", false: "MISSED"}[caught], forgery.name)
+			missed.CompareAndSwap(false, !caught)
+		})
+	}
+	group.Wait()
+	return !missed.Load()
 }

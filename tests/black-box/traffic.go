@@ -24,6 +24,7 @@ const (
 	stressRule, churnRule  = 1, 2
 	churnRounds            = 16000 // about 200,000 instructions, as the stress rule at 250
 	stormBond, maturesSoon = 28, 30
+	chunksPerDay           = 3000
 	farAccounts            = 1<<32 - 4000 // opened while the load runs
 )
 
@@ -55,7 +56,7 @@ func (w World) setUp() []tx {
 	for id := uint32(firstBond); id < assetsEnd; id++ {
 		txs = append(txs, listing(id), tx{Op: "issue", Asset: id, First: marketMaker, Count: 2, Amount: 1e14}, ruleFor(id, 0))
 	}
-	for broker := uint32(1); broker <= brokers; broker++ {
+	for broker := uint32(1); broker <= modestBroker; broker++ {
 		txs = append(txs, tx{Op: "set_authority", Account: marketMaker, Broker: broker, Allowed: true, BandBps: 10000})
 		for first := w.hotAccount(broker); first < w.hotAccount(broker+1); first += 500 {
 			txs = append(txs, tx{Op: "open_accounts", First: first, Count: 500, Broker: broker, Class: [...]uint32{0, 1, 0, 3, 0, 0, 0, 0, 0, 0, 255}[broker%11]},
@@ -119,15 +120,23 @@ func (w World) transactions(id int, c *Chunk) []tx {
 	d := dealer{w, rand.New(rand.NewPCG(w.Seed, uint64(id)))}
 	for len(txs) < c.Count {
 		var t tx
+		by := c.Broker
 		switch draw := d.IntN(1000); {
-		case c.Broker == 0 && draw < 30, draw == 999:
+		case c.Broker == 0 && draw < 30:
 			t = d.administration(id)
+		case c.Broker == 0 && draw >= 992:
+			// A broker's own key is stopped at the door, so only the venue can sequence one of its operations in a broker's name.
+			t, by = d.administration(id), d.broker()
+		case c.Broker == hostileBroker:
+			t = d.hostility(id)
+		case c.Broker == modestBroker:
+			t = d.modesty()
 		case c.Broker == 0:
 			t = d.dealing(d.broker())
 		default:
 			t = d.dealing(c.Broker)
 		}
-		t.By = c.Broker
+		t.By = by
 		txs = append(txs, t)
 	}
 	return txs
@@ -212,7 +221,7 @@ func (d dealer) administration(chunk int) tx {
 	case draw < 56:
 		return tx{Op: "set_date", Date: firstDay + 3650} // a mistyped year
 	case draw < 60:
-		return tx{Op: "set_date", Date: firstDay + int64(chunk/3000) - d.Int64N(2)}
+		return tx{Op: "set_date", Date: firstDay + int64(chunk/chunksPerDay) - d.Int64N(2)}
 	case draw < 68:
 		return ruleFor(asset, d.Uint64N(2))
 	case draw < 78:

@@ -32,8 +32,16 @@ func (r *run) submit(gateway int, parts ...submission) Attempt {
 	if *clients && rand.IntN(2) == 0 {
 		return r.submitPacked(gateway, parts)
 	}
+	return r.submitJSON(gateway, r.Keys[parts[0].Broker], parts...)
+}
+
+func (r *run) submitJSON(gateway int, key string, parts ...submission) Attempt {
 	var attempt Attempt
 	head, body := parts[0], []byte("{")
+	wantsLegs := head.id%16 == 1
+	if wantsLegs {
+		body = append(body, `"legs":true,`...)
+	}
 	if head.Stream != "" {
 		body = fmt.Appendf(body, `"stream":%q,"first":%d,`, head.Stream, head.First)
 	}
@@ -41,20 +49,53 @@ func (r *run) submit(gateway int, parts ...submission) Attempt {
 	for _, part := range parts {
 		attempt.Chunks = append(attempt.Chunks, part.id)
 		for _, t := range r.record.transactions(part.id, &part.Chunk) {
-			body = append(t.AppendJSON(body, part.id%2 == 0), ',')
+			body = append(t.AppendJSON(body, part.id%2 == 0 || t.By != part.Broker), ',')
 		}
 	}
-	switch head.Kind {
-	case "malformed":
-		body = append(body, `{"op":"transfer","from":7,"to":7,"asset":1,"amount":1},`...)
-	case "forbidden":
-		body = append(body, `{"op":"transfer","by":0,"from":1,"to":2,"asset":1,"amount":1},`...)
+	for _, t := range offence(head) {
+		body = append(t.AppendJSON(body, true), ',')
 	}
-	var answer struct{ Results []Result }
-	attempt.Call = r.ask(gateway, head.Broker, "/v1/transactions", append(body[:len(body)-1], "]}"...), &answer)
-	attempt.Results = answer.Results
+	var answer struct{ Results []shownEntry }
+	attempt.Call = r.exchange(r.Gateways[gateway]+"/v1/transactions", key, append(body[:len(body)-1], "]}"...), &answer)
+	attempt.Server, attempt.Results = gateway, make([]Result, len(answer.Results))
+	for i, result := range answer.Results {
+		attempt.Results[i] = Result{result.Seq, result.Amount, result.Status}
+		if wantsLegs {
+			attempt.Legs = append(attempt.Legs, digestLegs(legsOf(result.Legs)))
+		}
+	}
 	return r.keepAttempt(attempt)
 }
+
+// offence is what is added to a chunk so that it must be refused.
+func offence(s submission) []tx {
+	switch {
+	case s.Kind == "malformed":
+		return []tx{{Op: "transfer", By: s.Broker, From: 7, To: 7, Asset: cash, Amount: 1}}
+	case s.Kind == "forbidden" && s.id%2 == 0:
+		return []tx{marker(0, 0)}
+	case s.Kind == "forbidden":
+		venues := dealer{World{PerBroker: 500}, rand.New(rand.NewPCG(0, uint64(s.id)))}.administration(0)
+		venues.By = s.Broker
+		return []tx{venues}
+	}
+	return nil
+}
+
+// submitSplit sends a request without a stream. If it is too costly to be taken whole, as many transactions go in smaller ones.
+func (r *run) submitSplit(calls *sync.WaitGroup, broker uint32, count int) {
+	attempt := r.submit(r.anyGateway(), r.newChunk(Chunk{Kind: "traffic", Broker: broker, Count: count}))
+	if attempt.Code != "too_large" || attempt.Fits >= count || count <= 2 {
+		return
+	}
+	for piece := smallerThan(attempt.Fits); count > 1; count -= piece {
+		size := min(piece, count)
+		calls.Go(func() { r.submitSplit(calls, broker, size) })
+	}
+}
+
+// smallerThan leaves a margin, as the next request has other transactions than the one of which so many would have fitted.
+func smallerThan(fits int) int { return max(2, fits*3/4) }
 
 func (r *run) keepAttempt(attempt Attempt) Attempt {
 	for i := range attempt.Results {
@@ -75,8 +116,8 @@ func (a *Attempt) lastSeq() uint64 {
 }
 
 // settle sends a stream's request until it has results, or every attempt was refused. A slow attempt is
-// left running beside the next. It gives the last sequence number, or 0, and whether the outcome is known.
-func (r *run) settle(calls *sync.WaitGroup, parts ...submission) (uint64, bool) {
+// left running beside the next. It gives the last answer, and whether the outcome is known.
+func (r *run) settle(calls *sync.WaitGroup, parts ...submission) (Attempt, bool) {
 	answers, over := make(chan Attempt), make(chan struct{})
 	defer close(over)
 	gateway, open, inDoubt := r.anyGateway(), 0, false
@@ -94,13 +135,16 @@ func (r *run) settle(calls *sync.WaitGroup, parts ...submission) (uint64, bool) 
 		send() // a race through two gateways
 	}
 	for deadline := r.now() + recoveryLimit; r.now() < deadline; {
+		if r.abandoned.Load() {
+			return Attempt{}, false
+		}
 		select {
 		case answer := <-answers:
 			if open--; answer.Code == "ok" {
-				return answer.lastSeq(), true
+				return answer, true
 			}
 			if inDoubt = inDoubt || !answer.refused(); open == 0 && !inDoubt && answer.Code != notConnected {
-				return 0, true
+				return answer, true
 			}
 			if open == 0 {
 				time.Sleep(writeGap)
@@ -111,7 +155,7 @@ func (r *run) settle(calls *sync.WaitGroup, parts ...submission) (uint64, bool) 
 		}
 	}
 	r.fail("chunk %d had no outcome after %v", parts[0].id, recoveryLimit)
-	return 0, false
+	return Attempt{}, false
 }
 
 // A pacer says how many transactions have come due.
@@ -128,18 +172,31 @@ func (p *pacer) due() int {
 
 // writeStream is one broker's desk. After a refusal it gives the same numbers to other transactions.
 func (r *run) writeStream(calls *sync.WaitGroup, broker uint32, name string, rate float64) {
-	pace, next := pacer{rate, time.Now()}, uint64(1)
+	var position struct{ Next uint64 } // not 1, if this load follows a recovery
+	if !eventually(recoveryLimit, func() bool { return r.ask(r.anyGateway(), broker, "/v1/streams/"+name, nil, &position).Code == "ok" }) {
+		r.fail("broker %d cannot learn where its stream stands", broker)
+		return
+	}
+	pace, next := pacer{rate, time.Now()}, position.Next
 	var done []submission
-	for ; !r.stopping.Load(); time.Sleep(writeGap) {
-		fresh := r.newChunk(Chunk{"traffic", name, broker, next, pace.due()})
+	for owed, piece := 0, chunkMax; !r.stopping.Load(); {
+		if owed < 2 {
+			time.Sleep(writeGap)
+			owed, piece = pace.due(), chunkMax
+		}
+		fresh := r.newChunk(Chunk{"traffic", name, broker, next, min(owed, piece)})
 		parts := []submission{fresh}
 		if len(done) > 0 && rand.IntN(25) == 0 {
 			parts = []submission{done[len(done)-1], fresh} // partly used, and partly new
 		}
-		seq, known := r.settle(calls, parts...)
+		answer, known := r.settle(calls, parts...)
+		seq := answer.lastSeq()
 		if !known {
 			return
-		} else if seq == 0 {
+		} else if answer.Code == "too_large" {
+			piece = smallerThan(min(answer.Fits, fresh.Count))
+			continue
+		} else if owed -= fresh.Count; seq == 0 {
 			continue
 		}
 		done, next = append(done, fresh), next+uint64(fresh.Count)
@@ -153,6 +210,8 @@ func (r *run) writeStream(calls *sync.WaitGroup, broker uint32, name string, rat
 			calls.Go(func() { r.submit(r.anyGateway(), old) })
 		case draw < 32:
 			calls.Go(func() { r.misbehave(old.Chunk) })
+		case draw < 34:
+			calls.Go(func() { r.lookUpReference([]submission{old, fresh}[draw%2]) })
 		}
 	}
 }
@@ -177,8 +236,8 @@ func (r *run) misbehave(used Chunk) {
 func (r *run) writeLoose(calls *sync.WaitGroup, rate float64) {
 	pace := pacer{rate, time.Now()}
 	r.repeat(writeGap, func() {
-		chunk := r.newChunk(Chunk{Kind: "traffic", Broker: rand.Uint32N(brokers + 1), Count: pace.due()})
-		calls.Go(func() { r.submit(r.anyGateway(), chunk) })
+		count := pace.due()
+		calls.Go(func() { r.submitSplit(calls, rand.Uint32N(brokers+1), count) })
 	})
 }
 
@@ -199,8 +258,7 @@ func (r *run) repeatOld(calls *sync.WaitGroup) {
 func (r *run) burst(calls *sync.WaitGroup, rate float64) {
 	const requests = 64
 	for range requests {
-		chunk := r.newChunk(Chunk{Kind: "traffic", Broker: rand.Uint32N(brokers + 1), Count: min(8000, 2+int(4*rate/requests))})
-		calls.Go(func() { r.submit(r.anyGateway(), chunk) })
+		calls.Go(func() { r.submitSplit(calls, rand.Uint32N(brokers+1), min(8000, 2+int(4*rate/requests))) })
 		time.Sleep(4 * time.Millisecond)
 	}
 }
@@ -219,6 +277,7 @@ func (r *run) startWriters(calls *sync.WaitGroup, rate float64) {
 		calls.Go(func() { r.writeLoose(calls, each) })
 	}
 	calls.Go(func() { r.repeatOld(calls) })
+	r.startHostility(calls, rate)
 	calls.Go(func() {
 		for !eventually(burstGap, r.stopping.Load) {
 			r.burst(calls, rate)

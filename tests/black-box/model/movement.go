@@ -51,6 +51,7 @@ func (s *State) move(t *Tx, by uint32) (string, uint64) {
 		s.setBalance(l.to, l.asset, has+l.amount)
 		s.undo = append(s.undo, oldBalance{l.from, l.asset, had}, oldBalance{l.to, l.asset, has})
 	}
+	s.noteLegs(t, &p)
 	for id, relied := range s.reliedOn(t, by) {
 		if relied.limit != nil {
 			s.touch(id)

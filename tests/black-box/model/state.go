@@ -70,6 +70,9 @@ type State struct {
 	dirty     []uint32
 	tree      [levels + 1]map[uint32]Hash
 	losses    map[lossKey]uint64
+
+	legs         []Leg
+	failedMember int
 }
 
 // Genesis is the state before any transaction.
@@ -149,13 +152,16 @@ func mulDiv(a, b, c uint64) uint64 {
 // Apply executes one well-formed transaction, and gives its result.
 func (s *State) Apply(t *Tx) (status string, amount uint64) {
 	s.undo, s.undoUses = s.undo[:0], s.undoUses[:0]
+	s.legs, s.failedMember = s.legs[:0], NoMember
 	switch t.Op {
 	case "transfer", "sweep", "trade", "subscribe", "redeem":
 		status, amount = s.move(t, t.By)
 	case "atomic":
 		status = "ok"
 		for i := 0; i < len(t.Txs) && status == "ok"; i++ {
-			status, _ = s.move(&t.Txs[i], t.By)
+			if status, _ = s.move(&t.Txs[i], t.By); status != "ok" {
+				s.failedMember = i
+			}
 		}
 	case "set_authority":
 		status = s.setAuthority(t)
@@ -165,6 +171,7 @@ func (s *State) Apply(t *Tx) (status string, amount uint64) {
 	if status == "ok" {
 		return status, amount
 	}
+	s.legs = s.legs[:0]
 	for _, old := range slices.Backward(s.undo) {
 		s.setBalance(old.account, old.asset, old.amount)
 	}
@@ -272,6 +279,7 @@ func (s *State) changeAsset(t *Tx) string {
 		a.supply += total
 		for i := range t.Count {
 			s.setBalance(t.First+i, t.Asset, s.Balance(t.First+i, t.Asset)+t.Amount)
+			s.legs = append(s.legs, Leg{"issue", Nobody, uint64(t.First + i), t.Asset, t.Amount})
 		}
 	case t.Op == "retire":
 		if s.accounts[t.Account] == nil {
@@ -281,6 +289,7 @@ func (s *State) changeAsset(t *Tx) string {
 		}
 		a.supply -= t.Amount
 		s.setBalance(t.Account, t.Asset, s.Balance(t.Account, t.Asset)-t.Amount)
+		s.legs = append(s.legs, Leg{"retire", uint64(t.Account), Nobody, t.Asset, t.Amount})
 	case a.Kind == "cash":
 		return "wrong_kind"
 	case t.Op == "set_price":

@@ -42,7 +42,8 @@ func Day(year int, month time.Month, day int) int64 {
 
 func calendar(day int64) time.Time { return time.Unix(day*secondsPerDay, 0).UTC() }
 
-func dateText(day int64) string { return calendar(day).Format(time.DateOnly) }
+// DateText is a day as YYYY-MM-DD.
+func DateText(day int64) string { return calendar(day).Format(time.DateOnly) }
 
 // AppendJSON writes the transaction with all its optional fields.
 func (t *Tx) AppendJSON(out []byte, withBy bool) []byte {
@@ -76,10 +77,10 @@ func (t *Tx) AppendJSON(out []byte, withBy bool) []byte {
 			put(`,"cash":%d,"issuer":%d,"price":%d,"band_bps":%d,"fee_bps":%d`, t.Cash, t.Issuer, t.Price, t.BandBps, t.FeeBps)
 		}
 		if t.Kind == "bond" {
-			put(`,"coupon_bps":%d,"frequency":%d,"maturity":%q`, t.CouponBps, t.Frequency, dateText(t.Maturity))
+			put(`,"coupon_bps":%d,"frequency":%d,"maturity":%q`, t.CouponBps, t.Frequency, DateText(t.Maturity))
 			put(`,"end_of_month":%t,"day_count":%q`, t.EndOfMonth, cmp.Or(t.DayCount, "act_act"))
 			if t.Dated != nil {
-				put(`,"dated":%q`, dateText(*t.Dated))
+				put(`,"dated":%q`, DateText(*t.Dated))
 			}
 		}
 	case "issue":
@@ -89,7 +90,7 @@ func (t *Tx) AppendJSON(out []byte, withBy bool) []byte {
 	case "set_price":
 		put(`"asset":%d,"price":%d`, t.Asset, t.Price)
 	case "set_date":
-		put(`"date":%q`, dateText(t.Date))
+		put(`"date":%q`, DateText(t.Date))
 	case "set_frozen":
 		put(`"account":%d,"frozen":%t`, t.Account, t.Frozen)
 	case "set_authority":

@@ -53,6 +53,7 @@ func TestTheModelGivesTheVectorsResultsAndTheDocumentedRoots(t *testing.T) {
 		state, results := Genesis(), strings.Split(read(t, "tests/vectors/"+name+".results"), "\n")
 		lines := json.NewDecoder(strings.NewReader(read(t, "tests/vectors/"+name+".jsonl")))
 		lines.UseNumber()
+		var legs strings.Builder
 		for i := 0; lines.More(); i++ {
 			var fields map[string]any
 			if err := lines.Decode(&fields); err != nil {
@@ -63,6 +64,12 @@ func TestTheModelGivesTheVectorsResultsAndTheDocumentedRoots(t *testing.T) {
 			if got := fmt.Sprintf("%d %s %d", i+1, status, amount); got != results[i] {
 				t.Fatalf("%s: %q, not %q", name, got, results[i])
 			}
+			for _, leg := range state.Legs() {
+				fmt.Fprintln(&legs, i+1, leg.Kind, leg.From, leg.To, leg.Asset, leg.Amount)
+			}
+		}
+		if name != "extremes" && strings.ReplaceAll(legs.String(), fmt.Sprint(" ", Nobody, " "), " - ") != read(t, "tests/vectors/"+name+".legs") { // which has no legs file
+			t.Errorf("%s: the legs differ", name)
 		}
 		if row := fmt.Sprintf("%s.jsonl` | `%x`", name, state.Root()); !strings.Contains(read(t, "docs/state-root.md"), row) {
 			t.Errorf("the documents lack %s", row)

@@ -1,0 +1,181 @@
+package main
+
+// "After a disaster" and "If the disks were put back to an earlier copy" of docs/operations.md. Each disaster strikes under load.
+// The last moments may be lost, so the record is cut back to what was kept. All before and after must then be one history.
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// lossMax is the longest time before a disaster whose acknowledgements docs/operations.md allows to be lost.
+const lossMax = 4 * time.Second
+
+func disasters() (bool, error) {
+	o, err := newOperator(firstMachines, func(*process) {})
+	if err != nil {
+		return false, err
+	}
+	everyDisk := func() []*process { return slices.Concat(o.role("sequencer"), o.role("archive")) }
+	for i := range *rounds {
+		var struck time.Duration
+		o.load(*rate, func() {
+			o.awaitHealth()
+			o.expectService("recovery: the venue serves and settles", fmt.Sprint("before disaster ", i))
+			switch i % 4 {
+			case 0:
+				struck = o.strike("lost-every-disk", everyDisk())
+			case 1:
+				struck = o.strike("lost-most-sequencers", o.role("sequencer")[:2])
+			case 2:
+				struck = o.restoreCopy()
+			default:
+				struck = o.strike("lost-most-disks", slices.Concat(o.role("sequencer")[:2], o.role("archive")))
+			}
+			o.abandoned.Store(true)
+		})
+		o.finishFeeds(0)
+		if err := o.recover(struck, i%2 == 1); err != nil {
+			return false, err
+		}
+	}
+	return o.underLoad(func() {
+		o.round(card{func() { o.crash("lost-every-archive", o.role("archive"), (*process).emptyDisk) }, true})
+		o.expectService("recovery: the venue serves and settles", "after every archive was emptied")
+	})
+}
+
+// venue is every node but the ledgers.
+func (o *operator) venue() []*process {
+	return slices.DeleteFunc(slices.Clone(o.all), func(p *process) bool { return p.Role == "ledger" })
+}
+
+func (o *operator) strike(kind string, lost []*process) time.Duration {
+	sleepBetween(0, 1000)
+	struck := o.now()
+	kill(o.venue()...)
+	for _, p := range lost {
+		p.emptyDisk()
+	}
+	o.note(kind, struck, lost)
+	return struck
+}
+
+// restoreCopy puts an earlier copy back on every node but the ledgers, and starts them while the brokers go on sending.
+func (o *operator) restoreCopy() time.Duration {
+	const claim, trialTime = "a restored copy: nothing is acknowledged or read, and /health says why", 12 * time.Second
+	venue, began := o.venue(), o.now()
+	o.without("copy-disks", venue, func() {
+		for _, p := range venue {
+			p.copyDisk()
+		}
+	})
+	o.awaitHealth()
+	keep(o.run, &o.record.Troubled, Span{began, o.now()})
+	o.expectService("recovery: the venue serves and settles", "after the copy")
+	struck := o.now()
+	kill(venue...)
+	for _, p := range venue {
+		p.oldDisk()
+	}
+	restored := o.now()
+	start(venue...)
+	time.Sleep(trialTime)
+	for _, p := range slices.Concat(o.role("gateway"), o.role("poster")) {
+		var text []byte
+		if response, err := o.client.Get(p.URL + "/health"); err == nil {
+			text, _ = io.ReadAll(response.Body)
+			response.Body.Close()
+		}
+		o.observe(claim, !o.healthy(p) && strings.Contains(string(text), "base ledger"), "%s: %s", p.Name, text)
+	}
+	kill(venue...)
+	o.lock.Lock()
+	written := slices.IndexFunc(o.record.Attempts, func(a Attempt) bool { return a.Start > restored && a.Code == "ok" })
+	read := slices.IndexFunc(o.record.Queries, func(q Query) bool { return q.Start > restored && q.Code == "ok" })
+	o.lock.Unlock()
+	o.observe(claim, written < 0 && read < 0, "attempt %d and query %d were answered", written, read)
+	o.note("restored-copy", struck, nil)
+	return struck
+}
+
+// recover goes by the row "recover from a disaster". It may first start the command and kill it, at ever later moments.
+func (o *operator) recover(struck time.Duration, interrupted bool) error {
+	office := filepath.Join(*folder, "venue")
+	at := func(p *process) string { return filepath.Join(office, "data", p.Name) }
+	must(os.MkdirAll(filepath.Join(office, "data"), 0o700))
+	holders := slices.DeleteFunc(o.venue(), func(p *process) bool { return !slices.Contains(diskRoles, p.Role) })
+	for _, p := range holders {
+		os.Rename(p.DataDir, at(p)) // fails for those that were lost
+	}
+	for delay := 10 * time.Millisecond; interrupted && delay < time.Second; delay *= 2 {
+		command := exec.Command(*program, "recover", "--dir", office)
+		must(command.Start())
+		time.AfterFunc(delay, func() { command.Process.Kill() })
+		if command.Wait() == nil {
+			break
+		}
+		o.note("recover-interrupted", o.now(), nil)
+	}
+	output, err := exec.Command(*program, "recover", "--dir", office).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("recover: %s", output)
+	}
+	o.say("%.400s", output)
+	for _, p := range holders {
+		must(os.Rename(at(p), p.DataDir))
+	}
+	kill(o.all...)
+	for _, p := range o.all {
+		p.config = install(p.node, "venue", p.host()).config
+	}
+	start(o.all...)
+	var answer struct {
+		Seq uint64 `json:",string"`
+	}
+	if !o.awaitHealth() || !eventually(recoveryLimit, func() bool { return o.ask(0, 0, "/v1/query", []byte(`{"accounts":[1]}`), &answer).Code == "ok" }) {
+		return fmt.Errorf("the venue does not serve after `recover`")
+	}
+	said := strings.Contains(strings.ReplaceAll(string(output), ",", ""), fmt.Sprint(answer.Seq))
+	o.observe("recovery: it reports the last transaction that it kept", said, "%d: %s", answer.Seq, output)
+	for gateway := range o.Gateways {
+		o.noteAbsence(gateway, Span{struck, o.now()})
+	}
+	keep(o.run, &o.record.Troubled, Span{struck, o.now()})
+	o.forgetBeyond(answer.Seq, struck)
+	return nil
+}
+
+// forgetBeyond takes out of the record what clients were told of the transactions that were lost. No client runs meanwhile.
+func (o *operator) forgetBeyond(kept uint64, struck time.Duration) {
+	r, loss := o.record, time.Duration(0)
+	for i := range r.Attempts {
+		if a := &r.Attempts[i]; a.lastSeq() > kept {
+			loss = max(loss, struck-a.End)
+			a.Code, a.HTTP, a.Results, a.Legs = "outcome_unknown", 504, nil, nil
+		}
+	}
+	o.say("kept %d of %d acknowledged, and lost the last %v", kept, o.acknowledged.Load(), loss)
+	o.observe("recovery: only the last moments are lost", loss <= lossMax, "%v", loss)
+	r.Peaks["acknowledgements lost to a disaster, ms"] = max(r.Peaks["acknowledgements lost to a disaster, ms"], int(loss.Milliseconds()))
+	o.acknowledged.Store(kept)
+	r.Queries = slices.DeleteFunc(r.Queries, func(q Query) bool { return q.Seq > kept })
+	r.Pages = slices.DeleteFunc(r.Pages, func(p Page) bool { return p.Next > kept+1 })
+	r.Statements = slices.DeleteFunc(r.Statements, func(s Statement) bool { return s.To > kept })
+	r.Lookups = slices.DeleteFunc(r.Lookups, func(l Lookup) bool { return l.Entry.Seq > kept })
+	// A batch's seal can be lost even if its transactions are kept, and then it is sealed anew.
+	lately := Span{struck - lossMax, o.now()}
+	r.Statuses = slices.DeleteFunc(r.Statuses, func(s Status) bool { return s.overlaps(lately) })
+	r.Proofs = slices.DeleteFunc(r.Proofs, func(p Proof) bool { return p.overlaps(lately) })
+	for i := range r.Feeds {
+		feed := &r.Feeds[i]
+		feed.Next, feed.Balances = min(feed.Next, kept+1), nil
+		feed.Seen = slices.DeleteFunc(feed.Seen, func(s Sighting) bool { return uint64(s.Seq) > kept })
+	}
+}

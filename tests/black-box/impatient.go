@@ -1,0 +1,58 @@
+package main
+
+// An operator who follows docs/operations.md to the letter: the instant that a node's /health says 200, the next is touched.
+// Other nodes are killed, paused and cut off meanwhile, and the record shows whether anything was lost.
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+func impatient() (bool, error) {
+	return operate(firstMachines, func(*process) {}, func(o *operator) (plays []func()) {
+		for i := range *rounds {
+			role := diskRoles[i%len(diskRoles)]
+			switch i / len(diskRoles) % 3 {
+			case 0:
+				plays = append(plays, func() { o.inTurn("emptied-in-turn", o.role(role), (*process).emptyDisk) })
+			case 1:
+				plays = append(plays, func() { o.inTurn("restarted-in-turn", o.role(role), func(*process) {}) })
+			default:
+				plays = append(plays, func() { o.inTurn("emptied-in-turn", o.all, (*process).emptyDisk) })
+			}
+		}
+		return plays
+	})
+}
+
+// inTurn stops each node, does something to its disk, starts it, and waits for nothing but its own /health.
+func (o *operator) inTurn(kind string, nodes []*process, damage func(*process)) {
+	var over atomic.Bool
+	var others sync.WaitGroup
+	others.Go(func() {
+		for !over.Load() {
+			o.lesserFault(everyRole[o.dice.IntN(len(everyRole))], o.dice.IntN(10))
+		}
+	})
+	defer others.Wait()
+	defer over.Store(true)
+	for _, p := range nodes {
+		healthy, touched := false, false
+		for ; !touched; time.Sleep(time.Millisecond) { // another fault may be using the node
+			o.with([]*process{p}, func(one []*process) {
+				kill(p)
+				damage(p)
+				o.note(kind, o.now(), one)
+				start(p)
+				for deadline := o.now() + recoveryLimit; !healthy && o.now() < deadline; time.Sleep(time.Millisecond) {
+					healthy = o.healthy(p)
+				}
+				touched = true
+			})
+		}
+		if !o.observe("operator: a node that is restarted or emptied in its turn becomes healthy", healthy, "%s", p.Name) {
+			return
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package main
+
+// The rows "renew the certificates" and "replace the secrets" of docs/operations.md, under load.
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// rotate runs the command once, copies the files out, and waits for nothing but the line in each node's log.
+func (o *operator) rotate(flags ...string) {
+	const claim, line = "rotation: every node takes its new credentials as it runs", "took new credentials"
+	office := filepath.Join(*folder, "venue")
+	o.command(claim, 0, "", append([]string{"rotate", "--dir", office}, flags...)...)
+	o.trust(readFile(filepath.Join(office, "ca.pem")))
+	var before []int
+	for _, p := range o.all {
+		before = append(before, strings.Count(readFile(p.log), line))
+		p.config = install(p.node, "venue", p.host()).config
+	}
+	for i, p := range o.all {
+		o.observe(claim, eventually(serviceLimit, func() bool { return strings.Count(readFile(p.log), line) > before[i] }), "%s", p.Name)
+	}
+}
+
+func (o *operator) renewCertificates() {
+	o.change("renew-certificates", o.all[0], func() { o.rotate("--certificates") })
+}
+
+// replaceSecrets ends with the thief: a node that is started from the file as it was before.
+func (o *operator) replaceSecrets() {
+	const claim = "rotation: the old ledger token is refused"
+	victim := o.role("executor")[0]
+	stolen, token := victim.config, o.LedgerToken
+	o.change("replace-secrets", victim, func() {
+		for range 3 {
+			o.rotate()
+		}
+	})
+	for _, url := range slices.Clone(o.Ledgers) {
+		o.expect(claim, "forbidden", o.exchange(url+"/v1/rewrite", token, []byte(`{"depth":1,"replace":false}`), nil))
+	}
+	o.without("kill", []*process{victim}, func() {
+		victim.writeConfig(stolen)
+		start(victim)
+		o.expectShutOut(victim, "a node with the secrets from before")
+		kill(victim)
+		victim.writeConfig(victim.config)
+	})
+}
