@@ -19,10 +19,15 @@ use crate::{peers::send, reader::RecordCache};
 
 /// The most answers that are given before other work has its turn, even if they all come from memory.
 const SLICE_ANSWERS: u64 = 32;
+/// The most requests that are looked at in that time. An archive that lags has thousands that wait for it
+/// to catch up, and it never would if it looked at them all between one block and the next.
+const SLICE_REQUESTS: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Server {
     queues: RequestQueues,
+    /// How many requests of each queue are yet to have their turn in this round.
+    turns_left: [usize; 2],
     record_cache: RecordCache,
     delta_cache: DeltaCache,
     pub answered_count: u64,
@@ -53,10 +58,15 @@ impl Server {
         let (now, mut has_unfinished) = (io.now(), false);
         let read_bytes_max = context.files.read_bytes + responder::SLICE_BYTES;
         let answers_max = self.answered_count + SLICE_ANSWERS;
-        for _ in 0..self.queues.len(priority) {
+        let turns_left = &mut self.turns_left[priority as usize];
+        if *turns_left == 0 || self.queues.len(priority) <= SLICE_REQUESTS {
+            *turns_left = self.queues.len(priority);
+        }
+        for _ in 0..SLICE_REQUESTS.min(*turns_left) {
             if context.files.read_bytes >= read_bytes_max || self.answered_count == answers_max {
-                return Ok(true);
+                break;
             }
+            *turns_left -= 1;
             let Some(mut pending) = self.queues.next(priority, now) else { break };
             let mut responder = Responder::new(context, &mut self.record_cache, &mut self.delta_cache);
             match responder.answer(&mut pending, io) {
@@ -71,6 +81,6 @@ impl Server {
                 Err(error) => context.repair.on_read_error(context.storage, error)?,
             }
         }
-        Ok(has_unfinished)
+        Ok(has_unfinished || *turns_left > 0)
     }
 }
