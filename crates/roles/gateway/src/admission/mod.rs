@@ -43,9 +43,13 @@ use crate::{call::Submission, settings::Settings};
 /// On a quiet venue a request may make as many calls as one group can, whatever their `cost_max`.
 const QUIET_REQUEST_CALLS: usize = 16;
 /// The venue's window holds this many times a broker's expected time, as it submits the trades between brokers.
-const VENUE_WINDOWS: u32 = 5;
+const VENUE_WINDOWS: u32 = 10;
 /// However slow the cluster is, a window holds this many transactions: 50 ms of a broker that sends half the peak.
 const WINDOW_TRANSACTIONS_MIN: f64 = 2_048.0;
+/// If so many brokers wait for their windows at once, the whole market is opening or is overloaded. Holding each
+/// back would protect nobody, and would hide the queue from `overload`, so for a while the windows are widened.
+const CROWD_MIN: usize = 10;
+const CROWD_MEMORY: Duration = Duration::from_millis(500);
 /// A broker's new requests are refused while its oldest has been queued for this long, stalls aside.
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(250);
 /// What is still queued after this long is refused, so that whatever is sent has time to get its result.
@@ -122,6 +126,10 @@ pub(crate) struct Admission<Job> {
     /// What is in the windows of those that are neither heavy nor the venue.
     ordinary: Work,
     in_flight_bytes: u64,
+    /// While windows have lately held back a crowd of brokers: when that is forgotten.
+    crowded_until: Option<Time>,
+    /// How many brokers have anything queued.
+    queueing_brokers: usize,
     /// A broker's window at all gateways together, before anything is lent.
     window_time: Duration,
     window_cost: u64,
@@ -148,6 +156,8 @@ impl<Job> Admission<Job> {
             busy_brokers: 0,
             ordinary: Work::default(),
             in_flight_bytes: 0,
+            crowded_until: None,
+            queueing_brokers: 0,
             window_time: Duration::from_millis(settings.broker_window_ms),
             window_cost: settings.broker_cost_max,
             request_cost_max: settings.request_cost_max,
@@ -246,35 +256,46 @@ impl<Job> Admission<Job> {
         // During a stall and just after it, a long queue is no fault of the broker's.
         let waited = |oldest: &Queued<Job>| now - oldest.since.max(self.overload.resumed_at);
         let is_slow = broker.queue.front().is_some_and(|oldest| waited(oldest) > QUEUE_DELAY_MAX);
-        if broker.queued_bytes > QUEUE_BYTES_MAX || (is_slow && !self.overload.is_stalled(now)) {
+        // Under overload the log's own queue already takes up all the time that a request has.
+        let is_late = self.overload.is_shedding() && !broker.queue.is_empty();
+        if is_late || broker.queued_bytes > QUEUE_BYTES_MAX || (is_slow && !self.overload.is_stalled(now)) {
             return Err(queue_too_long());
         }
         Ok(())
     }
 
-    fn window_size(&self, id: BrokerId, broker: &Broker<Job>) -> Work {
-        // A broker gets here the part of its window that matches the part of its work which comes through here.
-        let portion = broker.usage.portion(self.gateways);
-        let part = if id == BrokerId::VENUE { 1.0 } else { self.shares.part_of_window(&broker.usage) };
-        // When everybody has much in flight, one broker's part of it cannot be what keeps the others waiting.
-        let with_others = |own: f64, others: u64| (own + others as f64 * FRACTION_OF_OTHERS) as u64;
-        let flowing = self.overload.in_flight_at(2 * self.window_time) * part;
-        let transactions =
-            with_others(flowing.max(WINDOW_TRANSACTIONS_MIN * portion), self.ordinary.transactions);
-        let is_alone = self.overload.in_flight == broker.in_flight && !self.shares.has_company(&broker.usage);
+    /// The time that a broker's rules in flight may take. It gets here the part of its window that matches the part
+    /// of its traffic which comes through here.
+    fn own_time(&self, id: BrokerId, broker: &Broker<Job>) -> Duration {
         match id {
-            BrokerId::VENUE if is_alone => Work::UNLIMITED,
-            BrokerId::VENUE => {
-                Work { expected: VENUE_WINDOWS * self.window_time, transactions, ..Work::UNLIMITED }
-            }
-            _ => Work {
-                expected: self.window_time.mul_f64(portion * part),
-                worst_cost: with_others(
-                    broker.window.earned_cost().min(self.window_cost as f64 * portion),
-                    self.ordinary.worst_cost,
-                ),
-                transactions,
-            },
+            BrokerId::VENUE => VENUE_WINDOWS * self.window_time,
+            _ => self
+                .window_time
+                .mul_f64(broker.usage.portion(self.gateways) * self.shares.part_of_window(&broker.usage)),
+        }
+    }
+
+    fn window_size(&self, id: BrokerId, broker: &Broker<Job>) -> Work {
+        let is_venue = id == BrokerId::VENUE;
+        if is_venue && self.overload.in_flight == broker.in_flight && !self.shares.has_company(&broker.usage)
+        {
+            return Work::UNLIMITED;
+        }
+        let portion = broker.usage.portion(self.gateways);
+        let part = if is_venue { 1.0 } else { self.shares.part_of_window(&broker.usage) };
+        let own_count =
+            (self.overload.in_flight_at(2 * self.window_time) * part).max(WINDOW_TRANSACTIONS_MIN * portion);
+        let own_cost = broker.window.earned_cost().min(self.window_cost as f64 * portion);
+        // When everybody has much in flight, a small part of that cannot be what keeps the others waiting.
+        let fraction = if broker.usage.has_overrun() { 0.0 } else { FRACTION_OF_OTHERS * part };
+        let lent_cost = (self.ordinary.worst_cost as f64 * fraction) as u64;
+        // Time is not lent always, as a broker could then feed on the queue that it causes itself.
+        let lent_time =
+            if self.crowded_until.is_some() { broker.window.expected(lent_cost) } else { Duration::ZERO };
+        Work {
+            expected: self.own_time(id, broker) + lent_time,
+            worst_cost: if is_venue { u64::MAX } else { own_cost as u64 + lent_cost },
+            transactions: (own_count + self.ordinary.transactions as f64 * FRACTION_OF_OTHERS) as u64,
         }
     }
 
@@ -315,6 +336,13 @@ impl<Job> Admission<Job> {
             broker.queue.len()
         };
         broker.queue.insert(place, Queued { job, reservation, since: now });
+        let is_first = broker.queue.len() == 1;
+        self.queueing_brokers += usize::from(is_first);
+        if self.queueing_brokers >= CROWD_MIN && self.crowded_until.replace(now + CROWD_MEMORY).is_none() {
+            self.ready.extend(
+                self.brokers.iter().filter(|(_, broker)| !broker.queue.is_empty()).map(|(&id, _)| id),
+            );
+        }
         self.ready.push_back(reservation.broker);
     }
 
@@ -342,8 +370,9 @@ impl<Job> Admission<Job> {
         if refusal.is_none() && !reservation.is_urgent {
             reservation = self.enter_window(reservation)?;
         }
-        let broker = self.broker(id);
+        let broker = self.brokers.get_mut(&id)?;
         let Queued { job, .. } = broker.queue.pop_front()?;
+        self.queueing_brokers -= usize::from(broker.queue.is_empty());
         broker.queued_bytes -= REQUEST_BYTES + reservation.bytes;
         if let Some(failure) = refusal {
             self.note_refusal(id, reservation.count, &failure, now);
@@ -374,10 +403,14 @@ impl<Job> Admission<Job> {
             return None;
         }
         self.is_oversize_in_flight |= is_oversize;
+        let allowed = self.own_time(id, broker);
         let broker = self.brokers.get_mut(&id).expect("it was just looked at");
-        let slot = Some(broker.window.open(work, size));
+        let slot = Some(broker.window.open(work, allowed));
         let held = broker.window.in_flight.transactions as f64;
-        if held > WINDOW_TRANSACTIONS_MIN && held > self.overload.in_flight as f64 * FRACTION_OF_OTHERS {
+        if id != BrokerId::VENUE
+            && held > WINDOW_TRANSACTIONS_MIN
+            && held > self.overload.in_flight as f64 * FRACTION_OF_OTHERS
+        {
             self.shares.mark_heavy(&mut broker.usage);
         }
         let is_ordinary = id != BrokerId::VENUE && !broker.usage.is_heavy;
@@ -410,7 +443,7 @@ impl<Job> Admission<Job> {
             // The brokers that waited for the turn come before the one that has just had it.
             self.ready.append(&mut self.oversize_waiting);
         }
-        let broker = self.broker(id);
+        let broker = self.brokers.get_mut(&id).expect("a broker is remembered while it has requests here");
         broker.in_flight -= count;
         broker.window.in_flight -= work;
         if let Some(RequestUsage { rule_time, new_entries }) = usage {
@@ -422,6 +455,9 @@ impl<Job> Admission<Job> {
                 overrun,
                 new_entries,
             );
+            if id != BrokerId::VENUE && broker.usage.here.execution > self.shares.heavy_from() {
+                self.shares.mark_heavy(&mut broker.usage);
+            }
         } else {
             broker.usage.here.backlog_bytes = (broker.usage.here.backlog_bytes - bytes as f64).max(0.0);
         }
@@ -441,6 +477,7 @@ impl<Job> Admission<Job> {
     pub fn review(&mut self, backlog: Backlog, now: Time) -> Vec<(BrokerId, BrokerUsage)> {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.overload.advance(now);
+        self.crowded_until.take_if(|until| now >= *until);
         self.refused.retain(|_, (_, refused_at)| now < *refused_at + REFUSAL_MEMORY);
         for id in self.shares.reported() {
             self.brokers.entry(id).or_default();

@@ -13,7 +13,7 @@ use keelhaul_protocol::{Time, timing::MovingAverage};
 use tracing::{info, warn};
 
 /// Shedding begins when the wait is this far above the target. A hiccup of the machines must not reach it.
-const ONSET_MARGIN: Duration = Duration::from_millis(120);
+const ONSET_MARGIN: Duration = Duration::from_millis(100);
 /// Shedding ends when nothing has been refused for this long.
 const SHEDDING_HOLD: Duration = Duration::from_millis(500);
 /// A gap in the results is a stall if it is this long, and four times the usual one. After a stall, the rate of

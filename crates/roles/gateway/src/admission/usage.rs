@@ -26,10 +26,11 @@ const NEW_ENTRIES_HALF_LIFE: Duration = Duration::from_secs(3_600);
 /// A broker may fill the backlog by this fraction of what is still free, as a switch shares its buffer among its ports.
 /// One broker so gets a third of the budget and five get 71%, and there is always room for the rest.
 const BACKLOG_FRACTION_OF_FREE: f64 = 0.5;
+const BACKLOG_EQUAL_PARTS: f64 = 200.0;
 /// Any broker may use this fraction of what all the others do, so that no share binds when everybody is busy.
 /// Up to eight brokers that act together gain little by it.
 pub(super) const FRACTION_OF_OTHERS: f64 = 1.0 / 8.0;
-/// A broker is heavy if it takes more than this fraction of the cluster's time, and stays so down to a quarter of it.
+/// A broker is heavy if it takes more than this fraction of the cluster's time, and stays so down to half of it.
 const HEAVY_EXECUTION: f64 = 0.06;
 /// More heavy brokers than this are the market, and no longer a few against the rest.
 const HEAVY_SHARERS_MAX: usize = 8;
@@ -59,6 +60,11 @@ impl UsageRecord {
     pub fn portion(&self, gateways: usize) -> f64 {
         // Counting execution time instead would widen the window just when the broker's calls turn slow.
         ((self.here.throughput + 1.0) / (self.total().throughput + 1.0)).max(1.0 / gateways as f64)
+    }
+
+    /// Whether it has lately kept others waiting by more than a pause of a machine could make it seem.
+    pub fn has_overrun(&self) -> bool {
+        self.total().overrun_seconds > OVERRUN_SECONDS_MAX / 10.0
     }
 
     fn is_active(&self) -> bool {
@@ -149,8 +155,7 @@ impl Shares {
                 !is_blank(usage)
             });
         }
-        // The time of checks and legs is only estimated, so on a fast cluster the parts add up to more than the whole.
-        let heavy_from = HEAVY_EXECUTION * self.everybody.execution.max(1.0);
+        let heavy_from = self.heavy_from();
         self.everybody = BrokerUsage::default();
         self.active = 0;
         self.heavy = 0;
@@ -160,8 +165,8 @@ impl Shares {
             record.reviewed_throughput = record.total().throughput;
             self.everybody += record.total();
             self.active += usize::from(record.is_active());
-            let threshold = if record.is_heavy { heavy_from / 4.0 } else { heavy_from };
-            record.is_heavy = record.total().execution > threshold;
+            let threshold = if record.is_heavy { heavy_from / 2.0 } else { heavy_from };
+            record.is_heavy = broker != BrokerId::VENUE && record.total().execution > threshold;
             self.heavy += usize::from(record.is_heavy);
         }
         // The archives' figure comes late, and the gateways' own leaves out what was sent before they started.
@@ -190,6 +195,12 @@ impl Shares {
         self.everybody.throughput - record.reviewed_throughput < QUIET_THROUGHPUT_MAX
     }
 
+    /// The fraction of the cluster's time from which a broker is heavy.
+    pub fn heavy_from(&self) -> f64 {
+        // The time of checks and legs is only estimated, so on a fast cluster the parts add up to more than the whole.
+        HEAVY_EXECUTION * self.everybody.execution.max(1.0)
+    }
+
     /// Takes a broker to be heavy until the next review, which it would otherwise have to wait for.
     pub fn mark_heavy(&mut self, record: &mut UsageRecord) {
         self.heavy += usize::from(!record.is_heavy);
@@ -205,8 +216,10 @@ impl Shares {
     /// Refuses a request if its broker is over a share that the request would draw on.
     pub fn check(&self, record: &UsageRecord, calls_rules: bool) -> Result<(), Failure> {
         let usage = record.total();
+        // A broker with no more than an equal part is refused only when the whole backlog is full, like everybody.
+        let free = (self.backlog_budget_bytes - self.backlog_bytes).max(0.0);
         let backlog_max =
-            (self.backlog_budget_bytes - self.backlog_bytes).max(0.0) * BACKLOG_FRACTION_OF_FREE;
+            (free * BACKLOG_FRACTION_OF_FREE).max(self.backlog_budget_bytes / BACKLOG_EQUAL_PARTS);
         if usage.backlog_bytes > backlog_max {
             let message = format!(
                 "this broker is over its share of the ledger: {:.0} bytes of its transactions wait to be published, \

@@ -93,6 +93,11 @@ impl Window {
             / (self.seen_cost + f64::from(PRIOR_COST))
     }
 
+    /// How long rules that may cost this much are expected to take.
+    pub fn expected(&self, rule_cost: u64) -> Duration {
+        Duration::from_secs_f64(rule_cost as f64 * self.unit_seconds())
+    }
+
     /// The worst-case cost that the broker has earned the right to have in flight.
     pub fn earned_cost(&self) -> f64 {
         UNEARNED_COST + self.loan
@@ -105,8 +110,7 @@ impl Window {
 
     /// What a request of this many transactions and this cost would take of the window.
     pub fn measure(&self, transactions: u64, cost: Cost) -> Work {
-        let seconds = cost.rules as f64 * self.unit_seconds();
-        Work { expected: Duration::from_secs_f64(seconds), worst_cost: cost.total(), transactions }
+        Work { expected: self.expected(cost.rules), worst_cost: cost.total(), transactions }
     }
 
     /// Whether a window of this size has room for more work. An empty window takes any one request.
@@ -116,9 +120,10 @@ impl Window {
         after.fits(size) || self.in_flight == Work::default()
     }
 
-    pub fn open(&mut self, work: Work, size: Work) -> Slot {
+    /// Takes work in. The broker's rules may hold others up for `allowed` before it is answered.
+    pub fn open(&mut self, work: Work, allowed: Duration) -> Slot {
         self.in_flight += work;
-        Slot { work, overrun_from: self.rule_time + size.expected + OVERRUN_TOLERANCE }
+        Slot { work, overrun_from: self.rule_time + allowed + OVERRUN_TOLERANCE }
     }
 
     /// Learns what a request's rules took, and returns the part of that which was an overrun. All that the broker

@@ -8,6 +8,7 @@ use keelhaul_sim_world::Delivery;
 use crate::{
     GATEWAYS, Scene,
     load::{BROKERS, Load, SECONDS, market, offer},
+    model::LOOSE,
     ms, submission,
 };
 
@@ -135,4 +136,19 @@ fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
     scene.call(0, 3, submission(2, Some(1), 0..1));
     let refused = scene.step().into_iter().map(|(ticket, reply)| (ticket, reply.unwrap_err().code));
     assert!(refused.filter(|&(ticket, _)| ticket > 0).eq([(1, Code::Overloaded), (2, Code::Overloaded)]));
+}
+
+/// No broker has earned a window yet, so were each held to its own, all would queue where overload is not measured.
+#[test]
+fn a_market_of_costly_rules_opens_at_once_and_its_overload_is_as_dull() {
+    let opening = Load { asset: LOOSE, rule_us: 10, size: 2, ..market(60_000) };
+    let [tally] = offer(&mut Scene::new(1, 1_500_000, Settings::default()), [opening.clone()], |_, _| {});
+    println!("opening: {tally:?}");
+    assert!(tally.refused == 0 && tally.wait_max_ms < 25, "{tally:?}");
+    let capacity = 1_000_000 * 3 / (3 * 10 + 2);
+    let overload = Load { rate: 2 * capacity, size: 8, ..opening };
+    let [tally] = offer(&mut Scene::new(1, 1_500_000, Settings::default()), [overload], |_, _| {});
+    println!("overloaded: {tally:?}");
+    assert!(tally.within_200_ms >= capacity * SECONDS * 9 / 10, "{tally:?}");
+    assert!(tally.early_within_200_ms >= capacity * 9 / 10 && tally.refusal_wait_max_ms <= 50, "{tally:?}");
 }

@@ -1,6 +1,6 @@
 //! One broker, or five, against the rest. With `--nocapture` each test prints its figures.
 
-use keelhaul_clearing::{AccountId, BrokerId, Operation, Transaction};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, Transaction};
 use keelhaul_gateway::{Call, Settings};
 use keelhaul_protocol::api::{Code, Share};
 use keelhaul_protocol::keys::KeyProof;
@@ -28,23 +28,38 @@ fn attackers(count: u16) -> Load {
 }
 
 #[test]
-fn brokers_who_flood_with_costly_calls_keep_nobody_else_waiting() {
-    for (asset, rule_us, size) in [(CASH, 1, 8_000), (TIGHT, 40, 20), (TIGHT, 2_400, 1), (LOOSE, 2_000, 1)] {
-        for (count, honest_rate) in [(1, 2_000), (5, 80_000)] {
-            let flood = Load { asset, rule_us, size, rate: size * 2_000, ..attackers(count) };
-            let [flood, others] = offer(&mut scene(), [flood, honest(honest_rate)], |_, _| {});
-            println!("{count} with calls of {rule_us} us: {flood:?}\n    the others: {others:?}");
-            assert!(
-                flood.confirmed() > 0 && flood.over_share[&Share::Execution] == flood.refused,
-                "{flood:?}"
-            );
-            assert_eq!((others.refused, others.unknown, others.late), (0, 0, 0), "{others:?}");
-            // Until five are seen to be heavy, each has a whole window at each gateway.
-            assert!(
-                others.within_50_ms * 100 >= others.confirmed() * if count == 1 { 99 } else { 95 },
-                "{others:?}"
-            );
-        }
+fn floods_of_payments_keep_nobody_else_waiting() {
+    flood(CASH, 1, 8_000);
+}
+
+#[test]
+fn floods_of_ordinary_calls_keep_nobody_else_waiting() {
+    flood(TIGHT, 40, 20);
+}
+
+#[test]
+fn floods_of_calls_that_are_slow_for_their_cost_keep_nobody_else_waiting() {
+    flood(TIGHT, 2_400, 1);
+}
+
+#[test]
+fn floods_of_the_costliest_calls_keep_nobody_else_waiting() {
+    flood(LOOSE, 2_000, 1);
+}
+
+/// One broker floods a quiet market, and then five flood the close.
+fn flood(asset: AssetId, rule_us: u64, size: u64) {
+    for (count, honest_rate) in [(1, 2_000), (5, 80_000)] {
+        let flood = Load { asset, rule_us, size, rate: size * 2_000, ..attackers(count) };
+        let [flood, others] = offer(&mut scene(), [flood, honest(honest_rate)], |_, _| {});
+        println!("{count} with calls of {rule_us} us: {flood:?}\n    the others: {others:?}");
+        assert!(flood.confirmed() > 0 && flood.over_share[&Share::Execution] == flood.refused, "{flood:?}");
+        assert_eq!((others.refused, others.unknown, others.late), (0, 0, 0), "{others:?}");
+        // Until five are seen to be heavy, each has a whole window at each gateway.
+        assert!(
+            others.within_50_ms * 100 >= others.confirmed() * if count == 1 { 99 } else { 95 },
+            "{others:?}"
+        );
     }
 }
 
