@@ -24,3 +24,41 @@ There are no terms. A resolver that comes back from a pause has only old chunks 
 
 It is still a timeout. But a false alarm now costs one chunk that runs twice, where it used to cost a takeover, and so it can be ten times shorter
 and needs no damping.
+
+A resolver that falls behind, because it was away or is the slower machine, [copies the other's blocks](../crates/roles/resolver/src/block_fetcher.rs)
+and sends no chunks for them. That is what the standby did all the time, and it is all that is left of it.
+
+## Against the standby
+
+Both programs ran three times in turn on one idle machine with 32 cores, 12 executors and 200,000 accounts, with no delay on the network.
+The fault strikes the resolver that sends the chunks, lasts 1.5 s, and its end counts too. [The figures](../benchmarks/results/resolvers/active-against-standby.txt)
+come from [experiments/active-standby](../experiments/active-standby/README.md).
+
+| `close` at 80,000 a second: the longest wait, in ms | standby | both active |
+|---|---|---|
+| no fault | 26 to 49 | 21 to 32 |
+| paused | 94 to 114 | 36 to 47 |
+| stopped for 18 ms in 20 | 129, 151, and once 10,639 refused | 17 to 18 |
+| cut from the sequencers | 169 to 175 | 25 to 26 |
+| cut from the gateways | 28 to 31 | 21 to 27 |
+| cut from the executors | 137, and twice refusals (605 and 9,960) | 20 to 29 |
+| cut from everyone | 84 to 104 | 25 to 28 |
+
+**What it costs.** The whole run took 8% more processor time. Offered 900,000 a second, which is more than that machine can do, it confirmed
+504,000 to 583,000 in time, against 583,000 to 602,000. There the second resolver takes cores from the executors, which it would not do on a
+machine of its own. Up to 400,000 a second there were at most 1.01 executions a transaction, and the lead changed hands once or not at all in a run.
+
+We chose both active.
+
+## What went with the standby
+
+The five causes of a takeover, the doubling of its timeout, the audition, the test of whether a resolver "was listening", the rest between takeovers, the
+standby's offers to the archives, and its serving of reads for a resolver that was short of time. [Sending chunks out](dispatching-chunks.md) says what stayed, and why.
+
+## What was wrong at first
+
+- **Ties went to the lower number.** With the resolvers 10 ms apart, the far one saw the near one's claims arrive just after it had sent the same chunks itself, and
+  the near one saw the far one's claims only when it had long executed them. So both led for ever, and every rule ran twice. A test of two sites found it. Ties now
+  go to the resolver in the site of the sequencers' leader.
+- **A resolver that came back would have moved executors between shards.** It counted a shard as orphaned for all the time that it had itself been away.
+  It now counts only while it can hear an executor to spare.

@@ -47,6 +47,7 @@ def cluster(flags):
     with tempfile.TemporaryDirectory() as folder:
         ports = ["--base-port", flags.base_port] if flags.base_port else []
         command = [flags.program, "up", "--dir", folder, "--executors", flags.executors, *ports]
+        command += [f"--set={setting}" for setting in flags.set]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
             try:
                 next(line for line in up.stdout if "Keelhaul is up" in line)
@@ -60,6 +61,7 @@ def add_arguments(parser):
     parser.add_argument("--rate", type=int, default=40_000)
     parser.add_argument("--executors", default="4")
     parser.add_argument("--base-port")
+    parser.add_argument("--set", action="append", default=[], metavar="ROLE.KEY=VALUE")
 
 
 def set_up_bench(flags, folder):

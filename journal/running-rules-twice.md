@@ -1,0 +1,32 @@
+# Running each rule twice
+
+**The problem.** A resolver checks that a trace's inputs still hold, but takes its verdict on trust. One flipped bit on one of 64 executors, or an escape from the
+sandbox, thus gives a wrong result. It is acknowledged, and the audit that later finds it halts the venue.
+[A test](../crates/roles/resolver/tests/engine/cross_check.rs) with one executor that denies every call shows it.
+
+**What was built.** With the setting `cross_check`, each chunk goes to two executors. A trace counts only if two different executors made it, and the resolver runs
+every other call itself. Two honest executors may differ, if one saw an older price, so only a different verdict on the same inputs is logged as a contradiction.
+The resolver does not guess which of the two is wrong. In the test, with a faulty executor and a network that loses and repeats, every result is then the serial one.
+
+We set aside checking only a sample of the calls. That finds an executor which is wrong all the time, but the harm is done by the first wrong result.
+
+## What it costs
+
+[Single runs](../benchmarks/results/resolvers/waits-first-series.txt) on 11 machines with 32 executors:
+
+| | one executor | two |
+|---|---|---|
+| executions a transaction, on `close` at 80,000 a second | 1.00 | 1.47 |
+| its p50 and p99, in ms | 11.6 and 31; 13.8 and 36 | 14.1 and 38 |
+| `heavy` at 40,000 a second: p50 and p99 | 18.4 and 43 | 20.0 and 61 |
+
+While executors are idle the wait hardly changes, since the difference is no larger than that between two runs. But every rule runs twice, so the same
+executors carry half as much.
+
+## The default
+
+It is off. The venue is sized by its executors, and the promised rate on expensive rules cannot be had with half of them. And the check closes one hole of
+several: a bit can flip on a resolver too, and a rule that escapes on every executor fools both. A venue whose executors are less than half busy at its peak,
+as on `close`, should turn it on.
+
+Checking only while executors are idle would cost nothing. We did not build it, because a check that anyone can switch off by sending more is not a promise.

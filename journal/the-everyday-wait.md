@@ -1,0 +1,47 @@
+# The everyday wait
+
+**The problem.** With no fault, at 80,000 a second, the first version had a median wait of 17 to 21 ms and a p99 of 30 to 51. Nine one-way trips and one fsync
+account for about 10. Its slow seconds were put down to the machines, but nothing could show that.
+
+## First, a way to see
+
+Each request's wait is now divided into [five stages](../docs/operations.md#finding-where-a-wait-went), which add up to the whole. No clocks are compared: the
+gateway knows when it proposed a bundle, heard of its commit and got its result, and the resolver says how long it had the entry, and how long it waited for executors.
+Histograms of the stages do not say what made a *slow* request slow, so the stages of those are summed separately. `tools/trace-waits` prints both.
+
+## The delays that were removed
+
+| where | was | is |
+|---|---|---|
+| the load's own tick | 3 ms | 1 ms, up to 100,000 a second. That flatters nobody, as long as both programs are measured at the same tick. |
+| a gateway's bundles | one in 2 ms | one in 0.5 ms |
+| the leader's batches | one in 2 ms | one in 0.5 ms |
+| the resolver's chunks | one in 1 ms, of 10,000,000 instructions | at once, of 5,000,000. They grow when half of the executors are busy. |
+| its results | one message in 1 ms | one in each turn of its loop |
+
+A thread's sleep is rounded up to a whole millisecond, so each of those timers cost more than it said.
+
+## Running rules during replication
+
+The plan was to execute an entry before its commit, and to undo it if the leader changed. That needs an undo log for the state and for the registry. But executing
+is not what takes the time: the round trip to an executor is. And a trace is a fact about a rule whether or not its entry is ever committed. So the leader now shows
+the resolvers each entry as it appends it, and they [only send its chunks](../crates/roles/resolver/src/dispatch/upcoming.rs). Nothing needs undoing.
+
+The chunks need sequence numbers, which are guessed. A request that the log turns down makes the guess wrong, and any broker can send one, so guessing stops for half
+a second after each wrong guess. A broker that does so all the time takes this gain from the others, about 2 to 5 ms, but wastes under 5% of the executors' work.
+
+## What the machines showed
+
+[The first series](../benchmarks/results/resolvers/waits-first-series.txt) is of single runs on 11 machines with a round trip of 2 ms, at a tick of 1 ms. That is not the
+reference cluster, which could not be had: there were three sequencers, each beside an archive, and eight executors to a machine.
+
+| `close` at 80,000 a second | p50 | p99 | mean of the stage `executors` |
+|---|---|---|---|
+| commit `84378d3` | 16.6 ms | 36 | |
+| with all of the above | 11.6 | 31 | 1.4 |
+| chunks only after the commit | 18.6 | 45 | 6.3 |
+| no gap at all between the leader's batches | 13.8 | 36 | 2.6 |
+| chunks of 2,000,000 | 12.6 | 41 | 2.6 |
+| a hedge 12 ms later | 17.9 | 39 | 4.9 |
+
+Runs differ by a few milliseconds for no reason of ours, so only the large differences mean something.
