@@ -3,8 +3,7 @@
 //! An idle connection is never timed out, as brokers keep theirs open all day.
 
 use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, HashMap},
+    collections::BTreeMap,
     net::{IpAddr, SocketAddr},
     sync::{
         Arc, Mutex, MutexGuard, OnceLock, Weak,
@@ -16,6 +15,8 @@ use std::{
 use keelhaul_timing::LogLimiter;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
+
+use crate::groups::Groups;
 
 /// Whose key a connection has shown: a broker's number, which is 0 for the venue.
 pub type Owner = u16;
@@ -65,7 +66,7 @@ impl Connection {
         if self.0.owner.set(owner).is_ok()
             && let Some(table) = self.0.table.upgrade()
         {
-            table.promote(self);
+            table.promote(self, owner);
         }
     }
 
@@ -108,7 +109,9 @@ struct Open {
     next_number: u64,
     /// By number, and so from the oldest.
     strangers: BTreeMap<u64, Connection>,
-    owned: BTreeMap<u64, Connection>,
+    owned: BTreeMap<u64, (Owner, Connection)>,
+    strangers_by_address: Groups<IpAddr>,
+    owned_by_owner: Groups<Owner>,
     started: Instant,
     eviction_log: LogLimiter,
 }
@@ -119,6 +122,8 @@ impl Connections {
             next_number: 0,
             strangers: BTreeMap::new(),
             owned: BTreeMap::new(),
+            strangers_by_address: Groups::new(),
+            owned_by_owner: Groups::new(),
             started: Instant::now(),
             eviction_log: LogLimiter::default(),
         };
@@ -145,6 +150,7 @@ impl Connections {
             table: Arc::downgrade(self),
         }));
         open.strangers.insert(number, connection.clone());
+        open.strangers_by_address.insert(address.ip(), number);
         connection
     }
 
@@ -153,16 +159,14 @@ impl Connections {
         self.lock().remove(connection.0.number);
     }
 
-    fn promote(&self, connection: &Connection) {
+    fn promote(&self, connection: &Connection, owner: Owner) {
         let mut open = self.lock();
         // It may have been evicted while its request was on the way.
         let Some(connection) = open.remove(connection.0.number) else { return };
-        open.owned.insert(connection.0.number, connection);
+        open.owned_by_owner.insert(owner, connection.0.number);
+        open.owned.insert(connection.0.number, (owner, connection));
         if open.owned.len() > self.budgets.owned_connections {
-            let counts = open.totals_by_owner(|_| 1);
-            let count_of = |it: &&Connection| (counts[&it.0.owner.get().copied()], Reverse(it.0.number));
-            let oldest_of_the_most = open.owned.values().max_by_key(count_of).expect("there are too many");
-            let number = oldest_of_the_most.0.number;
+            let (_, number) = open.owned_by_owner.largest().expect("there are too many");
             open.evict(number, "the port is full, and its broker has the most connections");
         }
     }
@@ -203,7 +207,7 @@ impl Connections {
 
 impl Open {
     fn all(&self) -> impl Iterator<Item = &Connection> {
-        self.strangers.values().chain(self.owned.values())
+        self.strangers.values().chain(self.owned.values().map(|(_, connection)| connection))
     }
 
     fn totals_by_owner(&self, measure: impl Fn(&Connection) -> usize) -> FxHashMap<Option<Owner>, usize> {
@@ -211,8 +215,8 @@ impl Open {
         for connection in self.strangers.values() {
             *totals.entry(None).or_default() += measure(connection);
         }
-        for connection in self.owned.values() {
-            *totals.entry(connection.0.owner.get().copied()).or_default() += measure(connection);
+        for (owner, connection) in self.owned.values() {
+            *totals.entry(Some(*owner)).or_default() += measure(connection);
         }
         totals
     }
@@ -220,20 +224,19 @@ impl Open {
     /// The oldest, as a broker's connection is a stranger's only until its first request. But an address that has
     /// more than an eighth of them goes first, so that one machine cannot turn them all over.
     fn least_deserving_stranger(&self) -> Option<u64> {
-        // Clients choose their addresses, so this map needs a keyed hash.
-        let mut counts = HashMap::<IpAddr, usize>::new();
-        for connection in self.strangers.values() {
-            *counts.entry(connection.0.address.ip()).or_default() += 1;
-        }
-        let (busiest, count) = counts.into_iter().max_by_key(|&(_, count)| count)?;
+        let (count, its_oldest) = self.strangers_by_address.largest()?;
         let is_crowding = count > self.strangers.len() / 8 && count > 1;
-        let mut candidates =
-            self.strangers.values().filter(|it| !is_crowding || it.0.address.ip() == busiest);
-        candidates.next().map(|connection| connection.0.number)
+        if is_crowding { Some(its_oldest) } else { self.strangers.keys().next().copied() }
     }
 
     fn remove(&mut self, number: u64) -> Option<Connection> {
-        self.strangers.remove(&number).or_else(|| self.owned.remove(&number))
+        if let Some(connection) = self.strangers.remove(&number) {
+            self.strangers_by_address.remove(connection.0.address.ip(), number);
+            return Some(connection);
+        }
+        let (owner, connection) = self.owned.remove(&number)?;
+        self.owned_by_owner.remove(owner, number);
+        Some(connection)
     }
 
     fn evict(&mut self, number: u64, cause: &str) {

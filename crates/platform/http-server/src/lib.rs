@@ -9,6 +9,7 @@
 
 mod coalesced;
 mod connections;
+mod groups;
 mod listener;
 mod metered;
 
