@@ -33,6 +33,20 @@ most 50 times a second, for all who asked before the computation began, so no an
 **A wrong guess:** that closing the connection ends the harm. The test still found all 1,000 pages alive at once, because each stream
 has a task of its own, and those were queued already. A task now looks whether its connection was closed before it starts.
 
+**What the brokers saw.** `keelhaul attack unread-answers crowd --rate 2000 --seconds 8`, under TLS, with a development build, on one machine of 32 cores that other
+work kept at a load of 60 to 400. No honest request was refused in any run. Each figure is one run's p99, in milliseconds.
+
+| attack | |
+|---|---|
+| none | 7, 34, 16, 15 |
+| a crowd of 6,000 to 7,000 new connections a second, when each newcomer counted all the others under the port's lock | 549 |
+| the same, with the counts kept up to date instead | 19, 20 |
+| unread answers, at a load near 100 | 17 |
+| unread answers, at a load of 250 to 400 | 528, 249, 283, 73 |
+
+So memory is bounded, but a flood of keyless requests still takes processor time from brokers when the machine has none to spare. Serving strangers on a thread of their own
+would bound that. It was not built, as every broker's new connection would begin on that thread too.
+
 **What is left.** Strangers can disturb each other: an auditor who is reading a large page may be the largest holder, and must ask again.
 A broker's new connection is a stranger's for one round trip, or three with TLS, so more than 2,048 new connections within that time,
-from many addresses, can push it out. The processor time of handshakes and of requests with wrong keys is not rationed.
+from many addresses, can push it out. The processor time of handshakes and of keyless requests is not rationed.

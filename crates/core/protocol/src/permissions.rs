@@ -16,7 +16,7 @@ use crate::{
     ledger::LedgerMessage,
     log::LogMessage,
     results::ResultMessage,
-    speculation::SpeculationMessage,
+    speculation::{SpeculationMessage, Traces},
 };
 
 /// The sender and the receiver of a message.
@@ -110,11 +110,19 @@ fn permits_results(message: &ResultMessage, link: Link) -> bool {
 fn permits_speculation(message: &SpeculationMessage, link: Link) -> bool {
     match message {
         SpeculationMessage::Chunk(_) | SpeculationMessage::Adopt(_) => link.is(&[Resolver], &[Executor]),
-        SpeculationMessage::Claim(_)
-        | SpeculationMessage::Traces(_)
-        | SpeculationMessage::ExecutorStatus(_) => link.is(&[Executor], &[Resolver]),
-        SpeculationMessage::Fetch { .. } => link.is(&[Executor], &[Executor, Resolver]),
-        SpeculationMessage::Fetched { .. } => link.is(&[Executor, Resolver], &[Executor]),
+        // An executor runs code that nobody trusts, so these rows also bound what its messages may hold.
+        SpeculationMessage::Claim(header) | SpeculationMessage::Traces(Traces { header, .. }) => {
+            link.is(&[Executor], &[Resolver]) && header.is_plausible()
+        }
+        SpeculationMessage::ExecutorStatus(status) => {
+            link.is(&[Executor], &[Resolver]) && status.shard.index < status.shard.count
+        }
+        SpeculationMessage::Fetch { keys, .. } => {
+            link.is(&[Executor], &[Executor, Resolver]) && keys.decodes_all(|_| true)
+        }
+        SpeculationMessage::Fetched { cells, .. } => {
+            link.is(&[Executor, Resolver], &[Executor]) && cells.decodes_all(|_| true)
+        }
         SpeculationMessage::Heartbeat(_) => link.is(&[Resolver], &[Resolver]),
     }
 }

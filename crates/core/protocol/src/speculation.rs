@@ -54,7 +54,8 @@ impl PackedTraces {
     /// Decodes them all.
     pub fn iter(&self) -> impl Iterator<Item = Trace> {
         let mut reader = self.reader();
-        std::iter::from_fn(move || reader.take_through(Seq(u64::MAX)).map(|(_, encoding)| decode(encoding)))
+        std::iter::from_fn(move || reader.take_through(Seq(u64::MAX)))
+            .filter_map(|(_, encoding)| decode_trace(encoding))
     }
 }
 
@@ -88,7 +89,7 @@ impl<'a> TraceReader<'a> {
     pub fn read(&mut self, seq: Seq, found: &mut Vec<Trace>) {
         while let Some((traced, encoding)) = self.take_through(seq) {
             if traced == seq {
-                found.push(decode(encoding));
+                found.extend(decode_trace(encoding));
             }
         }
     }
@@ -96,10 +97,15 @@ impl<'a> TraceReader<'a> {
     /// Takes the next trace's number and encoding, unless it is of a transaction after `through`.
     #[inline]
     fn take_through(&mut self, through: Seq) -> Option<(Seq, &'a [u8])> {
-        let mut rest = self.0;
-        let length = rest.try_get_u16_le().ok()?;
-        let (encoding, rest) = rest.split_at(length.into());
-        let seq = decode(encoding);
+        let next = |mut rest: &'a [u8]| {
+            let length = rest.try_get_u16_le().ok()?;
+            let (encoding, rest) = rest.split_at_checked(length.into())?;
+            Some((decode::<Seq>(encoding)?, encoding, rest))
+        };
+        let Some((seq, encoding, rest)) = next(self.0) else {
+            self.0 = &[];
+            return None;
+        };
         if seq > through {
             return None;
         }
@@ -109,8 +115,15 @@ impl<'a> TraceReader<'a> {
 }
 
 #[inline]
-fn decode<T: serde::de::DeserializeOwned>(encoding: &[u8]) -> T {
-    postcard::from_bytes(encoding).expect("only executors pack traces, and links carry checksums")
+fn decode_trace(encoding: &[u8]) -> Option<Trace> {
+    decode(encoding).filter(|trace: &Trace| trace.cost <= trace.arguments.cost_max.into())
+}
+
+/// An executor runs code that nobody trusts, so what it sends may be anything. A trace that cannot be read is as good
+/// as none: the resolver runs that rule itself.
+#[inline]
+fn decode<T: serde::de::DeserializeOwned>(encoding: &[u8]) -> Option<T> {
+    postcard::from_bytes(encoding).ok()
 }
 
 /// What the resolvers need to know of a chunk in order to wait for it.
@@ -132,6 +145,14 @@ pub struct ChunkHeader {
     pub is_leading: bool,
     /// Whether its transactions were sent before, with predictions that have since changed.
     pub is_repair: bool,
+}
+
+impl ChunkHeader {
+    /// Whether a resolver could have made it. Its numbers are then too small to overflow any sum.
+    pub(crate) fn is_plausible(&self) -> bool {
+        const NUMBER_MAX: u64 = 1 << 52;
+        (1..=self.last.0).contains(&self.first.0) && self.last.0 < NUMBER_MAX && self.cost < NUMBER_MAX
+    }
 }
 
 /// Transactions for one executor to run ahead of their turn.

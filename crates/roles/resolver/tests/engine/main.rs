@@ -5,6 +5,7 @@ mod decoys;
 mod early_dispatch;
 mod failover;
 mod health;
+mod lying_executor;
 mod reruns;
 mod rig;
 
