@@ -125,6 +125,11 @@ impl ForkGuard {
         let is_missing = self.check.is_some_and(|check| check.finding == Finding::Missing);
         if self.fork.is_some() || is_missing { self.objection() } else { None }
     }
+
+    /// Why not even the past may be told, if it may not: it is unchecked, or it failed the check.
+    pub fn doubt(&self) -> Option<&str> {
+        if self.has_started { self.evidence() } else { self.objection() }
+    }
 }
 
 #[cfg(test)]
@@ -157,6 +162,19 @@ mod tests {
         guard.on_check(check(Finding::Same));
         assert!(!serves(&mut guard, 99, LATER));
         assert!(serves(&mut guard, 100, LATER));
+    }
+
+    #[test]
+    fn the_past_is_in_doubt_until_it_is_checked_and_after_it_fails_but_not_while_resolvers_lag() {
+        let mut guard = guard();
+        assert!(guard.doubt().is_some());
+        guard.on_check(check(Finding::Same));
+        assert!(serves(&mut guard, 100, LATER));
+        assert!(!serves(&mut guard, 99, LATER));
+        assert_eq!(guard.doubt(), None);
+        guard.on_check(check(Finding::Missing));
+        assert!(!serves(&mut guard, 99, LATER));
+        assert!(guard.doubt().is_some());
     }
 
     #[test]

@@ -274,7 +274,7 @@ impl<Ticket> Gateway<Ticket> {
         let Some(submission @ Submission { stream: Some((stream, _)), .. }) = job.submission() else {
             return self.fail(job.ticket, failure);
         };
-        if !self.cluster.has_resolver(io.now()) {
+        if !self.cluster.has_resolver(io.now()) || self.cluster.fork_guard.doubt().is_some() {
             return self.fail(job.ticket, failure);
         }
         if !self.duplicate_lookups.begin(submission) {
@@ -504,10 +504,7 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn read(&mut self, ticket: Ticket, reader: BrokerId, read: Read, min_seq: Seq, io: &mut dyn Io) {
-        if let Some(fork) = self.cluster.fork_guard.evidence() {
-            // The reader's `min_seq` may count the transactions of a history that this venue has lost.
-            self.fail(ticket, Code::Unavailable.because(fork));
-        } else if self.cluster.has_resolver(io.now()) {
+        if self.cluster.has_resolver(io.now()) {
             self.request_for(ticket, Query::Read { reader, read, min_seq, min_index: LogIndex(0) }, io);
         } else {
             self.fail(ticket, Code::Unavailable.because("this gateway reaches no resolver"));
@@ -515,6 +512,9 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn request_for(&mut self, ticket: Ticket, query: Query, io: &mut dyn Io) {
+        if let Some(doubt) = self.cluster.fork_guard.doubt() {
+            return self.fail(ticket, Code::Unavailable.because(doubt));
+        }
         self.request(query, Continuation::Reply(ticket), io.now() + GATEWAY_CALL_TIMEOUT, io);
     }
 
