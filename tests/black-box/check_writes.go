@@ -15,7 +15,7 @@ import (
 func (c *checker) placeChunks() {
 	markers := map[uint64]int{}
 	for id, chunk := range c.Chunks {
-		first := marker(id, chunk.Broker)
+		first := c.opening(id, &chunk)
 		markers[model.Fingerprint(first.AppendJSON(nil, true))] = id
 	}
 	c.place = make([]uint64, len(c.Chunks))
@@ -30,6 +30,8 @@ func (c *checker) placeChunks() {
 		i += c.Chunks[id].Count
 	}
 }
+
+func bySeq(a, b Result) int { return cmp.Compare(a.Seq, b.Seq) }
 
 func (c *checker) checkAcknowledgements() {
 	answered := make([]bool, len(c.Chunks))
@@ -51,7 +53,7 @@ func (c *checker) checkAcknowledgements() {
 		for _, id := range attempt.Chunks {
 			answered[id] = true
 		}
-		c.hold(claim, len(logged) > 0 && slices.Equal(logged, attempt.Results),
+		c.hold(claim, len(logged) > 0 && slices.Equal(logged, attempt.Results) && slices.IsSortedFunc(logged, bySeq),
 			"chunks %v, logged at %d, acknowledged up to %d %s", attempt.Chunks, c.place[id], attempt.lastSeq(), attempt.describe())
 	}
 	slices.SortFunc(c.acks, func(a, b ack) int { return cmp.Compare(a.at, b.at) })

@@ -77,6 +77,7 @@ func (r *run) abuseKeys() {
 		}
 		if readOnly {
 			submitEverywhere("read-only", made.Key)
+			continue
 		}
 		if r.request("DELETE", r.Gateways[r.anyGateway()]+"/v1/keys/"+made.ID, r.Keys[0], nil, nil).Code == "ok" {
 			submitEverywhere("unauthenticated", made.Key)

@@ -24,7 +24,20 @@ import (
 //go:embed python_driver.py
 var pythonDriver string
 
-const libraryChunk = 50
+// libraryRequest is more calls of a rule than a gateway takes in one request.
+const libraryRequest = 64
+
+// newRequest makes a chunk for each transaction of a request, and gives their JSON.
+func (r *run) newRequest(first Chunk, separator string) (ids []int, text []byte) {
+	var texts [][]byte
+	for range libraryRequest {
+		chunk := r.newChunk(first)
+		t := r.record.opening(chunk.id, &chunk.Chunk)
+		ids, texts = append(ids, chunk.id), append(texts, t.AppendJSON(nil, true))
+		first.First++
+	}
+	return ids, bytes.Join(texts, []byte(separator))
+}
 
 func (r *run) startLibraries(calls *sync.WaitGroup) {
 	calls.Go(r.writeWithPython)
@@ -41,14 +54,6 @@ func converse(command *exec.Cmd) (io.WriteCloser, *bufio.Scanner) {
 	return input, bufio.NewScanner(output)
 }
 
-func (r *run) jsonOf(chunk submission, separator string) []byte {
-	var texts [][]byte
-	for _, t := range r.record.transactions(chunk.id, &chunk.Chunk) {
-		texts = append(texts, t.AppendJSON(nil, true))
-	}
-	return bytes.Join(texts, []byte(separator))
-}
-
 func (r *run) writeWithPython() {
 	const broker, stream = 3, "python"
 	account, next := r.record.hotAccount(broker), uint64(1)
@@ -57,7 +62,8 @@ func (r *run) writeWithPython() {
 	input, output := converse(python)
 	defer input.Close()
 	for ; !r.stopping.Load(); time.Sleep(writeGap) {
-		chunk, began := r.newChunk(Chunk{"traffic", stream, broker, next, libraryChunk}), r.now()
+		chunks, text := r.newRequest(Chunk{"traffic", stream, broker, next, 1}, ",")
+		began := r.now()
 		var told struct {
 			Code     string
 			Results  []Result
@@ -65,13 +71,13 @@ func (r *run) writeWithPython() {
 			Holdings []model.Holding
 		}
 		watchdog := time.AfterFunc(recoveryLimit, func() { python.Process.Kill() })
-		fmt.Fprintf(input, "[%s]\n", r.jsonOf(chunk, ","))
+		fmt.Fprintf(input, "[%s]\n", text)
 		answered := output.Scan() && json.Unmarshal(output.Bytes(), &told) == nil
-		if watchdog.Stop(); !r.observe("the Python client brings every request to an outcome", answered, "chunk %d", chunk.id) {
+		if watchdog.Stop(); !r.observe("the Python client brings every request to an outcome", answered, "chunk %d", chunks[0]) {
 			return
 		}
 		call := libraryCall(Span{began, r.now()}, told.Code, "from Python")
-		attempt := r.keepAttempt(Attempt{Call: call, Chunks: []int{chunk.id}, Results: told.Results})
+		attempt := r.keepAttempt(Attempt{Call: call, Chunks: chunks, Results: told.Results})
 		next += uint64(len(told.Results))
 		if told.Seq > 0 {
 			keep(r, &r.record.Queries, Query{call, []uint32{account}, attempt.lastSeq(), false, told.Seq, map[uint32][]model.Holding{account: told.Holdings}})
@@ -80,12 +86,13 @@ func (r *run) writeWithPython() {
 }
 
 func (r *run) submitFile() {
-	chunk, began := r.newChunk(Chunk{Kind: "file", Count: libraryChunk}), r.now()
+	chunks, text := r.newRequest(Chunk{Kind: "file", Count: 1}, "\n")
+	began := r.now()
 	file, results := r.path+".file", r.path+".file-results"
-	must(os.WriteFile(file, r.jsonOf(chunk, "\n"), 0o600))
+	must(os.WriteFile(file, text, 0o600))
 	output, err := exec.Command(r.program, "submit", file, "--results", results, "--cluster", r.path).CombinedOutput()
 	if r.observe("`keelhaul submit` rides out faults and refusals", err == nil, "%s", output) {
-		r.keepAttempt(Attempt{Call: libraryCall(Span{began, r.now()}, "ok", "from `submit`"), Chunks: []int{chunk.id}, Results: readResults(results)})
+		r.keepAttempt(Attempt{Call: libraryCall(Span{began, r.now()}, "ok", "from `submit`"), Chunks: chunks, Results: readResults(results)})
 	}
 }
 

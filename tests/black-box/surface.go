@@ -281,7 +281,9 @@ func (r *run) repeatsAcross(halt func()) {
 			s.all = slices.DeleteFunc(s.all, func(p *process) bool { return p.Role == "poster" })
 			s.awaitHealth()
 			for _, p := range posters {
-				diverged := eventually(serviceLimit, func() bool { return p.metric("stream_diverged") == 1 && r.exchange(p.URL+"/health", "", nil, nil).HTTP == 503 })
+				diverged := eventually(serviceLimit, func() bool {
+					return p.metric("stream_diverged") == 1 && r.exchange(p.URL+"/health", "", nil, nil).HTTP == 503
+				})
 				r.observe("a poster whose stream is not the ledger's fails /health", diverged, "%s", p.Name)
 			}
 		}

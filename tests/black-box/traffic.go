@@ -111,9 +111,23 @@ func marker(id int, broker uint32) tx {
 	return tx{Op: "transfer", By: broker, From: 1, To: 2, Asset: markerAsset, Amount: uint64(id) + 1}
 }
 
+// opening is the transaction by which a chunk is recognised. Keelhaul's own clients may split a request anywhere, so they are
+// given chunks of a single transaction. That is a trade at a price that no other has, whose rule makes them split.
+func (w World) opening(id int, c *Chunk) tx {
+	if c.Count > 1 {
+		return marker(id, c.Broker)
+	}
+	broker := max(c.Broker, 1)
+	t := tx{Op: "trade", By: c.Broker, Buyer: marketMaker, Seller: w.hotAccount(broker) + 7, Asset: holdingsOf(broker)[0], Quantity: uint64(id) + 1, Price: 1e6 + 1}
+	if id%2 == 0 {
+		t.Buyer, t.Seller = t.Seller, t.Buyer
+	}
+	return t
+}
+
 // transactions gives what a chunk holds.
 func (w World) transactions(id int, c *Chunk) []tx {
-	txs := append(make([]tx, 0, c.Count), marker(id, c.Broker))
+	txs := append(make([]tx, 0, c.Count), w.opening(id, c))
 	if c.Kind == "set-up" {
 		return append(txs, w.setUp()...)
 	}
