@@ -76,7 +76,7 @@ func newRun(path string) (*run, error) {
 	r.client = &http.Client{Timeout: patience, Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		DialTLSContext:      r.dialTLS("http/1.1"),
-		MaxIdleConnsPerHost: 256,
+		MaxIdleConnsPerHost: 1024,
 		IdleConnTimeout:     time.Second, // so that no connection outlives a machine that lost power
 	}}
 	multiplexed := r.client.Transport.(*http.Transport).Clone()

@@ -26,6 +26,19 @@ func impatient() (bool, error) {
 	})
 }
 
+// upgrade moves every node to another build, back again, and forwards once more, while others fail.
+func upgrade() (bool, error) {
+	return operate(firstMachines, func(*process) {}, func(o *operator) (plays []func()) {
+		for _, build := range []string{*successor, *program, *successor} {
+			plays = append(plays, func() {
+				o.inTurn("upgraded-in-turn", o.all, func(p *process) { p.Command[0] = build })
+				o.expectService("upgrade: service and settlement go on", build)
+			})
+		}
+		return plays
+	})
+}
+
 // inTurn stops each node, does something to its disk, starts it, and waits for nothing but its own /health.
 func (o *operator) inTurn(kind string, nodes []*process, damage func(*process)) {
 	var over atomic.Bool

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -106,7 +107,9 @@ func (o *operator) restartInTurn() {
 
 // move gives a node's name to a new machine, and starts it there.
 func (o *operator) move(old *process) *process {
-	o.machines = strings.Replace(o.machines, old.host()+" ", old.host()+"0 ", 1)
+	host := net.ParseIP(old.host()).To4()
+	host[3] += 10
+	o.machines = strings.Replace(o.machines, old.host()+" ", host.String()+" ", 1)
 	fresh := o.deploy()
 	o.observe("nodes that stay keep their names and ports", len(fresh) == 1 && fresh[0].Name == old.Name, "%d are new", len(fresh))
 	start(fresh...)

@@ -83,14 +83,21 @@ func offence(s submission) []tx {
 }
 
 // submitSplit sends a request without a stream. If it is too costly to be taken whole, as many transactions go in smaller ones.
+// Only a few of those are open at once, as each takes a connection, and the rest are given up if that takes long.
 func (r *run) submitSplit(calls *sync.WaitGroup, broker uint32, count int) {
-	attempt := r.submit(r.anyGateway(), r.newChunk(Chunk{Kind: "traffic", Broker: broker, Count: count}))
-	if attempt.Code != "too_large" || attempt.Fits >= count || count <= 2 {
+	const openMax, timeMax = 8, 2 * time.Second
+	send := func(count int) Attempt {
+		return r.submit(r.anyGateway(), r.newChunk(Chunk{Kind: "traffic", Broker: broker, Count: count}))
+	}
+	whole := send(count)
+	if whole.Code != "too_large" {
 		return
 	}
-	for piece := smallerThan(attempt.Fits); count > 1; count -= piece {
+	open := make(chan struct{}, openMax)
+	for piece := smallerThan(whole.Fits); count > 1 && r.now() < whole.End+timeMax; count -= piece {
 		size := min(piece, count)
-		calls.Go(func() { r.submitSplit(calls, broker, size) })
+		open <- struct{}{}
+		calls.Go(func() { send(size); <-open })
 	}
 }
 
