@@ -6,12 +6,13 @@
 //! | whose worst-case `cost` is more than a broker may ever have in flight | refused, with how much of it would fit |
 //! | of a broker whose `usage` of execution, the ledger or the state is over its share | refused, with which and until when |
 //! | that finds the whole cluster in `overload` | refused at once, unless its broker asks for little |
-//! | that does not fit in its broker's `window` | queued behind that broker's own requests |
+//! | that does not fit in its broker's `window`, whose size comes from `lending` | queued behind that broker's own requests |
 //! | with which the venue stops an abuse | always sent on at once |
 //!
 //! The venue is trusted, so it has no shares, and its window serves only to keep its bulk work from delaying brokers.
 
 mod cost;
+mod lending;
 mod overload;
 mod usage;
 mod window;
@@ -34,6 +35,7 @@ use tracing::warn;
 pub(crate) use self::{cost::is_urgent, usage::Backlog};
 use self::{
     cost::{Cost, CostLimits, RequestLimit},
+    lending::{Lending, WINDOW_TRANSACTIONS_MIN},
     overload::Overload,
     usage::{FRACTION_OF_OTHERS, Shares, UsageRecord},
     window::{Slot, Window, Work},
@@ -42,14 +44,6 @@ use crate::{call::Submission, settings::Settings};
 
 /// On a quiet venue a request may make as many calls as one group can, whatever their `cost_max`.
 const QUIET_REQUEST_CALLS: usize = 16;
-/// The venue's window holds this many times a broker's expected time, as it submits the trades between brokers.
-const VENUE_WINDOWS: u32 = 10;
-/// However slow the cluster is, a window holds this many transactions: 50 ms of a broker that sends half the peak.
-const WINDOW_TRANSACTIONS_MIN: f64 = 2_048.0;
-/// If so many brokers wait for their windows at once, the whole market is opening or is overloaded. Holding each
-/// back would protect nobody, and would hide the queue from `overload`, so for a while the windows are widened.
-const CROWD_MIN: usize = 10;
-const CROWD_MEMORY: Duration = Duration::from_millis(500);
 /// A broker's new requests are refused while its oldest has been queued for this long, stalls aside.
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(250);
 /// What is still queued after this long is refused, so that whatever is sent has time to get its result.
@@ -62,8 +56,6 @@ const REQUEST_BYTES: u64 = 256;
 /// How long, and for how many streams, a refusal is remembered.
 const REFUSAL_MEMORY: Duration = Duration::from_millis(100);
 const REFUSED_STREAMS_MAX: usize = 16_384;
-/// The metrics name this many of the brokers that use most of each resource.
-const REPORTED_BROKERS: usize = 3;
 
 /// What an admitted request holds until it ends.
 #[derive(Clone, Copy, Debug)]
@@ -115,6 +107,7 @@ pub(crate) struct Admission<Job> {
     pub cost_limits: CostLimits,
     overload: Overload,
     shares: Shares,
+    lending: Lending,
     brokers: BTreeMap<BrokerId, Broker<Job>>,
     /// The brokers whose queues may be able to move.
     ready: VecDeque<BrokerId>,
@@ -123,18 +116,10 @@ pub(crate) struct Admission<Job> {
     oversize_waiting: VecDeque<BrokerId>,
     /// How many brokers have anything in flight.
     busy_brokers: u64,
-    /// What is in the windows of those that are neither heavy nor the venue.
-    ordinary: Work,
     in_flight_bytes: u64,
-    /// While windows have lately held back a crowd of brokers: when that is forgotten.
-    crowded_until: Option<Time>,
     /// How many brokers have anything queued.
     queueing_brokers: usize,
-    /// A broker's window at all gateways together, before anything is lent.
-    window_time: Duration,
-    window_cost: u64,
     request_cost_max: u64,
-    gateways: usize,
     /// Where each stream's run of refused requests ends, and when it was last refused.
     refused: BTreeMap<StreamId, (u64, Time)>,
     reviewed_at: Time,
@@ -149,19 +134,15 @@ impl<Job> Admission<Job> {
             cost_limits: CostLimits::default(),
             overload: Overload::new(Duration::from_millis(settings.queue_delay_ms)),
             shares: Shares::new(settings),
+            lending: Lending::new(settings, gateways),
             brokers: BTreeMap::new(),
             ready: VecDeque::new(),
             is_oversize_in_flight: false,
             oversize_waiting: VecDeque::new(),
             busy_brokers: 0,
-            ordinary: Work::default(),
             in_flight_bytes: 0,
-            crowded_until: None,
             queueing_brokers: 0,
-            window_time: Duration::from_millis(settings.broker_window_ms),
-            window_cost: settings.broker_cost_max,
             request_cost_max: settings.request_cost_max,
-            gateways: gateways.max(1),
             refused: BTreeMap::new(),
             reviewed_at: Time::ZERO,
             shed: 0,
@@ -264,39 +245,8 @@ impl<Job> Admission<Job> {
         Ok(())
     }
 
-    /// The time that a broker's rules in flight may take. It gets here the part of its window that matches the part
-    /// of its traffic which comes through here.
-    fn own_time(&self, id: BrokerId, broker: &Broker<Job>) -> Duration {
-        match id {
-            BrokerId::VENUE => VENUE_WINDOWS * self.window_time,
-            _ => self
-                .window_time
-                .mul_f64(broker.usage.portion(self.gateways) * self.shares.part_of_window(&broker.usage)),
-        }
-    }
-
     fn window_size(&self, id: BrokerId, broker: &Broker<Job>) -> Work {
-        let is_venue = id == BrokerId::VENUE;
-        if is_venue && self.overload.in_flight == broker.in_flight && !self.shares.has_company(&broker.usage)
-        {
-            return Work::UNLIMITED;
-        }
-        let portion = broker.usage.portion(self.gateways);
-        let part = if is_venue { 1.0 } else { self.shares.part_of_window(&broker.usage) };
-        let own_count =
-            (self.overload.in_flight_at(2 * self.window_time) * part).max(WINDOW_TRANSACTIONS_MIN * portion);
-        let own_cost = broker.window.earned_cost().min(self.window_cost as f64 * portion);
-        // When everybody has much in flight, a small part of that cannot be what keeps the others waiting.
-        let fraction = if broker.usage.has_overrun() { 0.0 } else { FRACTION_OF_OTHERS * part };
-        let lent_cost = (self.ordinary.worst_cost as f64 * fraction) as u64;
-        // Time is not lent always, as a broker could then feed on the queue that it causes itself.
-        let lent_time =
-            if self.crowded_until.is_some() { broker.window.expected(lent_cost) } else { Duration::ZERO };
-        Work {
-            expected: self.own_time(id, broker) + lent_time,
-            worst_cost: if is_venue { u64::MAX } else { own_cost as u64 + lent_cost },
-            transactions: (own_count + self.ordinary.transactions as f64 * FRACTION_OF_OTHERS) as u64,
-        }
+        self.lending.window_size(id, &broker.window, &broker.usage, &self.shares, &self.overload)
     }
 
     fn note_refusal(&mut self, broker: BrokerId, count: u64, failure: &Failure, now: Time) {
@@ -338,7 +288,7 @@ impl<Job> Admission<Job> {
         broker.queue.insert(place, Queued { job, reservation, since: now });
         let is_first = broker.queue.len() == 1;
         self.queueing_brokers += usize::from(is_first);
-        if self.queueing_brokers >= CROWD_MIN && self.crowded_until.replace(now + CROWD_MEMORY).is_none() {
+        if self.lending.on_queueing(self.queueing_brokers, now) {
             self.ready.extend(
                 self.brokers.iter().filter(|(_, broker)| !broker.queue.is_empty()).map(|(&id, _)| id),
             );
@@ -403,7 +353,7 @@ impl<Job> Admission<Job> {
             return None;
         }
         self.is_oversize_in_flight |= is_oversize;
-        let allowed = self.own_time(id, broker);
+        let allowed = self.lending.own_time(id, &broker.usage, &self.shares);
         let broker = self.brokers.get_mut(&id).expect("it was just looked at");
         let slot = Some(broker.window.open(work, allowed));
         let held = broker.window.in_flight.transactions as f64;
@@ -415,7 +365,7 @@ impl<Job> Admission<Job> {
         }
         let is_ordinary = id != BrokerId::VENUE && !broker.usage.is_heavy;
         if is_ordinary {
-            self.ordinary += work;
+            self.lending.ordinary += work;
         }
         Some(Reservation { slot, is_oversize, is_ordinary, ..reservation })
     }
@@ -436,7 +386,7 @@ impl<Job> Admission<Job> {
         self.overload.in_flight -= count;
         self.in_flight_bytes -= REQUEST_BYTES + bytes;
         if is_ordinary {
-            self.ordinary -= work;
+            self.lending.ordinary -= work;
         }
         if is_oversize {
             self.is_oversize_in_flight = false;
@@ -477,18 +427,22 @@ impl<Job> Admission<Job> {
     pub fn review(&mut self, backlog: Backlog, now: Time) -> Vec<(BrokerId, BrokerUsage)> {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.overload.advance(now);
-        self.crowded_until.take_if(|until| now >= *until);
+        self.lending.advance(now);
         self.refused.retain(|_, (_, refused_at)| now < *refused_at + REFUSAL_MEMORY);
         for id in self.shares.reported() {
             self.brokers.entry(id).or_default();
         }
         let records = self.brokers.iter_mut().map(|(&id, broker)| (id, &mut broker.usage));
-        if self.shares.review(records, elapsed, backlog) > 2 * self.window_time {
+        if self.shares.review(records, elapsed, backlog) > 2 * self.lending.window_time {
             // The queue is one broker's doing, and that broker is being stopped. Refusing others would not help.
             self.overload.excuse_all(now);
         }
+        let is_stalled = self.overload.is_stalled(now);
         self.brokers.retain(|&id, broker| {
-            broker.window.fade(elapsed);
+            // What a broker has earned is not lost in a stall, after which it is needed most.
+            if !is_stalled {
+                broker.window.fade(elapsed);
+            }
             // Windows grow with the others' traffic, and queued requests time out, without any result of their own.
             if !broker.queue.is_empty() {
                 self.ready.push_back(id);
@@ -521,31 +475,8 @@ impl<Job> Admission<Job> {
             report =
                 report.counter("transactions_over_share_total", help, count).label("share", share.name());
         }
-        report_heaviest(report, self.usage())
+        usage::report_heaviest(report, self.usage())
     }
-}
-
-/// Adds a gauge for each of the brokers that use most of each resource. A series for every broker would be too many.
-fn report_heaviest(mut report: Report, mut brokers: Vec<(BrokerId, BrokerUsage)>) -> Report {
-    type Figure = fn(&BrokerUsage) -> f64;
-    let gauges: [(_, _, Figure); 4] = [
-        ("broker_execution_ratio", "A broker's part of the cluster's time.", |usage| usage.execution),
-        ("broker_overrun_seconds", "How long a broker has kept others waiting.", |usage| {
-            usage.overrun_seconds
-        }),
-        ("broker_backlog_bytes", "A broker's part of the settlement backlog.", |usage| usage.backlog_bytes),
-        ("broker_new_entries", "Balances and authorities that a broker has added.", |usage| {
-            usage.new_entries
-        }),
-    ];
-    for (name, help, figure) in gauges {
-        brokers.sort_by(|(_, one), (_, other)| figure(other).total_cmp(&figure(one)));
-        for (broker, usage) in brokers.iter().take(REPORTED_BROKERS).filter(|(_, usage)| figure(usage) > 0.0)
-        {
-            report = report.gauge(name, help, figure(usage)).label("broker", broker.0);
-        }
-    }
-    report
 }
 
 fn overloaded() -> Failure {

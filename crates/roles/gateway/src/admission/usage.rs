@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
-    NodeId,
+    NodeId, Report,
     api::{Code, Failure, Share},
     usage::BrokerUsage,
 };
@@ -37,6 +37,8 @@ const HEAVY_SHARERS_MAX: usize = 8;
 /// One transaction keeps a broker's throughput above this for three seconds.
 const ACTIVE_THROUGHPUT_MIN: f64 = 0.05;
 const QUIET_THROUGHPUT_MAX: f64 = 300.0;
+/// The metrics name this many of the brokers that use most of each resource.
+const REPORTED_BROKERS: usize = 3;
 
 /// One broker's usage.
 #[derive(Clone, Copy, Default)]
@@ -270,4 +272,27 @@ fn fade(usage: &mut BrokerUsage, elapsed: Duration, unpublished: f64) {
     usage.overrun_seconds *= kept(elapsed, OVERRUN_HALF_LIFE);
     usage.new_entries *= kept(elapsed, NEW_ENTRIES_HALF_LIFE);
     usage.backlog_bytes *= unpublished;
+}
+
+/// Adds a gauge for each of the brokers that use most of each resource. A series for every broker would be too many.
+pub(super) fn report_heaviest(mut report: Report, mut brokers: Vec<(BrokerId, BrokerUsage)>) -> Report {
+    type Figure = fn(&BrokerUsage) -> f64;
+    let gauges: [(_, _, Figure); 4] = [
+        ("broker_execution_ratio", "A broker's part of the cluster's time.", |usage| usage.execution),
+        ("broker_overrun_seconds", "How long a broker has kept others waiting.", |usage| {
+            usage.overrun_seconds
+        }),
+        ("broker_backlog_bytes", "A broker's part of the settlement backlog.", |usage| usage.backlog_bytes),
+        ("broker_new_entries", "Balances and authorities that a broker has added.", |usage| {
+            usage.new_entries
+        }),
+    ];
+    for (name, help, figure) in gauges {
+        brokers.sort_by(|(_, one), (_, other)| figure(other).total_cmp(&figure(one)));
+        for (broker, usage) in brokers.iter().take(REPORTED_BROKERS).filter(|(_, usage)| figure(usage) > 0.0)
+        {
+            report = report.gauge(name, help, figure(usage)).label("broker", broker.0);
+        }
+    }
+    report
 }

@@ -20,8 +20,8 @@ use keelhaul_rules::worst_case_time;
 use super::{cost::Cost, usage::kept};
 
 /// Until more is known, a broker's rules are taken to be as slow as any can be. That guess counts as much as having
-/// seen this much cost executed, so it is outweighed within a few round trips.
-const PRIOR_COST: u32 = 1_250_000;
+/// seen this much cost executed, so the first results outweigh it.
+const PRIOR_COST: u32 = 200_000;
 /// What was seen of a broker's rules counts half as much after this time.
 const EVIDENCE_HALF_LIFE: Duration = Duration::from_millis(700);
 /// The worst-case cost that a broker may always have in flight. More must be earned, as in TCP's slow start: it is

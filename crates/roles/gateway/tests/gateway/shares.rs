@@ -2,8 +2,12 @@
 
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, Transaction};
 use keelhaul_gateway::{Call, Settings};
-use keelhaul_protocol::api::{Code, Share};
 use keelhaul_protocol::keys::KeyProof;
+use keelhaul_protocol::{
+    Role,
+    api::{Code, Share},
+};
+use keelhaul_sim_world::Delivery;
 
 use crate::{
     Scene,
@@ -196,4 +200,32 @@ fn the_venue_can_freeze_and_revoke_when_all_else_is_refused() {
     let replies: Vec<_> = (0..1_000).flat_map(|_| overloaded.step()).collect();
     assert!(replies.iter().any(|(_, reply)| reply.is_err()));
     assert_eq!(replies.iter().filter(|(ticket, reply)| *ticket == 1 && reply.is_ok()).count(), 2);
+}
+
+#[test]
+fn a_large_broker_earns_its_window_within_a_few_round_trips_and_keeps_it_through_a_stall() {
+    let mut scene = scene();
+    scene.world.set_filter(
+        |_, to, _| if to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass },
+    );
+    let large = Load {
+        brokers: 6..7,
+        asset: LOOSE,
+        rule_us: 10,
+        rate: 700,
+        size: 1,
+        during_ms: 1_000..SECONDS * 1_000,
+        ..market(0)
+    };
+    let [opening, _] = offer(&mut scene, [large.clone(), honest(2_000)], |_, _| {});
+    assert!(opening.refused == 0 && opening.wait_max_ms <= 50, "{opening:?}");
+
+    let stall = |scene: &mut Scene, now_ms| match now_ms {
+        3_000 => scene.model.borrow_mut().leader = None,
+        3_500 => scene.model.borrow_mut().leader = Some((2, 1)),
+        _ => {}
+    };
+    for tally in offer(&mut scene, [large, honest(80_000)], stall) {
+        assert!(tally.refused == 0 && tally.wait_max_ms <= 600, "{tally:?}");
+    }
 }
