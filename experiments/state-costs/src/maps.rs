@@ -1,17 +1,17 @@
 //! The layout that lost: one hash map of accounts, and one of balances.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, BrokerId, Date, Leg, RuleId, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, RuleId, View, Write,
 };
 use keelhaul_rules::Module;
 use keelhaul_state::Catalog;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub struct Maps {
     catalog: Catalog,
     accounts: FxHashMap<AccountId, Account>,
-    authorities: FxHashSet<(AccountId, BrokerId)>,
+    authorities: FxHashMap<(AccountId, BrokerId), Authority>,
     balances: FxHashMap<(AccountId, AssetId), Amount>,
 }
 
@@ -26,6 +26,10 @@ impl View for Maps {
         self.catalog.date()
     }
 
+    fn date_limit(&self) -> u16 {
+        self.catalog.date_limit()
+    }
+
     fn asset(&self, asset: AssetId) -> Option<&Asset> {
         self.catalog.asset(asset)
     }
@@ -38,8 +42,8 @@ impl View for Maps {
         self.accounts.get(&account).copied()
     }
 
-    fn has_authority(&self, account: AccountId, broker: BrokerId) -> bool {
-        self.authorities.contains(&(account, broker))
+    fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
+        self.authorities.get(&(account, broker)).copied()
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
@@ -67,10 +71,10 @@ impl View for Maps {
             Write::Accounts { first, count, record } => {
                 self.accounts.extend(first.range(count).map(|account| (account, record)));
             }
-            Write::Authority { account, broker, allowed: true } => {
-                self.authorities.extend([(account, broker)])
+            Write::Authority { account, broker, record: Some(record) } => {
+                self.authorities.insert((account, broker), *record);
             }
-            Write::Authority { account, broker, allowed: false } => {
+            Write::Authority { account, broker, record: None } => {
                 self.authorities.remove(&(account, broker));
             }
             write => self.catalog.apply(&write),
