@@ -33,4 +33,4 @@ floods ran in this order on one cluster, so memory may be left from the row befo
 memory is counted as bytes arrive and until the transport has sent them: counting the stated length, for as long as the handler
 ran, missed the rows of gigabytes.
 
-**Left open** is in [docs/security.md](../docs/security.md): the cost of execution and the backlog are still shared.
+**Left open** were the cost of execution and the backlog, which [shares](brokers-shares.md) came to cover.

@@ -45,3 +45,26 @@ async fn reads_wait_behind_the_same_brokers_only(flooder: &Caller, other: &Calle
     assert_eq!(read["accounts"][4_999]["balances"]["1"], "995");
     assert!(flood.join_all().await.iter().any(|answer| matches!(answer, Err(Refused(429, ..)))));
 }
+
+/// Waits are a matter for benchmarks. This shows that the command works, and that the attack meets the door.
+#[test]
+fn an_attack_is_run_under_honest_load_and_then_stopped_by_the_venue() {
+    let venue = Venue::empty();
+    let mut attack = std::process::Command::new(crate::PROGRAM);
+    attack.args([
+        "attack",
+        "two-faced",
+        "--seconds=2",
+        "--rate=200",
+        "--connections=1",
+        "--json",
+        "--cluster",
+    ]);
+    attack.arg(venue.dir.path().join("cluster.json")).args(["--", "--workload=close", "--accounts=1000"]);
+    let output = attack.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["others"]["confirmed"].as_u64() > Some(0), "{report}");
+    assert!(report["requests"]["too_large"].as_u64() > Some(0), "{report}");
+    assert!(report["remedies"].as_object().unwrap().values().all(serde_json::Value::is_number), "{report}");
+}

@@ -344,9 +344,11 @@ impl<Ticket> Gateway<Ticket> {
         let now = io.now();
         let jobs = self.proposer.take_answered(answer.channel, answer.number, now);
         let Some(admitted_at) = jobs.iter().map(|job| job.admitted_at).min() else { return };
-        if !answer.outcomes.is_empty() {
-            self.confirmed += answer.outcomes.len() as u64;
-            self.admission.on_results(answer.outcomes.len() as u64, now - admitted_at, now);
+        self.confirmed += answer.outcomes.len() as u64;
+        // Duplicates have no outcome, but they were in flight, and after a failover they are much of what is answered.
+        let answered: usize = jobs.iter().map(|job| job.task.size().0).sum();
+        if answered > 0 {
+            self.admission.on_results(answered as u64, now - admitted_at, now);
         }
         self.cluster.note_executed(answer.seq);
         let (mut dispositions, mut outcomes) = ((0..).zip(&answer.dispositions), answer.outcomes.iter());

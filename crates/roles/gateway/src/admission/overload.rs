@@ -13,7 +13,10 @@ use keelhaul_protocol::{Time, timing::MovingAverage};
 use tracing::{info, warn};
 
 /// Shedding begins when the wait is this far above the target. A hiccup of the machines must not reach it.
-const ONSET_MARGIN: Duration = Duration::from_millis(100);
+const ONSET_MARGIN: Duration = Duration::from_millis(85);
+/// It must stay so for this long. When another gateway fails, its brokers arrive with all that they had in doubt,
+/// and only the results of that burst show how much the cluster can do.
+const ONSET_DELAY: Duration = Duration::from_millis(30);
 /// Shedding ends when nothing has been refused for this long.
 const SHEDDING_HOLD: Duration = Duration::from_millis(500);
 /// A gap in the results is a stall if it is this long, and four times the usual one. After a stall, the rate of
@@ -65,6 +68,7 @@ pub(crate) struct Overload {
     usual_gap_seconds: MovingAverage,
     /// When the last stall ended.
     pub resumed_at: Time,
+    too_long_since: Option<Time>,
     /// While shedding: when it ends, unless more is refused.
     shed_until: Option<Time>,
 }
@@ -81,6 +85,7 @@ impl Overload {
             sent_in_gap: 0,
             usual_gap_seconds: MovingAverage::new(0.25),
             resumed_at: Time::ZERO,
+            too_long_since: None,
             shed_until: None,
         }
     }
@@ -158,7 +163,8 @@ impl Overload {
         // The rate of results is the cluster's capacity only while a queue stands in front of it.
         let is_saturated = delay > self.target() * 3 / 4 && now >= self.resumed_at + STALL_MIN;
         let is_too_long = left - self.excused > self.served_in(self.target() + ONSET_MARGIN);
-        if is_saturated && is_too_long && !self.is_shedding() {
+        self.too_long_since = (is_saturated && is_too_long).then(|| self.too_long_since.unwrap_or(now));
+        if self.too_long_since.is_some_and(|since| now >= since + ONSET_DELAY) && !self.is_shedding() {
             let (in_flight, throughput) = (self.in_flight, self.served_in(Duration::from_secs(1)).round());
             warn!(in_flight, throughput, ?delay, "overloaded: refusing some new transactions");
             self.shed_until = Some(now + SHEDDING_HOLD);

@@ -8,7 +8,7 @@ use keelhaul_sim_world::Delivery;
 use crate::{
     GATEWAYS, Scene,
     load::{BROKERS, Load, SECONDS, market, offer},
-    model::LOOSE,
+    model::{LOOSE, TIGHT},
     ms, submission,
 };
 
@@ -141,14 +141,43 @@ fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
 /// No broker has earned a window yet, so were each held to its own, all would queue where overload is not measured.
 #[test]
 fn a_market_of_costly_rules_opens_at_once_and_its_overload_is_as_dull() {
-    let opening = Load { asset: LOOSE, rule_us: 10, size: 2, ..market(60_000) };
-    let [tally] = offer(&mut Scene::new(1, 1_500_000, Settings::default()), [opening.clone()], |_, _| {});
+    let scene = || {
+        let mut scene = Scene::new(1, 1_500_000, Settings::default());
+        scene.world.set_filter(|_, to, _| {
+            if to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass }
+        });
+        scene
+    };
+    let opening = Load { asset: LOOSE, rule_us: 10, size: 1, ..market(60_000) };
+    let [tally] = offer(&mut scene(), [opening.clone()], |_, _| {});
     println!("opening: {tally:?}");
-    assert!(tally.refused == 0 && tally.wait_max_ms < 25, "{tally:?}");
+    assert!(tally.refused == 0 && tally.wait_max_ms < 30, "{tally:?}");
     let capacity = 1_000_000 * 3 / (3 * 10 + 2);
-    let overload = Load { rate: 2 * capacity, size: 8, ..opening };
-    let [tally] = offer(&mut Scene::new(1, 1_500_000, Settings::default()), [overload], |_, _| {});
+    let overload = Load { rate: 2 * capacity, size: 2, ..opening };
+    let [tally] = offer(&mut scene(), [overload], |_, _| {});
     println!("overloaded: {tally:?}");
     assert!(tally.within_200_ms >= capacity * SECONDS * 9 / 10, "{tally:?}");
     assert!(tally.early_within_200_ms >= capacity * 9 / 10 && tally.refusal_wait_max_ms <= 50, "{tally:?}");
+}
+
+/// The brokers of a paused gateway move to the other, and send again all that they had sent in the last 130 ms.
+#[test]
+fn brokers_who_move_from_a_failed_gateway_neither_queue_nor_are_refused() {
+    let stayers = Load { brokers: 100..200, asset: TIGHT, gateway: Some(0), size: 2, ..market(40_000) };
+    let before = Load { brokers: 1..100, gateway: Some(1), during_ms: 0..3_000, ..stayers.clone() };
+    let after = Load { gateway: Some(0), during_ms: 3_130..SECONDS * 1_000, ..before.clone() };
+    let in_doubt = Load { rate: 130 * 40_000, during_ms: 3_130..3_131, ..after.clone() };
+    let large = Load { brokers: 99..100, rate: 3_000, ..before.clone() };
+    let large_after = Load { brokers: 99..100, rate: 3_000, ..after.clone() };
+    let large_in_doubt = Load { brokers: 99..100, rate: 130 * 3_000, ..in_doubt.clone() };
+    let mut scene = Scene::new(1, 1_000_000, Settings::default());
+    scene.world.set_filter(
+        |_, to, _| if to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass },
+    );
+    for tally in
+        offer(&mut scene, [stayers, before, after, in_doubt, large, large_after, large_in_doubt], |_, _| {})
+    {
+        println!("a gateway fails: {tally:?}");
+        assert!(tally.refused == 0 && tally.wait_max_ms <= 50, "{tally:?}");
+    }
 }

@@ -53,6 +53,8 @@ pub struct Load {
     pub rule_us: u64,
     /// Whether each broker uses all gateways, rather than one.
     pub is_spread: bool,
+    /// The gateway that all use, if that is not left to each.
+    pub gateway: Option<u16>,
     pub during_ms: Range<u64>,
 }
 
@@ -65,6 +67,7 @@ pub fn market(rate: u64) -> Load {
         asset: CASH,
         rule_us: 1,
         is_spread: false,
+        gateway: None,
         during_ms: 0..SECONDS * 1_000,
     }
 }
@@ -100,7 +103,11 @@ pub fn offer<const N: usize>(
                 offered[place] += load.size;
                 let broker = scene.world.rng().random_range(load.brokers.clone());
                 let gateway = if load.is_spread { scene.world.rng().random() } else { broker };
-                scene.call(gateway % GATEWAYS, sent.len() as u64, submit(broker, requests[place].clone()));
+                scene.call(
+                    load.gateway.unwrap_or(gateway % GATEWAYS),
+                    sent.len() as u64,
+                    submit(broker, requests[place].clone()),
+                );
                 sent.push((place, now_ms));
             }
         }
