@@ -4,14 +4,6 @@
 set -euo pipefail
 attacker=$(realpath "${KEELHAUL:-$(dirname "$0")/../target/release/keelhaul}")
 victim=$(realpath "${VICTIM:-$attacker}")
-dir=$(mktemp -d)
-ulimit -n "$(ulimit -Hn)"
-# shellcheck disable=SC2086
-"$victim" up --dir "$dir" ${UP:-} >"$dir.log" 2>&1 &
-up=$!
-trap 'kill $up; wait $up || true; rm -rf "$dir" "$dir.log"' EXIT
-until [ -f "$dir/cluster.json" ]; do
-    kill -0 $up
-    sleep 0.2
-done
+source "$(dirname "$0")/with-cluster.sh"
+start_cluster "$victim"
 "$attacker" attack --cluster "$dir/cluster.json" --program "$victim" "$@"

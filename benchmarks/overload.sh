@@ -5,15 +5,8 @@ set -euo pipefail
 keelhaul=${KEELHAUL:-$(dirname "$0")/../target/release/keelhaul}
 workload=$1
 shift
-dir=$(mktemp -d)
-# shellcheck disable=SC2086
-"$keelhaul" up --dir "$dir" ${UP:-} >"$dir.log" 2>&1 &
-up=$!
-trap 'kill $up; wait $up || true; rm -rf "$dir" "$dir.log"' EXIT
-until [ -f "$dir/cluster.json" ]; do
-    kill -0 $up
-    sleep 0.2
-done
+source "$(dirname "$0")/with-cluster.sh"
+start_cluster "$keelhaul"
 for rate in "$@"; do
     # shellcheck disable=SC2086
     "$keelhaul" bench --cluster "$dir/cluster.json" --workload "$workload" --seed 71 --rate "$rate" \
