@@ -35,6 +35,8 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// The mean time between faults is about half of one of these, and a storm is so many times as long.
 const GAPS_MS: [u64; 4] = [300, 800, 2_000, 4_000];
 const STORM_GAPS: u64 = 6;
+/// From work that takes no time, to a crowded machine of one core on which a small message takes 60 µs.
+const TIMES_PER_BYTE: [Duration; 3] = [Duration::ZERO, Duration::from_nanos(30), Duration::from_nanos(300)];
 /// How long the cluster may take for each part of its recovery.
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
 
@@ -69,8 +71,10 @@ pub(crate) fn run(seed: u64) -> Outcome {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
-        let (scenario, mut world) =
-            (Scenario::draw(&mut rng), World::new(rng.random()).checking_permissions());
+        let scenario = Scenario::draw(&mut rng);
+        let mut world = World::new(rng.random())
+            .checking_permissions()
+            .with_time_per_byte(TIMES_PER_BYTE[seed as usize % TIMES_PER_BYTE.len()]);
         Self {
             clients: Clients::new(SeededRng::from_rng(&mut rng), scenario.traffic(seed)),
             nemesis: Nemesis::new(SeededRng::from_rng(&mut rng)),

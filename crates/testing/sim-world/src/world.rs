@@ -17,6 +17,8 @@ use crate::network::{Delivery, Network, NetworkConditions};
 const TURN: Duration = Duration::from_micros(100);
 /// What one look at the clock takes, so that a loop that watches it ends.
 const POLL_PERIOD: Duration = Duration::from_micros(1);
+/// Taking in a message is as much work as taking in this many more bytes.
+const MESSAGE_OVERHEAD_BYTES: usize = 200;
 /// How many messages wait for a paused node, as in its sockets' buffers.
 const INBOX_MAX: usize = 4096;
 /// The real limit on a message, scaled down as a simulation's data is. It still fits a full page of anything.
@@ -32,6 +34,8 @@ struct Process {
     jumped: Duration,
     paused: bool,
     turn: Duration,
+    /// How long each byte that it receives keeps it busy.
+    time_per_byte: Duration,
     inbox: VecDeque<(NodeId, Message)>,
     /// The one `Wake` event that counts.
     wake: Option<Time>,
@@ -39,7 +43,7 @@ struct Process {
 }
 
 enum Event {
-    Deliver { from: NodeId, to: NodeId, message: Box<Message> },
+    Deliver { from: NodeId, to: NodeId, message: Box<Message>, size_bytes: usize },
     Wake(NodeId),
 }
 
@@ -73,6 +77,7 @@ pub struct World {
     events_made: u64,
     failures: Vec<(NodeId, Fatal)>,
     checks_permissions: bool,
+    time_per_byte_max: Duration,
 }
 
 impl World {
@@ -87,6 +92,7 @@ impl World {
             events_made: 0,
             failures: Vec::new(),
             checks_permissions: false,
+            time_per_byte_max: Duration::ZERO,
         }
     }
 
@@ -97,12 +103,19 @@ impl World {
         Self { checks_permissions: true, ..self }
     }
 
+    /// Makes work take time. Each byte that a node receives keeps it busy for up to this long, so large messages and
+    /// bursts hold up its timers and all that follows them. Every process draws a speed of its own as it starts.
+    #[must_use]
+    pub fn with_time_per_byte(self, time_per_byte_max: Duration) -> Self {
+        Self { time_per_byte_max, ..self }
+    }
+
     /// The time since the world began.
     pub fn now(&self) -> Time {
         self.now
     }
 
-    /// The seeded dice, for a test's own choices.
+    /// The seeded generator, for a test's own choices.
     pub fn rng(&mut self) -> &mut ChaCha8Rng {
         &mut self.rng
     }
@@ -114,12 +127,15 @@ impl World {
 
     /// Starts a node with its clock at zero, in place of any that had its name.
     pub fn start(&mut self, id: NodeId, node: impl Node + Any) {
+        let is_instant = self.time_per_byte_max.is_zero();
+        let slowness = if is_instant { 0.0 } else { self.rng.random() };
         let process = Process {
             node: Box::new(node),
             born: self.now,
             jumped: Duration::ZERO,
             paused: false,
             turn: TURN,
+            time_per_byte: self.time_per_byte_max.mul_f64(slowness),
             inbox: VecDeque::new(),
             wake: None,
             busy_until: self.now,
@@ -196,7 +212,10 @@ impl World {
             message.kind()
         );
         for delay in self.network.delays(from, to, &message, &mut self.rng) {
-            self.schedule(self.now + delay, Event::Deliver { from, to, message: Box::new(message.clone()) });
+            self.schedule(
+                self.now + delay,
+                Event::Deliver { from, to, message: Box::new(message.clone()), size_bytes },
+            );
         }
     }
 
@@ -230,21 +249,19 @@ impl World {
         while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end) {
             self.now = entry.key().0;
             match entry.remove() {
-                Event::Deliver { from, to, message } => self.adjust(to, |process| {
-                    if process.inbox.len() < INBOX_MAX {
-                        process.inbox.push_back((from, *message));
-                    }
-                }),
+                Event::Deliver { from, to, message, size_bytes } => {
+                    self.deliver(from, to, *message, size_bytes)
+                }
                 Event::Wake(id) => self.turn(id),
             }
         }
         self.now = end;
     }
 
-    /// Lets time pass, asking every millisecond, until `done` says yes. False if `patience` ran out first.
+    /// Lets time pass, asking every millisecond, until `done` says yes. False if `timeout` ran out first.
     #[must_use]
-    pub fn run_until(&mut self, patience: Duration, mut done: impl FnMut(&mut Self) -> bool) -> bool {
-        let end = self.now + patience;
+    pub fn run_until(&mut self, timeout: Duration, mut done: impl FnMut(&mut Self) -> bool) -> bool {
+        let end = self.now + timeout;
         while !done(self) {
             if self.now >= end {
                 return false;
@@ -257,6 +274,17 @@ impl World {
     fn schedule(&mut self, at: Time, event: Event) {
         self.events_made += 1;
         self.events.insert((at, self.events_made), event);
+    }
+
+    fn deliver(&mut self, from: NodeId, to: NodeId, message: Message, size_bytes: usize) {
+        let now = self.now;
+        self.adjust(to, |process| {
+            if process.inbox.len() < INBOX_MAX {
+                process.inbox.push_back((from, message));
+                let work = process.time_per_byte * (size_bytes + MESSAGE_OVERHEAD_BYTES) as u32;
+                process.busy_until = process.busy_until.max(now) + work;
+            }
+        });
     }
 
     fn adjust(&mut self, id: NodeId, change: impl FnOnce(&mut Process)) {
@@ -278,11 +306,11 @@ impl World {
     fn enter<R>(&mut self, id: NodeId, work: impl FnOnce(&mut Process, &mut dyn Io) -> R) -> Option<R> {
         let process = self.processes.get_mut(&id).filter(|process| !process.paused)?;
         let now = Cell::new(self.now - process.born + process.jumped);
-        let mut port = SimulatedIo { now, sent: Vec::new(), rng: &mut self.rng };
-        let result = work(process, &mut port);
-        // Glances are kept, so that the node's clock never goes back.
-        process.jumped = port.now.get() - (self.now - process.born);
-        for (to, message) in port.sent {
+        let mut io = SimulatedIo { now, sent: Vec::new(), rng: &mut self.rng };
+        let result = work(process, &mut io);
+        // The time that its looks at the clock took is kept, so that the node's clock never goes back.
+        process.jumped = io.now.get() - (self.now - process.born);
+        for (to, message) in io.sent {
             self.send(id, to, message);
         }
         Some(result)
@@ -295,7 +323,7 @@ impl World {
         };
         process.wake = None;
         let sleep = self.enter(id, |process, io| {
-            process.busy_until = now + process.turn;
+            process.busy_until = process.busy_until.max(now) + process.turn;
             while let Some((from, message)) = process.inbox.pop_front() {
                 process.node.receive(from, message, io)?;
             }
