@@ -50,8 +50,10 @@ func (c *checker) checkChain() {
 			c.counts["audits that began at a snapshot"]++
 		}
 	}
-	for i, a := range c.Followed {
-		c.hold("3 `audit --follow` gets each root, and never goes back", c.agrees(&a) && a.Batches >= c.Followed[max(i-1, 0)].Batches, "%+v", a)
+	followed := map[int]uint64{}
+	for _, a := range c.Followed {
+		c.hold("3 `audit --follow` gets each root, and never goes back", c.agrees(&a) && a.Batches >= followed[a.Process], "%+v", a)
+		followed[a.Process] = a.Batches
 	}
 }
 

@@ -155,7 +155,9 @@ func (c *checker) checkTooLarge(attempt *Attempt) {
 	c.hold("shares: `too_large` is only for a costly request, and some of it fits", attempt.HTTP == 413 && calls > callsAlwaysTaken && 0 < attempt.Fits && attempt.Fits < count,
 		"%d of %d fit, with at most %d calls %s", attempt.Fits, count, calls, attempt.describe())
 	place := c.place[attempt.Chunks[len(attempt.Chunks)-1]]
-	c.hold("shares: a repeat is never `too_large`", place == 0 || place > c.acknowledgedBefore(attempt.Start), "at %d %s", place, attempt.describe())
+	if !c.noResolver(attempt.Span) {
+		c.hold("shares: a repeat is never `too_large`", place == 0 || place > c.acknowledgedBefore(attempt.Start), "at %d %s", place, attempt.describe())
+	}
 }
 
 func (c *checker) checkAnswers() {
@@ -218,6 +220,9 @@ func (c *checker) checkShares() {
 		if a.Share != "" {
 			c.counts["over the share of "+a.Share+": "+who]++
 			c.hold("shares: a refusal for a share names it, and is a 429", a.HTTP == 429 && slices.Contains([]string{"execution", "ledger", "state"}, a.Share), "%s %s", a.Share, a.describe())
+		}
+		if c.Chunks[a.Chunks[0]].Kind == "urgent" {
+			c.hold("shares: the venue's freeze passes an overload and a full backlog", a.HTTP != 429, "%s", a.describe())
 		}
 		if broker != modestBroker {
 			continue

@@ -46,9 +46,12 @@ type clusterFile struct {
 type run struct {
 	clusterFile
 	path, program string
-	store         string    // the folder of the store, if it is in reach
-	up            *exec.Cmd // if `keelhaul up` runs the cluster
+	storeInPlace  sync.Mutex // held while the store is counted, or is away
+	store         string     // the folder of the store, if it is in reach
+	up            *exec.Cmd  // if `keelhaul up` runs the cluster
 	client, http2 *http.Client
+	pythonTrusts  atomic.Pointer[x509.CertPool] // the authorities with which the Python client was last started
+	follower      *exec.Cmd
 	authorities   atomic.Pointer[x509.CertPool]
 	acknowledged  atomic.Uint64 // the highest sequence number so far
 	stopping      atomic.Bool

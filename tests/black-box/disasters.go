@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // lossMax is the longest time before a disaster whose acknowledgements docs/operations.md allows to be lost.
@@ -48,7 +50,28 @@ func disasters() (bool, error) {
 	return o.underLoad(func() {
 		o.round(card{func() { o.crash("lost-every-archive", o.role("archive"), (*process).emptyDisk) }, true})
 		o.expectService("recovery: the venue serves and settles", "after every archive was emptied")
+		o.round(card{o.takeStoreAway, true})
 	})
+}
+
+// takeStoreAway puts a plain file in the place of the store's folder, in one step, so that nobody can make a new folder there.
+func (o *operator) takeStoreAway() {
+	const claim, absence = "store: while it is away trading goes on, and it catches up afterwards", 8 * time.Second
+	away := o.store + "-away"
+	exchange := func() { must(unix.Renameat2(unix.AT_FDCWD, o.store, unix.AT_FDCWD, away, unix.RENAME_EXCHANGE)) }
+	must(os.WriteFile(away, nil, 0o600))
+	o.storeInPlace.Lock()
+	exchange()
+	began := o.now()
+	o.crash("kill", o.role("archive")[:1], nil)
+	time.Sleep(absence)
+	for gateway := range o.Gateways {
+		o.observe(claim, eventually(serviceLimit, func() bool { return o.serves(gateway) }), "gateway %d does not serve", gateway)
+	}
+	exchange()
+	o.storeInPlace.Unlock()
+	o.note("store-away", began, nil)
+	o.expectService(claim, "afterwards")
 }
 
 // venue is every node but the ledgers.
@@ -114,6 +137,8 @@ func (o *operator) recover(struck time.Duration, interrupted bool) error {
 	for _, p := range holders {
 		os.Rename(p.DataDir, at(p)) // fails for those that were lost
 	}
+	relic := o.all[slices.IndexFunc(o.all, func(p *process) bool { return p.Role == "resolver" })]
+	relicConfig := relic.config
 	for delay := 10 * time.Millisecond; interrupted && delay < time.Second; delay *= 2 {
 		command := exec.Command(*program, "recover", "--dir", office)
 		must(command.Start())
@@ -147,9 +172,21 @@ func (o *operator) recover(struck time.Duration, interrupted bool) error {
 	for gateway := range o.Gateways {
 		o.noteAbsence(gateway, Span{struck, o.now()})
 	}
+	o.expectFenced(relic, relicConfig)
 	keep(o.run, &o.record.Troubled, Span{struck, o.now()})
 	o.forgetBeyond(answer.Seq, struck)
 	return nil
+}
+
+// expectFenced starts a node from its file as it was before the recovery, in the place of its successor.
+func (o *operator) expectFenced(p *process, config string) {
+	kill(p)
+	p.writeConfig(config)
+	start(p)
+	o.expectShutOut(p, "a node from before the recovery")
+	p.writeConfig(p.config)
+	start(p)
+	o.awaitHealth()
 }
 
 // forgetBeyond takes out of the record what clients were told of the transactions that were lost. No client runs meanwhile.

@@ -16,6 +16,7 @@ import (
 const (
 	slowStop, slowRun = 45 * time.Millisecond, 5 * time.Millisecond // too short to count as silence
 	absenceMin        = 30 * time.Second
+	linkDelay         = 50 * time.Millisecond
 	roomyDisk         = "size=4g"
 )
 
@@ -75,7 +76,7 @@ func (o *operator) slow(p *process) {
 	})
 }
 
-// expectRelieved waits until another node leads, or a gateway tells its clients to go elsewhere. No resolver leads the other, so
+// expectRelieved waits until another node leads, or a gateway tells its clients that it is much further from the log than the other. No resolver leads the other, so
 // there it waits until the other is seen to execute transactions itself, and not to copy them from the slow one.
 func (o *operator) expectRelieved(claim string, p *process) {
 	executedByOthers := func() (total uint64) {
@@ -89,10 +90,8 @@ func (o *operator) expectRelieved(claim string, p *process) {
 	before := executedByOthers()
 	o.observe(claim, eventually(serviceLimit, func() bool {
 		if gateway := slices.Index(o.Gateways, p.URL); gateway >= 0 {
-			session := o.open(gateway, 0, "Session", patience, number(2, 1))
-			defer session.end("ok", "")
-			pong := session.receive()
-			return pong.field(2) != nil && pong.number(2) == 0
+			other := o.distance(1 - gateway)
+			return other > 0 && o.distance(gateway) > other+linkDelay/2
 		}
 		if p.Role == "resolver" {
 			return executedByOthers() > before
@@ -102,9 +101,16 @@ func (o *operator) expectRelieved(claim string, p *process) {
 	}), "%s keeps its place", p.Name)
 }
 
+// distance is the round trip to the sequencers' leader that a gateway gives in its answer to a ping, or 0.
+func (o *operator) distance(gateway int) time.Duration {
+	session := o.open(gateway, 0, "Session", patience, number(2, 1))
+	defer session.end("ok", "")
+	return time.Duration(session.receive().number(4)) * time.Microsecond
+}
+
 func (o *operator) slowLinks(p *process) {
 	began := o.now()
-	p.writeConfig(p.config + "\n[faults]\ndelay_ms = 50\n")
+	p.writeConfig(fmt.Sprintf("%s\n[faults]\ndelay_ms = %d\n", p.config, linkDelay.Milliseconds()))
 	o.expectRelieved("a leader, a resolver or a gateway whose links are slow is relieved", p)
 	o.expectService("service and settlement go on while one node is slow", p.Name)
 	p.writeConfig(p.config)

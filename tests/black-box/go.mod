@@ -6,6 +6,7 @@ require (
 	github.com/parquet-go/parquet-go v0.25.1
 	github.com/segmentio/encoding v0.5.4
 	github.com/zeebo/blake3 v0.2.4
+	golang.org/x/sys v0.21.0
 )
 
 require (
@@ -15,5 +16,4 @@ require (
 	github.com/klauspost/cpuid/v2 v2.0.12 // indirect
 	github.com/pierrec/lz4/v4 v4.1.21 // indirect
 	github.com/segmentio/asm v1.1.3 // indirect
-	golang.org/x/sys v0.21.0 // indirect
 )

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -165,7 +164,7 @@ func unpack(reply message) (results []Result) {
 }
 
 // submitPacked makes one attempt, by `Submit` or by a `Session`.
-func (r *run) submitPacked(gateway int, parts []submission) Attempt {
+func (r *run) submitPacked(gateway int, bySession bool, parts ...submission) Attempt {
 	var attempt Attempt
 	var txs []tx
 	head := parts[0]
@@ -173,7 +172,7 @@ func (r *run) submitPacked(gateway int, parts []submission) Attempt {
 		attempt.Chunks, txs = append(attempt.Chunks, part.id), append(txs, r.record.transactions(part.id, &part.Chunk)...)
 	}
 	txs = append(txs, offence(head)...)
-	if request := packedRequest(head.Stream, head.First, txs...); rand.IntN(2) == 0 {
+	if request := packedRequest(head.Stream, head.First, txs...); !bySession {
 		reply, call := r.call(gateway, head.Broker, "Submit", request)
 		attempt.Call, attempt.Results = call, unpack(reply)
 	} else {

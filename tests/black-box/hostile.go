@@ -47,6 +47,9 @@ func (r *run) startHostility(calls *sync.WaitGroup, rate float64) {
 			}
 		}
 	})
+	calls.Go(func() {
+		r.repeat(waveGap, func() { calls.Go(func() { r.submit(r.anyGateway(), r.newChunk(Chunk{Kind: "urgent", Count: 1})) }) })
+	})
 	calls.Go(func() { r.repeat(time.Second, r.abuseKeys) })
 	calls.Go(func() { r.repeat(time.Second, r.neverReadFeeds) })
 }

@@ -54,14 +54,23 @@ func converse(command *exec.Cmd) (io.WriteCloser, *bufio.Scanner) {
 	return input, bufio.NewScanner(output)
 }
 
+// writeWithPython starts the client anew whenever there is a new `ca.pem`, as its user would.
 func (r *run) writeWithPython() {
+	for next := uint64(1); next > 0 && !r.stopping.Load(); {
+		next = r.runPython(next)
+	}
+}
+
+// runPython gives the stream's next number, or 0 if the client got stuck.
+func (r *run) runPython(next uint64) uint64 {
 	const broker, stream = 3, "python"
-	account, next := r.record.hotAccount(broker), uint64(1)
-	python := exec.Command("python3", "-Bc", pythonDriver, r.path, fmt.Sprint(broker), stream, fmt.Sprint(account))
+	account, trusted := r.record.hotAccount(broker), r.authorities.Load()
+	r.pythonTrusts.Store(trusted)
+	python := exec.Command("python3", "-Bc", pythonDriver, r.path, fmt.Sprint(broker), stream, fmt.Sprint(account), fmt.Sprint(next))
 	python.Env = append(os.Environ(), "PYTHONPATH=../../clients/python/src")
 	input, output := converse(python)
 	defer input.Close()
-	for ; !r.stopping.Load(); time.Sleep(writeGap) {
+	for ; !r.stopping.Load() && r.authorities.Load() == trusted; time.Sleep(writeGap) {
 		chunks, text := r.newRequest(Chunk{"traffic", stream, broker, next, 1}, ",")
 		began := r.now()
 		var told struct {
@@ -74,7 +83,7 @@ func (r *run) writeWithPython() {
 		fmt.Fprintf(input, "[%s]\n", text)
 		answered := output.Scan() && json.Unmarshal(output.Bytes(), &told) == nil
 		if watchdog.Stop(); !r.observe("the Python client brings every request to an outcome", answered, "chunk %d", chunks[0]) {
-			return
+			return 0
 		}
 		call := libraryCall(Span{began, r.now()}, told.Code, "from Python")
 		attempt := r.keepAttempt(Attempt{Call: call, Chunks: chunks, Results: told.Results})
@@ -83,6 +92,7 @@ func (r *run) writeWithPython() {
 			keep(r, &r.record.Queries, Query{call, []uint32{account}, attempt.lastSeq(), false, told.Seq, map[uint32][]model.Holding{account: told.Holdings}})
 		}
 	}
+	return next
 }
 
 func (r *run) submitFile() {
@@ -108,11 +118,17 @@ func (r *run) exportBalances() {
 	}
 }
 
+// followLedger starts an audit, in place of any that runs.
 func (r *run) followLedger() {
-	_, output := converse(exec.Command(r.program, "audit", "--follow", "--json", "--cluster", r.path))
+	if r.follower != nil {
+		r.follower.Process.Kill()
+	}
+	r.follower = exec.Command(r.program, "audit", "--follow", "--json", "--cluster", r.path)
+	_, output := converse(r.follower)
+	pid := r.follower.Process.Pid
 	go func() {
 		for output.Scan() {
-			var line Audit // one that cannot be read is not ok
+			line := Audit{Process: pid} // one that cannot be read is not ok
 			json.Unmarshal(output.Bytes(), &line)
 			keep(r, &r.record.Followed, line)
 		}

@@ -7,7 +7,7 @@ from keelhaul import Client, OutcomeUnknown, Refused
 
 path, broker, name, account = sys.argv[1], int(sys.argv[2]), sys.argv[3], int(sys.argv[4])
 client = Client.from_cluster_file(path, broker=broker, patience=1, retry_refusals=False)
-stream = client.stream(name, next=1)
+stream = client.stream(name, next=int(sys.argv[5]))
 
 
 def submit(txs):

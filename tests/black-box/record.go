@@ -44,8 +44,8 @@ func (c *Call) refused() bool {
 	return c.Code != "ok" && c.Code != "outcome_unknown" && c.Code != noAnswer && c.Code != garbled
 }
 
-// A Chunk is some transactions that are always sent together. Kind is "set-up", "traffic", "file" if it went by
-// `keelhaul submit`, "read-only" if it went with such a key, or the code with which it must be refused.
+// A Chunk is some transactions that are always sent together. Kind is "set-up", "traffic", "urgent" for a freeze,
+// "file" if it went by `keelhaul submit`, "read-only" if it went with such a key, or the code with which it must be refused.
 type Chunk struct {
 	Kind, Stream string
 	Broker       uint32
@@ -55,7 +55,7 @@ type Chunk struct {
 
 // mayBeTaken is false for the chunks that are wrong on purpose.
 func (c *Chunk) mayBeTaken() bool {
-	return c.Kind == "traffic" || c.Kind == "set-up" || c.Kind == "file"
+	return c.Kind == "traffic" || c.Kind == "set-up" || c.Kind == "file" || c.Kind == "urgent"
 }
 
 // An Attempt is one POST /v1/transactions, of one chunk or of two that are adjacent in a stream.
@@ -206,6 +206,7 @@ type Audit struct {
 	Ok                    bool
 	Batches, Transactions uint64
 	Root, Reason          string
+	Process               int    // of an audit that follows
 	FirstBatch            uint64 `json:"first_batch"`
 }
 

@@ -14,6 +14,10 @@ func (o *operator) rotate(flags ...string) {
 	office := filepath.Join(*folder, "venue")
 	o.command(claim, 0, "", append([]string{"rotate", "--dir", office}, flags...)...)
 	o.trust(readFile(filepath.Join(office, "ca.pem")))
+	if *follow {
+		o.followLedger()
+	}
+	eventually(recoveryLimit, func() bool { return !*clients || o.pythonTrusts.Load() == o.authorities.Load() })
 	var before []int
 	for _, p := range o.all {
 		before = append(before, strings.Count(readFile(p.log), line))

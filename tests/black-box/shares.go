@@ -124,17 +124,24 @@ func (o *operator) flood() {
 	var greedyTally, modestTally struct{ sent, refused atomic.Int64 }
 	var calls sync.WaitGroup
 	var over, refusing atomic.Bool
+	send := func(broker uint32, count int, sent, refused *atomic.Int64) {
+		if o.submitPacked(0, false, o.newChunk(Chunk{Kind: "traffic", Broker: broker, Count: count})).Code == "overloaded" {
+			refusing.Store(true)
+			refused.Add(1)
+		}
+		// What was admitted before the first refusal says nothing of who is served under overload.
+		if refusing.Load() {
+			sent.Add(1)
+		}
+	}
 	offer := func(broker uint32, count int, sent, refused *atomic.Int64) {
+		const requestMax = 50 // more could be too costly for one request
 		for ; !over.Load(); time.Sleep(5 * time.Millisecond) {
-			attempt := o.submitPacked(0, []submission{o.newChunk(Chunk{Kind: "traffic", Broker: broker, Count: count})})
-			if attempt.Code == "overloaded" {
-				refusing.Store(true)
-				refused.Add(1)
+			var requests sync.WaitGroup
+			for left := count; left > 0; left -= requestMax {
+				requests.Go(func() { send(broker, min(left, requestMax), sent, refused) })
 			}
-			// What was admitted before the first refusal says nothing of who is served under overload.
-			if refusing.Load() {
-				sent.Add(1)
-			}
+			requests.Wait()
 		}
 	}
 	began := o.now()

@@ -41,6 +41,8 @@ func (r *run) eachTableFile(table string, read func(*parquet.File)) {
 
 // countStored counts the rows as a query would find them at this moment.
 func (r *run) countStored() {
+	r.storeInPlace.Lock()
+	defer r.storeInPlace.Unlock()
 	count := StoreCount{Stored: r.readStatus().Stored}
 	r.eachTableFile("transactions", func(file *parquet.File) { count.Transactions += uint64(file.NumRows()) })
 	r.eachTableFile("legs", func(file *parquet.File) { count.Legs += uint64(file.NumRows()) })

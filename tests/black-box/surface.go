@@ -26,6 +26,7 @@ func surface() (bool, error) {
 	r.vectors()
 	r.requestLimits()
 	r.keys()
+	r.expiry()
 	r.atTheDoor()
 	r.revocationMissed()
 	r.proofs()
@@ -148,6 +149,19 @@ func (r *run) keys() {
 	}
 	for _, key := range []string{"", r.Keys[0]} {
 		r.expect("only the ledger token may rewrite", "forbidden", r.exchange(r.Ledgers[0]+"/v1/rewrite", key, []byte(`{"depth":1,"replace":false}`), nil))
+	}
+}
+
+func (r *run) expiry() {
+	const claim, life = "a key that expires works until then, and no longer", 3 * time.Second
+	var made struct{ Key string }
+	r.expect(claim, "ok", r.ask(0, 0, "/v1/keys", fmt.Appendf(nil, `{"broker":1,"valid_for_seconds":%.0f}`, life.Seconds()), &made))
+	for _, code := range []string{"ok", "unauthenticated"} {
+		for _, gateway := range r.Gateways {
+			r.expect(claim, code, r.exchange(gateway+"/v1/transactions", made.Key, []byte(`{"txs":[`+payment+`]}`), nil))
+			r.expect(claim, code, r.exchange(gateway+"/v1/query", made.Key, []byte(`{"accounts":[1000]}`), nil))
+		}
+		time.Sleep(life + time.Second) // its end may be rounded up to a second
 	}
 }
 

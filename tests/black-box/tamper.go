@@ -134,6 +134,9 @@ var forgeries = []struct {
 	{"call too much stored", "all up to `stored`", func(r *Record) { r.StoreCounts[0].Stored = uint64(len(r.Log)) }},
 	{"audit another batch", "`audit --batch`", func(r *Record) { r.BatchAudits[0].Batch++ }},
 	{"take a revoked key's request", "a wrong request adds nothing", func(r *Record) { r.Chunks[looseAck(r).Chunks[0]].Kind = "unauthenticated" }},
+	{"refuse a freeze", "the venue's freeze", func(r *Record) {
+		middle(r.Attempts, func(a *Attempt) bool { return r.Chunks[a.Chunks[0]].Kind == "urgent" && a.Code == "ok" }).HTTP = 429
+	}},
 	{"blame the modest broker", "never over one", func(r *Record) { modestAttempt(r).Share = "ledger" }},
 	{"call a small request too large", "only for a costly request", func(r *Record) {
 		a := modestAttempt(r)

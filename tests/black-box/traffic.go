@@ -114,7 +114,9 @@ func marker(id int, broker uint32) tx {
 // opening is the transaction by which a chunk is recognised. Keelhaul's own clients may split a request anywhere, so they are
 // given chunks of a single transaction. That is a trade at a price that no other has, whose rule makes them split.
 func (w World) opening(id int, c *Chunk) tx {
-	if c.Count > 1 {
+	if c.Kind == "urgent" { // nothing but a freeze, of an account that no other request names
+		return tx{Op: "set_frozen", Account: 1<<31 + uint32(id), Frozen: true}
+	} else if c.Count > 1 {
 		return marker(id, c.Broker)
 	}
 	broker := max(c.Broker, 1)

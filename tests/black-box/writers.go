@@ -30,7 +30,7 @@ func (r *run) newChunk(chunk Chunk) submission {
 // submit makes one attempt.
 func (r *run) submit(gateway int, parts ...submission) Attempt {
 	if *clients && rand.IntN(2) == 0 {
-		return r.submitPacked(gateway, parts)
+		return r.submitPacked(gateway, rand.IntN(2) == 0, parts...)
 	}
 	return r.submitJSON(gateway, r.Keys[parts[0].Broker], parts...)
 }
