@@ -44,6 +44,9 @@ That was measured only on one machine, with two gateways, alternately and three 
 | stopped for 7.2 ms in 8 | 30 to 37 | 8 to 15 |
 | no fault | 10 to 26 | 11 to 23 |
 
+Since [gateways stopped comparing themselves](routing-round-a-broken-link.md), the client adds each gateway's round trip to the leader to its own, pings every
+10 ms, and leaves a silent gateway after 40.
+
 ## What it costs
 
 A lag that goes with the load could move streams every 10 s, and each move sends what was in flight twice. Only the Rust client does this.

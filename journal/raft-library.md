@@ -23,6 +23,8 @@ clock or unseeded randomness, so that one seed replays a whole cluster.
 
 ## Failover
 
+This is how the first version did it. [The timeouts are shorter now](faster-failover.md), and the leader syncs on a second thread.
+
 A client may wait 300 ms in all. Heartbeats go every 20 ms, and the replica after the lost leader stands
 after 100 ms, the next 14 ms later, and so on. Timers count only time in which the replica was awake, so
 a pause or a jump of its clock starts no election. After three elections in quick succession each further
