@@ -10,9 +10,8 @@ use keelhaul_protocol::Time;
 
 use crate::settings::Settings;
 
-/// Elections in quick succession that do not yet lengthen the timeouts.
-const FREE_ELECTIONS: u32 = 3;
-/// Each further one doubles them, this many times at most, so that a starved cluster still elects a leader.
+/// Each recent election doubles the timeouts, this many times at most. A new leader is sent all that piled up without
+/// one, and its heartbeats wait behind that. And a starved cluster must still be able to elect a leader.
 const DOUBLINGS_MAX: u32 = 5;
 /// One election is forgotten after this many timeouts without another.
 const STABLE_TIMEOUTS: u32 = 10;
@@ -45,8 +44,10 @@ impl Timers {
     pub fn observe(&mut self, clock: Time, term: u64) {
         self.now += clock.saturating_sub(self.clock).min(2 * self.heartbeat);
         self.clock = clock;
-        if std::mem::replace(&mut self.term, term) != term {
-            self.recent_elections = (self.recent_elections + 1).min(FREE_ELECTIONS + DOUBLINGS_MAX);
+        let before = std::mem::replace(&mut self.term, term);
+        // The first term that a replica learns of is no news of a failure.
+        if before != term && before != 0 {
+            self.recent_elections = (self.recent_elections + 1).min(DOUBLINGS_MAX);
             self.stable_since = self.now;
         } else if self.now > self.stable_since + self.timeout() * STABLE_TIMEOUTS {
             self.recent_elections = self.recent_elections.saturating_sub(1);
@@ -66,7 +67,7 @@ impl Timers {
 
     /// The silence after which a leader, or a leader's majority, is given up.
     pub fn timeout(&self) -> Duration {
-        self.election * (1 << self.recent_elections.saturating_sub(FREE_ELECTIONS))
+        self.election * (1 << self.recent_elections)
     }
 
     /// For how long after hearing its leader a replica grants no pre-vote. It is shorter than the timeout,

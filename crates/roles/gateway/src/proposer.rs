@@ -29,6 +29,10 @@ const COMMIT_TIME_WEIGHT: f64 = 1.0 / 16.0;
 const COMMIT_TIME_SAMPLE_MAX: Duration = Duration::from_millis(100);
 /// A relay that was the quicker way is used for this long more.
 const RELAY_LEASE: Duration = Duration::from_millis(500);
+/// A cautious rate at which resent bundles get committed, when every gateway resends to one leader at once.
+const RESEND_BYTES_PER_S: f64 = 10e6;
+/// About what a request takes besides its transactions: its stream's name and the proof of its key.
+const REQUEST_OVERHEAD_BYTES: usize = 64;
 /// Bundles that are sent again share messages of about this size.
 const RESEND_BYTES: usize = 2 << 20;
 /// Jobs that were held through a failover go out this much of their arrivals at a time. Else one gateway's
@@ -169,6 +173,10 @@ impl<Ticket> Proposer<Ticket> {
                 bytes += sent.jobs.iter().map(|job| job.task.size().1).sum::<usize>();
                 bundles.push(sent.bundle(channel));
             }
+            // What is only taking its time on the wire must not be sent yet again, or resends would pile up.
+            let requests: usize = bundles.iter().map(|bundle| bundle.requests.len()).sum();
+            let on_the_wire = (bytes + requests * REQUEST_OVERHEAD_BYTES) as f64 / RESEND_BYTES_PER_S;
+            self.commit_timer.due += Duration::from_secs_f64(on_the_wire);
             self.send(bundles, leader, io);
         }
         self.resends += self.next_number - self.first_uncommitted;
@@ -252,6 +260,7 @@ impl<Ticket> Proposer<Ticket> {
             self.relay = relay.map(|relay| (relay, self.commit_timer.due));
             self.hedge_attempts += 1;
             self.resend(leader.id, io);
+            self.relay = relay.map(|relay| (relay, self.commit_timer.due));
         }
         Some(self.answer_timer.due.min(self.commit_timer.due))
     }

@@ -25,6 +25,9 @@ const TICK: Duration = Duration::from_millis(10);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(5_500);
 /// A new session is pinged for this long, so that a distant gateway is known before the first request.
 const WARM_UP: Duration = Duration::from_millis(250);
+/// A move sends all that is in flight again, which can keep the next gateway silent for a moment. To move on from
+/// that one too would send it all once more.
+const STAY_AFTER_MOVE: Duration = Duration::from_millis(300);
 const QUEUE_EVENTS_MAX: usize = 1024;
 const BURST_MAX: usize = 4096;
 
@@ -41,6 +44,8 @@ struct RoutedStream {
     name: String,
     pipeline: Pipeline,
     link: usize,
+    /// It stays on its link until then, unless that closes.
+    stays_until: Instant,
     is_closed: bool,
 }
 
@@ -124,7 +129,10 @@ impl Driver {
             Command::Open { id, key, name, next } => {
                 let pipeline = Pipeline::new(next, options.on_refusal);
                 let link = id % self.links.len();
-                self.streams.insert(id, RoutedStream { key, name, pipeline, link, is_closed: false });
+                self.streams.insert(
+                    id,
+                    RoutedStream { key, name, pipeline, link, stays_until: now, is_closed: false },
+                );
             }
             Command::Submit { id, transactions, done } => {
                 let deadline = now + options.timeout;
@@ -197,7 +205,8 @@ impl Driver {
         for id in self.stirred.drain() {
             let Some(routed) = self.streams.get_mut(&id) else { continue };
             let Some(chosen) = choose_link(&self.links, id, routed, now) else { continue };
-            if std::mem::replace(&mut routed.link, chosen) != chosen {
+            if std::mem::replace(&mut routed.link, chosen) != chosen && !routed.pipeline.is_drained() {
+                routed.stays_until = now + STAY_AFTER_MOVE;
                 routed.pipeline.abandon(now);
             }
             let link = self.links[chosen].as_mut().expect("only an open link is chosen");
@@ -227,6 +236,7 @@ fn choose_link(links: &[Option<Link>], id: usize, routed: &RoutedStream, now: In
         return pick(open, id, now);
     };
     let better = match current.trouble(now) {
+        _ if now < routed.stays_until => None,
         // Even a gateway that has no leader just now is better, as it holds requests until it has one.
         Some(since) if current.is_silent(now) => {
             pick(open.filter(|(_, link)| link.has_answered_since(since, now)), id, now)
@@ -238,14 +248,14 @@ fn choose_link(links: &[Option<Link>], id: usize, routed: &RoutedStream, now: In
     better.or(Some(routed.link))
 }
 
-/// The best of some links. Lanes divide themselves evenly among those that are equally good.
+/// The best of some links. Streams divide themselves evenly among those that are equally good.
 fn pick<'a>(
     links: impl Iterator<Item = (usize, &'a Link)> + Clone,
-    routed: usize,
+    stream: usize,
     now: Instant,
 ) -> Option<usize> {
     let best_rank = links.clone().map(|(_, link)| link.rank(now)).min()?;
     let mut best = links.filter(|(_, link)| link.rank(now) == best_rank);
     let count = best.clone().count();
-    best.nth(routed % count).map(|(place, _)| place)
+    best.nth(stream % count).map(|(place, _)| place)
 }
