@@ -3,7 +3,7 @@
 
     cargo build --release --package keelhaul && benchmarks/backlog.py --transactions 400000000
 
-The whole cluster runs on this machine, in a folder under TMPDIR that needs about 200 bytes for each transaction.
+The whole cluster runs on this machine, in a folder under TMPDIR that needs about 160 bytes for each transaction.
 """
 
 import argparse

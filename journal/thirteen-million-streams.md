@@ -45,3 +45,12 @@ stand-in for the archive in another test, which sent 41 MB.
 
 **At the limit.** [A test](../crates/cli/tests/operations/maxima.rs) takes brokers to every limit and restarts the venue. On a loaded machine its small form found
 a bug of another kind: the client hedged the call that adds a key, and each gateway made one.
+
+At full size, 200 brokers opened 13,000,000 permanent streams and used up their temporary ones, and the venue added 20,000 keys. In
+[that run](../benchmarks/results/backlog/every-limit.txt) every node was healthy 25 s after a restart of everything, and none had more than 1.1 GiB.
+
+An earlier attempt, on a machine with too few cores to spare, found a trap. The clients resent what was slow, so thousands of lookups waited at each archive that lagged.
+It looked through all of them between one block and the next, which took a third of its thread. It now looks at 256 at a time.
+
+Two things are still slow. A change of keys costs time in proportion to their number, about 15 ms at 17,000, so we did not go on to the limit of 65,536. And a lookup in
+a finished segment decodes a sixty-fourth of its index.

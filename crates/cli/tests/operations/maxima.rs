@@ -1,6 +1,6 @@
 //! Every broker takes every documented limit to its maximum, and then the whole venue restarts.
 //!
-//! At full size this takes minutes and about 15 GB of disk, so it is a command of its own:
+//! At full size this takes about 13 minutes on 32 cores, and up to 40 GB of disk, so it is a command of its own:
 //! `cargo test --release -p keelhaul --test operations -- --ignored --nocapture maxima`
 
 use std::time::Instant;
@@ -170,7 +170,7 @@ fn a_venue_restarts_after_a_few_brokers_have_reached_every_limit() {
 }
 
 #[test]
-#[ignore = "it takes minutes, and about 15 GB of disk"]
+#[ignore = "it takes 13 minutes on 32 cores, and up to 40 GB of disk"]
 fn a_venue_restarts_after_every_broker_has_reached_every_limit() {
     reach_every_limit_and_restart(&Scale { greedy_brokers: BROKERS, keys_per_broker: 100 });
 }
