@@ -212,6 +212,25 @@ async fn grpc_gives_typed_entries_and_legs_in_a_session(buyer: &Caller) {
     assert_eq!((entry.transaction, entry.legs), (Some(typed), legs));
 }
 
+/// The gateway has never heard of account 70, and nobody has of the others.
+#[tokio::test]
+async fn a_failed_transaction_is_seen_by_the_brokers_of_those_of_its_accounts_that_are_open() {
+    let venue = Venue::funded().await;
+    venue
+        .broker(0, 0)
+        .submit("set-up", 5, json!([{"op": "open_accounts", "first": 70, "broker": 3}]))
+        .await
+        .unwrap();
+    let strays = (1..2_000).map(|step| transfer(step * 1_000, step * 1_000 + 500, 1));
+    let txs: Vec<_> = strays.chain([transfer(71, 70, 1)]).collect();
+    venue.broker(1, 0).submit("desk", 1, json!(txs)).await.unwrap();
+    let log = venue.broker(3, 0).get("/v1/log?from=6").await.unwrap();
+    assert_eq!(
+        log["entries"].as_array().unwrap().iter().map(|entry| &entry["seq"]).collect::<Vec<_>>(),
+        ["2005"]
+    );
+}
+
 /// A feed, read as a browser would read it.
 struct Events {
     response: reqwest::Response,

@@ -4,6 +4,7 @@
 
 use std::sync::{RwLock, RwLockReadGuard};
 
+use futures_util::future::try_join_all;
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, Seq, Status, Terms};
 use keelhaul_protocol::{
     api::Failure,
@@ -17,38 +18,29 @@ use crate::service::{Service, wrong_reply_kind};
 /// Accounts are opened in ranges, so their neighbours are asked for along with them.
 const PAGE_ACCOUNTS: u32 = 64;
 /// Either keeps a resolver for well under a millisecond.
-const READ_PAGES_MAX: usize = 128;
+const READ_ACCOUNTS_MAX: usize = 8192;
 const READ_ASSETS_MAX: usize = 2048;
+const READS_AT_ONCE: usize = 8;
 
-struct Page {
-    brokers: Box<[Option<BrokerId>]>,
-    /// The accounts that have no broker here were not open after this transaction.
-    as_of: Seq,
-}
+/// The broker of each of some consecutive accounts, as far as they were open when a resolver was last asked.
+type Page = [Option<BrokerId>; PAGE_ACCOUNTS as usize];
 
 /// What is known so far.
 #[derive(Default)]
 pub struct Known {
     /// A page in which no account is open is not kept, as anybody can name any number of those.
-    pages: FxHashMap<u32, Page>,
+    pages: FxHashMap<u32, Box<Page>>,
     /// Cash has no terms.
     terms: FxHashMap<AssetId, Option<Terms>>,
 }
 
 impl Known {
     pub fn broker(&self, account: AccountId) -> Option<BrokerId> {
-        self.pages.get(&(account.0 / PAGE_ACCOUNTS))?.brokers[(account.0 % PAGE_ACCOUNTS) as usize]
+        self.pages.get(&(account.0 / PAGE_ACCOUNTS))?[(account.0 % PAGE_ACCOUNTS) as usize]
     }
 
     pub fn terms(&self, asset: AssetId) -> Option<Terms> {
         *self.terms.get(&asset)?
-    }
-
-    fn knows(&self, account: AccountId, seq: Seq) -> bool {
-        let page = self.pages.get(&(account.0 / PAGE_ACCOUNTS));
-        page.is_some_and(|page| {
-            page.as_of >= seq || page.brokers[(account.0 % PAGE_ACCOUNTS) as usize].is_some()
-        })
     }
 }
 
@@ -78,20 +70,22 @@ impl Directory {
                 .map(|(asset, record)| (asset, record.listing.security.map(|it| it.terms())));
             self.0.write().expect(UNPOISONED).terms.extend(terms);
         }
-        for pages in self.unknown_pages(entries).chunks(READ_PAGES_MAX) {
-            let ranges = pages.iter().map(|page| (AccountId(page * PAGE_ACCOUNTS), PAGE_ACCOUNTS)).collect();
-            let (as_of, ReadResult::Brokers(found)) = service.read(Read::Brokers(ranges), Some(last)).await?
-            else {
-                wrong_reply_kind()
-            };
+        // A transaction that failed may name any accounts at all. Asking for a page around each would let one broker
+        // hold up every feed, so it is first found out which of them are open.
+        let [mut open, doubtful] = self.unknown_accounts(entries);
+        let found = brokers(service, &doubtful, 1, last).await?;
+        open.extend(
+            doubtful.into_iter().zip(found).filter_map(|(account, broker)| broker.and(Some(account))),
+        );
+
+        let pages: FxHashSet<_> = open.into_iter().map(|account| account.0 / PAGE_ACCOUNTS).collect();
+        let firsts: Vec<_> = pages.into_iter().map(|page| AccountId(page * PAGE_ACCOUNTS)).collect();
+        let found = brokers(service, &firsts, PAGE_ACCOUNTS, last).await?;
+        for (first, brokers) in firsts.into_iter().zip(found.chunks(PAGE_ACCOUNTS as usize)) {
             let mut known = self.0.write().expect(UNPOISONED);
-            for (&number, brokers) in pages.iter().zip(found.chunks(PAGE_ACCOUNTS as usize)) {
-                // Another caller may have been told of a later state meanwhile.
-                let is_news = known.pages.get(&number).is_none_or(|page| page.as_of < as_of);
-                if is_news && brokers.iter().any(Option::is_some) {
-                    known.pages.insert(number, Page { brokers: brokers.into(), as_of });
-                }
-            }
+            let page = known.pages.entry(first.0 / PAGE_ACCOUNTS).or_insert_with(|| Box::new([None; _]));
+            // Another caller may have been told of a later state meanwhile, in which more accounts are open.
+            page.iter_mut().zip(brokers).for_each(|(known, &found)| *known = known.or(found));
         }
         Ok(())
     }
@@ -104,17 +98,43 @@ impl Directory {
         unknown.into_iter().collect()
     }
 
-    fn unknown_pages(&self, entries: &[Entry]) -> Vec<u32> {
-        let (known, mut unknown) = (self.known(), FxHashSet::default());
+    /// The accounts whose brokers are not known: those that must be open, and those that need not be.
+    fn unknown_accounts(&self, entries: &[Entry]) -> [Vec<AccountId>; 2] {
+        let (known, mut unknown) = (self.known(), [Vec::new(), Vec::new()]);
         for entry in entries {
+            let is_doubtful = entry.outcome.status != Status::Ok;
+            let accounts = &mut unknown[usize::from(is_doubtful)];
             for_each_account(entry, &known, |account| {
-                if !known.knows(account, entry.seq) {
-                    unknown.insert(account.0 / PAGE_ACCOUNTS);
+                // One open account stands for its page, which spares listing the thousand of an `issue`.
+                let page = |account: &AccountId| account.0 / PAGE_ACCOUNTS;
+                let is_listed = !is_doubtful && accounts.last().map(page) == Some(page(&account));
+                if !is_listed && known.broker(account).is_none() {
+                    accounts.push(account);
                 }
             });
         }
-        unknown.into_iter().collect()
+        unknown
     }
+}
+
+/// The brokers of `count` accounts from each of these on, after some transaction or later.
+async fn brokers(
+    service: &Service,
+    firsts: &[AccountId],
+    count: u32,
+    after: Seq,
+) -> Result<Vec<Option<BrokerId>>, Failure> {
+    let read = |firsts: &[AccountId]| {
+        service.read(Read::Brokers(firsts.iter().map(|&first| (first, count)).collect()), Some(after))
+    };
+    let mut brokers = Vec::new();
+    for firsts in firsts.chunks(READS_AT_ONCE * READ_ACCOUNTS_MAX / count as usize) {
+        for (_, found) in try_join_all(firsts.chunks(READ_ACCOUNTS_MAX / count as usize).map(read)).await? {
+            let ReadResult::Brokers(found) = found else { wrong_reply_kind() };
+            brokers.extend(found);
+        }
+    }
+    Ok(brokers)
 }
 
 /// Gives `visit` each account that an entry names, or that one of its legs touches, perhaps more than once.
