@@ -1,0 +1,41 @@
+# Legs without storing them
+
+**The problem.** A trade reported an amount of 1,000,000 while its seller received 997,500, and no answer showed the fee or the rule's charge. On the demo, 16 of 65
+accounts did not reconcile. Every entry needs its legs. But legs are known only inside execution, where the highest rates leave 250 ns for a whole transaction, and
+nothing may be added to the base ledger.
+
+## The options
+
+Only the last was built. The figures for the others are arithmetic, from a workload that has about two legs a transaction.
+
+| legs come from | costs the resolver | costs every archive | and |
+|---|---|---|---|
+| the block, which carries them all | encoding two legs, as much again as its writes | about 25 bytes more a transaction on disk, or 10 GB for a day's backlog | simple |
+| executing again on the archive, with the rules' verdicts in the block | a verdict for each call of a rule | the whole state in memory, and checkpoints of its own, since storing may lag by hours | The feed would lag whenever that execution did. |
+| **the transaction and its result, laid out again** | a few bytes for a charge or a group, and nothing otherwise | the same few bytes | The reader needs each asset's terms. |
+
+## What made the last one possible
+
+Nearly everything in a leg is in the transaction or its result. What is left is of two kinds.
+
+- **The asset's cash, issuer and fee.** No operation changes them. So they need not be known *as of* the transaction: any later state will do, and a gateway asks a resolver
+  once and keeps the answer. The same holds for an account's broker, which decides who sees what.
+- **What only execution saw:** a rule's charge, the amounts inside a group, and which member of a group failed. That is the
+  [`Detail`](../crates/core/clearing/src/legs.rs), and a block lists it for the transactions that have one.
+
+So legs can be derived for any block, alone, by anyone, with no state that has to keep pace with the log.
+
+The risk of deriving them is a second copy of what a transaction does. There is none: execution itself gets its legs from the same function, `lay_out`, and differs only in
+trying them. The vectors' `.legs` files check that function, and the reconciliation test checks that legs add up to the balances that execution left.
+
+## Time
+
+The leader of the sequencers stamps each bundle as it appends it, and the registry keeps the greatest stamp so far. A time is thus part of the log, the same on every node,
+and never decreases when a leader with a slower clock takes over. A gateway's clock was the other candidate, but then any one of many machines could move the time.
+
+The cost is that a leader whose clock jumps *ahead* pins the time there until the real time has caught up. Nothing depends on it but what people read.
+
+## Legs in a result
+
+A result goes from a resolver straight to the gateway, and carries no details. Sending them always would tax every broker for the few that ask. So a submission with
+`"legs": true` [follows the log](the-feed.md) as a feed does, and is answered when its entries pass by. It waits a little longer, and it needs an archive.
