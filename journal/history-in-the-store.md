@@ -4,3 +4,52 @@
 records for ten years, a day is 335,000,000 transactions, and a back office asks for one account's day.
 
 [docs/history.md](../docs/history.md) describes what was built.
+
+## Choices
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Who stores? | a historian inside each archive, fed from the archive's files at its own pace | A new role: every existing list of machines would have needed one, and it would copy all history over the network again. |
+| How is an account found? | tables that never change, and a separate index that is merged | Sorting the tables themselves: while a merge replaces files, an SQL engine that reads a glob sees rows twice. |
+| Where does a file end? | wherever the first to create it says | Fixed cuts: a quiet venue would wait for ever. A leader: one more election, and the store would still have to fence it. |
+| Opening balances? | rows brought forward at the start of each row group of the index | Running balances need every account's state in the historian. Working backwards from a query reads everything since. |
+| References? | each stream's first number in each row group | A row for each transaction: a stream's numbers rise with the sequence, so that would say nothing more. |
+| How many write? | one, while the others stand by | All: safe, but three times the work on a cluster with few spare cores. |
+| No `--store`? | each archive keeps a private store | Refusing to start would have broken existing venues. |
+
+## How the columns are encoded
+
+Bytes for each transaction, at 10,000,000 transactions ([the experiment](../experiments/history-encodings), [its output](../benchmarks/results/history/encodings.txt)):
+
+| variant | transactions | legs | index | all |
+|---|---|---|---|---|
+| **plain** | 19.4 | 17.5 | 35.3 | **72.2** |
+| plain-all | 20.4 | 18.3 | 34.4 | 73.1 |
+| split | 18.0 | 15.7 | 38.9 | 72.6 |
+| split-all | 18.1 | 16.2 | 40.9 | 75.2 |
+| delta | 20.0 | 19.0 | 39.3 | 78.3 |
+| dictionary | 26.8 | 23.6 | 49.5 | 99.9 |
+
+Only dictionaries are clearly worse, so scattered integers stay plain, which every engine reads.
+
+## Measured at 400,000,000 transactions
+
+The example `scale` drove one historian, without a gateway, on a folder in memory (so syncing was free) and on a machine that others kept at a load of 60 to 400.
+It stored 218,000 transactions a second, in 65 bytes each and 35 runs. [The output](../benchmarks/results/history/scale-400m.txt):
+
+| question | median | worst |
+|---|---|---|
+| an ordinary account's whole history | 15 ms | 32 ms |
+| 10,000 lines of a market maker | 13 ms | 45 ms |
+| a reference | 21 ms | 46 ms |
+
+There is no such figure for S3: over a debug build of `s3s-fs` the questions did not finish in 280 seconds. DuckDB was not run at this size.
+
+## What went wrong
+
+**Storing starved.** At a niceness of 10 on a busy machine it never caught up. It runs at 5.
+
+**A lookup said `not_found` for an acknowledged transaction**, once, in the reconciliation test over `s3s-fs`. That server looks whether an object exists and then writes it,
+so two overlapping creations both succeed, and a slow writer's short file can replace its rival's longer one. The lookup read the short file to its end and took that for proof.
+The store of the failed run was not kept, so this is inferred: the server's race and the wrong answer were each reproduced alone. Now an absence counts only if the file has all the rows
+that the index was made from, and the test puts a front before `s3s-fs` that makes creations atomic. On such a server the rows are still lost, and nothing repairs them.

@@ -1,0 +1,44 @@
+# The feed
+
+**The problem.** A broker must hear of its fills, including those that others submitted, within 50 ms of their results, at the close, with all 200 listening. A slow listener may
+cost only itself.
+
+## Where it comes from
+
+| the entries come from | for | against |
+|---|---|---|
+| the resolvers, pushed to gateways | the soonest | Every gateway is one more copy of every block from the one thread that limits the rate, and the past needs a second path anyway. |
+| the archives, asked by each listener | no new mechanism: it is the log, polled | Each listener reads the whole log to find its two-hundredth, so 200 of them read 16,000,000 entries a second. |
+| **the archives, asked once by each gateway** | one path for past and present, and the cluster's cost does not depend on the listeners | It is one hop later than the result. |
+
+A gateway's [task](../crates/server/api-server/src/live_log.rs) asks for the next stretch of the log, and the archive holds the question until there is one. The gateway sorts the
+stretch out by broker, once, and each feed takes its own entries when its socket has room. Nothing is queued for a listener, so one that stops reading holds one batch of memory.
+
+The archive keeps its newest bundles in memory for this. Reading them from its files would have meant waiting for the write that was under way.
+
+## The wrong guess
+
+The first version, commit `bb5ffa4`, let a listener that had fallen behind read the log for itself, two at a time for the whole gateway. That seemed to be just what "costs only
+itself" asks for. It passed every test, and failed the first measurement: with 200 listeners at 80,000 a second, entries were 1.8 s old at the median and 5.4 s at worst after 18 s.
+
+Listeners fall behind *together*: when they start, when another gateway dies, or when the machine stalls. A hundred of them then shared a reading speed of some hundreds of thousands
+of entries a second, so each read more slowly than the log grew, and none ever got back. Now what one fetches is kept for the others, so that those who are near each other travel
+as one, and those near the end have a queue of their own. The same run on the same busy machine then gave 29 ms at the median.
+
+A second weakness was found by reading. A gateway asks a resolver who carries each account that it has not met, 64 accounts at a time. A transaction that fails may name any accounts,
+so one request of stray ones would have held up every feed for hundreds of round trips. Now it first asks which of them are open.
+
+## Measured
+
+Only on a machine that others kept at a load of 50 to 90, with 80,000 transactions a second of `close`:
+
+| | median | p99 |
+|---|---|---|
+| an entry's age when a feed delivers it, first design | 1,791 ms | (worst 5,379 ms) |
+| the same, with the shared catch-up | 29 ms | 368 ms |
+| from a result to its entry in the feed | 14 ms | 324 ms |
+
+So a p99 of 50 ms is **not shown**. It needs a run on quiet machines.
+
+**What does not scale.** A feed or a page of the log that starts far in the past reads every transaction since, since history is indexed by account and not by broker. Many listeners at
+different places in a long history share one reader at each gateway. For the past, statements are the quick way.
