@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     index::{Manifest, catalog::Catalog, references},
-    parquet_file::Files,
+    parquet_file::{Files, damaged},
     tables::transactions,
     tail::Unstored,
 };
@@ -76,6 +76,24 @@ impl Snapshot {
         let floors =
             self.read_each(&self.catalog.runs, |run| references::floor(&self.files, run, reference))?;
         let Some(floor) = floors.into_iter().flatten().max() else { return Ok(None) };
-        Ok(self.stored_entries(floor, usize::MAX)?.iter().find_map(|bundle| bundle.find(reference)))
+        let found = self.stored_entries(floor, usize::MAX)?.iter().find_map(|bundle| bundle.find(reference));
+        if found.is_none() {
+            self.check_file_is_whole(floor)?;
+        }
+        Ok(found)
+    }
+
+    /// Fails unless the file of a stored transaction has all the rows that the index was made from.
+    fn check_file_is_whole(&self, seq: Seq) -> io::Result<()> {
+        let first = self.catalog.file_of(seq);
+        let file = transactions::open(&self.files, first)?;
+        let next = Seq(first.0 + file.row_count());
+        if next <= self.catalog.stored() && self.catalog.file_of(next) == first {
+            return Err(damaged(
+                file.key(),
+                "a shorter one replaced it; is the store's If-None-Match atomic?",
+            ));
+        }
+        Ok(())
     }
 }

@@ -252,3 +252,27 @@ fn another_venues_store_is_neither_read_nor_written() {
     assert!(rig.ask(0, &Lookup::Reference { stream, number: 1, min_seq: Seq(1) }).is_none());
     assert_eq!((rig.historians[0].stored(), rig.store.list("").unwrap()), (Seq(0), before));
 }
+
+/// A server that checks `If-None-Match` and then writes, in two steps, lets a slow rival replace a file.
+#[test]
+fn a_file_that_was_replaced_by_a_shorter_one_proves_no_reference_absent() {
+    let stored_through = |count| {
+        let mut rig = Rig::new(book(1, 300, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+        rig.execute(count);
+        rig.run_for(10 * SLOT);
+        rig
+    };
+    let (mut rig, rival) = (stored_through(300), stored_through(100));
+    let key = &rival.store.list("transactions").unwrap()[0].key;
+    rig.store.put(key, rival.store.get(key).unwrap()).unwrap();
+    rig.historians[0] = rig.start(0);
+    let mut refusals = 0;
+    for (stream, seqs) in rig.book.streams.clone() {
+        let lookup = Lookup::Reference { stream, number: seqs.len() as u64, min_seq: rig.book.end() };
+        match rig.ask(0, &lookup) {
+            Some(LookupResult::Reference(found)) => assert_eq!(found.as_ref(), seqs.last()),
+            other => refusals += usize::from(other.is_none()),
+        }
+    }
+    assert!(refusals > 0);
+}
