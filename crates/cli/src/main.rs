@@ -31,7 +31,7 @@ fn main() -> ExitCode {
 }
 
 /// Has the allocator wait 30 s, rather than one, before it gives freed memory back to the system. Nodes free and
-/// reuse large buffers all the time, and at high rates having the kernel clear them again was a fifth of their work.
+/// reuse large buffers all the time, and at high rates having the kernel clear them again was up to a third of their work.
 #[expect(unsafe_code, reason = "the allocator's options have only a C interface")]
 fn keep_freed_memory() {
     /// The place of `mi_option_purge_delay` among mimalloc's options, for which the bindings have no name.

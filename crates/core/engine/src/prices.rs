@@ -1,8 +1,8 @@
 //! The prices that a wave is going to set, worked out before it is planned.
 //!
 //! Prices are the one kind of record that changes all day, and they change most for the assets that are traded
-//! most. If planning knew only the snapshot's, one plan in 25 would be void, and executing those again would be a
-//! third of the serial pass. But what a `set_price` does depends on no balance, so it can be known in advance.
+//! most. If planning knew only the snapshot's, one plan in 25 would be void, and executing those again would be
+//! much of the serial pass. But what a `set_price` does depends on no balance, so it can be known in advance.
 
 use keelhaul_clearing::{
     AccountId, Amount, Asset, AssetId, Leg, Operation, Transaction, View, Write, execute,
