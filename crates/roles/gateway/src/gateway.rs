@@ -275,7 +275,7 @@ impl<Ticket> Gateway<Ticket> {
             return self.fail(job.ticket, failure);
         };
         if !self.cluster.has_resolver(io.now()) || self.cluster.fork_guard.doubt().is_some() {
-            return self.fail(job.ticket, failure);
+            return self.fail(job.ticket, without_lookup(failure));
         }
         if !self.duplicate_lookups.begin(submission) {
             // A refusal for a share would let the broker think that these numbers are known to be unused.
@@ -573,7 +573,7 @@ impl<Ticket> Gateway<Ticket> {
             Continuation::Duplicate(job, _) => self.give_up_duplicate(job),
             Continuation::Refusal(job, failure) => {
                 self.duplicate_lookups.end(duplicate(&job));
-                self.fail(job.ticket, failure);
+                self.fail(job.ticket, without_lookup(failure));
             }
             Continuation::OldDuplicate(job, comparison) => {
                 self.duplicate_lookups.end(duplicate(&job));
@@ -757,6 +757,16 @@ impl<Ticket> Node for Gateway<Ticket> {
 
 fn duplicate<Ticket>(job: &Job<Ticket>) -> &Submission {
     job.submission().expect("only a submission can be a duplicate")
+}
+
+/// What becomes of a refusal if nobody can say whether the request is a repeat. One for the backlog or for a
+/// share would let the broker think that its numbers are known to be unused.
+fn without_lookup(refusal: Failure) -> Failure {
+    if refusal.code == Code::SettlementBacklog || refusal.share.is_some() {
+        Code::Unavailable.because("this gateway cannot tell at the moment whether the request is a repeat")
+    } else {
+        refusal
+    }
 }
 
 fn too_many_duplicates() -> Failure {

@@ -65,6 +65,21 @@ fn the_brake_holds_until_the_backlog_is_well_down_and_lets_repeats_through() {
 }
 
 #[test]
+fn a_repeat_that_cannot_be_looked_up_is_not_refused_for_the_backlog() {
+    let scene = &mut scene();
+    submit(scene, 0, 1, &[10]).unwrap();
+    scene.model.borrow_mut().backlog_bytes = 1_001;
+    scene.world.run_for(ms(200));
+    scene
+        .world
+        .set_filter(|from, _, _| if from.role == Role::Resolver { Delivery::Drop } else { Delivery::Pass });
+    for _ in ["the lookup times out", "none is begun"] {
+        assert_eq!(submit(scene, 0, 1, &[10]), Err((Code::Unavailable, None)));
+        scene.world.run_for(ms(200));
+    }
+}
+
+#[test]
 fn a_halted_venue_takes_nothing_and_still_answers_repeats() {
     let scene = &mut scene();
     submit(scene, 0, 1, &[10]).unwrap();
