@@ -52,4 +52,9 @@ There is no such figure for S3: over a debug build of `s3s-fs` the questions did
 **A lookup said `not_found` for an acknowledged transaction**, once, in the reconciliation test over `s3s-fs`. That server looks whether an object exists and then writes it,
 so two overlapping creations both succeed, and a slow writer's short file can replace its rival's longer one. The lookup read the short file to its end and took that for proof.
 The store of the failed run was not kept, so this is inferred: the server's race and the wrong answer were each reproduced alone. Now an absence counts only if the file has all the rows
-that the index was made from, and the test puts a front before `s3s-fs` that makes creations atomic. On such a server the rows are still lost, and nothing repairs them.
+that the index was made from.
+
+Our first response was to put a front before `s3s-fs` in the test, which made its creations atomic. That mended the test and left the rows to be lost on any such server, so it was taken out again.
+Cutting ranges at places that follow from the log needs no agreement at all, but the only such place that an idle venue is sure to reach is the end of a batch, which would make six times as many files.
+So the writers now [agree on a range's end](../crates/roles/history/src/agreement.rs) first, with plain writes and listings, and then all write the same bytes. Without a rival that costs two empty
+objects and six listings for each file.

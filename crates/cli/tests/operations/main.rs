@@ -1,7 +1,6 @@
 //! Running a cluster of real processes: starting, stopping, changing and breaking it, and keeping strangers
 //! out.
 
-mod atomic_creates;
 mod broker;
 mod changes;
 mod chaos;

@@ -21,7 +21,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::{
-    PROGRAM, atomic_creates,
+    PROGRAM,
     broker::Connection,
     process::{Running, keelhaul},
     programs::find_or_skip,
@@ -63,14 +63,12 @@ impl Store for Folder {
 struct S3 {
     root: PathBuf,
     port: u16,
-    /// Where the venue reaches it.
-    front_port: u16,
     server: Option<Running>,
 }
 
 impl Store for S3 {
     fn url(&self) -> String {
-        format!("s3://bucket/venue?endpoint=http://127.0.0.1:{}", self.front_port)
+        format!("s3://bucket/venue?endpoint=http://127.0.0.1:{}", self.port)
     }
 
     fn folder(&self) -> PathBuf {
@@ -106,9 +104,8 @@ fn books_reconcile_with_s3_as_the_store() {
     // The system gives out ports above these to connections, which could take this one while the server is away.
     let port = (0..)
         .map(|_| rand::random_range(20_000..30_000))
-        .find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok())
-        .unwrap();
-    let mut store = S3 { root, port, front_port: atomic_creates::serve_before(port), server: None };
+        .find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    let mut store = S3 { root, port: port.unwrap(), server: None };
     store.set_away(false);
     reconcile(&dir, &mut store);
 }

@@ -39,7 +39,8 @@ pub struct Object {
 pub trait Store: Send + Sync {
     /// Writes an object, replacing any other under that key.
     fn put(&self, key: &str, bytes: Bytes) -> io::Result<()>;
-    /// Writes an object unless the key is taken, and says whether it did. Of two rivals, exactly one succeeds.
+    /// Writes an object unless the key is taken, and says whether it did. On some S3 servers two rivals that
+    /// overlap both succeed, so rivals must write the same bytes.
     fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool>;
     /// Reads a whole object.
     fn get(&self, key: &str) -> io::Result<Bytes>;

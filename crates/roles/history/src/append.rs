@@ -1,8 +1,8 @@
 //! Storing the next range of the sequence: its two files, and its run of the index.
 //!
-//! Where a range ends is up to whoever first creates its file of transactions. A node that finds that file there
-//! already, because a rival was quicker or because it crashed halfway itself, reads the file and makes the
-//! rest from it. Nothing is ever overwritten, so no row is stored twice, whoever stops whenever.
+//! Writers first agree where the range ends, so any two of them make the same bytes. A node that finds the file of
+//! transactions there already, because a rival was quicker or because it crashed halfway itself, reads the file and
+//! makes the rest from it. So no row is stored twice, whoever stops whenever.
 
 use std::io;
 
@@ -13,6 +13,7 @@ use keelhaul_store::Store;
 
 use crate::{
     Sizes,
+    agreement::agree_on_end,
     index::{
         Manifest, Span,
         catalog::{Catalog, commit},
@@ -45,9 +46,27 @@ pub(crate) fn is_begun(store: &dyn Store, catalog: &Catalog) -> io::Result<bool>
 
 /// Stores some of the tail, but nothing after `limit`. It gives `None` if another was quicker to begin the range.
 pub(crate) fn append(snapshot: &Snapshot, limit: Seq, sizes: Sizes) -> io::Result<Option<Manifest>> {
-    let mut draft = encode(snapshot, limit, Some(sizes));
-    let (key, file) = (transactions::key(draft.run.span.first), std::mem::take(&mut draft.transactions));
+    let mut draft = encode(snapshot, limit.min(end_of_full_tail(snapshot, sizes)), Some(sizes));
+    let Span { first, last: proposed } = draft.run.span;
+    let last = agree_on_end(&*snapshot.files.store, first, proposed)?;
+    if last > limit {
+        return Ok(None);
+    }
+    if last != proposed {
+        draft = encode(snapshot, last, None);
+    }
+    let (key, file) = (transactions::key(first), std::mem::take(&mut draft.transactions));
     snapshot.files.store.create(&key, file)?.then(|| complete(snapshot, draft, sizes)).transpose()
+}
+
+/// Where the tail became full. A range goes no further, so that every rival's tail can hold it too.
+fn end_of_full_tail(snapshot: &Snapshot, sizes: Sizes) -> Seq {
+    let mut size_bytes = 0;
+    let filling = snapshot.tail.iter().find(|unstored| {
+        size_bytes += unstored.bundle.size_bytes();
+        size_bytes >= sizes.tail_bytes
+    });
+    filling.map_or(Seq(u64::MAX), |unstored| unstored.bundle.last())
 }
 
 /// Finishes a range that was begun. It needs nothing but the store, so it also rebuilds an index that was lost.

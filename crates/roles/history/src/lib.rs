@@ -6,7 +6,7 @@
 //! | module | does |
 //! |---|---|
 //! | `tail` | holds what is executed and not yet stored |
-//! | `writer`, `append` | decide when to store the next range, and store it |
+//! | `writer`, `agreement`, `append` | decide when to store the next range and where it ends, and store it |
 //! | `tables` | the files that SQL engines read |
 //! | `index`, `merger` | the same history sorted by account and by reference, and its upkeep |
 //! | `readers`, `snapshot`, `statement` | answer questions from the store and the tail together |
@@ -14,6 +14,7 @@
 //! The historian has no state but what is in the store, and all slow work is done by its workers.
 //! docs/history.md describes the store's layout, and journal/history-in-the-store.md the reasons for it.
 
+mod agreement;
 mod append;
 mod index;
 mod merger;
