@@ -103,12 +103,18 @@ impl Report {
     fn line(&self) -> String {
         let name = self.attack.to_possible_value().expect("no attack is hidden");
         let figure = |name: &str| self.others[name].as_f64().unwrap_or(f64::NAN);
-        let Outcome { requests, remedies } = &self.outcome;
+        let Outcome { requests, remedies, back_office } = &self.outcome;
+        let back_office = back_office.map_or_else(String::new, |it| {
+            format!(
+                "\n  a back office waited up to {:.0} ms for legs, {:.0} for its log and {:.0} for a statement; {} calls failed",
+                it.legs_ms, it.log_ms, it.statement_ms, it.failed
+            )
+        });
         let remedies = [remedies.freeze_ms, remedies.take_off_rule_ms, remedies.revoke_ms];
         let slowest = remedies.map(|ms| ms.unwrap_or(f64::INFINITY)).into_iter().fold(0.0, f64::max);
         let requests: Vec<_> = requests.iter().map(|(ending, count)| format!("{count} {ending}")).collect();
         format!(
-            "{:<16}{:>9}{:>9.1}{:>9.1}{:>9.1}{slowest:>12.0}  {}",
+            "{:<16}{:>9}{:>9.1}{:>9.1}{:>9.1}{slowest:>12.0}  {}{back_office}",
             name.get_name(),
             figure("refused") + figure("unknown"),
             figure("p50_ms"),

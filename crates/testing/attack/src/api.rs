@@ -44,6 +44,25 @@ impl Caller {
         }
     }
 
+    /// Reads an answer away as it comes, however long it is, and says how the call ended. Only a path under `/v1/`
+    /// is not gRPC.
+    pub async fn drain(&self, method: Method, path: &str, body: Bytes) -> String {
+        let mut request = self.http.request(method, format!("{}{path}", self.gateway)).body(body);
+        if !self.key.is_empty() {
+            request = request.bearer_auth(&self.key);
+        }
+        if !path.starts_with("/v1/") {
+            request = request.header("content-type", "application/grpc");
+        }
+        let Ok(mut response) = request.send().await else { return "no_answer".to_owned() };
+        let ending = match response.headers().get("grpc-status") {
+            Some(status) => format!("gRPC {}", String::from_utf8_lossy(status.as_bytes())),
+            None => format!("HTTP {}", response.status().as_u16()),
+        };
+        while let Ok(Some(_)) = response.chunk().await {}
+        ending
+    }
+
     /// Repeats a call for as long as it fails for a reason that may pass.
     pub async fn insist(&self, method: Method, path: &str, body: &Value) -> anyhow::Result<Value> {
         const PASSING: [&str; 5] =

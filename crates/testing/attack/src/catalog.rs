@@ -2,6 +2,7 @@
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use rand::Rng;
+use reqwest::Method;
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -15,6 +16,9 @@ const DUSTED_ACCOUNTS: u32 = 10_000;
 const DUST_ASSETS: u32 = 200;
 /// Each attacker has this many accounts of its own.
 const OWN_ACCOUNTS: u32 = 1_000;
+/// The largest body that a gateway parses on the spot, and the most parts that it takes in a gRPC message.
+const QUICK_BODY_BYTES: usize = 256 << 10;
+const MESSAGE_PARTS_MAX: usize = 160_000;
 
 /// One way to make the other brokers wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -48,6 +52,22 @@ pub enum Attack {
     Dust,
     /// Queries of 10,000 accounts of others that hold 200 assets each, and of as much of its own as it may read.
     LargeReads,
+    /// Failing groups that name random accounts, whose brokers a gateway must look for to show the log.
+    Scatter,
+    /// Feeds from the beginning, the largest pages of the log and the longest statements, of its own large groups.
+    Replay,
+    /// Hundreds of bodies at once, each just small enough to be parsed on the spot, and malformed at its end.
+    SmallBodies,
+    /// gRPC messages of empty transactions, which take two bytes each on the wire and over a hundred in memory.
+    EmptyParts,
+    /// The same with empty submissions in sessions, each of which is a call to the gateway's own thread.
+    EmptySubmissions,
+    /// One account's authority is given to 64,000 brokers, and then taken from the first and given back, for ever.
+    Authorities,
+    /// Large requests with a stream number that is far ahead. They go through the log, and are never sequenced.
+    OutOfOrder,
+    /// With no key: hundreds of requests at once for the newest snapshot.
+    Snapshots,
     /// With no key: HTTP/2 requests to gateways and ledgers, whose answers are never read.
     UnreadAnswers,
     /// With no key: thousands of silent connections to each gateway, on loopback from as many addresses.
@@ -61,6 +81,8 @@ pub(crate) struct Arena {
     pub base: u32,
     pub first_broker: u16,
     pub attackers: u16,
+    /// The set-up's last transaction, from which on the log is this run's.
+    pub first_seq: u64,
     /// What the venue declares for the attack's rule, if not the default.
     pub cost_max: Option<u32>,
 }
@@ -69,10 +91,12 @@ pub(crate) struct Arena {
 pub(crate) enum Request {
     Submit(Vec<Value>),
     Query(Vec<u32>),
+    /// Any other call. Its answer is read and thrown away.
+    Raw(Method, String, Vec<u8>),
 }
 
 impl Arena {
-    fn cash(&self) -> u32 {
+    pub fn cash(&self) -> u32 {
         self.base
     }
 
@@ -89,13 +113,26 @@ impl Arena {
         self.base + DUSTED_ACCOUNTS + u32::from(attacker) * OWN_ACCOUNTS + index
     }
 
+    /// The broker of the honest back office, and the first of its two accounts.
+    pub fn back_office(&self) -> (u16, u32) {
+        (self.first_broker + 30_000, self.account(self.attackers, 0))
+    }
+
     fn trade(&self, buyer: u32, seller: u32, quantity: u64) -> Value {
         json!({"op": "trade", "buyer": buyer, "seller": seller, "asset": self.fund(), "quantity": quantity, "price": 1_000_000})
     }
 }
 
-fn transfer(from: u32, to: u32, asset: u32, amount: u64) -> Value {
+pub(crate) fn transfer(from: u32, to: u32, asset: u32, amount: u64) -> Value {
     json!({"op": "transfer", "from": from, "to": to, "asset": asset, "amount": amount})
+}
+
+/// A gRPC call whose one message holds nothing but a field of length 0, as often as it may.
+fn empty_parts(method: &str, field: u8) -> Request {
+    const LENGTH_DELIMITED: u8 = 2;
+    let message = [field << 3 | LENGTH_DELIMITED, 0].repeat(MESSAGE_PARTS_MAX);
+    let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
+    Request::Raw(Method::POST, format!("/keelhaul.v1.Keelhaul/{method}"), frame)
 }
 
 fn issue(asset: u32, first: u32, count: u32, amount: u64) -> Value {
@@ -166,6 +203,10 @@ impl Attack {
         for first in own.clone().chain([arena.base]) {
             txs.extend([cash, fund].map(|asset| issue(asset, first, 2, 1 << 50)));
         }
+        if self.has_back_office() {
+            let (broker, first) = arena.back_office();
+            txs.extend([open(first, broker), issue(cash, first, 2, 1 << 50)]);
+        }
         if let Some(wasm) = self.rule(arena.cost_max.unwrap_or(10_000_000)) {
             txs.push(json!({"op": "install_rule", "rule": arena.base, "wasm": wasm}));
             let mut set_rule = json!({"op": "set_rule", "asset": fund, "rule": arena.base});
@@ -188,8 +229,15 @@ impl Attack {
 
     /// What the attacker sends while it still behaves, if it begins so.
     pub(crate) fn overture(self, arena: &Arena, attacker: u16) -> Option<Request> {
-        let cheap = transfer(arena.account(attacker, 0), arena.account(attacker, 1), arena.fund(), 1);
-        (self == Self::Turncoat).then(|| Request::Submit(vec![cheap]))
+        let cheap = |asset| transfer(arena.account(attacker, 0), arena.account(attacker, 1), asset, 1);
+        match self {
+            Self::Turncoat => Some(Request::Submit(vec![cheap(arena.fund())])),
+            Self::Replay => {
+                let group = json!({"op": "atomic", "txs": vec![cheap(arena.cash()); GROUP_MAX]});
+                Some(Request::Submit(vec![group; 100]))
+            }
+            _ => None,
+        }
     }
 
     /// The attacker's request with this number. Those of most attacks are all alike.
@@ -197,6 +245,7 @@ impl Attack {
         let (one, other) = (arena.account(attacker, 0), arena.account(attacker, 1));
         let full = |transaction: Value| Request::Submit(vec![transaction; REQUEST_MAX]);
         let group = |txs: Vec<Value>| full(json!({"op": "atomic", "txs": txs}));
+        let get = |path: String| Request::Raw(Method::GET, path, Vec::new());
         let mut random = rand::rng();
         Some(match self {
             Self::None | Self::UnreadAnswers | Self::Crowd => return None,
@@ -241,6 +290,48 @@ impl Attack {
                     (first..first + DUSTED_ACCOUNTS / 2).map(|to| transfer(one, to, asset, 1)).collect(),
                 )
             }
+            Self::Scatter => {
+                let mut stray = |_| transfer(random.random(), random.random(), arena.cash(), 1);
+                let group =
+                    |_| json!({"op": "atomic", "txs": (0..GROUP_MAX).map(&mut stray).collect::<Vec<_>>()});
+                Request::Submit((0..1_000).map(group).collect())
+            }
+            Self::Replay => get(match number % 3 {
+                0 => format!("/v1/feed?from={}", arena.first_seq),
+                1 => format!("/v1/log?from={}&limit=100000", arena.first_seq),
+                _ => format!("/v1/accounts/{one}/statement?limit=50000"),
+            }),
+            Self::SmallBodies => {
+                let member = format!("{},", transfer(1, 2, 1, 1));
+                let members = member.repeat(QUICK_BODY_BYTES / member.len() - 1);
+                Request::Raw(
+                    Method::POST,
+                    "/v1/transactions".to_owned(),
+                    format!(r#"{{"txs":[{members}"#).into(),
+                )
+            }
+            Self::EmptyParts => empty_parts("Submit", 3),
+            Self::EmptySubmissions => empty_parts("Session", 1),
+            Self::Authorities => {
+                let change = |place: u32| {
+                    let (broker, allowed) = if number < 8 {
+                        (number * REQUEST_MAX as u32 + place + 1, true)
+                    } else {
+                        (1, place % 2 == 1)
+                    };
+                    json!({"op": "set_authority", "account": one, "broker": broker, "allowed": allowed})
+                };
+                Request::Submit((0..REQUEST_MAX as u32).map(change).collect())
+            }
+            Self::OutOfOrder => {
+                let noise = |_| {
+                    transfer(random.random(), random.random(), arena.cash(), random.random_range(1..1 << 63))
+                };
+                let txs: Vec<_> = (0..REQUEST_MAX).map(noise).collect();
+                let body = json!({"stream": "ahead", "first": 1 << 30, "txs": txs});
+                Request::Raw(Method::POST, "/v1/transactions".to_owned(), body.to_string().into())
+            }
+            Self::Snapshots => get("/v1/snapshots".to_owned()),
             Self::LargeReads if number.is_multiple_of(2) => {
                 Request::Query((arena.base..).take(DUSTED_ACCOUNTS as usize).collect())
             }
@@ -250,6 +341,26 @@ impl Attack {
 
     /// Whether each request must differ from the last. The others are made once, to spare the attacker's machine.
     pub(crate) fn varies(self) -> bool {
-        matches!(self, Self::Dust | Self::LargeReads)
+        matches!(self, Self::Dust | Self::LargeReads | Self::Replay | Self::Authorities)
+    }
+
+    /// By how much it multiplies the number of requests that an attacker has open.
+    pub(crate) fn connections_factor(self) -> usize {
+        match self {
+            // A turncoat needs many to earn a window, and to fill it.
+            Self::Turncoat | Self::Replay | Self::EmptySubmissions => 4,
+            Self::EmptyParts => 16,
+            Self::SmallBodies | Self::Snapshots => 64,
+            _ => 1,
+        }
+    }
+
+    /// Whether an honest back office is timed too. It makes the gateway follow the log, so not every attack has one.
+    pub(crate) fn has_back_office(self) -> bool {
+        use Attack::{EmptyParts, EmptySubmissions, Flood, Replay, Scatter, SmallBodies, Snapshots};
+        matches!(
+            self,
+            Self::None | Flood | Scatter | Replay | SmallBodies | EmptyParts | EmptySubmissions | Snapshots
+        )
     }
 }

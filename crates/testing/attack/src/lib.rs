@@ -5,9 +5,11 @@
 //! they ignore `Retry-After`, and cut their requests down to what the gateway says would fit.
 
 mod api;
+mod back_office;
 mod catalog;
 mod run;
 mod strangers;
 
+pub use back_office::BackOfficeWaits;
 pub use catalog::Attack;
 pub use run::{Outcome, Prepared, Remedies, Settings, prepare};

@@ -19,6 +19,7 @@ use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
     api::Caller,
+    back_office::{BackOffice, BackOfficeWaits},
     catalog::{Arena, Attack, Request},
     strangers::{self, Stranger},
 };
@@ -51,6 +52,8 @@ pub struct Outcome {
     pub requests: BTreeMap<String, u64>,
     /// What the venue needed, while the attack went on.
     pub remedies: Remedies,
+    /// What an honest back office saw, if there was one.
+    pub back_office: Option<BackOfficeWaits>,
 }
 
 /// How many milliseconds each remedy took, or `None` if it failed for half a minute.
@@ -72,6 +75,7 @@ pub struct Prepared {
     key_ids: Vec<String>,
     senders: Vec<Sender>,
     strangers: Vec<Stranger>,
+    back_office: Option<BackOffice>,
 }
 
 /// One of an attacker's connections.
@@ -85,7 +89,7 @@ struct Sender {
 
 struct Encoded {
     request: Request,
-    path: &'static str,
+    path: String,
     body: Bytes,
 }
 
@@ -94,8 +98,9 @@ impl From<Request> for Encoded {
         let (path, body) = match &request {
             Request::Submit(txs) => ("/v1/transactions", serde_json::to_vec(&BTreeMap::from([("txs", txs)]))),
             Request::Query(accounts) => ("/v1/query", serde_json::to_vec(&json!({"accounts": accounts}))),
+            Request::Raw(_, path, body) => (path.as_str(), Ok(body.clone())),
         };
-        Self { request, path, body: body.expect("encoding into memory cannot fail").into() }
+        Self { path: path.to_owned(), request, body: body.expect("encoding into memory cannot fail").into() }
     }
 }
 
@@ -109,10 +114,11 @@ pub async fn prepare(manifest: &Manifest, attack: Attack, settings: Settings) ->
     let number =
         keys["keys"].as_array().into_iter().flatten().filter(|key| key["broker"] == u16::MAX).count() as u16;
     let Settings { attackers, connections, cost_max } = settings;
-    let arena = Arena {
+    let mut arena = Arena {
         base: (1 << 27) + u32::from(number) * 32_768,
         first_broker: 1_000 + number * 10,
         attackers,
+        first_seq: 1,
         cost_max,
     };
 
@@ -123,6 +129,8 @@ pub async fn prepare(manifest: &Manifest, attack: Attack, settings: Settings) ->
         let is_ok = answer["results"].as_array().into_iter().flatten().all(|result| result["status"] == "ok");
         ensure!(is_ok, "the attack's set-up failed: {answer}");
         first += txs.len();
+        let seq = answer["results"][txs.len() - 1]["seq"].as_str();
+        arena.first_seq = seq.context("a result has a sequence number")?.parse()?;
     }
     let (mut key_ids, mut senders) = (Vec::new(), Vec::new());
     for attacker in 0..attackers {
@@ -132,10 +140,10 @@ pub async fn prepare(manifest: &Manifest, attack: Attack, settings: Settings) ->
         key_ids.push(text("id")?.to_owned());
         let (numbers, request) =
             (Arc::default(), attack.request(&arena, attacker, 0).map(|it| Arc::new(it.into())));
-        // A turncoat needs many requests open to earn a window, and to fill it.
-        let connections = if attack == Attack::Turncoat { 4 * connections } else { connections };
+        let connections = connections * attack.connections_factor();
+        let secret = if attack == Attack::Snapshots { "" } else { text("key")? };
         for gateway in 0..manifest.gateways.len() {
-            let caller = Caller::new(manifest, gateway, text("key")?)?;
+            let caller = Caller::new(manifest, gateway, secret)?;
             let sender = || Sender {
                 caller: caller.clone(),
                 attacker,
@@ -145,7 +153,12 @@ pub async fn prepare(manifest: &Manifest, attack: Attack, settings: Settings) ->
             senders.extend(std::iter::repeat_with(sender).take(connections));
         }
     }
+    let back_office = match attack.has_back_office() {
+        true => Some(BackOffice::open(manifest, &venue, &arena).await?),
+        false => None,
+    };
     Ok(Prepared {
+        back_office,
         attack,
         arena,
         venue,
@@ -158,7 +171,7 @@ pub async fn prepare(manifest: &Manifest, attack: Attack, settings: Settings) ->
 impl Prepared {
     /// Attacks for this long, and then for as long as the venue needs to stop it.
     pub async fn run(self, duration: Duration) -> Outcome {
-        let Self { attack, arena, venue, key_ids, senders, strangers } = self;
+        let Self { attack, arena, venue, key_ids, senders, strangers, back_office } = self;
         let requests = Arc::new(Mutex::new(BTreeMap::new()));
         let mut tasks = JoinSet::new();
         for sender in senders {
@@ -168,7 +181,8 @@ impl Prepared {
             let requests = requests.clone();
             tasks.spawn(stranger.run(move |ending| count(&requests, ending.to_owned())));
         }
-        sleep(duration).await;
+        let watch = async { Some(back_office?.watch(duration).await) };
+        let (back_office, ()) = tokio::join!(watch, sleep(duration));
         let requests = requests.lock().expect("nothing panics under this lock").clone();
 
         let submit =
@@ -188,7 +202,7 @@ impl Prepared {
         for id in &key_ids[1..] {
             time(revoke(id)).await;
         }
-        Outcome { requests, remedies: Remedies { freeze_ms, take_off_rule_ms, revoke_ms } }
+        Outcome { requests, back_office, remedies: Remedies { freeze_ms, take_off_rule_ms, revoke_ms } }
     }
 }
 
@@ -196,7 +210,16 @@ impl Sender {
     async fn run(self, attack: Attack, arena: Arena, tally: Arc<Mutex<BTreeMap<String, u64>>>) {
         let Some(mut encoded) = self.request else { return };
         let send = async |encoded: &Encoded| {
-            let answer = self.caller.call(Method::POST, encoded.path, encoded.body.clone()).await;
+            if let Request::Raw(method, ..) = &encoded.request {
+                let ending = self.caller.drain(method.clone(), &encoded.path, encoded.body.clone()).await;
+                let is_refused = ending != "HTTP 200";
+                count(&tally, ending);
+                if is_refused {
+                    sleep(RETRY_PAUSE).await;
+                }
+                return None;
+            }
+            let answer = self.caller.call(Method::POST, &encoded.path, encoded.body.clone()).await;
             let ending = answer.as_ref().map_or_else(describe, |_| "ok".to_owned());
             count(&tally, ending);
             if answer.is_err() {
