@@ -1,15 +1,17 @@
 //! A broker that asks for too much is refused, and another is served meanwhile.
 
+use std::collections::BTreeMap;
+
 use keelhaul_client::rpc::{
-    InstallRule, SubmitRequest, Transaction, failure_of, keelhaul_client::KeelhaulClient,
-    transaction::Operation,
+    InstallRule, Submission, Submissions, SubmitRequest, Transaction, Transfer, answer, failure_of,
+    keelhaul_client::KeelhaulClient, transaction::Operation,
 };
 use keelhaul_protocol::api::Code;
 use reqwest::Method;
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use crate::{Caller, Refused, Venue, transfer};
+use crate::{Caller, Refused, Venue, transfer, until};
 
 #[tokio::test]
 async fn costly_calls_are_refused_to_the_broker_that_makes_too_many() {
@@ -67,4 +69,62 @@ fn an_attack_is_run_under_honest_load_and_then_stopped_by_the_venue() {
     assert!(report["others"]["confirmed"].as_u64() > Some(0), "{report}");
     assert!(report["requests"]["too_large"].as_u64() > Some(0), "{report}");
     assert!(report["remedies"].as_object().unwrap().values().all(serde_json::Value::is_number), "{report}");
+}
+
+/// A gateway skips the accounts that cannot be open. It must still find the one account among them that is.
+#[tokio::test]
+async fn among_failed_groups_of_stray_accounts_a_broker_sees_the_one_that_names_its_own() {
+    const GROUPS: u32 = 8_000;
+    let venue = Venue::funded().await;
+    let mut strays = (1..).map(|number| number * 4_096);
+    let mut stray = || strays.next().unwrap();
+    for request in 0..GROUPS / 1_000 {
+        let mut groups = Vec::new();
+        for place in 0..1_000 {
+            let mut members: Vec<_> = (0..16).map(|_| transfer(stray(), stray(), 1)).collect();
+            if (request, place) == (7, 999) {
+                members[15] = transfer(stray(), 29, 1);
+            }
+            groups.push(json!({"op": "atomic", "txs": members}));
+        }
+        venue.broker(1, 0).submit("strays", u64::from(request) * 1_000 + 1, groups.into()).await.unwrap();
+    }
+    // Only the last group names an account of the other broker's.
+    let (other, last) = (venue.broker(2, 1), 4 + GROUPS);
+    let (mut next, mut seen) = (5, Vec::new());
+    while next <= last {
+        let page = other.get(&format!("/v1/log?from={next}&limit=10000")).await.unwrap();
+        seen.extend(page["entries"].as_array().unwrap().iter().map(|entry| entry["seq"].clone()));
+        next = page["next"].as_str().unwrap().parse().unwrap();
+    }
+    assert_eq!(seen, [last.to_string()]);
+}
+
+#[tokio::test]
+async fn a_message_of_more_submissions_than_may_queue_is_sequenced_whole_and_in_order() {
+    const COUNT: u64 = 5_000;
+    let venue = Venue::funded().await;
+    let broker = venue.broker(1, 0);
+    let operation = Some(Operation::Transfer(Transfer { from: 10, to: 11, asset: 1, amount: 1 }));
+    let submission = |id| {
+        let txs = vec![Transaction { by: None, operation: operation.clone() }];
+        let request =
+            SubmitRequest { stream: Some("desk".into()), first: Some(id), txs, ..Default::default() };
+        Submission { id, key: String::new(), request: Some(request) }
+    };
+    let message = Submissions { submissions: (1..=COUNT).map(submission).collect(), ..Default::default() };
+    // A busy machine may refuse the end of the message, and then all of it is sent again.
+    let seqs = until(async || {
+        let mut client = KeelhaulClient::connect(broker.url.clone()).await.unwrap();
+        let session = client.session(broker.grpc(futures_util::stream::iter([message.clone()]))).await;
+        let (mut answers, mut seqs) = (session.ok()?.into_inner(), BTreeMap::new());
+        while let Some(message) = answers.message().await.ok()? {
+            for answer in message.answers {
+                let Some(answer::Result::Reply(reply)) = answer.result else { return None };
+                seqs.insert(answer.id, reply.results[0].seq);
+            }
+        }
+        Some(seqs)
+    });
+    assert!(seqs.await.into_iter().eq((1..=COUNT).map(|id| (id, 4 + id))));
 }

@@ -95,6 +95,8 @@ pub enum Read {
         /// The most.
         limit: u32,
     },
+    /// Where accounts are open.
+    OpenRanges,
 }
 
 /// An account with its balances above 0, sorted by asset.
@@ -138,6 +140,8 @@ pub enum ReadResult {
     NotCarried(AccountId),
     /// The accounts that were asked for hold more balances than one answer may.
     TooLarge,
+    /// The first and the last account of each range, in order. No account outside of them is open.
+    OpenRanges(Vec<(AccountId, AccountId)>),
 }
 
 /// How far a resolver has come.

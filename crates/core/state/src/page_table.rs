@@ -6,6 +6,8 @@
 //!
 //! The directories are dealt out in turn to a few *stripes*, which different threads can change at the same time.
 
+use std::ops::RangeInclusive;
+
 use keelhaul_clearing::{AccountId, Amount, AssetId, PARTITIONS};
 
 use crate::{
@@ -137,6 +139,27 @@ impl PageTable {
         let directory =
             region[path.stripe][path.directory].get_or_insert_with(|| Box::new([const { None }; _]));
         &mut directory[path.page].get_or_insert_default()[path.slot]
+    }
+
+    /// The accounts that have a slot, as ranges in order. It touches no slot.
+    pub fn allocated_ranges(&self) -> Vec<RangeInclusive<AccountId>> {
+        const DIRECTORY_SLOTS: usize = DIRECTORY_PAGES * PAGE_SLOTS;
+        let regions = (0..self.regions.len()).filter(|&region| self.regions[region].is_some());
+        let mut ranges: Vec<RangeInclusive<AccountId>> = Vec::new();
+        for number in
+            regions.flat_map(|region| region * REGION_DIRECTORIES..(region + 1) * REGION_DIRECTORIES)
+        {
+            let Some(directory) = self.directory(AccountId((number * DIRECTORY_SLOTS) as u32)) else {
+                continue;
+            };
+            for page in (0..DIRECTORY_PAGES).filter(|&page| directory[page].is_some()) {
+                let first = (number * DIRECTORY_SLOTS + page * PAGE_SLOTS) as u32;
+                let joined = ranges.pop_if(|before| before.end().0 + 1 == first);
+                let start = joined.map_or(AccountId(first), |before| *before.start());
+                ranges.push(start..=AccountId(first + (PAGE_SLOTS as u32 - 1)));
+            }
+        }
+        ranges
     }
 
     pub fn stripes(&mut self) -> [Stripe<'_>; STRIPES] {

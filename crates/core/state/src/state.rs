@@ -1,6 +1,6 @@
 //! One shard of the state, at one point in the sequence.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, PARTITIONS, RuleId, Shard,
@@ -21,8 +21,8 @@ pub struct State {
     shard: Shard,
     catalog: Catalog,
     accounts: PageTable,
-    /// Each list is sorted, and none is empty.
-    authorities: BTreeMap<AccountId, Vec<(BrokerId, Authority)>>,
+    /// An account can give 65,536 of them. In a list of its own, each change would have to move all the rest.
+    authorities: BTreeMap<(AccountId, BrokerId), Authority>,
 }
 
 impl State {
@@ -125,8 +125,14 @@ impl State {
     }
 
     /// The brokers that were given an account's authority, in order, each with its terms.
-    pub fn authorities(&self, account: AccountId) -> &[(BrokerId, Authority)] {
-        self.authorities.get(&account).map_or(&[], Vec::as_slice)
+    pub fn authorities(&self, account: AccountId) -> impl Iterator<Item = (BrokerId, Authority)> {
+        let given = self.authorities.range((account, BrokerId(0))..=(account, BrokerId(u16::MAX)));
+        given.map(|(&(_, broker), &authority)| (broker, authority))
+    }
+
+    /// Ranges, in order, outside of which no account is open. Each may reach up to 15 accounts further, both ways.
+    pub fn open_ranges(&self) -> Vec<RangeInclusive<AccountId>> {
+        self.accounts.allocated_ranges()
     }
 
     /// Every balance above 0, in order of account and then of asset.
@@ -154,8 +160,8 @@ impl State {
     pub fn partition_writes_from(&self, partition: u16, first: AccountId) -> impl Iterator<Item = Write> {
         self.accounts.open(partition..partition + 1, first).flat_map(|(account, slot)| {
             let record = slot.record.map(|record| Write::Accounts { first: account, count: 1, record });
-            let brokers = if slot.has_authorities { self.authorities(account) } else { &[] };
-            let authorities = brokers.iter().map(move |&(broker, record)| Write::Authority {
+            let brokers = slot.has_authorities.then(|| self.authorities(account)).into_iter().flatten();
+            let authorities = brokers.map(move |(broker, record)| Write::Authority {
                 account,
                 broker,
                 record: Some(Box::new(record)),
@@ -193,17 +199,12 @@ impl State {
     }
 
     fn set_authority(&mut self, account: AccountId, broker: BrokerId, record: Option<Authority>) {
-        let mut brokers = self.authorities.remove(&account).unwrap_or_default();
-        match (brokers.binary_search_by_key(&broker, |&(broker, _)| broker), record) {
-            (Err(place), Some(record)) => brokers.insert(place, (broker, record)),
-            (Ok(place), Some(record)) => brokers[place].1 = record,
-            (Ok(place), None) => drop(brokers.remove(place)),
-            (Err(_), None) => {}
-        }
-        self.accounts.opened(account).has_authorities = !brokers.is_empty();
-        if !brokers.is_empty() {
-            self.authorities.insert(account, brokers);
-        }
+        match record {
+            Some(record) => self.authorities.insert((account, broker), record),
+            None => self.authorities.remove(&(account, broker)),
+        };
+        let has_authorities = record.is_some() || self.authorities(account).next().is_some();
+        self.accounts.opened(account).has_authorities = has_authorities;
     }
 }
 
@@ -238,9 +239,7 @@ impl View for State {
     }
 
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
-        let authorities = self.authorities(account);
-        let place = authorities.binary_search_by_key(&broker, |&(broker, _)| broker).ok()?;
-        Some(authorities[place].1)
+        self.authorities.get(&(account, broker)).copied()
     }
 
     #[inline]

@@ -68,9 +68,9 @@ async fn serve(
         return Ok(next.run(request).await);
     }
     let was_cut = Arc::new(AtomicBool::new(false));
-    let response = next
-        .run(request.map(|body| metered_body::request(body, caller.reservation.clone(), was_cut.clone())))
-        .await;
+    let request =
+        request.map(|body| metered_body::request(body, caller.reservation.clone(), was_cut.clone()));
+    let response = caller.reservation.quota.in_turns(next.run(request)).await;
     if was_cut.load(Ordering::Relaxed) {
         return Err(quota_exceeded());
     }

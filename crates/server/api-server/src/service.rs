@@ -17,7 +17,10 @@ use keelhaul_protocol::{
     timing::LogLimiter,
 };
 use keelhaul_runtime::Handle;
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::{OwnedSemaphorePermit, oneshot},
+    time::timeout,
+};
 use tracing::warn;
 
 use crate::{
@@ -109,16 +112,23 @@ impl Service {
         self.keys.borrow().clone().unwrap_or_default()
     }
 
-    /// Hands calls to the gateway, in order: all of them, or none.
-    pub fn send_calls(&self, calls: Vec<(Ticket, Call)>) -> Result<(), Failure> {
+    /// Hands calls to the gateway, in order: all of them, or none. `places` is held until it has taken them in.
+    pub fn send_calls(
+        &self,
+        calls: Vec<(Ticket, Call)>,
+        places: Option<OwnedSemaphorePermit>,
+    ) -> Result<(), Failure> {
         self.gateway
-            .cast(|gateway, io| calls.into_iter().for_each(|(ticket, call)| gateway.call(ticket, call, io)))
+            .cast(|gateway, io| {
+                calls.into_iter().for_each(|(ticket, call)| gateway.call(ticket, call, io));
+                drop(places);
+            })
             .map_err(|_| Code::Overloaded.because("this gateway is too far behind"))
     }
 
     pub async fn call(&self, call: Call) -> Result<Reply, Failure> {
         let (sender, reply) = oneshot::channel();
-        self.send_calls(vec![(Ticket::Call(sender, self.permit.clone()), call)])?;
+        self.send_calls(vec![(Ticket::Call(sender, self.permit.clone()), call)], None)?;
         reply.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because("the gateway has stopped")))
     }
 

@@ -14,6 +14,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tonic::{Status, Streaming};
 
 use crate::{
+    broker_quota::QUEUED_CALLS_MAX,
     caller::{Caller, Writer},
     gateway_node::{Replies, SessionSender, SessionTicket, Ticket},
     handlers::{legs::LegsWanted, submit},
@@ -26,6 +27,8 @@ const CREDIT: usize = 500_000;
 const ENVELOPE_CREDIT: usize = 4;
 /// The most bursts of replies that go in one message.
 const BURSTS_MAX: usize = 16;
+/// One message can hold 160,000 submissions. They go to the gateway's thread in pieces, with others' calls between.
+const PIECE_CALLS_MAX: usize = QUEUED_CALLS_MAX as usize / 4;
 
 struct Session {
     service: Service,
@@ -51,11 +54,13 @@ pub fn open(
         late_sender,
         credit: Arc::new(Semaphore::new(CREDIT)),
     };
-    tokio::spawn(async move {
+    let quota = session.caller.reservation.quota.clone();
+    let take_all = async move {
         while let Ok(Some(message)) = messages.message().await {
             session.take(message).await;
         }
-    });
+    };
+    tokio::spawn(async move { quota.in_turns(take_all).await });
     let prompt = stream::unfold(replies, |mut replies| async move {
         let mut bursts = Vec::new();
         let is_open = replies.recv_many(&mut bursts, BURSTS_MAX).await > 0;
@@ -70,7 +75,7 @@ pub fn open(
 
 impl Session {
     async fn take(&self, message: Submissions) {
-        let mut calls = Vec::with_capacity(message.submissions.len() + 1);
+        let mut calls = Vec::with_capacity(PIECE_CALLS_MAX.min(message.submissions.len() + 1));
         if message.ping {
             let ticket = self.ticket(message.ping_id, false, 0, &mut calls).await;
             calls.push((Ticket::Session(self.sender.clone(), ticket), Call::Ping));
@@ -95,7 +100,7 @@ impl Session {
                 Err(failure) => drop(self.sender.send(vec![(ticket, Err(failure))])),
             }
         }
-        self.hand_over(calls);
+        self.hand_over(calls).await;
     }
 
     /// The call keeps its place among the session's others, and a task of its own waits for the rest.
@@ -123,7 +128,7 @@ impl Session {
         (Ticket::Call(sender, None), Call::Submit(submission))
     }
 
-    /// Takes credit. Before waiting for it, hands over the calls that hold some.
+    /// Takes credit. First it hands over the calls so far, if they are many or hold credit that it must wait for.
     async fn ticket(
         &self,
         id: u64,
@@ -132,8 +137,8 @@ impl Session {
         calls: &mut Vec<(Ticket, Call)>,
     ) -> SessionTicket {
         let needed = count + ENVELOPE_CREDIT;
-        if self.credit.available_permits() < needed {
-            self.hand_over(std::mem::take(calls));
+        if self.credit.available_permits() < needed || calls.len() == PIECE_CALLS_MAX {
+            self.hand_over(std::mem::take(calls)).await;
         }
         SessionTicket {
             id,
@@ -142,13 +147,14 @@ impl Session {
         }
     }
 
-    fn hand_over(&self, calls: Vec<(Ticket, Call)>) {
+    async fn hand_over(&self, calls: Vec<(Ticket, Call)>) {
+        let places = self.caller.reservation.quota.places_in_queue(calls.len()).await;
         let ids = calls.iter().filter_map(|call| match call {
             (Ticket::Session(_, ticket), Call::Submit(_)) => Some(ticket.id),
             _ => None,
         });
         let ids: Vec<_> = ids.collect();
-        if let Err(failure) = self.service.send_calls(calls) {
+        if let Err(failure) = self.service.send_calls(calls, Some(places)) {
             let refuse = |id| {
                 let credit = self.credit.clone().try_acquire_many_owned(ENVELOPE_CREDIT as u32).ok();
                 (SessionTicket { id, packed: false, _credit: credit }, Err(failure.clone()))

@@ -34,7 +34,7 @@ impl LeafHeader {
     }
 }
 
-fn hash_authorities(authorities: &[(BrokerId, Authority)]) -> Hash {
+fn hash_authorities(authorities: impl Iterator<Item = (BrokerId, Authority)>) -> Hash {
     let mut bytes = Vec::new();
     for (broker, authority) in authorities {
         bytes.extend(broker.0.to_le_bytes());

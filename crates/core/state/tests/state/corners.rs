@@ -1,8 +1,10 @@
 //! Corners of the contract that ordinary traffic never reaches.
 
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Status, View, answer, json};
+use keelhaul_clearing::{
+    Account, AccountId, AssetId, Authority, BrokerId, Shard, Status, View, Write, answer, json,
+};
 use keelhaul_rules::HostCall;
-use keelhaul_state::Serial;
+use keelhaul_state::{Serial, State};
 
 /// Accounts 1 and 2, cash 1, fund 2 and bond 3. Account 2 issues both, and only account 1 has cash.
 const VENUE: &str = r#"
@@ -122,4 +124,33 @@ fn imports_give_0_for_what_does_not_exist_or_lacks_the_field() {
     for (question, expected) in answers {
         assert_eq!(answer(serial.state(), question), expected, "{question:?}");
     }
+}
+
+#[test]
+fn the_open_ranges_cover_every_open_account_and_little_else() {
+    let mut state = State::genesis(Shard::WHOLE);
+    for (first, count) in [(4_090, 1_000), (70_000_003, 1), (u32::MAX - 1, 2)] {
+        state.apply(&Write::Accounts { first: AccountId(first), count, record: Account::default() });
+    }
+    let ranges: Vec<_> = state.open_ranges().iter().map(|range| (range.start().0, range.end().0)).collect();
+    assert_eq!(ranges, [(0, 15), (4_080, 5_103), (70_000_000, 70_000_015), (u32::MAX - 15, u32::MAX)]);
+}
+
+#[test]
+fn an_account_keeps_its_own_authorities_in_order_however_many_it_gives() {
+    let mut state = State::genesis(Shard::WHOLE);
+    state.apply(&Write::Accounts { first: AccountId(1), count: 3, record: Account::default() });
+    let mut set = |account, broker, is_given: bool| {
+        let record = is_given.then(|| Box::new(Authority::UNLIMITED));
+        state.apply(&Write::Authority { account: AccountId(account), broker: BrokerId(broker), record });
+    };
+    (0..=u16::MAX).rev().for_each(|broker| set(2, broker, true));
+    for (account, broker, is_given) in
+        [(1, u16::MAX, true), (3, 0, true), (2, 7, false), (1, u16::MAX, false)]
+    {
+        set(account, broker, is_given);
+    }
+    let brokers = |account| state.authorities(AccountId(account)).map(|(broker, _)| broker.0);
+    assert!(brokers(1).next().is_none() && brokers(3).eq([0_u16]));
+    assert!(brokers(2).eq((0..=u16::MAX).filter(|&broker| broker != 7)));
 }

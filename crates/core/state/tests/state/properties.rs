@@ -64,7 +64,7 @@ proptest! {
                 prop_assert_eq!(serial.state().catalog(), before.catalog());
                 for account in conflict::accounts() {
                     prop_assert_eq!(serial.state().holdings(account), before.holdings(account));
-                    prop_assert_eq!(serial.state().authorities(account), before.authorities(account));
+                    prop_assert!(serial.state().authorities(account).eq(before.authorities(account)));
                 }
             }
         }

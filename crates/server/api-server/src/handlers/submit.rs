@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use keelhaul_api_types::{PackedResults, RequestTiming, SubmitReply, SubmitRequest, TransactionResult};
+use keelhaul_api_types::{
+    self as rpc, PackedResults, RequestTiming, SubmitReply, SubmitRequest, TransactionResult,
+};
 use keelhaul_clearing::{BrokerId, Malformed, Operation, Packer, Transaction, json::Draft};
 use keelhaul_gateway::{Call, Reply, Results, Submission, Timing};
 use keelhaul_protocol::api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
@@ -14,7 +16,7 @@ use crate::{
 };
 
 /// A gRPC request up to these sizes is checked in about a millisecond, and so on the spot.
-const QUICK_TYPED_MAX: usize = 64;
+const QUICK_TYPED_PARTS_MAX: usize = 1_024;
 const QUICK_PACKED_BYTES_MAX: usize = 256 << 10;
 
 /// A request that is checked, but for the transactions that install rules, each with its place.
@@ -166,12 +168,26 @@ pub async fn check_message(
     writer: Writer,
     request: SubmitRequest,
 ) -> Result<Submission, Failure> {
-    let checked = if request.txs.len() <= QUICK_TYPED_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX {
+    let parts = typed_parts(&request);
+    let checked = if parts <= QUICK_TYPED_PARTS_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX {
         pack_message(writer, request)
     } else {
-        service.quota(writer.broker).compute(move || pack_message(writer, request)).await
+        // The body was counted as it arrived, but what waits for the thread can be a hundred times larger.
+        let quota = service.quota(writer.broker);
+        let _decoded = quota.reserve(parts * size_of::<rpc::Transaction>());
+        quota.ensure_space()?;
+        quota.compute(move || pack_message(writer, request)).await
     };
     check(service, checked?).await
+}
+
+/// How many typed transactions and members of groups a request holds.
+fn typed_parts(request: &SubmitRequest) -> usize {
+    let members = |transaction: &rpc::Transaction| match &transaction.operation {
+        Some(rpc::transaction::Operation::Atomic(group)) => group.txs.len(),
+        _ => 0,
+    };
+    request.txs.len() + request.txs.iter().map(members).sum::<usize>()
 }
 
 pub async fn submit(service: &Service, submission: Submission) -> Result<(Results, Option<Timing>), Failure> {
