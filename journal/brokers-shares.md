@@ -54,10 +54,14 @@ checked before anything is copied, a query holds 100,000 balances, and each brok
 | modules; noise; dust | | 12, 21; 42, 56; 34, 52 | noise: 44, 64 | noise: 29, 49 |
 | large reads | 594 missed | 10, 17 | 14, 26 | 23, 36 |
 
-"Down" means that nearly every honest transaction was missed, and that the venue needed over 30 s to stop the attack. Now none was missed in any
-run, and no remedy took over 152 ms. These are single runs of six seconds, with everything on one machine of 32 cores.
+"Down" means that nearly every honest transaction was missed, and that the venue needed over 30 s to stop the attack. In this series none was missed,
+and no remedy took over 152 ms. These are single runs of six seconds, with everything on one machine of 32 cores.
 
-**The misses** are all a first strike at the default `cost_max`, after which the attacker is refused or slowed. They weigh heavily in a p99
+A second series, at `0f6427c`, came after windows were made quicker to earn. Most figures were alike, and the slowest rule cost 230 and 293 ms.
+With a `cost_max` of 400,000, all four hostile rules stayed within 46 and 67 ms at 80,000 a second. But **five attackers with the rule that turns slow
+now had 1,132 honest transactions missed,** with a p99 of 218 ms. We take that to be the price of the quicker start, and did not trace it.
+
+**The other misses** are all a first strike at the default `cost_max`, after which the attacker is refused or slowed. They weigh heavily in a p99
 over six seconds. A group cannot be split and must be taken, so only a lower `cost_max` cures them.
 
 ## Wrong guesses

@@ -49,4 +49,14 @@ was paused, together with the likelier cure: resent duplicates counted as in fli
   because its overload called no rules.
 - That a refusal may always prolong the shedding. A flooder's own queue then kept the whole gateway shedding for ever.
 
-**On real processes** the figures are in [the raw results](../benchmarks/results/shares/overload.txt).
+**On real processes,** with the cluster and its load on one machine of 32 cores, for 4 s a run ([raw results](../benchmarks/results/shares/overload.txt)):
+
+| at `0f6427c` | it carries about | confirmed within 200 ms, a second | in the first second | p99 of refusals |
+|---|---|---|---|---|
+| `heavy` at 170,000 | 83,000 | 86,419; 84,662; 84,986 | 70,381; 77,628; 77,253 | 8 ms |
+| `close` at 800,000 | 320,000 to 400,000 | 320,202; 343,805; 371,155 | 200,906; 314,766; 378,897 | 32 ms |
+| `plain` at 4,000,000 | 2,000,000 or more | 2,599,370 | 2,710,091 | 41 ms |
+
+So refusals are quick and the rate holds, but the first second fell short of nine tenths in one run of `heavy` and at least one of `close`.
+We did not search for the highest rates, so the second column is rough. Three runs below those rates refused too, and we did not trace why:
+`close` at 80,000 in its first second on a new cluster (9,961), `close` at 300,000, and `plain` at 2,500,000, which slowed after its first second.

@@ -409,7 +409,7 @@ impl<Job> Admission<Job> {
                 self.shares.mark_heavy(&mut broker.usage);
             }
         } else {
-            broker.usage.here.backlog_bytes = (broker.usage.here.backlog_bytes - bytes as f64).max(0.0);
+            broker.usage.add_unsequenced(bytes);
         }
         let (is_idle, has_queue) = (broker.in_flight == 0, !broker.queue.is_empty());
         self.busy_brokers -= u64::from(is_idle);

@@ -23,6 +23,8 @@ const EXECUTION_MEMORY: Duration = Duration::from_millis(250);
 const OVERRUN_SECONDS_MAX: f64 = 0.15;
 const OVERRUN_HALF_LIFE: Duration = Duration::from_secs(15);
 const NEW_ENTRIES_HALF_LIFE: Duration = Duration::from_secs(3_600);
+/// By default this allows a broker 256 MB, which is far more than it resends in any failover.
+const UNSEQUENCED_BYTES_PER_ENTRY: f64 = 256.0;
 /// A broker may fill the backlog by this fraction of what is still free, as a switch shares its buffer among its ports.
 /// One broker so gets a third of the budget and five get 71%, and there is always room for the rest.
 const BACKLOG_FRACTION_OF_FREE: f64 = 0.5;
@@ -71,6 +73,13 @@ impl UsageRecord {
 
     fn is_active(&self) -> bool {
         self.reviewed_throughput > ACTIVE_THROUGHPUT_MIN
+    }
+
+    /// Counts a request that was sent to the log and got no sequence numbers, such as one that was out of order.
+    /// It will not be published, but it stays on the archives' disks, so it counts as new state.
+    pub fn add_unsequenced(&mut self, bytes: u64) {
+        self.here.backlog_bytes = (self.here.backlog_bytes - bytes as f64).max(0.0);
+        self.here.new_entries += bytes as f64 / UNSEQUENCED_BYTES_PER_ENTRY;
     }
 
     /// Counts a request that was executed.
@@ -235,7 +244,7 @@ impl Shares {
         if usage.new_entries > entries_max {
             let message = format!(
                 "this broker is over its share of new state: it has lately added {:.0} balances and authorities, \
-                 and may add {entries_max:.0}",
+                 or as much in requests that were out of order or duplicates, and may add {entries_max:.0}",
                 usage.new_entries
             );
             let wait = time_to_fade(usage.new_entries, entries_max, NEW_ENTRIES_HALF_LIFE);

@@ -13,7 +13,7 @@ use crate::{
     Scene,
     load::{CASH, Load, SECONDS, market, offer, submit, transfers},
     model::{LOOSE, TIGHT},
-    ms,
+    ms, submission,
 };
 
 /// About what the real cluster does without rules.
@@ -228,4 +228,13 @@ fn a_large_broker_earns_its_window_within_a_few_round_trips_and_keeps_it_through
     for tally in offer(&mut scene, [large, honest(80_000)], stall) {
         assert!(tally.refused == 0 && tally.wait_max_ms <= 600, "{tally:?}");
     }
+}
+
+#[test]
+fn requests_that_fill_the_log_without_being_sequenced_use_up_a_share_too() {
+    let mut scene =
+        Scene::new(1, CAPACITY, Settings { broker_new_entries_max: 1_000, ..Settings::default() });
+    let refusals = (0..20).map(|_| scene.ask(0, submission(1, Some(1_000_000), 0..8_000)).unwrap_err());
+    let endings: Vec<_> = refusals.map(|refusal| (refusal.code, refusal.share)).collect();
+    assert_eq!([endings[0], endings[19]], [(Code::OutOfOrder, None), (Code::Overloaded, Some(Share::State))]);
 }
