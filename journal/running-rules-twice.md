@@ -21,7 +21,8 @@ We set aside checking only a sample of the calls. That finds an executor which i
 | `heavy` at 40,000 a second: p50 and p99 | 18.4 and 43 | 20.0 and 61 |
 
 While executors are idle the wait hardly changes, since the difference is no larger than that between two runs. But every rule runs twice, so the same
-executors carry half as much.
+executors should carry about half as much. Offered 90,000 a second of `heavy`, the 32 executors [confirmed all of it](../benchmarks/results/resolvers/waits-second-series.txt) with a median
+wait of 25 ms. With the check on they confirmed 80,000, at 109 ms. We did not find their limit without it.
 
 ## The default
 

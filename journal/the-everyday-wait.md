@@ -45,3 +45,26 @@ reference cluster, which could not be had: there were three sequencers, each bes
 | a hedge 12 ms later | 17.9 | 39 | 4.9 |
 
 Runs differ by a few milliseconds for no reason of ours, so only the large differences mean something.
+
+## The quickest executors
+
+Results come in order, so each waits for the slowest chunk before it. Idle executors used to take turns, and one slow machine thus slowed everybody. A chunk now
+goes to the idle executor that has lately answered soonest. In [the second series](../benchmarks/results/resolvers/waits-second-series.txt), on 11 other machines, that shortened the
+stage `executors` in all four pairs of runs: from 0.9 and 1.6 ms to 0.6 and 0.8 on `close`, and from 2.8 and 5.7 to 2.0 and 2.7 on `heavy`. Hedging 2.5 ms sooner gained nothing.
+
+| second series | p50 | p99 | p99 of the worst second |
+|---|---|---|---|
+| `close` at 80,000, commit `84378d3` | 19.7 ms | 39 | 55 |
+| now, two runs | 16.1, 17.7 | 44, 60 | 64, 127 |
+| `heavy` at 40,000 on 32 executors, commit `84378d3` | 21.1 | 33 | 41 |
+| now, two runs | 13.4, 13.6 | 30, 28 | 37, 37 |
+
+## What is left
+
+**The median is lower, but the slowest 1% on `close` is no better, and in the second series it was worse.** The target of 25 ms was missed in every run. The stages say
+where: a slow transaction now spends 16 to 19 ms in `commit`, and 1 to 4 with the executors. The followers' fsync takes under 1 ms on average, so it is not that alone.
+We suspect that the sequencers waited for a core or for the disk beside the archives, on machines of 4 cores, but did not show it. The new version also does more
+there, since the archives write the store.
+
+**The first second after a step from nothing to 80,000 is the worst,** in both versions. In three of nine such runs of the new one, some transactions were refused in it
+(1,856 to 10,155), and in two of those the sequencers held a needless election. That is not mended.

@@ -50,6 +50,10 @@ machine of its own. Up to 400,000 a second there were at most 1.01 executions a 
 
 We chose both active.
 
+**On real machines,** with a round trip of 2 ms and 3,000,000 accounts, [one run](../benchmarks/results/resolvers/waits-second-series.txt) had nine faults of resolvers, an executor and archives.
+The longest wait from the first fault on, returns included, was 71 ms. In [an earlier run](../benchmarks/results/resolvers/waits-first-series.txt) a paused resolver cost 109 ms, and its neighbouring
+seconds without a fault up to 78. A restarted resolver needs about 5 s to be healthy. That run killed the second resolver before then, and results stopped for 0.6 s.
+
 ## What went with the standby
 
 The five causes of a takeover, the doubling of its timeout, the audition, the test of whether a resolver "was listening", the rest between takeovers, the

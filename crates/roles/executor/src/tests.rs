@@ -6,7 +6,8 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, RuleId, Seq, Transaction, Write,
 };
 use keelhaul_protocol::{
-    archive::{CheckpointPage, Position},
+    archive::{CheckpointPage, Delta, Position},
+    log::LogIndex,
     speculation::{Chunk, ChunkHeader},
 };
 use keelhaul_state::{Recording, State, WriteCoalescer};
@@ -26,6 +27,8 @@ struct TestIo {
     /// How far the clock moves each time that it is read.
     step: Duration,
     served: Vec<Role>,
+    /// The first transaction of each chunk whose traces were sent.
+    chunks_done: Vec<Seq>,
 }
 
 impl Io for TestIo {
@@ -34,6 +37,9 @@ impl Io for TestIo {
     }
 
     fn send(&mut self, to: NodeId, message: Message) {
+        if let Message::Speculation(SpeculationMessage::Traces(traces)) = &message {
+            self.chunks_done.push(traces.header.first);
+        }
         if let Message::Speculation(SpeculationMessage::Traces(_))
         | Message::Archive(ArchiveMessage::Roots(_)) = message
         {
@@ -151,4 +157,21 @@ fn a_chunk_is_served_whatever_the_shard_lacks() {
     executor.receive(RESOLVER, SpeculationMessage::Fetched { id: 0, cells }.into(), &mut io).unwrap();
     executor.advance(&mut io).unwrap();
     assert!(io.served.contains(&Role::Resolver));
+}
+
+#[test]
+fn chunks_that_the_shard_already_reflects_go_last() {
+    let (mut executor, mut io) = (executor(), TestIo::default());
+    load(&mut executor, Shard::WHOLE, Packed::default(), &mut io);
+    let end = Position { index: LogIndex(1), seq: Seq(100), ..Position::default() };
+    let deltas = vec![Delta { end, writes: Packed::default() }];
+    let deltas = ArchiveMessage::Deltas { shard: Shard::WHOLE, after: LogIndex(0), deltas };
+    executor.receive(ARCHIVE, deltas.into(), &mut io).unwrap();
+    for first in [50, 300, 200] {
+        executor.receive(RESOLVER, SpeculationMessage::Chunk(chunk(first, &[])).into(), &mut io).unwrap();
+    }
+    for _ in 0..3 {
+        executor.advance(&mut io).unwrap();
+    }
+    assert_eq!(io.chunks_done, [200, 300, 50].map(Seq));
 }

@@ -24,6 +24,10 @@ const FIRST_LATENESS: Duration = Duration::from_millis(4);
 /// No chunk is given longer than this beyond its work, however late chunks have been.
 const LATENESS_MAX: Duration = Duration::from_millis(150);
 
+/// One chunk in so many goes to the executor that has been idle longest, so that each is measured again now and
+/// then, and has the rules compiled before the load rises.
+const PROBE_PERIOD: u64 = 16;
+
 /// What a chunk is sent for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Urgency {
@@ -38,6 +42,8 @@ struct Member {
     is_remote: bool,
     /// In instructions a microsecond. Machines differ by a factor of two.
     speed: MovingAverage,
+    /// How many seconds later than their work alone its chunks come back.
+    lateness: MovingAverage,
     chunks: u32,
     /// When it should be done with the chunks that it has.
     free_at: Time,
@@ -46,6 +52,10 @@ struct Member {
 }
 
 impl Member {
+    fn lateness(&self) -> Duration {
+        self.lateness.get().map_or(FIRST_LATENESS, Duration::from_secs_f64)
+    }
+
     fn time_for(&self, cost: u64) -> Duration {
         Duration::from_micros((cost as f64 / self.speed.get().unwrap_or(FIRST_SPEED).max(100.0)) as u64)
     }
@@ -62,15 +72,13 @@ pub(crate) struct ExecutorPool {
     sample: Periodic,
     /// For each shard, for how many reviews it has lacked a copy that another shard could have spared.
     orphaned_reviews: Vec<u32>,
-    /// How many seconds later than their work alone chunks come back: from this site, and from others.
-    lateness: [MovingAverage; 2],
     booked: u32,
+    /// How many chunks were ever booked.
+    bookings: u64,
 }
 
 impl ExecutorPool {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
-        let mut lateness = MovingAverage::new(1.0 / 32.0);
-        lateness.add(FIRST_LATENESS.as_secs_f64());
         Self {
             id,
             topology: topology.clone(),
@@ -79,8 +87,8 @@ impl ExecutorPool {
             best_heads: [Seq(0); 2],
             sample: Periodic::new(LAG_PERIOD),
             orphaned_reviews: vec![0; topology.shards.into()],
-            lateness: [lateness; 2],
             booked: 0,
+            bookings: 0,
         }
     }
 
@@ -97,6 +105,7 @@ impl ExecutorPool {
             heard_at: now,
             is_remote: !self.topology.is_same_site(self.id, executor),
             speed: MovingAverage::new(1.0 / 8.0),
+            lateness: MovingAverage::new(1.0 / 8.0),
             chunks: 0,
             free_at: Time::ZERO,
             is_suspended: false,
@@ -184,11 +193,12 @@ impl ExecutorPool {
         let with_room = fit
             .filter(|&(id, member)| member.chunks < chunks_max && !member.is_suspended && !is_excluded(id));
         let rank = |member: &Member| match (member.chunks, urgency) {
-            // The idle take turns, so that each has the rules compiled before the load rises.
-            (0, Urgency::Ordinary) => member.free_at,
+            (0, Urgency::Ordinary) if self.bookings.is_multiple_of(PROBE_PERIOD) => member.free_at,
+            // Every result waits for the slowest chunk before it, so a slow machine is best left idle.
+            (0, Urgency::Ordinary) => member.time_for(cost) + member.lateness(),
             // Whatever stopped one executor may have stopped its neighbours, so take one that was just heard.
             (0, Urgency::Urgent) => now.saturating_sub(member.heard_at),
-            _ => member.free_at.max(now) + member.time_for(cost),
+            _ => member.free_at.max(now) + member.time_for(cost) + member.lateness(),
         };
         // Work goes to another site only when this one has no room.
         with_room
@@ -210,8 +220,9 @@ impl ExecutorPool {
         member.chunks += 1;
         member.free_at = expected;
         self.booked += 1;
+        self.bookings += 1;
         // Costs are only estimates, and the executor has a shard to hash as well, so both parts get some slack.
-        let usual = expected + (expected - now) / 2 + self.lateness(self.members[&executor].is_remote) * 2;
+        let usual = expected + (expected - now) / 2 + member.lateness() * 2;
         Some((Attempt { executor, expected, is_own }, usual))
     }
 
@@ -239,8 +250,9 @@ impl ExecutorPool {
     fn finish(&mut self, attempt: Attempt, now: Time) {
         // Another resolver's chunk was booked only once it had arrived, so its round trip is not known here.
         if attempt.is_own {
-            let site = usize::from(self.member(attempt).is_remote);
-            self.lateness[site].add(now.saturating_sub(attempt.expected).min(LATENESS_MAX).as_secs_f64());
+            self.member(attempt)
+                .lateness
+                .add(now.saturating_sub(attempt.expected).min(LATENESS_MAX).as_secs_f64());
         }
         self.release(attempt);
     }
@@ -249,9 +261,11 @@ impl ExecutorPool {
         self.members.get_mut(&attempt.executor).expect("only members are booked, and none is removed")
     }
 
-    /// How much later than their work alone chunks usually come back.
-    pub(super) fn lateness(&self, is_remote: bool) -> Duration {
-        Duration::from_secs_f64(self.lateness[usize::from(is_remote)].get().unwrap_or(0.0))
+    /// How much later than their work alone chunks come back from the median executor.
+    pub(super) fn median_lateness(&self) -> Duration {
+        let mut all: Vec<_> = self.members.values().map(Member::lateness).collect();
+        all.sort_unstable();
+        all.get(all.len() / 2).copied().unwrap_or_default()
     }
 
     /// Whom `executor` should read each shard from: a copy in its own site if there is one. It is the same copy

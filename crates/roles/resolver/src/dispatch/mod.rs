@@ -495,7 +495,7 @@ impl Dispatcher {
             .gauge(
                 "chunk_lateness_seconds",
                 "How long a chunk usually takes beyond its work.",
-                pool.lateness(false),
+                pool.median_lateness(),
             )
             .gauge(
                 "predicting_reads",

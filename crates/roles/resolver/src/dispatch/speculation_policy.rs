@@ -90,3 +90,18 @@ impl SpeculationPolicy {
         }
     }
 }
+
+#[test]
+fn predicting_is_tried_less_and_less_often_while_it_keeps_failing() {
+    let (mut policy, mut costs) = (SpeculationPolicy::default(), Costs::default());
+    let (mut tries, mut was_predicting) = (0, false);
+    for now in (0..30_000).map(Time::from_millis) {
+        costs.transactions += 10;
+        costs.stale += 4_000_000;
+        let is_predicting = policy.should_predict(costs, 5_000_000, now);
+        tries += u32::from(is_predicting && !was_predicting);
+        was_predicting = is_predicting;
+    }
+    // At the shortest backoff there would be over a hundred.
+    assert!((2..10).contains(&tries), "{tries}");
+}

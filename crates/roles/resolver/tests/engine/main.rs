@@ -192,3 +192,20 @@ fn a_resolver_that_is_left_alone_behind_the_pruned_log_catches_up_from_the_archi
     rig.send(workload.traffic().take(100), 20);
     rig.check();
 }
+
+#[test]
+fn chunks_grow_once_the_executors_are_busy() {
+    let (mut rig, workload) = venue(Params::named("close", 2000, 2), 4);
+    let mut mean_chunk = |count, bundle, gap_ms| {
+        let counts = |rig: &Rig| ["dispatched_total", "chunks_total"].map(|name| rig.total(name));
+        let before = counts(&rig);
+        for transactions in workload.traffic().take(count).collect::<Vec<_>>().chunks(bundle) {
+            rig.send(transactions.to_vec(), bundle);
+            rig.world.run_for(Duration::from_millis(gap_ms));
+        }
+        rig.check();
+        (counts(&rig)[0] - before[0]) / (counts(&rig)[1] - before[1])
+    };
+    let (idle, busy) = (mean_chunk(200, 4, 20), mean_chunk(4000, 500, 0));
+    assert!(idle <= 2 && busy > 20, "{idle} and {busy} transactions in a chunk");
+}

@@ -61,11 +61,18 @@ fn a_slow_machine_is_given_the_time_that_it_needs_and_less_of_the_queue() {
 }
 
 #[test]
-fn a_long_round_trip_is_learnt_and_does_not_slow_the_hedges_within_the_site() {
-    let mut pool = pool(Site(1));
-    let near_before = pool.lateness(false);
-    assert!(count_overdue(&mut pool, executor(1), Duration::from_millis(10), Duration::from_millis(20)) < 10);
-    assert_eq!(pool.lateness(false), near_before);
+fn a_long_round_trip_is_learnt_and_that_executor_gets_only_the_probes() {
+    let (mut pool, work) = (pool(Site(0)), Duration::from_millis(10));
+    assert_eq!(count_overdue(&mut pool, executor(0), work, Duration::from_millis(20)), 1);
+    assert_eq!(count_overdue(&mut pool, executor(1), work, Duration::from_millis(2)), 0);
+    let mut to_the_slow = 0;
+    for now in (100..100 + 2 * PROBE_PERIOD).map(Time::from_secs) {
+        let picked = pool.pick(COST, Urgency::Ordinary, |_| false, now).unwrap();
+        let (attempt, _) = pool.book(picked, COST, true, now).unwrap();
+        pool.release(attempt);
+        to_the_slow += u32::from(picked == executor(0));
+    }
+    assert_eq!(to_the_slow, 2);
 }
 
 #[test]
@@ -83,4 +90,13 @@ fn an_executor_that_was_late_gets_nothing_until_it_is_heard() {
     assert_eq!(pick(&pool), Some(executor(1)));
     pool.hear(executor(0), usual);
     assert_eq!(pick(&pool), Some(executor(0)));
+}
+
+#[test]
+fn a_hedge_goes_to_the_executor_that_was_heard_last() {
+    let (mut pool, now) = (pool(Site(0)), Time::from_millis(90));
+    for index in 0..2 {
+        pool.hear(executor(index), now + Duration::from_millis(index.into()));
+    }
+    assert_eq!(pool.pick(COST, Urgency::Urgent, |_| false, now * 2), Some(executor(1)));
 }
