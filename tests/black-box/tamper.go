@@ -22,7 +22,9 @@ func middle[T any](list []T, fits func(*T) bool) *T {
 }
 
 func looseAck(r *Record) *Attempt {
-	return middle(r.Attempts, func(a *Attempt) bool { return a.Code == "ok" && r.Chunks[a.Chunks[0]].Stream == "" })
+	return middle(r.Attempts, func(a *Attempt) bool {
+		return len(a.Results) > 1 && len(a.Chunks) == 1 && r.Chunks[a.Chunks[0]].Stream == ""
+	})
 }
 
 func goodQuery(r *Record) *Query {
