@@ -15,7 +15,7 @@ second of an overload was lost: waits of 277 ms in the model, and a p99 of 370 t
 
 The first three fell on paper. The last is the virtual queue with its capacity measured where it can be: while a queue stands, the rate
 of results *is* the capacity. It predicts the wait of a transaction that has not been sent yet, so it does not wait for late answers.
-What the cluster would have executed during a gap in the results is *excused*, and written off slowly.
+What is sent during a gap in the results is *excused*, and written off slowly.
 
 **In the model** (`cargo test -p keelhaul-gateway --test gateway admission:: -- --nocapture`; 10 simulated seconds, 200 brokers):
 
@@ -47,6 +47,8 @@ was paused, together with the likelier cure: resent duplicates counted as in fli
 - That brokers' windows and overload were independent. On real processes, `heavy` at twice its rate had a p99 of 3.2 s, and refusals took
   2.7 s. Every broker was waiting for its own window, and that queue is not in flight, so no overload was seen. The model had missed it,
   because its overload called no rules.
+- That only what the cluster would have executed during a stall should be excused. Just after a step from idle, the rate of results is
+  still that of the idle market, so a stall there was taken for overload. This was mended after the runs below, and checked only in the model.
 - That a refusal may always prolong the shedding. A flooder's own queue then kept the whole gateway shedding for ever.
 
 **On real processes,** with the cluster and its load on one machine of 32 cores, for 4 s a run ([raw results](../benchmarks/results/shares/overload.txt)):

@@ -147,7 +147,9 @@ impl Overload {
     pub fn on_results(&mut self, count: u64, delay: Duration, now: Time) {
         let gap = now - self.gap_began;
         if self.is_stalled(now) && !self.is_shedding() {
-            self.excuse(gap, now);
+            // All that was sent meanwhile is excused. The rate before the stall may have been that of a quiet market.
+            self.excused += self.sent_in_gap as f64;
+            self.resumed_at = now;
         } else {
             self.throughputs.iter_mut().for_each(|throughput| throughput.add(count, gap));
         }
@@ -170,14 +172,6 @@ impl Overload {
             self.shed_until = Some(now + SHEDDING_HOLD);
             self.excused = 0.0;
         }
-    }
-
-    /// Excuses what the cluster would have executed but for a stall of this length.
-    fn excuse(&mut self, gap: Duration, now: Time) {
-        let has_seen_results = self.usual_gap_seconds.get().is_some();
-        let lost = if has_seen_results { self.served_in(gap) } else { f64::MAX };
-        self.excused += lost.min(self.sent_in_gap as f64);
-        self.resumed_at = now;
     }
 
     /// Treats all that has piled up so far as if a stall had caused it.

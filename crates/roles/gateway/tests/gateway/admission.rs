@@ -181,3 +181,17 @@ fn brokers_who_move_from_a_failed_gateway_neither_queue_nor_are_refused() {
         assert!(tally.refused == 0 && tally.wait_max_ms <= 50, "{tally:?}");
     }
 }
+
+/// The rate of results before the market opens says nothing of what the cluster would have done during the stall.
+#[test]
+fn a_failover_just_as_the_market_opens_causes_no_refusal() {
+    let failover = |scene: &mut Scene, now_ms| match now_ms {
+        3_000 => scene.model.borrow_mut().leader = None,
+        3_250 => scene.model.borrow_mut().leader = Some((2, 1)),
+        _ => {}
+    };
+    let opening = Load { during_ms: 3_000..SECONDS * 1_000, ..market(80_000) };
+    let [_, tally] =
+        offer(&mut Scene::new(1, 100_000, Settings::default()), [market(200), opening], failover);
+    assert_eq!((tally.refused, tally.unknown), (0, 0), "{tally:?}");
+}
