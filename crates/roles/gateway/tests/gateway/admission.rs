@@ -141,23 +141,28 @@ fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
 /// No broker has earned a window yet, so were each held to its own, all would queue where overload is not measured.
 #[test]
 fn a_market_of_costly_rules_opens_at_once_and_its_overload_is_as_dull() {
-    let scene = || {
-        let mut scene = Scene::new(1, 1_500_000, Settings::default());
-        scene.world.set_filter(|_, to, _| {
-            if to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass }
-        });
-        scene
-    };
-    let opening = Load { asset: LOOSE, rule_us: 10, size: 1, ..market(60_000) };
-    let [tally] = offer(&mut scene(), [opening.clone()], |_, _| {});
-    println!("opening: {tally:?}");
-    assert!(tally.refused == 0 && tally.wait_max_ms < 30, "{tally:?}");
-    let capacity = 1_000_000 * 3 / (3 * 10 + 2);
-    let overload = Load { rate: 2 * capacity, size: 2, ..opening };
-    let [tally] = offer(&mut scene(), [overload], |_, _| {});
-    println!("overloaded: {tally:?}");
-    assert!(tally.within_200_ms >= capacity * SECONDS * 9 / 10, "{tally:?}");
-    assert!(tally.early_within_200_ms >= capacity * 9 / 10 && tally.refusal_wait_max_ms <= 50, "{tally:?}");
+    for (is_far, opening_size, overload_size, wait_max_ms) in [(false, 2, 8, 25), (true, 1, 2, 30)] {
+        let scene = || {
+            let mut scene = Scene::new(1, 1_500_000, Settings::default());
+            scene.world.set_filter(move |_, to, _| {
+                if is_far && to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass }
+            });
+            scene
+        };
+        let opening = Load { asset: LOOSE, rule_us: 10, size: opening_size, ..market(60_000) };
+        let [tally] = offer(&mut scene(), [opening.clone()], |_, _| {});
+        println!("opening: {tally:?}");
+        assert!(tally.refused == 0 && tally.wait_max_ms < wait_max_ms, "{tally:?}");
+        let capacity = 1_000_000 * 3 / (3 * 10 + 2);
+        let overload = Load { rate: 2 * capacity, size: overload_size, ..opening };
+        let [tally] = offer(&mut scene(), [overload], |_, _| {});
+        println!("overloaded: {tally:?}");
+        assert!(tally.within_200_ms >= capacity * SECONDS * 9 / 10, "{tally:?}");
+        assert!(
+            tally.early_within_200_ms >= capacity * 9 / 10 && tally.refusal_wait_max_ms <= 50,
+            "{tally:?}"
+        );
+    }
 }
 
 /// The brokers of a paused gateway move to the other, and send again all that they had sent in the last 130 ms.
