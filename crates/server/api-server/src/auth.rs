@@ -70,7 +70,7 @@ async fn serve(
     let was_cut = Arc::new(AtomicBool::new(false));
     let request =
         request.map(|body| metered_body::request(body, caller.reservation.clone(), was_cut.clone()));
-    let response = caller.reservation.quota.in_turns(next.run(request)).await;
+    let response = caller.reservation.quota.turns.run(next.run(request)).await;
     if was_cut.load(Ordering::Relaxed) {
         return Err(quota_exceeded());
     }

@@ -6,24 +6,22 @@
 
 use std::{
     collections::BTreeMap,
-    future::poll_fn,
-    pin::pin,
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    task::Poll,
     time::Duration,
 };
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::api::{Code, Failure};
 use tokio::{
-    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
     task::spawn_blocking,
     time::timeout,
 };
+
+use crate::turns::{SharedThreads, Turns};
 
 /// What one broker's calls, and the answers that it has not read yet, may hold of this gateway's memory.
 const RESERVED_BYTES_MAX: usize = 256 << 20;
@@ -33,8 +31,6 @@ const ACCOUNTS_MAX: u32 = 1_024;
 const LOOKUPS_MAX: u32 = 2;
 /// Every feed is sent its own copy of the broker's entries.
 const FEEDS_MAX: u32 = 16;
-/// One broker's calls run on at most one in so many of the threads that serve everybody.
-const SHARED_THREADS_DIVISOR: usize = 4;
 /// Calls from one broker's sessions that may be waiting for the gateway's own thread: a few milliseconds' work.
 pub const QUEUED_CALLS_MAX: u32 = 2_048;
 const VENUE_FACTOR: u32 = 8;
@@ -58,13 +54,16 @@ pub enum Work {
 pub type Permit = Arc<OwnedSemaphorePermit>;
 
 #[derive(Clone, Default)]
-pub struct BrokerQuotas(Arc<Mutex<BTreeMap<BrokerId, Arc<BrokerQuota>>>>);
+pub struct BrokerQuotas(Arc<Mutex<BTreeMap<BrokerId, Arc<BrokerQuota>>>>, Arc<SharedThreads>);
 
 impl BrokerQuotas {
     pub fn of(&self, broker: BrokerId) -> Arc<BrokerQuota> {
         let factor = if broker == BrokerId::VENUE { VENUE_FACTOR } else { 1 };
         let mut quotas = self.0.lock().expect("nothing panics under this lock");
-        quotas.entry(broker).or_insert_with(|| BrokerQuota::new(factor)).clone()
+        quotas
+            .entry(broker)
+            .or_insert_with(|| BrokerQuota::with_turns(factor, self.1.turns_of(broker)))
+            .clone()
     }
 }
 
@@ -74,14 +73,18 @@ pub struct BrokerQuota {
     lookups: Arc<Semaphore>,
     threads: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
-    turns: Arc<Semaphore>,
+    pub turns: Turns,
     queued_calls: Arc<Semaphore>,
 }
 
 impl BrokerQuota {
+    #[cfg(test)]
     pub fn new(factor: u32) -> Arc<Self> {
+        Self::with_turns(factor, SharedThreads::default().turns_of(BrokerId(1)))
+    }
+
+    fn with_turns(factor: u32, turns: Turns) -> Arc<Self> {
         let permits = |count: u32| Arc::new(Semaphore::new((count * factor) as usize));
-        let shared_threads = Handle::try_current().map_or(1, |runtime| runtime.metrics().num_workers());
         Arc::new(Self {
             reserved_bytes: AtomicUsize::new(0),
             reading: permits(ACCOUNTS_MAX),
@@ -89,7 +92,7 @@ impl BrokerQuota {
             threads: permits(1),
             feeds: permits(FEEDS_MAX),
             queued_calls: permits(QUEUED_CALLS_MAX),
-            turns: permits(shared_threads.div_ceil(SHARED_THREADS_DIVISOR) as u32),
+            turns,
         })
     }
 
@@ -124,21 +127,6 @@ impl BrokerQuota {
     pub async fn places_in_queue(&self, calls: usize) -> OwnedSemaphorePermit {
         assert!(calls <= QUEUED_CALLS_MAX as usize, "more places than there are would never come free");
         self.queued_calls.clone().acquire_many_owned(calls as u32).await.expect("it is never closed")
-    }
-
-    /// Runs a call, each of whose steps takes its turn with those of the broker's other calls.
-    ///
-    /// A step may parse or print for milliseconds, and a broker may have thousands of calls open. So they wait here
-    /// and not in tokio's queue, where everybody's would wait behind them. A call holds no turn while it waits for
-    /// anything else.
-    pub async fn in_turns<T>(&self, call: impl Future<Output = T>) -> T {
-        let (mut call, mut turn) = (pin!(call), pin!(self.turns.acquire()));
-        poll_fn(|context| {
-            let Poll::Ready(_turn) = turn.as_mut().poll(context) else { return Poll::Pending };
-            turn.set(self.turns.acquire());
-            call.as_mut().poll(context)
-        })
-        .await
     }
 
     /// Does long work under a permit, away from the threads that serve everybody.
@@ -193,26 +181,6 @@ mod tests {
             drop(permits);
             assert!(matches!(flooder.permit(work).now_or_never(), Some(Ok(_))));
         }
-    }
-
-    #[tokio::test(flavor = "multi_thread", worker_threads = 8)]
-    async fn a_brokers_calls_never_run_on_more_than_a_quarter_of_the_threads() {
-        let (quota, running) = (BrokerQuota::new(1), Arc::new(AtomicUsize::new(0)));
-        let mut calls = tokio::task::JoinSet::new();
-        // All calls meet here, which they could not if one held its turn while it waited.
-        let meeting = Arc::new(tokio::sync::Barrier::new(32));
-        for _ in 0..32 {
-            let (quota, running, meeting) = (quota.clone(), running.clone(), meeting.clone());
-            let call = async move {
-                meeting.wait().await;
-                let at_once = running.fetch_add(1, Relaxed) + 1;
-                std::thread::sleep(Duration::from_millis(5));
-                running.fetch_sub(1, Relaxed);
-                at_once
-            };
-            calls.spawn(async move { quota.in_turns(call).await });
-        }
-        assert!(calls.join_all().await.into_iter().all(|at_once| at_once <= 2));
     }
 
     #[tokio::test]

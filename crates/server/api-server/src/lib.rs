@@ -3,7 +3,7 @@
 //! A request passes `auth`, which finds its `caller`; a transport (`http` or `grpc`), which only translates; and one
 //! of the `handlers`, which decides what that broker may do. All this runs on tokio's threads. Only a checked and
 //! packed call crosses to the gateway's own thread, in [`GatewayNode`]. Costly work first waits for a permit from the
-//! `broker_quota`.
+//! `broker_quota`, and a broker's calls take `turns` on those threads.
 //!
 //! The past comes from the archives. `entries` says who sees what of it, with the help of the `directory`, and the
 //! `live_log` follows it as it grows.
@@ -25,6 +25,7 @@ mod metered_body;
 mod metrics;
 mod service;
 mod session;
+mod turns;
 mod typed;
 
 use axum::{Router, middleware};

@@ -60,7 +60,7 @@ pub fn open(
             session.take(message).await;
         }
     };
-    tokio::spawn(async move { quota.in_turns(take_all).await });
+    tokio::spawn(async move { quota.turns.run(take_all).await });
     let prompt = stream::unfold(replies, |mut replies| async move {
         let mut bursts = Vec::new();
         let is_open = replies.recv_many(&mut bursts, BURSTS_MAX).await > 0;
