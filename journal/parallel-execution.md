@@ -91,7 +91,7 @@ lost a third of its time to other tenants. Each figure is one run of 4 s from id
 | `storm` | 4,770 of 8,000 | 8,641 of 12,000 | 1.5 times the resolver's core: 1.27 times the faster one, 1.77 times the slower |
 
 A build with timers, and with waves of up to 24,576 on the faster resolver, confirmed 2,460,000 of `plain` and 1,250,000 of `close`. **No run with waves was free of refusals,** not even at 1,000,000 a second, where 2% were refused.
-The gateways gave brokers' shares of execution as the cause. Their ramp from idle was changed just after this build, and we did not run it again.
+In the run with timers, the gateways gave brokers' shares of execution as the cause. Their ramp from idle was changed just after this build, and we did not run it again.
 
 | a transaction of `plain` at 1,000,000 a second, all nodes of the role together | CPU before, ns | after | bytes sent before | after |
 |---|---|---|---|---|
@@ -113,12 +113,24 @@ But most of the resolvers' figure is workers that spin. The most memory seen was
 | the serial pass | 84 | planning | 55 |
 | giving each request its numbers, and checking its key | 35 | gathering | 40 |
 | answers, reads and blocks for the archives | 26 | packing | 30 |
-| the rest | 37 | committing | 27 |
+| the rest | 34 | committing | 27 |
 | | | decoding twice: to authorize, and to execute | 37 |
 
-4,000,000 a second would need 250 ns, and the serial column alone is 182. The serial pass took about 55 ns on an Intel machine with one shared cache, so we think that most of it is lines moving between cores.
+4,000,000 a second would need 250 ns, and the serial column alone is 179. The serial pass took about 55 ns on an Intel machine with one shared cache, so we think that most of it is lines moving between cores.
 The next steps would be to have the workers write the journal, to overlap one wave's serial pass with the next one's decoding, and to decode once. At the same rates the leader's thread was busy for 460 to 500 ns
 a transaction, which leaves it nothing to spare. The archives' compactor, which we expected to be the next limit, did not show among the busiest threads.
+
+### One more round
+
+Three changes followed from those runs. Waves may hold 16,384 transactions instead of 8,192. Where planning is useless, the workers still pack and survey. And an idle worker pauses between two
+looks for work. They were measured together, alternately with the commit before, on the machine of 32 cores, with `measure PROGRAM waves 8 plain chain`:
+
+| confirmed a second | before | after |
+|---|---|---|
+| `plain` | 2,211,000; 2,602,000; 2,834,000 | 2,990,000; 2,980,000; 3,055,000 |
+| `chain` | 2,978,000; 2,805,000; 3,118,000 | 3,220,000; 3,504,000; 3,579,000 |
+
+Every figure above this section is from before them. They were not run on separate machines, so `chain` may well still be slower than in version 0.1.
 
 ## How it is checked
 

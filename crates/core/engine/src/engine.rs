@@ -15,8 +15,8 @@ use crate::{
     workers::Workers,
 };
 
-/// The most transactions in a wave. Its balances then fit a second-level cache, and it takes about a millisecond.
-pub const WAVE_MAX: usize = 8192;
+/// The most transactions in a wave. It takes a few milliseconds, which only a resolver that is behind ever spends.
+pub const WAVE_MAX: usize = 16_384;
 /// The most transactions that go through a serial pass outside a wave, which take about 0.1 ms.
 const SERIAL_MAX: usize = 512;
 /// Once the workers are awake, a fork pays for work on this many times fewer transactions.
@@ -64,7 +64,7 @@ pub struct Engine {
     locals: Vec<Local>,
     /// Fewer transactions than this are done sooner on one thread than the workers can be woken.
     wave_min: usize,
-    /// Whether the last transactions were a wave, so that the workers are probably still awake.
+    /// Whether the last transactions were as many as a wave, so that the workers are probably still awake.
     is_in_waves: bool,
     plans: Vec<Plans>,
     changes: WaveChanges,
@@ -104,7 +104,7 @@ impl Engine {
         self.is_worth_forking(transactions).then_some(&mut self.workers)
     }
 
-    /// Whether the last transactions that it executed were a wave.
+    /// Whether the last transactions that it executed were as many as a wave.
     pub fn is_in_waves(&self) -> bool {
         self.is_in_waves
     }
@@ -114,7 +114,7 @@ impl Engine {
         self.totals
     }
 
-    /// Executes the first of `transactions`, which is numbered `first`, and as many more as take about a millisecond.
+    /// Executes the first of `transactions`, which is numbered `first`, and as many more as take a few milliseconds.
     /// Returns how many that was. `state` is then exactly what executing them one at a time would have made it.
     ///
     /// It also returns every verdict that it needed, including those for plans that turned out to be void.
@@ -126,12 +126,12 @@ impl Engine {
         transactions: &[Transaction],
     ) -> (usize, &[RuleCall]) {
         let wave = transactions.len().min(self.unstopped).min(WAVE_MAX);
-        let few = &transactions[..transactions.len().min(SERIAL_MAX)];
-        self.is_in_waves =
-            self.workers.count() > 1 && self.unplanned_left == 0 && self.is_worth_forking(wave);
+        self.is_in_waves = self.workers.count() > 1 && self.is_worth_forking(wave);
+        // Even unplanned, a whole wave is worth taking at once, so that the workers can pack it.
+        let few = &transactions[..if self.is_in_waves { wave } else { transactions.len().min(SERIAL_MAX) }];
         let passed = if self.workers.count() == 1 {
             self.serial_pass(state, journal, first, few, [Runs::All; 2])
-        } else if self.is_in_waves {
+        } else if self.is_in_waves && self.unplanned_left == 0 {
             self.wave(state, journal, first, &transactions[..wave])
         } else {
             self.serial_pass_with_lookahead(state, journal, first, few)

@@ -20,6 +20,9 @@ use rayon::{ThreadPool, ThreadPoolBuilder, Yield};
 /// the sleeper far longer, which is much of a phase. This bridges the serial work between two waves.
 const LINGER: Duration = Duration::from_millis(1);
 
+/// How often an idle thread pauses between two looks for work, which comes to a few microseconds.
+const PAUSES: u32 = 128;
+
 /// A fixed number of workers, of which the calling thread is one.
 pub struct Workers {
     count: NonZero<usize>,
@@ -165,6 +168,8 @@ impl Threads {
 /// Does a job of the pool's if there is one, and otherwise lets any other thread have the core.
 fn help_or_yield() {
     if rayon::yield_now() != Some(Yield::Executed) {
+        // Two virtual cores often share a real one, and pausing leaves it to the thread that has work.
+        (0..PAUSES).for_each(|_| std::hint::spin_loop());
         std::thread::yield_now();
     }
 }

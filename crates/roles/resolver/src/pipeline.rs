@@ -195,7 +195,7 @@ impl Pipeline {
         self.unpacked = index;
     }
 
-    /// Executes transactions for about a millisecond, and none after `through`. False if there was none to execute.
+    /// Executes transactions for a few milliseconds at most, and none after `through`. False if there was none to execute.
     pub fn execute(&mut self, through: Seq, validator: &mut Validator) -> bool {
         let through = through.min(self.sequenced()).min(Seq(self.executed.0 + WAVE_MAX as u64));
         if through <= self.executed {
