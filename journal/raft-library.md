@@ -23,7 +23,7 @@ clock or unseeded randomness, so that one seed replays a whole cluster.
 
 ## Failover
 
-This is how the first version did it. [The timeouts are shorter now](faster-failover.md), and the leader syncs on a second thread.
+This is how the first version did it. [The timeouts are shorter now](faster-failover.md).
 
 A client may wait 300 ms in all. Heartbeats go every 20 ms, and the replica after the lost leader stands
 after 100 ms, the next 14 ms later, and so on. Timers count only time in which the replica was awake, so

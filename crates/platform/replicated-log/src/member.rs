@@ -19,8 +19,8 @@ use crate::{
 
 /// The entries in one message, unless a single one is larger. Copying this much takes well under 1 ms.
 pub const MESSAGE_BYTES_MAX: usize = 512 << 10;
-/// Appends on their way to one follower. At two batches a millisecond, it covers a round trip to a distant site.
-const APPENDS_IN_FLIGHT_MAX: usize = 128;
+/// Appends on their way to one follower. At one batch a millisecond, it covers the time of an election.
+const APPENDS_IN_FLIGHT_MAX: usize = 64;
 /// The same for large ones, as when a follower catches up. More would hold up the leader's other traffic, and
 /// overflow the link's queue, after which all would be sent again.
 const LARGE_APPENDS_IN_FLIGHT_MAX: usize = 4;
@@ -78,11 +78,9 @@ impl Member {
         self.peers.len().div_ceil(2) + 1
     }
 
-    /// The last entry that is known to be committed and can be read from this replica's log.
+    /// The last entry that is known to be committed and is on this disk.
     pub fn committed(&self) -> u64 {
-        let log = &self.raft.raft_log;
-        // A quorum of followers may have synced an entry before the leader has.
-        log.committed.min(if self.is_leader() { log.unstable.offset - 1 } else { log.persisted })
+        self.raft.raft_log.committed.min(self.raft.raft_log.persisted)
     }
 
     /// Becomes a follower with no leader, in this term or a later one.

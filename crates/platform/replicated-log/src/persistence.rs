@@ -1,10 +1,7 @@
 //! Fsync before answering.
 //!
-//! Votes and acknowledgements are promises. Sending one takes a [`Durable`], which only [`Persistence::persist`] makes.
-//!
-//! A leader's appends promise nothing, so they leave at once, and it syncs its own copy on another thread. That copy
-//! counts towards a quorum only once it is synced, like any follower's. So the leader goes on taking proposals and
-//! acknowledgements meanwhile, and a hiccup of its disk delays no commit.
+//! A leader's appends promise nothing, so they leave first and travel while it syncs. Votes and
+//! acknowledgements are promises. Sending one takes a [`Durable`], which only [`Persistence::persist`] makes.
 
 use std::collections::BTreeMap;
 
@@ -18,8 +15,7 @@ use crate::{
     wire::{Incarnation, PeerMessage, RaftMessage},
 };
 
-/// Proof that all which this replica may promise in this turn is on the disk: its term, its vote, and unless it leads,
-/// every entry.
+/// Proof that all which Raft had accepted when this turn began is on the disk.
 pub struct Durable(());
 
 #[derive(Debug, Default)]
@@ -30,7 +26,7 @@ pub struct Persistence {
 }
 
 impl Persistence {
-    /// Sends what may go early, then saves the term, the vote and all new entries.
+    /// Sends what may go early, then makes the term, the vote and all new entries durable.
     pub fn persist(&mut self, member: &mut Member, io: &mut dyn Io) -> Result<Durable, Fatal> {
         self.send_early(member, io);
         if has_unsaved_state(member) {
@@ -39,13 +35,9 @@ impl Persistence {
             save(member)?;
             self.sync_times.observe(1, io.now().saturating_sub(began));
         }
-        if member.is_leader() {
-            let synced = member.log_mut().sync_in_background()?;
-            synced.into_iter().for_each(|synced| member.raft.on_persist_entries(synced.index, synced.term));
-        }
         assert!(!has_unsaved_state(member), "nothing is promised before it is saved");
         // The library reads whatever is not applied before it campaigns. We apply nothing.
-        member.raft.commit_apply(member.raft.raft_log.committed.min(member.raft.raft_log.persisted));
+        member.raft.commit_apply(member.committed());
         Ok(Durable(()))
     }
 
@@ -110,12 +102,7 @@ pub fn has_pending_work(member: &Member) -> bool {
 
 fn has_unsaved_state(member: &Member) -> bool {
     let unstable = &member.raft.raft_log.unstable;
-    // One that has just stopped leading may be about to acknowledge entries that it has only written.
-    let has_unsynced_entries = !member.is_leader() && member.raft.raft_log.persisted + 1 < unstable.offset;
-    has_unsynced_entries
-        || !unstable.entries.is_empty()
-        || unstable.snapshot.is_some()
-        || has_unsaved_hard_state(member)
+    !unstable.entries.is_empty() || unstable.snapshot.is_some() || has_unsaved_hard_state(member)
 }
 
 fn has_unsaved_hard_state(member: &Member) -> bool {
@@ -134,12 +121,8 @@ fn save(member: &mut Member) -> Result<(), Fatal> {
     }
     let entries: Vec<Entry> = member.raft.raft_log.unstable_entries().iter().map(Into::into).collect();
     if let Some(last) = entries.last().map(|entry| entry.position) {
-        member.log_mut().write(&entries, member.raft.raft_log.committed)?;
+        member.log_mut().append(&entries, member.raft.raft_log.committed)?;
         member.raft.raft_log.stable_entries(last.index, last.term);
-    }
-    if !member.is_leader() {
-        member.log_mut().sync()?;
-        let last = member.log().last();
         member.raft.on_persist_entries(last.index, last.term);
     }
     Ok(())

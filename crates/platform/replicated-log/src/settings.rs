@@ -29,7 +29,7 @@ impl Default for Settings {
         Self {
             heartbeat_ms: 10,
             election_ms: 60,
-            batch_gap_us: 500,
+            batch_gap_us: 2000,
             segment_bytes: 4 << 20,
             tail_cache_bytes_max: 64 << 20,
             uncommitted_bytes_max: 16 << 20,

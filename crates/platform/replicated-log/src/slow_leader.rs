@@ -1,9 +1,8 @@
 //! Noticing a leader that is slow, but never silent.
 //!
-//! Such a leader cannot itself tell a slow link or processor from a slow network. Its followers can. Each
+//! Such a leader cannot itself tell a slow link, disk or processor from a slow network. Its followers can. Each
 //! pings all its peers, and complains if the leader takes far longer to answer than a quorum without it would. A
-//! leader resigns if a quorum complains. A pong waits for its turn's writes, so a disk shows too
-//! if it is slow enough to hold up the leader's thread.
+//! leader resigns if a quorum complains. A pong waits for its turn's fsync, so a slow disk shows too.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -2,12 +2,11 @@
 //!
 //! The log is a series of [`segment`] files and its [`metadata`]. Opening it reads the listing and the last file,
 //! and memory holds two numbers for each other file, so neither depends much on the log's length.
-//! Every method that writes has synced by the time it returns, except [`Log::write`].
+//! Every method that writes has synced by the time it returns.
 
 mod metadata;
 mod mirrored;
 mod segment;
-mod syncer;
 mod tail_cache;
 #[cfg(test)]
 mod tests;
@@ -22,7 +21,7 @@ use keelhaul_disk::Disk;
 use serde::{Deserialize, Serialize};
 
 pub use self::tail_cache::weight;
-use self::{metadata::Metadata, segment::Segment, syncer::Syncer, tail_cache::TailCache};
+use self::{metadata::Metadata, segment::Segment, tail_cache::TailCache};
 use crate::settings::Settings;
 
 /// Old files kept in memory: one each for a few readers that are catching up.
@@ -48,7 +47,6 @@ pub struct Entry {
 
 pub struct Log {
     disk: Box<dyn Disk>,
-    syncer: Syncer,
     segment_bytes: u64,
     metadata: Metadata,
     /// Each file's first index and term.
@@ -73,7 +71,6 @@ impl Log {
         let firsts = names.iter().filter_map(|name| segment::first_of(name));
         let mut log = Self {
             disk,
-            syncer: Syncer::new(),
             segment_bytes: settings.segment_bytes,
             metadata,
             segments: firsts.map(|first| (first.index, first.term)).collect(),
@@ -98,8 +95,6 @@ impl Log {
     }
 
     pub fn save_hard_state(&mut self, term: u64, vote: u64) -> io::Result<()> {
-        // The metadata also says where the log begins, which must not be beyond what is durable.
-        self.sync()?;
         (self.metadata.term, self.metadata.vote) = (term, vote);
         self.metadata.save(&mut *self.disk)
     }
@@ -158,33 +153,8 @@ impl Log {
         Ok(entries)
     }
 
-    /// Writes entries and syncs them.
+    /// Appends consecutive entries, in place of any from the first one's index on.
     pub fn append(&mut self, entries: &[Entry], committed: u64) -> io::Result<()> {
-        self.write(entries, committed)?;
-        self.sync()
-    }
-
-    /// Makes all entries durable.
-    pub fn sync(&mut self) -> io::Result<()> {
-        self.syncer.finish(&mut *self.disk)
-    }
-
-    /// Whether all entries are durable.
-    pub fn is_synced(&self) -> bool {
-        self.syncer.is_idle()
-    }
-
-    /// Syncs on another thread. Returns the last entry that is known to be durable, if that has moved.
-    pub fn sync_in_background(&mut self) -> io::Result<Option<Position>> {
-        // Another method may have finished the sync meanwhile.
-        if self.is_synced() {
-            return Ok(Some(self.last()));
-        }
-        Ok(self.syncer.poll(&*self.disk)?.and_then(|index| self.position(index)))
-    }
-
-    /// Appends consecutive entries, in place of any from the first one's index on. They can be lost until they are synced.
-    pub fn write(&mut self, entries: &[Entry], committed: u64) -> io::Result<()> {
         let Some(first) = entries.first().map(|entry| entry.position.index) else { return Ok(()) };
         if first <= self.last_index {
             self.truncate(first)?;
@@ -213,7 +183,6 @@ impl Log {
         let kept = self.segments.split_off(&needed.index);
         let unused = std::mem::replace(&mut self.segments, kept);
         if !unused.is_empty() {
-            self.sync()?;
             self.metadata.save(&mut *self.disk)?;
         }
         unused
@@ -247,7 +216,6 @@ impl Log {
     pub fn scrub(&mut self) -> io::Result<()> {
         let Some((&index, &term)) = self.segments.range(self.scrubbed + 1..).next() else {
             self.scrubbed = 0;
-            self.sync()?;
             return self.metadata.save(&mut *self.disk);
         };
         self.scrubbed = index;
@@ -299,7 +267,6 @@ impl Log {
 
     /// Starts a file afresh after the pruned point, as no peer may have the entry whose header was lost.
     fn replace_segment(&mut self, first: Position) -> io::Result<Segment> {
-        self.sync()?;
         self.disk.write(&segment::name(first), 0, &[])?;
         self.disk.sync(&segment::name(first))?;
         self.segments.insert(first.index, first.term);
@@ -309,15 +276,11 @@ impl Log {
         self.inspect(first)
     }
 
-    /// Appends entries of one term, with one write.
+    /// Appends entries of one term, with one write and one sync.
     fn append_run(&mut self, run: &[Entry], committed: u64) -> io::Result<()> {
         let start = run[0].position;
         let has_room = self.last_segment_bytes < self.segment_bytes;
         let first = self.segment_of(start.index).filter(|last| has_room && last.term == start.term);
-        if first.is_none() {
-            // Only the last file may be torn by a loss of power.
-            self.sync()?;
-        }
         let first = first.unwrap_or_else(|| {
             self.segments.insert(start.index, start.term);
             (self.last_segment_bytes, self.zeros_end) = (0, 0);
@@ -335,15 +298,14 @@ impl Log {
             bytes.resize((self.zeros_end - offset) as usize, 0);
         }
         self.disk.write(&name, offset, &bytes)?;
+        self.disk.sync(&name)?;
         self.last_segment_bytes = end;
         self.last_index += run.len() as u64;
-        self.syncer.note_write(name, self.last_index);
         Ok(())
     }
 
     /// Ends the log before `end`, or where its headers give out if that is sooner.
     fn cut(&mut self, end: u64) -> io::Result<()> {
-        self.sync()?;
         let mut last = None;
         while let Some(first) = self.segment_of(u64::MAX) {
             if first.index < end {

@@ -29,9 +29,6 @@ use crate::{
     wire::{Incarnation, Peer, PeerMessage},
 };
 
-/// A leader looks at its own sync in every turn, and at least this often.
-const SYNC_POLL_PERIOD: Duration = Duration::from_micros(100);
-
 /// One copy of a replicated log. Its peers are the other nodes of its role.
 ///
 /// Its owner passes on every `Message::Consensus`, and calls [`advance`](Self::advance) after every burst
@@ -142,9 +139,7 @@ impl Replica {
         if persistence::has_pending_work(&self.member) {
             return Ok(io.now());
         }
-        let sync_due =
-            if self.member.log().is_synced() { Duration::MAX } else { self.member.now() + SYNC_POLL_PERIOD };
-        Ok(self.member.timers.clock_at(due.min(self.proposals.due()).min(sync_due)))
+        Ok(self.member.timers.clock_at(due.min(self.proposals.due())))
     }
 
     /// Appends an entry, unless this replica does not lead or too much is waiting. The entry is lost if
@@ -153,7 +148,7 @@ impl Replica {
         self.proposals.propose(&self.member, payload).map(LogIndex)
     }
 
-    /// The last entry that is known to be committed and can be [`read`](Self::read) here.
+    /// The last entry that is known to be committed and is on this disk.
     pub fn committed(&self) -> LogIndex {
         LogIndex(self.member.committed())
     }
@@ -249,7 +244,7 @@ impl Replica {
             .counter("log_repairs_total", "Damaged entries repaired from a peer.", self.repair.repaired_count)
             .histogram(
                 "log_sync_seconds",
-                "Time that a turn waited for the disk. A leader syncs beside its thread.",
+                "Time to write and sync the log once.",
                 &self.persistence.sync_times,
             )
             .histogram(
