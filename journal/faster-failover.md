@@ -1,5 +1,22 @@
 # Faster failover
 
+## The problem
+
+The promise is 200 ms for each transaction. In the first version, losing the leader cost 224 to 268 ms, losing a site 293 to 418, and its return 475 to 586.
+
+## Where it was measured
+
+The reference cluster could not be had, so its roles were folded onto five virtual machines, 2 to 3 ms apart. Each of two sites had one machine of 8 cores with two
+sequencers, six executors and a ledger, and one with two gateways, a resolver, an archive and a poster. A third had a sequencer, an archive and a ledger on 4 cores.
+The load was `close` at 80,000 a second. The machines are noisy: with no fault, the longest wait of a second was often 30 to 70 ms. These runs were not checked against `replay`, and
+the first version was not run beside them. Faults were signals, routes that drop packets, and partitions of the network. There were three runs, on new machines each time, and
+[the raw figures](../benchmarks/results/failover/README.md) are kept.
+
+## A shorter timeout
+
+A follower gives the leader up after 60 ms, with a heartbeat every 10, where it was 100 and 20. `leader_silence_seconds` shows how much room that leaves. On three followers in the first run,
+3 of 92,751 gaps between the leader's messages were over 50 ms. A new leader also takes proposals before its first entry is committed, and every follower tells the gateways of it.
+
 ## A sequencer that wakes from a pause
 
 The first run on real machines paused the leader for 2 s, twice. Losing it cost 155 and 142 ms. Its *return* cost 618 ms the first time, and
@@ -12,3 +29,58 @@ and began again. The simulation gives a turn no cost and a link no limit, so no 
 
 Now a follower answers only the last of a turn's heartbeats, a probe holds one entry, at most four large appends are in flight, and a turn reads at
 most 2 MiB for followers. The first version had the same flaw, which may be why a site's return cost it more than the site's loss.
+
+## The resends after a failover caused the next
+
+In the second run, losing the leader's site cost half a second and 30,889 refusals, and with sites 20 ms apart the venue took eight seconds to settle. The logs showed three leaders in 0.6 s.
+Our reading, which we did not prove, is this. A new leader is sent all that piled up, its heartbeats wait behind that, and it is replaced. Meanwhile gateways resend again, and clients
+move from one gateway to the other with all that they have in flight: one gateway held 135,809 transactions, more than had been made since the fault.
+
+Now every election doubles the timeouts for a while, where the first three were free. A gateway gives what it resent time to travel, and a stream that has moved stays for 300 ms.
+The three went in together, so we cannot say which did most.
+
+## Syncing beside the leader's thread
+
+The leader spends a third or more of its time in fsync, and takes in nothing meanwhile. We were sure that a second thread would help, and that batches could then be 0.5 ms apart.
+We built it, and it was in the program for the second and third runs. Only then did we run it against the old way: three venues on the same machines, in turn, for 5 s each.
+
+| p50 and p99 in ms | first round | second | third |
+|---|---|---|---|
+| beside the thread, 0.5 ms | 17.9, 78 | 16.8, 37 | 13.3, 58 |
+| on the thread, 0.5 ms | 22.5, some refused | 12.1, 31 | 9.9, 30 |
+| **on the thread, 2 ms** | 13.2, some refused | 12.4, 24 | 11.4, 26 |
+
+The first round was each venue's first load at this rate. The order was always the same, and so the comparison is weak, but it shows no gain, and the simpler design stays. A likely cause is that a leader
+that waits for its disk makes larger batches, and on these machines every packet is costly. A lone proposal never waits for the gap. [The loser](../experiments/leader-sync/README.md) is kept.
+
+## What came of it
+
+From the third run, at commit `048c334`, unless a row says otherwise. That commit still synced beside the thread.
+
+| fault | longest wait | target |
+|---|---|---|
+| the leader paused, 10 times; its return | 123 to 174 ms; 70 | 150: **missed** in 3 |
+| the leader killed, 10 times; its return | 125 to 182; 255 once, else 118 | 150: **missed** in 6 |
+| a gateway paused or killed, twice each | 67 | 100 |
+| a resolver paused, twice | 84 and 118 | 100: **missed** once |
+| the leader's machine cut from those of the gateways and resolvers, twice | 100 | 200 |
+| the leader's machine cut from the other sequencers, twice | 181 | 200 |
+| sites close together: the leader's lost; its return | 201; 136 | 200: **missed** |
+| sites close together: the other lost; its return and the next seconds | 281; 120 | 200: **missed** |
+| sites 20 ms apart, no fault (second run, brokers' windows off) | p50 29, p99 41 | p99 55 |
+| sites 20 ms apart: one without the leader lost, and back | 86 | 300 |
+| sites 20 ms apart: the leader's lost | 528, and 12,577 refused | 300: **missed** |
+| 1% of packets lost, for 20 s (first and second runs) | 145 and 109 | 150 |
+
+None was refused but where it says so. In 80 s of 20 faults of the leader, and the few around them, there was at most one election more than the faults needed. But other runs, with sequencers beside
+archives on 4 cores, saw needless elections at a step from idle to 80,000, and no run of 30 minutes was made. When the distance between sites grew one link at a time, the leader was found slow and resigned.
+
+The election itself ends 60 to 85 ms after the fault. Most of the rest is working off what piled up, which takes about as long again.
+
+**Every cut, on processes.** `tools/cut-links --rate 10000` made 294 cuts, with two whole clusters on each of two machines of 8 cores. The median of their longest waits was 54 ms, and 288 stayed within 200.
+Four of the other six cut links that carry nothing, such as between two gateways, so those were the crowded machines; two of them had 130 and 198 refusals. The last two may be real: 481 ms for a
+gateway that could not send to any sequencer, and 232 for a resolver cut from all executors.
+
+**The small cluster** of [three machines](../deploy/small.txt) does not carry `close` at 80,000 a second. It ran out of cores at 77,000 on one set of machines and 58,000 on another; about a fifth of them went to the virtual network.
+At 40,000 its p99 was 42 and 37 ms, against a target of 30. Killing every process of the leader's machine at that rate cost 215 ms and 1,564 refusals. It carries 80,000 plain transfers with a p99 of 17 ms, which
+[the comparison with Aeron Cluster](../experiments/aeron/README.md) has.

@@ -58,15 +58,15 @@ next turn, which came with the leader's next message: perfectly in step, and alw
 
 This cuts every link of a cluster of 20 nodes, and every node from every role, each way and both: 1,050 cuts, each for 4.5 s under load.
 Its clients stay with their gateway whatever happens. The times are **simulated**, with a round trip of 2 ms and no time for work, so
-they show the protocol's own delays.
+they show the protocol's own delays, at commit `048c334`.
 
 | cut | longest wait |
 |---|---|
-| none, or any not named below | 8 ms |
-| a resolver from all sequencers | 24 ms |
-| the leader from a gateway, or from all | 34 ms |
-| the leader from all resolvers | 46 ms |
-| the leader from all its followers | 70 ms |
+| none, or any not named below | under 10 ms |
+| a resolver from all sequencers | 22 ms |
+| the leader from a gateway, or from all | 32 ms |
+| the leader from all resolvers | 30 ms |
+| the leader from all its followers | 74 ms |
 | a gateway from all sequencers, or from all resolvers | It cannot serve. Its pings say so within 100 ms, and `/health` and its errors say what it lacks. |
 
 Settlement went on through every cut, and no node reported ill health but those at the ends of the cut. The first run found one lie: a gateway that heard the
