@@ -84,7 +84,7 @@ var forgeries = []struct {
 	{"post a wrong root", "every root on the ledger", func(r *Record) {
 		entry := entryWithHeaders(r)
 		p, _ := parsePosting(entry.Payload)
-		entry.Payload[strings.Index(string(entry.Payload), string(p.headers[0].root[:]))]++
+		entry.Payload[strings.LastIndex(string(entry.Payload), string(p.headers[0].root[:]))]++ // the root before may be the same
 	}},
 	{"change a final body", "what was final stays", func(r *Record) {
 		for _, entry := range r.Chain {
