@@ -31,6 +31,8 @@ A cut stays in force until the venue has served and settled in spite of it, or 3
 |---|---|---|---|
 | `ca88307` | `backlog` | When others had nearly filled the backlog, a broker that sent 50 small transfers a second was told that *it* was over its share of the ledger: "21 bytes wait, and it may have 0". | The system was wrong. The share now has a floor. |
 | `ca88307` | `disasters` | After an earlier copy was put back, repeats got their results although `/health` said that the ledger held more, and reads with `min_seq` were answered before the comparison was made. The answers were true, but after a fork they would not be. | The system was wrong. Fixed in `06e6986`. |
+| `1e477a7` | `backlog` | For a quarter of a second after a restart of everything with a full backlog, repeats got `settlement_backlog`, which reads as "not applied". The fix above had brought this in. | The system was wrong. They now get `unavailable`, since `320702e`. |
+| `1e477a7` | `pruning` | Twice, a gateway that had run for under 20 ms answered a repeat with `too_large`. Nothing was lost or applied twice. | The system is wrong, or was: see below. |
 
 ## Where the check was wrong
 
@@ -49,6 +51,7 @@ Each of these failed a run. None was mended by changing a seed, a rate or a limi
 | expected a gateway with slow links to send its clients away | It now reports its distance, and the client chooses. | It must report a distance much longer than the other's. |
 | flooded a gateway with requests of 4,000 transactions | They are now `too_large`, so nothing was overloaded. | As many transactions go in smaller requests. |
 | forbade `too_large` for a repeat while both resolvers were dead | A repeat is promised its results only with a resolver in reach. | The claim has that condition. |
+| had two forgeries that could pick an unfit target | One needs a request with two results, and one a batch that changes the root. | Mended. |
 
 ## The runs on the way
 
@@ -74,3 +77,13 @@ All were on one machine, with the nodes' disks in memory, so a sync cost nothing
 | | `clients` | 1,016,737 | 90 | all kept |
 | | `surface`, `limits` | | | all kept |
 | `1e477a7` | `disasters` | 342,058 | 21 | all kept |
+| | `backlog` | 196,691 | 56 | **failed: repeats refused for the backlog** |
+| | `pruning` | 18,835,819 | 298 | **failed: `too_large` for a repeat** |
+| | `endurance` | 1,827,446 | 25 | all kept |
+| | `operations` | 1,050,086 | 19 | all kept |
+| `0f6427c` and `76efba0` | `upgrade` | 718,009 | 102 | all kept |
+| `76efba0`, before `320702e` | `backlog` | 236,671 | 58 | **failed: repeats refused for the backlog**, and a forgery missed its target |
+| | `clients` | 1,072,116 | 93 | all kept |
+| | `surface`, `limits` | | | all kept |
+| `7758ded` | `backlog` | 271,308 | 58 | all kept, and all 45 forgeries caught |
+| | `limits` | | | all kept |
