@@ -17,13 +17,13 @@ One file for each key decision: the problem, how we knew, what we tried, the num
 
 The records of version 0.1 are here too: [its measurements](first-measurements.md), and [its independent check](first-independent-check.md).
 An entry uses the words of its day. Older ones say *on duty* and *spare* for active and standby, *judge* for validator, *scout* for read predictor,
-*patience* for timeout, and *dear* for expensive.
+*patience* for timeout, *enclosed* for inlined, *habits* for access patterns, *the door* for a gateway's admission, and *dear* for expensive.
 
 Designs that lost are kept, runnable, in [experiments/](../experiments/README.md).
 
 ## The main job
 
-A broker submits transfers and trades, and gets each one's durable, final result.
+A broker submits transfers and trades, and gets each one's durable result.
 
 **The target.** At the market close, 80,000 transactions a second over 3,000,000 accounts, the slowest 1% wait at most
 50 ms, and nobody waits over 200 ms, also while a machine fails. After that comes the highest rate at which the wait

@@ -1,5 +1,7 @@
 # Sending chunks out, and hedging them
 
+*This entry describes version 0.1. In version 0.2 [either resolver may send a chunk](two-active-resolvers.md), and does so [before its entry is committed](the-everyday-wait.md).*
+
 **The problem.** The resolver executes in sequence order, so one chunk that is late holds up every transaction behind it. Any of 64
 executors may be slow, paused or gone. Yet nobody should wait over 200 ms, also while a machine fails.
 

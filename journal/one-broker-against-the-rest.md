@@ -1,5 +1,7 @@
 # One broker against the rest
 
+*This entry describes version 0.1. Its quotas at each gateway remain, but its admission was replaced in version 0.2 by [brokers' shares](brokers-shares.md).*
+
 **The problem.** Admission shared out transactions, and a broker could have 4,096 calls open. We took that for enough, until we
 attacked a gateway with one key. But calls differ hugely in cost, and every queue behind the door (tokio's, a
 resolver's, an archive's) is first come, first served.

@@ -1,5 +1,7 @@
 # Re-running conflicts: one at a time, or side by side
 
+*This entry describes version 0.1. Prediction works as it did, but rules that must run on the resolver now [run on several cores](parallel-execution.md).*
+
 ## The problem
 
 A trace that rests on a stale read is useless, and the resolver then runs the rule itself, on its one thread. In

@@ -1,5 +1,7 @@
 # How many shards, and who reads
 
+*This entry describes version 0.1. Its choice stands, and `enclosed` is now called `inlined`. The `adaptive` setting is gone, since [both resolvers are active](two-active-resolvers.md).*
+
 ## The problem
 
 An executor needs the balances that a chunk reads. The starting design had it fetch them from 8 shards of 8 copies. At 313,000 a second

@@ -1,5 +1,7 @@
 # Making room on the resolver's thread
 
+*This entry describes version 0.1. In version 0.2 [both resolvers are active](two-active-resolvers.md), so no reads come from a standby, and each [executes on several cores](parallel-execution.md).*
+
 ## The problem
 
 After [the first tuning](where-the-time-went.md), `plain` at 1,000,000 a second kept the resolver on duty 90 to 99% busy, so every

@@ -1,9 +1,9 @@
 # Which resolver works
 
+*This design, of commit `84378d3`, was replaced in version 0.2 by [two active resolvers](two-active-resolvers.md). The check for a slow leader remains.*
+
 Two resolvers reach the same results, so which one is on duty is only a question of time. A takeover throws away the chunks in flight.
 So the spare should take over when it would do better, and at no other time.
-
-This entry describes commit `84378d3`. It has since given way to [two active resolvers](two-active-resolvers.md).
 
 | the one on duty is | when | the rule came from |
 |---|---|---|
