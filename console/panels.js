@@ -76,7 +76,7 @@ export function showReruns(span) {
   // A resolver knows the cause only of what it runs again itself.
   causes.push(["redone on executors", Math.max(reruns - sum(causes.map(([, count]) => count)), 0)]);
   write("rerun-share", transactions ? percent(reruns / transactions) : "–");
-  write("upheld", whole(counted("traces_validated_total")));
+  write("validated", whole(counted("traces_validated_total")));
   const cause = ([name, count]) => bar(html("span", {}, name), count / reruns || 0, whole(count));
   update(byId("causes"), causes.map(cause));
 }

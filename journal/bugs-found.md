@@ -99,7 +99,7 @@ Neither gave a wrong answer. [Simulating the cluster](simulating-the-cluster.md)
   archive that is ahead of it: `a_resolver_that_is_left_alone_behind_the_pruned_log_catches_up_from_the_archives`.
 - **A late answer.** A resend with a new tail waits for an archive, and then joins the line behind younger requests. Only
   the front of the line had its deadline watched, so it could go unanswered for well over 5 s. Found by reading, and shown
-  by `a_new_tail_that_was_long_in_being_recalled_is_still_answered_in_time`. The oldest request now counts wherever it is.
+  by `a_new_tail_behind_a_slow_duplicate_lookup_is_still_answered_in_time`. The oldest request now counts wherever it is.
 
 ## In the resolvers' duty
 

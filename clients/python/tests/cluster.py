@@ -18,12 +18,12 @@ from urllib.parse import urlsplit
 from keelhaul import Client
 
 # Only a broken cluster takes this long, however busy the machine.
-PATIENCE_SECONDS = 120.0
+TIMEOUT_SECONDS = 120.0
 FUNDS = 1_000_000
 
 
 def until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE_SECONDS
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     while not condition():
         assert time.monotonic() < deadline, "gave up waiting"
         time.sleep(0.01)
@@ -48,7 +48,7 @@ class ClusterTest(unittest.TestCase):
         cls.path = Path(folder.name, "cluster.json")
         until(lambda: cls.path.exists() or process.poll() is not None)
         cls.manifest = json.loads(cls.path.read_bytes())
-        with Client.from_cluster_file(cls.path, patience=PATIENCE_SECONDS) as venue:
+        with Client.from_cluster_file(cls.path, patience=TIMEOUT_SECONDS) as venue:
             venue.stream().submit(
                 [
                     {"op": "open_accounts", "first": 10, "count": 20, "broker": 1},
@@ -58,7 +58,7 @@ class ClusterTest(unittest.TestCase):
             )
 
     def client(self, broker: int = 1) -> Client:
-        client = Client.from_cluster_file(self.path, broker=broker, patience=PATIENCE_SECONDS)
+        client = Client.from_cluster_file(self.path, broker=broker, patience=TIMEOUT_SECONDS)
         self.addCleanup(client.close)
         return client
 

@@ -7,7 +7,7 @@ from datetime import date, datetime, timedelta, timezone
 from itertools import islice
 from unittest.mock import patch
 
-from cluster import FUNDS, PATIENCE_SECONDS, ClusterTest
+from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest
 from keelhaul import AsyncClient, Leg, Refused, tx
 
 
@@ -21,7 +21,7 @@ class Books(ClusterTest):
 
         entry = client.stream_entry("desk/7", 1)
         self.assertEqual((entry.seq, entry.legs, entry.number, entry.date), (paid.seq, paid.legs, 1, date(2027, 1, 4)))
-        self.assertLess(abs(datetime.now(timezone.utc) - entry.time), timedelta(seconds=PATIENCE_SECONDS))
+        self.assertLess(abs(datetime.now(timezone.utc) - entry.time), timedelta(seconds=TIMEOUT_SECONDS))
         self.assertEqual(client.entry(failed.seq).member, 1)
         log = list(client.log())
         self.assertEqual(list(islice(client.feed(), len(log))), log)
@@ -48,7 +48,7 @@ class WithAsyncio(ClusterTest):
     def connect(self) -> AsyncClient:
         # It begins at the gateway that is killed, and goes on to the one that is frozen.
         with patch("random.randrange", return_value=0):
-            return AsyncClient.from_cluster_file(self.path, broker=1, patience=PATIENCE_SECONDS)
+            return AsyncClient.from_cluster_file(self.path, broker=1, patience=TIMEOUT_SECONDS)
 
     def test_a_cancelled_submission_is_in_doubt_and_is_applied_once(self) -> None:
         async def run() -> None:
@@ -89,7 +89,7 @@ class WithAsyncio(ClusterTest):
             async with self.connect() as client:
                 listening = asyncio.create_task(listen(client, (await client.status()).executed + 1, 4 * 30 * 5))
                 paid = await asyncio.gather(*(pay(client, giver) for giver in (10, 12, 14, 16)))
-                self.assertEqual(await asyncio.wait_for(listening, PATIENCE_SECONDS), sorted(sum(paid, [])))
+                self.assertEqual(await asyncio.wait_for(listening, TIMEOUT_SECONDS), sorted(sum(paid, [])))
 
         self.addCleanup(self.signal, "gateway-1", signal.SIGCONT)
         asyncio.run(run())

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 from unittest.mock import patch
 
-from cluster import FUNDS, PATIENCE_SECONDS, ClusterTest, Relay, until
+from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest, Relay, until
 from keelhaul import Client, OutcomeUnknown, Refused, Result, Stream, tx
 
 
@@ -18,10 +18,10 @@ class Calls(ClusterTest):
         self.addCleanup(relay.server_close)
         self.addCleanup(relay.shutdown)
         # On a busy machine the relay must not seem silent unless its script says so.
-        patient = patch("keelhaul.gateways.SILENCE_SECONDS_MIN", PATIENCE_SECONDS)
+        patient = patch("keelhaul.gateways.SILENCE_SECONDS_MIN", TIMEOUT_SECONDS)
         patient.start()
         self.addCleanup(patient.stop)
-        return Client([relay.url], key, patience=PATIENCE_SECONDS, retry_refusals=retry_refusals), relay
+        return Client([relay.url], key, patience=TIMEOUT_SECONDS, retry_refusals=retry_refusals), relay
 
     def test_results_come_in_order_and_show_in_balances_the_log_and_the_stages(self) -> None:
         client = self.client()
@@ -93,7 +93,7 @@ class FailuresUnderTls(ClusterTest):
 
     def test_a_gateway_that_the_authority_did_not_sign_is_sent_nothing(self) -> None:
         stream = Client(self.manifest["gateways"][2:], self.manifest["keys"]["1"], patience=0).stream()
-        with patch("keelhaul.gateways.SILENCE_SECONDS_MIN", PATIENCE_SECONDS):
+        with patch("keelhaul.gateways.SILENCE_SECONDS_MIN", TIMEOUT_SECONDS):
             self.assertRaisesRegex(Refused, "CERTIFICATE_VERIFY_FAILED", stream.submit, [])
 
     def test_streams_apply_everything_once_while_gateways_are_killed_and_frozen(self) -> None:

@@ -8,7 +8,7 @@ use keelhaul_client::{Client, OnRefusal, Options, rpc::StatusReply};
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
 
 /// A cluster that does not answer the first call in this time is taken to be down.
-const FIRST_PATIENCE: Duration = Duration::from_secs(3);
+const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct ClusterArgs {
@@ -65,7 +65,7 @@ impl ClusterArgs {
             })
         };
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
-            let status = client(FIRST_PATIENCE)?.status().await?;
+            let status = client(FIRST_TIMEOUT)?.status().await?;
             work(client(Duration::from_secs(self.timeout.into()))?, status).await
         })
     }

@@ -18,7 +18,7 @@ class Leg:
 
 @dataclass(frozen=True)
 class Result:
-    """A transaction's place in the sequence, and what came of it. It is durable, and final.
+    """A transaction's place in the sequence, and what came of it. It is durable, and never changes.
 
     `legs` is None for the result of a submission that did not ask for them.
     """

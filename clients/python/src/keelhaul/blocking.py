@@ -7,7 +7,7 @@ from datetime import date
 from typing import TypeVar
 
 from .answers import Account, Asset, Balances, Entry, Result, Statement, Status
-from .client import PATIENCE_SECONDS, AsyncClient, read_cluster_file
+from .client import TIMEOUT_SECONDS, AsyncClient, read_cluster_file
 from .stream import AsyncStream
 from .transport import BlockingTransport
 from .tx import Transaction
@@ -79,7 +79,7 @@ class Client:
         key: str,
         *,
         ca: str | None = None,
-        patience: float = PATIENCE_SECONDS,
+        patience: float = TIMEOUT_SECONDS,
         retry_refusals: bool = True,
     ) -> None:
         self._inner = _OnBlockingSockets(gateways, key, ca=ca, patience=patience, retry_refusals=retry_refusals)
@@ -90,7 +90,7 @@ class Client:
         path: str | os.PathLike[str] = ".keelhaul/cluster.json",
         *,
         broker: int = 0,
-        patience: float = PATIENCE_SECONDS,
+        patience: float = TIMEOUT_SECONDS,
         retry_refusals: bool = True,
     ) -> "Client":
         """A client with a broker's key from `cluster.json`. Broker 0 is the venue."""

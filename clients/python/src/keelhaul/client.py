@@ -19,7 +19,7 @@ from .gateways import Gateways, Request
 from .stream import AsyncStream
 from .transport import AsyncioTransport, Transport
 
-PATIENCE_SECONDS = 10.0
+TIMEOUT_SECONDS = 10.0
 
 
 def read_cluster_file(path: str | os.PathLike[str], broker: int) -> tuple[list[str], str, str | None]:
@@ -47,7 +47,7 @@ class AsyncClient:
         key: str,
         *,
         ca: str | None = None,
-        patience: float = PATIENCE_SECONDS,
+        patience: float = TIMEOUT_SECONDS,
         retry_refusals: bool = True,
     ) -> None:
         self._gateways = Gateways(self._transport, gateways, key, ca, patience, retry_refusals)
@@ -60,7 +60,7 @@ class AsyncClient:
         path: str | os.PathLike[str] = ".keelhaul/cluster.json",
         *,
         broker: int = 0,
-        patience: float = PATIENCE_SECONDS,
+        patience: float = TIMEOUT_SECONDS,
         retry_refusals: bool = True,
     ) -> "AsyncClient":
         """A client with a broker's key from `cluster.json`. Broker 0 is the venue."""

@@ -1,4 +1,4 @@
-//! `keelhaul up`.
+//! `keelhaul up`: starts a [`LocalCluster`], and watches its processes until it is interrupted.
 
 use std::{
     io::Write,
@@ -91,10 +91,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Tells of nodes that end, and calls `tend` many times a second, until `interrupted` is set.
-pub fn watch(cluster: &mut LocalCluster, interrupted: &AtomicBool, mut tend: impl FnMut(&mut LocalCluster)) {
+/// Reports each node that exits, and calls `on_tick` many times a second, until `interrupted` is set.
+pub fn watch(
+    cluster: &mut LocalCluster,
+    interrupted: &AtomicBool,
+    mut on_tick: impl FnMut(&mut LocalCluster),
+) {
     while !interrupted.load(Ordering::Relaxed) {
-        tend(cluster);
+        on_tick(cluster);
         for (id, status) in cluster.ended() {
             announce(&format!("{id} ended with {status}; see {}", cluster.log_path(id).display()));
         }

@@ -8,7 +8,7 @@ use keelhaul_node::Config;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::{Caller, PATIENCE, Refused, Venue, assert_refused, transfer, until};
+use crate::{Caller, Refused, TIMEOUT, Venue, assert_refused, transfer, until};
 
 #[tokio::test]
 async fn every_forbidden_access_is_refused() {
@@ -82,7 +82,7 @@ async fn a_broker_acts_only_as_itself(one: &Caller) {
 }
 
 async fn grpc_is_guarded_too(venue: &Venue) {
-    let options = Options { timeout: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
+    let options = Options { timeout: TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
     let client = Client::new(options.clone()).unwrap();
     let as_venue = parse(transfer(20, 10, 5).to_string().as_bytes(), Some(Default::default())).unwrap();
     let submit = async |client: Client| client.new_stream().submit([&as_venue].into_iter().collect()).await;

@@ -92,7 +92,7 @@ async fn a_trade_can_be_booked_by_everyone_whose_business_it_is_and_by_nobody_el
 fn assert_is_recent(time: &str) {
     let now = std::time::UNIX_EPOCH.elapsed().unwrap();
     let [earliest, latest] =
-        [now - crate::PATIENCE, now].map(|at| keelhaul_protocol::Timestamp(at.as_millis() as u64));
+        [now - crate::TIMEOUT, now].map(|at| keelhaul_protocol::Timestamp(at.as_millis() as u64));
     assert!((earliest.to_string()..=latest.to_string()).contains(&time.to_owned()), "{time}");
 }
 
@@ -178,7 +178,7 @@ async fn a_feed_resumes_and_ends_with_its_key(venue: &Venue) {
         .call(Method::DELETE, &format!("/v1/keys/{}", key["id"].as_str().unwrap()), String::new())
         .await
         .unwrap();
-    let rest = tokio::time::timeout(crate::PATIENCE, events.response.text()).await.unwrap().unwrap();
+    let rest = tokio::time::timeout(crate::TIMEOUT, events.response.text()).await.unwrap().unwrap();
     assert!(rest.contains(": unauthenticated"), "{rest}");
 }
 

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::{PROGRAM, Refused, Venue, assert_refused, transfer, until};
 
 #[derive(Clone, Copy, PartialEq)]
-enum Blow {
+enum GatewayFault {
     Pause,
     Cut,
     Kill,
@@ -44,19 +44,19 @@ impl Venue {
         self.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap();
     }
 
-    fn strike(&mut self, kind: Blow, gateway: NodeId) {
+    fn inject(&mut self, kind: GatewayFault, gateway: NodeId) {
         match kind {
-            Blow::Pause => self.cluster.pause(gateway).unwrap(),
-            Blow::Cut => self.cut_off(|node| node == gateway),
-            Blow::Kill => self.cluster.kill(gateway).unwrap(),
+            GatewayFault::Pause => self.cluster.pause(gateway).unwrap(),
+            GatewayFault::Cut => self.cut_off(|node| node == gateway),
+            GatewayFault::Kill => self.cluster.kill(gateway).unwrap(),
         }
     }
 
-    fn mend(&mut self, kind: Blow, gateway: NodeId) {
+    fn undo(&mut self, kind: GatewayFault, gateway: NodeId) {
         match kind {
-            Blow::Pause => self.cluster.resume(gateway).unwrap(),
-            Blow::Cut => self.cluster.set_faults(Faults::default()).unwrap(),
-            Blow::Kill => self.cluster.restart(gateway).unwrap(),
+            GatewayFault::Pause => self.cluster.resume(gateway).unwrap(),
+            GatewayFault::Cut => self.cluster.set_faults(Faults::default()).unwrap(),
+            GatewayFault::Kill => self.cluster.restart(gateway).unwrap(),
         }
     }
 }
@@ -73,16 +73,16 @@ async fn a_file_is_applied_once_and_in_order_while_each_gateway_is_paused_cut_of
     let mut feed = || std::io::Write::write_all(&mut pipe, pieces.next().unwrap()).unwrap();
     for turn in 0..6 {
         let (kind, gateway) = (
-            [Blow::Pause, Blow::Cut, Blow::Kill][usize::from(turn / 2)],
+            [GatewayFault::Pause, GatewayFault::Cut, GatewayFault::Kill][usize::from(turn / 2)],
             NodeId { role: Role::Gateway, index: turn % 2 },
         );
         feed();
-        venue.strike(kind, gateway);
-        if kind == Blow::Cut {
+        venue.inject(kind, gateway);
+        if kind == GatewayFault::Cut {
             until(async || (!venue.cluster.is_ready(gateway)).then_some(())).await;
         }
         feed();
-        venue.mend(kind, gateway);
+        venue.undo(kind, gateway);
     }
     feed();
     drop(pipe);
@@ -161,7 +161,7 @@ async fn a_gateway_that_is_cut_off_does_not_pass_off_an_old_log_as_whole() {
     let gateway = NodeId { role: Role::Gateway, index: 1 };
     let cut_off = venue.broker(1, 1);
     cut_off.get("/v1/log").await.unwrap();
-    venue.strike(Blow::Cut, gateway);
+    venue.inject(GatewayFault::Cut, gateway);
     let query = json!({"accounts": [], "min_seq": 0}).to_string();
     until(async || cut_off.call_once(Method::POST, "/v1/query", query.clone()).await.err()).await;
     venue.broker(1, 0).submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap();

@@ -48,7 +48,7 @@ async fn reads_wait_behind_the_same_brokers_only(flooder: &Caller, other: &Calle
     assert!(flood.join_all().await.iter().any(|answer| matches!(answer, Err(Refused(429, ..)))));
 }
 
-/// Waits are a matter for benchmarks. This shows that the command works, and that the attack meets the door.
+/// Waits are a matter for benchmarks. This shows that the command works, and that the attack is refused by the gateway.
 #[test]
 fn an_attack_is_run_under_honest_load_and_then_stopped_by_the_venue() {
     let venue = Venue::empty();

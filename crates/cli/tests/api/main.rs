@@ -4,11 +4,11 @@ mod access;
 mod books;
 mod contract;
 mod description;
-mod door;
 mod faults;
 mod floods;
 #[path = "../common/programs.rs"]
 mod programs;
+mod refusals;
 
 use std::{
     path::Path,
@@ -24,7 +24,7 @@ use tempfile::TempDir;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul");
 /// Only a broken cluster takes this long, however busy the machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 struct Venue {
     cluster: LocalCluster,
@@ -143,7 +143,7 @@ fn assert_refused(answer: Result<Value, Refused>, status: u16, code: &str) -> Va
 }
 
 async fn until<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         if let Some(value) = attempt().await {
             return value;

@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, geteuid, kill_process_group};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{PATIENCE, terminal::pieces, until};
+use crate::{TIMEOUT, terminal::pieces, until};
 
 /// No window, and no traffic but the page's own.
 const FLAGS: &str = "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking \
@@ -106,7 +106,7 @@ impl Browser {
         }
         write!(self.process.stdin.as_mut().unwrap(), "{call}\0").unwrap();
         loop {
-            let text = self.messages.recv_timeout(PATIENCE).expect("the browser answers");
+            let text = self.messages.recv_timeout(TIMEOUT).expect("the browser answers");
             let mut message: Value = serde_json::from_str(&text).unwrap();
             if message["id"] == self.calls {
                 return message["result"].take();

@@ -67,7 +67,8 @@ fn the_console_shows_a_live_venue_finds_things_and_kills_nodes() {
 
 fn shows_a_live_venue(browser: &mut Browser) {
     browser.see_text("#health", "All 20 nodes healthy");
-    for figure in ["#rate", "#median", "#p99", "#stage-final", "#upheld", "#rerun-share", "#executor-0 .work"]
+    for figure in
+        ["#rate", "#median", "#p99", "#stage-final", "#validated", "#rerun-share", "#executor-0 .work"]
     {
         browser.see(figure, |text| number(text) > 0.0);
     }

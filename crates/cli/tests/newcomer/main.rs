@@ -18,7 +18,7 @@ use programs::find_or_skip;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul");
 /// Only something broken takes this long, however busy the machine.
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 
 fn repository() -> &'static Path {
     Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
@@ -27,7 +27,7 @@ fn repository() -> &'static Path {
 /// Waits until `attempt` succeeds. Its last error says what was found instead.
 #[track_caller]
 fn until<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match attempt() {
             Ok(value) => return value,

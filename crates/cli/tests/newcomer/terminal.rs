@@ -18,7 +18,7 @@ use std::{
 use rustix::process::{Pid, Signal, kill_process_group};
 use tempfile::TempDir;
 
-use crate::{PATIENCE, PROGRAM, repository};
+use crate::{PROGRAM, TIMEOUT, repository};
 
 /// What the guides use of the repository.
 const CLONED: [&str; 7] = ["Cargo.toml", "clients", "deploy", "examples", "rules", "run", "tools"];
@@ -85,7 +85,7 @@ impl Terminal {
         let mut printed = String::new();
         while !printed.contains(awaited) {
             assert!(!printed.contains(END_MARK), "`{command}` ended early:\n{printed}");
-            let line = self.lines.recv_timeout(PATIENCE);
+            let line = self.lines.recv_timeout(TIMEOUT);
             printed += &(line.unwrap_or_else(|_| panic!("`{command}` is stuck:\n{printed}")) + "\n");
         }
         printed

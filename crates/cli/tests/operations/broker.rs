@@ -14,7 +14,7 @@ use keelhaul_state::Serial;
 use keelhaul_workload::{Params, Workload};
 use tokio::runtime::Runtime;
 
-use crate::{PATIENCE, until};
+use crate::{TIMEOUT, until};
 
 const ACCOUNTS: u32 = 2_000;
 const REQUEST_SIZE: usize = 40;
@@ -44,7 +44,7 @@ impl Connection {
     pub fn new(manifest: &Manifest) -> Self {
         let threads =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let options = Options { timeout: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
+        let options = Options { timeout: TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
         Self { client: threads.block_on(async { Client::new(options) }).unwrap(), threads }
     }
 

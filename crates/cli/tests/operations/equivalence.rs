@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use crate::{broker::Connection, process::keelhaul, start, until};
 
 const ACCOUNTS: u32 = 2_000;
-/// For each workload, in each weather.
+/// For each workload, on a sound network and on an unreliable one.
 const TRANSACTIONS: usize = 1_200;
 const REQUEST_TRANSACTIONS: usize = 50;
 /// They race each other, so the order of the log is the cluster's own choice.
@@ -49,13 +49,15 @@ impl Venue {
         }
     }
 
-    /// Trades in calm weather, and then again with messages delayed, repeated and reordered.
+    /// Trades on a sound network, and then again with messages delayed, repeated and reordered.
     fn in_both_weathers(&mut self, mut trade: impl FnMut(&mut Self)) {
         trade(self);
         let rough = Faults { seed: 1, delay_ms: 2, jitter_ms: 15, repeat_percent: 20, ..Faults::default() };
         self.cluster.set_faults(rough).unwrap();
         for log in self.cluster.nodes().into_iter().map(|id| self.cluster.log_path(id)) {
-            until("the weather has turned", || fs::read_to_string(&log).unwrap().contains("reconfigured"));
+            until("the network faults have begun", || {
+                fs::read_to_string(&log).unwrap().contains("reconfigured")
+            });
         }
         trade(self);
     }

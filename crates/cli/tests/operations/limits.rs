@@ -75,7 +75,7 @@ fn the_backlog_brake_engages_and_releases_by_itself() {
     let cluster = start_with(&dir, 200, &["gateway.backlog_budget_bytes=500000"]);
     let watcher = Connection::new(&cluster.manifest());
     let options = keelhaul_client::Options {
-        timeout: crate::PATIENCE,
+        timeout: crate::TIMEOUT,
         ..keelhaul_client::Options::of(&cluster.manifest())
     };
     let stream = watcher.threads.block_on(async { Client::new(options) }).unwrap().new_stream();

@@ -31,7 +31,7 @@ use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::NodeId;
 use tempfile::TempDir;
 
-use crate::common::{PATIENCE, until};
+use crate::common::{TIMEOUT, until};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul");
 const SLOT_MS: u64 = 600;

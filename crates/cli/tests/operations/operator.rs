@@ -16,7 +16,7 @@ use keelhaul_protocol::Role;
 use tempfile::TempDir;
 
 use crate::{
-    PATIENCE, PROGRAM,
+    PROGRAM, TIMEOUT,
     deployment::get,
     process::{Running, keelhaul},
 };
@@ -142,7 +142,7 @@ impl Operator {
 
     /// Returns at the first 200.
     pub fn await_health(&mut self, host: &str) {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         while !self.is_healthy(host) {
             let is_hopeless = self.has_ended(host) || Instant::now() > deadline;
             assert!(!is_hopeless, "{host}: {}\n{}", self.ask(host, "/health"), self.log(host));

@@ -13,7 +13,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 
 use crate::{
-    PATIENCE,
+    TIMEOUT,
     broker::{Broker, Connection},
     node, start, until,
 };
@@ -33,7 +33,7 @@ fn feed_every_port_garbage(tls: bool) {
     let dir = TempDir::new().unwrap();
     let mut cluster = start(&dir, Options { tls, ..Options::default() });
     let manifest = cluster.manifest();
-    let (mut dice, mut left_open) = (SmallRng::seed_from_u64(1), Vec::new());
+    let (mut random, mut left_open) = (SmallRng::seed_from_u64(1), Vec::new());
     Broker::new(&manifest).trade_during(|traffic| {
         for entry in &manifest.nodes {
             for address in [&entry.address, entry.url.split_once("://").unwrap().1] {
@@ -41,9 +41,9 @@ fn feed_every_port_garbage(tls: bool) {
                     OPENINGS.into_iter().flat_map(|opening| [(opening, 1), (opening, 100_000)])
                 {
                     let mut noise = vec![0; size];
-                    dice.fill_bytes(&mut noise);
+                    random.fill_bytes(&mut noise);
                     let mut stranger = TcpStream::connect(address).unwrap();
-                    stranger.set_write_timeout(Some(PATIENCE)).unwrap();
+                    stranger.set_write_timeout(Some(TIMEOUT)).unwrap();
                     // The node may hang up before all is written.
                     _ = stranger.write_all(&[opening, &noise].concat());
                     left_open.extend((size == 1).then_some(stranger));
@@ -79,7 +79,7 @@ fn a_crowd_of_idle_connections_is_thinned_and_keeps_no_broker_out() {
     let manifest = cluster.manifest();
     let connect = |_| TcpStream::connect(manifest.gateways[0].trim_start_matches("http://")).unwrap();
     let mut crowd: Vec<TcpStream> = (0..4_200).map(connect).collect();
-    crowd[0].set_read_timeout(Some(PATIENCE)).unwrap();
+    crowd[0].set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_eq!(crowd[0].read(&mut [0]).unwrap(), 0);
     Broker::new(&manifest).trade_during(|_| {});
 }

@@ -1,4 +1,4 @@
-//! The door: what is read, what is refused, and which field is blamed.
+//! Parsing transactions: what is read, what is refused, and which field is blamed.
 
 use keelhaul_clearing::{Amount, BrokerId, Malformed, Movement, Transaction, files, json};
 use proptest::{prelude::*, sample::Index};

@@ -174,7 +174,7 @@ struct Guesser<'a> {
 
 impl Rules<Expected<'_>> for Guesser<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &Expected<'_>) -> Verdict {
-        if let (Some((verdict, _)), _) = self.verdicts.recall(rule, arguments, view) {
+        if let (Some((verdict, _)), _) = self.verdicts.find_valid_trace(rule, arguments, view) {
             return verdict;
         }
         let versions = view.versions.all.len();

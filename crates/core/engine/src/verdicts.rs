@@ -107,7 +107,7 @@ impl<'a> Verdicts<'a> {
     }
 
     /// The verdict and cost in a valid trace of this call, if there is one, and what became of the executors' traces.
-    pub fn recall(
+    pub fn find_valid_trace(
         &mut self,
         rule: RuleId,
         arguments: &Arguments,
@@ -141,9 +141,9 @@ impl<'a> Verdicts<'a> {
 
 impl<V: View> Rules<V> for Verdicts<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
-        let (recalled, source) = self.recall(rule, arguments, view);
-        let (verdict, cost) = match recalled {
-            Some(recalled) => recalled,
+        let (traced, source) = self.find_valid_trace(rule, arguments, view);
+        let (verdict, cost) = match traced {
+            Some(traced) => traced,
             None if self.may_run(rule, arguments, source) => {
                 let module = view.rule(rule).expect("an asset's rule is installed");
                 let run = self.runner.run(rule.0, module, arguments, &mut |asked| Some(answer(view, asked)));

@@ -115,7 +115,8 @@ impl Threads {
         self.keep_awake();
         let tasks = Vec::from_iter(tasks.map(|task| Mutex::new(Some(task))));
         let unfinished = AtomicUsize::new(helpers);
-        // Each thread begins with the same places in every list, so a stripe tends to stay in one core's cache.
+        // Each thread begins with the same places in every list. A task is often one stripe of the state, which is a
+        // fixed set of accounts, so those tend to stay in one core's cache.
         // Then it takes whatever is left, so a thread that is slow to start only does fewer tasks.
         let drain = |local: &mut L| {
             let thread = self.pool.current_thread_index().unwrap_or(0);

@@ -5,7 +5,7 @@ use crate::{Message, NodeId, Report, Time, Timestamp, Topology};
 /// A failure that a node cannot work around, such as a failed fsync. The process stops.
 pub type Fatal = std::io::Error;
 
-/// The network, the clock and the dice.
+/// The network, the clock and the source of randomness.
 pub trait Io {
     /// The time now. It moves during a call, so long work can watch it.
     fn now(&self) -> Time;

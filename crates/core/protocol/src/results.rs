@@ -19,7 +19,7 @@ use crate::{
 pub enum Disposition {
     /// Its transactions have the numbers from `first` on.
     Sequenced { first: Seq, count: u32 },
-    /// Nothing was added, as its first number was used before. An archive can recall for what.
+    /// Nothing was added, as its first number was used before. An archive can look up which transactions had it.
     Repeat { next: u64 },
     /// Nothing was added, as it would leave a gap in its stream.
     OutOfOrder { next: u64 },
@@ -41,7 +41,7 @@ pub enum Disposition {
     Unauthorized,
 }
 
-/// The final word on a bundle.
+/// What became of a bundle. It never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BundleResult {
     /// The bundle's channel.

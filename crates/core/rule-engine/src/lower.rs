@@ -1,8 +1,11 @@
 //! Turns a valid module's structured code into a flat list of steps for the interpreter.
 //!
-//! A node does this on a rule's first call, which has paid only one unit of cost for each byte. So it must be
-//! quick whatever the bytes are: it does not validate again, which can take 250 ns a byte, and it allocates nothing
-//! for each function or branch. Unreachable code and the free instructions leave no step behind, but for two jumps.
+//! A node does this on a rule's first call. A call is charged only one unit of cost for each byte of the module, so
+//! this must be quick whatever the bytes are: it does not validate again, which can take 250 ns a byte, and it
+//! allocates nothing for each function or branch.
+//!
+//! Unreachable code becomes no step. Nor do the instructions that cost nothing (`nop`, `block`, `loop` and `end`),
+//! with two exceptions that are not charged: `else` jumps past its branch, and a function's last `end` returns.
 
 use wasmparser::{BlockType, FunctionBody, Operator, Parser, Payload, Result};
 
@@ -30,10 +33,10 @@ struct Open {
     /// A branch to it. Its height is that of the frame beneath the block's parameters.
     branch: Branch,
     signature: Signature,
-    /// Where its `if` goes on 0, until an `else` takes that over.
+    /// For an `if`, where to jump when the condition is false. It is placed at the `else`, or failing that the `end`.
     else_label: Option<u32>,
     is_loop: bool,
-    /// How many loops it is, or is within.
+    /// How many loops enclose its body, counting itself if it is one.
     loop_depth: usize,
 }
 

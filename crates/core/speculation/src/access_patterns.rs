@@ -1,4 +1,4 @@
-//! Guessing what a chunk will read, so that it can all be enclosed, or fetched in one exchange.
+//! Guessing what a chunk will read, so that it can all be sent with the chunk, or fetched in one exchange.
 //!
 //! A movement names most of what it reads. What else its rule reads is learnt from misses or conflicts,
 //! as a pattern such as "account 1, in the traded asset".

@@ -61,7 +61,7 @@ enum Stage {
     Loading,
     /// The end of the snapshot's batch is being looked for on the ledger.
     Locating(BatchNumber, Box<Serial>),
-    Resting(Time),
+    BackingOff(Time),
 }
 
 /// Looks for the newest true snapshot before a challenged batch.
@@ -86,7 +86,7 @@ impl SnapshotSeeker {
             began_at: Time::ZERO,
             worker: Worker::new("snapshots"),
             target: BatchNumber(0),
-            stage: Stage::Resting(Time::ZERO),
+            stage: Stage::BackingOff(Time::ZERO),
             cache: EntryCache::default(),
         }
     }
@@ -106,16 +106,16 @@ impl SnapshotSeeker {
     pub fn cancel(&mut self) {
         self.worker.poll();
         self.target = BatchNumber(0);
-        self.rest_until(Time::ZERO);
+        self.back_off_until(Time::ZERO);
     }
 
     /// Whether execution should wait, as a snapshot would likely make it wasted work.
     pub fn is_worth_waiting_for(&self, now: Time) -> bool {
-        !matches!(self.stage, Stage::Resting(_)) && now < self.began_at + self.slot
+        !matches!(self.stage, Stage::BackingOff(_)) && now < self.began_at + self.slot
     }
 
-    fn rest_until(&mut self, time: Time) {
-        self.stage = Stage::Resting(time);
+    fn back_off_until(&mut self, time: Time) {
+        self.stage = Stage::BackingOff(time);
         self.cache.entries.clear();
     }
 
@@ -132,7 +132,7 @@ impl SnapshotSeeker {
         if target != self.target {
             self.began_at = now;
         }
-        if target != self.target || matches!(self.stage, Stage::Resting(until) if now >= until) {
+        if target != self.target || matches!(self.stage, Stage::BackingOff(until) if now >= until) {
             self.target = target;
             self.stage = Stage::Choosing(BatchNumber(target.0.saturating_sub(1)));
             self.cache = EntryCache { head: head.clone(), ..EntryCache::default() };
@@ -143,7 +143,7 @@ impl SnapshotSeeker {
         {
             self.on_loaded(loaded, now);
         }
-        if let Stage::Resting(until) = self.stage {
+        if let Stage::BackingOff(until) = self.stage {
             return Ok((None, until));
         }
         if self.worker.is_busy() {
@@ -163,10 +163,10 @@ impl SnapshotSeeker {
         match loaded {
             Ok(Some((batch, Ok(serial)))) => self.stage = Stage::Locating(batch, serial),
             Ok(Some((batch, Err(error)))) => self.pass_over(batch, &seek::refusal(batch, error)),
-            Ok(None) => self.rest_until(now + self.slot * RETRY_SLOTS),
+            Ok(None) => self.back_off_until(now + self.slot * RETRY_SLOTS),
             Err(error) => {
                 tracing::warn!(%error, "cannot look for a snapshot: executing without one");
-                self.rest_until(now + self.slot * RETRY_SLOTS);
+                self.back_off_until(now + self.slot * RETRY_SLOTS);
             }
         }
     }
@@ -195,14 +195,14 @@ impl SnapshotSeeker {
                 };
                 match start.and_then(|start| start.with_state(*serial)) {
                     Ok(auditor) => {
-                        self.rest_until(now + self.slot * RETRY_SLOTS);
+                        self.back_off_until(now + self.slot * RETRY_SLOTS);
                         // Execution may have overtaken the snapshot while it was loaded.
                         return Ok((batch > reached).then_some(auditor));
                     }
                     Err(error) => self.pass_over(batch, &error),
                 }
             }
-            Stage::Loading | Stage::Resting(_) => {}
+            Stage::Loading | Stage::BackingOff(_) => {}
         }
         Ok(None)
     }

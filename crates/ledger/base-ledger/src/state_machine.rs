@@ -1,6 +1,6 @@
 //! The chain as a fold over the replicas' log.
 //!
-//! Slots and rewrites are commands like any other, so no replica's clock or dice can make it differ. The
+//! Slots and rewrites are commands like any other, so no replica's clock or randomness can make it differ. The
 //! log is never pruned, and is the only copy of final payloads: a checkpoint says where each one is.
 
 use std::io;

@@ -12,7 +12,7 @@ use keelhaul_runtime::{ClusterView, Faults, Identity, Runtime, Sockets};
 use serde_json::{Value, json};
 
 const TOKEN: &str = "the venue's token";
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Starts three replicas, which last as long as the test's runtime, and gives their URLs.
 async fn start(slot: Duration) -> Vec<String> {
@@ -62,7 +62,7 @@ fn first_append(bytes: usize) -> Request {
 #[tokio::test]
 async fn the_venue_appends_a_full_entry_and_anyone_reads_it_from_any_replica() {
     let urls = start(Duration::from_millis(50)).await;
-    let public = http::Client::new(&urls).with_timeout(PATIENCE);
+    let public = http::Client::new(&urls).with_timeout(TIMEOUT);
     let venue = public.clone().with_token(TOKEN);
     for stranger in [public.clone(), public.clone().with_token("a guess")] {
         for request in [first_append(1), Request::Rewrite(Rewrite { depth: 1, replace: false })] {
@@ -78,7 +78,7 @@ async fn the_venue_appends_a_full_entry_and_anyone_reads_it_from_any_replica() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     for url in urls {
-        let client = http::Client::new(["http://127.0.0.1:1", &url]).with_timeout(PATIENCE);
+        let client = http::Client::new(["http://127.0.0.1:1", &url]).with_timeout(TIMEOUT);
         let response =
             client.ask(Request::Entries { from: Height(1), limit: 8, pending: false }).await.unwrap();
         assert!(
@@ -89,7 +89,7 @@ async fn the_venue_appends_a_full_entry_and_anyone_reads_it_from_any_replica() {
 
 #[tokio::test]
 async fn the_client_works_its_way_onto_a_busy_board() {
-    let client = http::Client::new(start(Duration::from_secs(3600)).await).with_timeout(PATIENCE);
+    let client = http::Client::new(start(Duration::from_secs(3600)).await).with_timeout(TIMEOUT);
     for number in 1..=20 {
         assert_eq!(client.post(format!("note {number}").into()).await.unwrap().reply, Reply::Posted(number));
     }

@@ -15,7 +15,7 @@ use keelhaul_sim_world::{Delivery, NetworkConditions, World};
 use rand::Rng;
 
 const SLOT: Duration = Duration::from_millis(300);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const NO_REWRITES: Settings = Settings { rewrite_one_in: 0, rewrite_seed: 0 };
 
 fn replica(index: usize) -> NodeId {
@@ -66,7 +66,7 @@ impl Cluster {
     }
 
     fn ask(&mut self, request: Request) -> Response {
-        let deadline = self.world.now() + PATIENCE;
+        let deadline = self.world.now() + TIMEOUT;
         loop {
             let index = self.world.rng().random_range(0..3);
             if let Some(response) = self.try_ask(index, request.clone()) {
@@ -141,7 +141,7 @@ impl Cluster {
         }
         self.start(index);
         accepted.extend(self.post_for(SLOT));
-        assert!(self.world.run_until(PATIENCE, |world| world.report(replica(index)).unwrap().is_ready()));
+        assert!(self.world.run_until(TIMEOUT, |world| world.report(replica(index)).unwrap().is_ready()));
         accepted
     }
 }
@@ -281,7 +281,7 @@ fn a_restart_reads_only_the_end_of_a_long_log() {
         let (height, before) =
             (cluster.ask(Request::Head).head.finalized.height, cluster.disks[0].bytes_read());
         cluster.start(0);
-        assert!(cluster.world.run_until(PATIENCE, |world| {
+        assert!(cluster.world.run_until(TIMEOUT, |world| {
             let report = world.report(replica(0)).unwrap();
             report.is_ready() && report.metric("final_height") >= height.0
         }));

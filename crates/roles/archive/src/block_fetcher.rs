@@ -1,4 +1,7 @@
-//! Pulling in blocks: from a resolver, or from a peer that is ahead.
+//! Pulling in blocks: from a resolver, or from another archive that is ahead.
+//!
+//! A *block* is an entry of the log once it is executed: its transactions, their results and their writes. Every
+//! source has the same blocks, so it does not matter which one answers.
 
 use std::time::Duration;
 

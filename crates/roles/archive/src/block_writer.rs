@@ -33,7 +33,12 @@ pub(crate) struct BlockWriter {
 
 impl BlockWriter {
     pub fn new() -> Self {
-        Self { worker: Worker::new("scribe"), queued: Vec::new(), queued_bytes: 0, unwritten: Vec::new() }
+        Self {
+            worker: Worker::new("block-writer"),
+            queued: Vec::new(),
+            queued_bytes: 0,
+            unwritten: Vec::new(),
+        }
     }
 
     /// Queues bytes that follow all that was queued for their file before.

@@ -48,7 +48,7 @@ impl KnownState {
 }
 
 pub(crate) struct SpeculativeView<'a> {
-    /// Rules come only from here, where everything is final, so a rule's id always means one module.
+    /// Rules come only from here, where nothing is speculative, so a rule's id always means one module.
     catalog: &'a Catalog,
     known: &'a mut KnownState,
     /// Missed accounts, with the asset if it was a balance that was wanted.

@@ -61,7 +61,7 @@ pub enum Call {
     State(Option<StateCursor>),
     /// `Overview`, at once.
     Overview,
-    /// `Connected`, at once.
+    /// `Pong`, at once.
     Ping,
 }
 

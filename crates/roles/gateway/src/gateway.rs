@@ -209,7 +209,7 @@ impl<Ticket> Gateway<Ticket> {
                 self.admission.enqueue(job, reservation, Job::shares_stream_with, now);
                 self.advance_admission(io);
             }
-            Err(failure) => self.refuse_at_the_door(job, failure, io),
+            Err(failure) => self.refuse_unadmitted(job, failure, io),
         }
     }
 
@@ -225,7 +225,7 @@ impl<Ticket> Gateway<Ticket> {
                 (Dequeued::Refuse(job, _), Some(outage)) => {
                     self.refuse_unless_duplicate(job, Code::Unavailable.because(outage), io);
                 }
-                (Dequeued::Refuse(job, failure), None) => self.refuse_at_the_door(job, failure, io),
+                (Dequeued::Refuse(job, failure), None) => self.refuse_unadmitted(job, failure, io),
             }
         }
     }
@@ -236,7 +236,7 @@ impl<Ticket> Gateway<Ticket> {
         self.proposer.unsent.insert(place.map_or(0, |before| before + 1), job);
     }
 
-    fn refuse_at_the_door(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
+    fn refuse_unadmitted(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
         // Overload passes in a moment, and asking about every request that it refuses would only add to it.
         if failure.code == Code::Overloaded && failure.share.is_none() {
             self.fail(job.ticket, failure);

@@ -20,7 +20,7 @@ use crate::state_export::StateCursor;
 
 /// Several times what a small answer takes.
 const HEDGE: Duration = Duration::from_millis(20);
-/// A page comes from a disk, and is dear to send twice.
+/// A page comes from a disk, and is expensive to send twice.
 const HEDGE_PAGE: Duration = Duration::from_millis(150);
 /// The timers are looked through no more often than this.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(4);

@@ -1,4 +1,6 @@
 //! Sending gateways the results of their bundles, and keeping them in case they are lost.
+//!
+//! A *bundle* is the requests that a gateway proposed as one entry of the log.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,6 +17,7 @@ const KEPT_BYTES: usize = 8 << 20;
 struct Outbox {
     results: VecDeque<BundleResult>,
     bytes: usize,
+    /// How many of the newest results are yet to be sent.
     unsent: usize,
 }
 
@@ -23,12 +26,14 @@ pub(crate) struct GatewayService {
     outboxes: BTreeMap<NodeId, Outbox>,
 }
 
+/// Roughly the memory that a result holds, with an allowance for its fixed part.
 fn size(result: &BundleResult) -> usize {
     256 + result.outcomes.bytes().len() + size_of_val(&result.dispositions[..])
 }
 
 impl GatewayService {
-    /// Keeps a result, and sends it unasked if it is `is_fresh`.
+    /// Keeps a result. If it `is_fresh`, the next [`Self::serve`] sends it. A resolver that is catching up makes results
+    /// that are not: gateways have most likely had those already, so they are sent only on request.
     pub fn push_result(&mut self, result: BundleResult, is_fresh: bool) {
         let outbox = self.outboxes.entry(result.channel.gateway).or_default();
         outbox.bytes += size(&result);
@@ -39,6 +44,7 @@ impl GatewayService {
         }
     }
 
+    /// Sends again what is kept of a channel's results, from bundle number `from` on.
     pub fn resend(&self, channel: Channel, from: u64, io: &mut dyn Io) {
         let kept = self.outboxes.get(&channel.gateway).into_iter().flat_map(|outbox| &outbox.results);
         let results: Vec<_> = kept.filter(|it| it.channel == channel && it.number >= from).cloned().collect();

@@ -167,7 +167,7 @@ impl Subscription {
         let mut ahead = self.sequencers.iter().filter(is_ahead).copied();
         if !has_room || ahead.clone().next().is_none() {
             self.up_to_date_at = now;
-        } else if now >= self.up_to_date_at + self.patience() {
+        } else if now >= self.up_to_date_at + self.hedge_delay() {
             let leader = self.leader.as_ref().map(|source| source.sequencer);
             let failed = self.backup.as_ref().map(|(source, _)| source.sequencer);
             // The one after the backup that brought nothing, or else the nearest.
@@ -184,7 +184,7 @@ impl Subscription {
     }
 
     /// A backup that was just asked needs a round trip, perhaps to another site, before it can bring anything.
-    fn patience(&self) -> Duration {
+    fn hedge_delay(&self) -> Duration {
         if self.backup.is_some() { SEQUENCER_TIMEOUT } else { LOG_HEDGE_DELAY }
     }
 

@@ -1,9 +1,10 @@
-//! Pushing the log to those who subscribe to it.
+//! Pushing the log to the resolvers that subscribe to it.
 //!
-//! A subscriber names a window, and each entry in it is pushed once. If one is lost, the subscriber rewinds. The
-//! leader pushes an entry as soon as it has given it an index, and confirms it when it is committed, so that the
-//! subscriber can begin on it meanwhile. Each subscriber gets one message of entries a turn, so one that is far
-//! behind does not hold up commits.
+//! A subscriber names the last entry that it has and the last that it has room for, and each entry between them is
+//! pushed once. If one is lost, the subscriber asks to rewind. The leader pushes an entry *tentatively* as soon as it
+//! has given it an index, and confirms it when it is committed, so that the subscriber can begin on it meanwhile. Each
+//! subscriber gets one message of entries in each turn of the event loop, so one that is far behind does not hold up
+//! commits.
 
 use std::collections::BTreeMap;
 
@@ -27,6 +28,7 @@ struct Subscriber {
     pushed: LogIndex,
     /// The term in which this sequencer, as leader, pushed the tentative ones.
     term: u64,
+    /// The last entry that it has room for.
     limit: LogIndex,
     expires_at: Time,
 }

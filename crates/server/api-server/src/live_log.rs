@@ -120,7 +120,7 @@ async fn run(service: Service) {
         _ = log.news.send_replace(Ok(()));
         while log.news.receiver_count() > 0 {
             let began = Instant::now();
-            let outcome = patiently(|| next_stretch(&service, next)).await.map(|stretch| {
+            let outcome = with_retries(|| next_stretch(&service, next)).await.map(|stretch| {
                 next = stretch.end();
                 let mut shared = log.shared();
                 shared.next = next;
@@ -137,7 +137,7 @@ async fn run(service: Service) {
     }
 }
 
-async fn patiently<Attempt>(attempt: impl Fn() -> Attempt) -> Result<Stretch, Failure>
+async fn with_retries<Attempt>(attempt: impl Fn() -> Attempt) -> Result<Stretch, Failure>
 where
     Attempt: Future<Output = Result<Stretch, Failure>>,
 {
@@ -211,7 +211,7 @@ impl Follower {
         if let Some(stretch) = log.find(from) {
             return Ok(stretch);
         }
-        let stretch = Arc::new(patiently(|| Stretch::fetch(&service, from, behind)).await?);
+        let stretch = Arc::new(with_retries(|| Stretch::fetch(&service, from, behind)).await?);
         log.shared().fetched.push(stretch.clone(), FETCHED_ENTRIES);
         Ok(stretch)
     }

@@ -207,13 +207,13 @@ impl Prepared {
 }
 
 impl Sender {
-    async fn run(self, attack: Attack, arena: Arena, tally: Arc<Mutex<BTreeMap<String, u64>>>) {
+    async fn run(self, attack: Attack, arena: Arena, endings: Arc<Mutex<BTreeMap<String, u64>>>) {
         let Some(mut encoded) = self.request else { return };
         let send = async |encoded: &Encoded| {
             if let Request::Raw(method, ..) = &encoded.request {
                 let ending = self.caller.drain(method.clone(), &encoded.path, encoded.body.clone()).await;
                 let is_refused = ending != "HTTP 200";
-                count(&tally, ending);
+                count(&endings, ending);
                 if is_refused {
                     sleep(RETRY_PAUSE).await;
                 }
@@ -221,7 +221,7 @@ impl Sender {
             }
             let answer = self.caller.call(Method::POST, &encoded.path, encoded.body.clone()).await;
             let ending = answer.as_ref().map_or_else(describe, |_| "ok".to_owned());
-            count(&tally, ending);
+            count(&endings, ending);
             if answer.is_err() {
                 sleep(RETRY_PAUSE).await;
             }
@@ -251,8 +251,8 @@ impl Sender {
     }
 }
 
-fn count(tally: &Mutex<BTreeMap<String, u64>>, ending: String) {
-    *tally.lock().expect("nothing panics under this lock").entry(ending).or_default() += 1;
+fn count(endings: &Mutex<BTreeMap<String, u64>>, ending: String) {
+    *endings.lock().expect("nothing panics under this lock").entry(ending).or_default() += 1;
 }
 
 fn describe(error: &Value) -> String {

@@ -194,7 +194,7 @@ impl World {
         self.network.cuts.insert((from, to));
     }
 
-    /// Mends every cut.
+    /// Heals every cut.
     pub fn heal(&mut self) {
         self.network.cuts.clear();
     }

@@ -24,7 +24,7 @@ pub(crate) fn of(name: Name) -> Option<(RuleId, Box<Module>)> {
     })
 }
 
-/// The `cost_max` that an issuer would declare for the stress charge: a quarter more than its dearest call, which
+/// The `cost_max` that an issuer would declare for the stress charge: a quarter more than its costliest call, which
 /// is a trade. The figures are counted from the rule's source, and a test holds them to the engine's.
 pub(crate) fn cost_max(module: &Module, periods: u32, scenarios: u64) -> u32 {
     const FIXED_COST: u64 = 120;
@@ -36,8 +36,8 @@ pub(crate) fn cost_max(module: &Module, periods: u32, scenarios: u64) -> u32 {
     let valuations =
         if scenarios == 0 || periods == 0 { 0 } else { BISECTIONS + scenarios.min(COST_MAX.into()) };
     let valuation_cost = VALUATION_COST + PERIOD_COST * u64::from(periods);
-    let dearest = module.0.len() as u64 + FIXED_COST + valuations * valuation_cost;
-    (dearest + dearest / 4).min(COST_MAX.into()) as u32
+    let costliest = module.0.len() as u64 + FIXED_COST + valuations * valuation_cost;
+    (costliest + costliest / 4).min(COST_MAX.into()) as u32
 }
 
 /// The stress charge, with its scenarios drawn from the market maker's balance in an asset as well as from

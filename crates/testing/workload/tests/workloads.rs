@@ -167,7 +167,7 @@ fn conflicting_traffic_reaches_every_status_and_goes_on_succeeding() {
 }
 
 #[test]
-fn each_cost_max_covers_the_dearest_call_and_is_at_most_twice_it() {
+fn each_cost_max_covers_the_costliest_call_and_is_at_most_twice_it() {
     for (name, param) in [("close", 0), ("close", 5), ("close", 250), ("heavy", 2500), ("storm", 2500)] {
         let workload = Workload::new(Params { param: Some(param), ..Params::named(name, 200, 5) });
         let mut venue = Serial::new();

@@ -11,7 +11,7 @@ use rand::Rng;
 use crate::host::{History, Host};
 
 /// Simulated time, so it costs nothing unless a test fails.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// The time between two proposals of the load.
 const PROPOSAL_GAP: Duration = Duration::from_millis(2);
 
@@ -147,7 +147,7 @@ impl Cluster {
     /// Runs without load until something holds.
     #[track_caller]
     pub fn until(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
-        let end = self.world.now() + PATIENCE;
+        let end = self.world.now() + TIMEOUT;
         while !done(self) {
             let reports = || self.all().map(|index| self.world.report(node(index))).collect::<Vec<_>>();
             assert!(self.world.now() < end, "it never happened that {what}: {:?}", reports());

@@ -192,12 +192,12 @@ fn a_follower_that_wakes_is_sent_what_it_missed_about_once() {
 #[test]
 fn timeouts_grow_until_a_starved_cluster_commits_and_shrink_again_afterwards() {
     let mut cluster = Cluster::new(5, 0);
-    let weather = NetworkConditions {
+    let conditions = NetworkConditions {
         delay: Duration::from_millis(150),
         jitter: Duration::from_millis(150),
         ..NetworkConditions::RELIABLE
     };
-    cluster.world.set_network_conditions(weather);
+    cluster.world.set_network_conditions(conditions);
     cluster.all().for_each(|index| cluster.world.set_slow(node(index), Some(Duration::from_millis(30))));
     cluster.load_for(15_000);
     let before = cluster.committed();

@@ -58,7 +58,7 @@ impl Storm {
             13 | 14 if let Some(flaky) = self.flaky => {
                 drop(cluster.disks[flaky].flip_bit(cluster.world.rng().random()))
             }
-            _ => self.mend(),
+            _ => self.end_faults(),
         }
         let pause_ms = [4, 40, 400][self.draw(0..3)];
         let pause_ms = self.draw(0..pause_ms);
@@ -88,7 +88,7 @@ impl Storm {
         }
     }
 
-    fn mend(&mut self) {
+    fn end_faults(&mut self) {
         self.cluster.world.heal();
         for index in self.cluster.all() {
             self.cluster.world.set_paused(node(index), false);
@@ -102,7 +102,7 @@ impl Storm {
 
     fn run(mut self) -> Cluster {
         (0..FAULTS).for_each(|_| self.strike());
-        self.mend();
+        self.end_faults();
         self.cluster.settle();
         self.cluster
     }

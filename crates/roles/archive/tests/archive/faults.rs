@@ -144,7 +144,7 @@ fn more_streams_than_fit_in_a_message_are_loaded_and_copied_in_pages() {
 }
 
 #[test]
-fn any_two_files_that_are_swapped_are_found_and_mended() {
+fn any_two_files_that_are_swapped_are_found_and_repaired() {
     let kinds = ["headers", "history", "manifest", "state", "writes"];
     let pairs = kinds
         .iter()

@@ -167,8 +167,8 @@ fn history_is_pruned_only_when_every_limit_allows() {
 }
 
 #[test]
-fn many_recalls_from_one_entry_read_it_once() {
-    const RECALLS: u64 = 100;
+fn many_duplicate_lookups_in_one_entry_read_it_once() {
+    const LOOKUPS: u64 = 100;
     let mut rig = Rig::new(1, 50, Settings::default());
     rig.play_out();
     let (gateway, archive) = (node(Role::Gateway, 0), archive(0));
@@ -185,5 +185,5 @@ fn many_recalls_from_one_entry_read_it_once() {
         rig.metric(0, "disk_read_bytes_total") - before[1]
     };
     let once = bytes_read_for(1);
-    assert!(once > 0 && bytes_read_for(RECALLS) <= once);
+    assert!(once > 0 && bytes_read_for(LOOKUPS) <= once);
 }

@@ -15,21 +15,21 @@ use crate::{
 #[test]
 fn offered_twice_its_capacity_a_cluster_confirms_nine_tenths_of_it_quickly_and_refuses_the_rest_at_once() {
     for capacity in [5_000, 80_000, 1_000_000] {
-        let [tally] =
+        let [summary] =
             offer(&mut Scene::new(1, capacity, Settings::default()), [market(2 * capacity)], |_, _| {});
-        println!("capacity {capacity}: {tally:?}");
-        assert!(tally.within_200_ms >= capacity * SECONDS * 9 / 10, "{tally:?}");
-        assert!(tally.early_within_200_ms >= capacity * 9 / 10, "{tally:?}");
-        assert_eq!((tally.unknown, tally.refusal_wait_max_ms), (0, 0));
+        println!("capacity {capacity}: {summary:?}");
+        assert!(summary.within_200_ms >= capacity * SECONDS * 9 / 10, "{summary:?}");
+        assert!(summary.early_within_200_ms >= capacity * 9 / 10, "{summary:?}");
+        assert_eq!((summary.unknown, summary.refusal_wait_max_ms), (0, 0));
     }
 }
 
 #[test]
 fn with_only_the_hard_limits_it_does_not() {
     let settings = Settings { queue_delay_ms: 3_600_000, ..Settings::default() };
-    let [tally] = offer(&mut Scene::new(1, 80_000, settings), [market(160_000)], |_, _| {});
-    println!("hard limits only: {tally:?}");
-    assert!(tally.within_200_ms < 80_000 && tally.refused > 0, "{tally:?}");
+    let [summary] = offer(&mut Scene::new(1, 80_000, settings), [market(160_000)], |_, _| {});
+    println!("hard limits only: {summary:?}");
+    assert!(summary.within_200_ms < 80_000 && summary.refused > 0, "{summary:?}");
 }
 
 #[test]
@@ -40,10 +40,10 @@ fn a_failover_and_the_catching_up_after_it_cause_no_refusal() {
             _ if now_ms == 3_000 + stall_ms => scene.model.borrow_mut().leader = Some((2, 1)),
             _ => {}
         };
-        let [tally] = offer(&mut Scene::new(1, capacity, Settings::default()), [market(80_000)], failover);
-        println!("capacity {capacity}, stall {stall_ms} ms: {tally:?}");
-        assert_eq!((tally.refused, tally.unknown), (0, 0));
-        assert!(tally.wait_max_ms < stall_ms + 50, "{tally:?}");
+        let [summary] = offer(&mut Scene::new(1, capacity, Settings::default()), [market(80_000)], failover);
+        println!("capacity {capacity}, stall {stall_ms} ms: {summary:?}");
+        assert_eq!((summary.refused, summary.unknown), (0, 0));
+        assert!(summary.wait_max_ms < stall_ms + 50, "{summary:?}");
     }
 }
 
@@ -102,15 +102,15 @@ fn a_cluster_that_slows_down_for_a_moment_refuses_nothing() {
         scene.model.borrow_mut().rate =
             if (3_000..3_100).contains(&(now_ms % 4_000)) { 36_000 } else { 160_000 };
     };
-    let [tally] = offer(&mut Scene::new(1, 160_000, Settings::default()), [market(80_000)], hiccup);
-    println!("slow for a moment: {tally:?}");
-    assert_eq!((tally.refused, tally.unknown), (0, 0));
+    let [summary] = offer(&mut Scene::new(1, 160_000, Settings::default()), [market(80_000)], hiccup);
+    println!("slow for a moment: {summary:?}");
+    assert_eq!((summary.refused, summary.unknown), (0, 0));
 }
 
 #[test]
 fn nine_tenths_of_the_capacity_is_never_refused() {
-    let [tally] = offer(&mut Scene::new(1, 100_000, Settings::default()), [market(90_000)], |_, _| {});
-    tally.assert_undisturbed();
+    let [summary] = offer(&mut Scene::new(1, 100_000, Settings::default()), [market(90_000)], |_, _| {});
+    summary.assert_undisturbed();
 }
 
 /// Were the target not to grow with the distance, less would be let in than fills the path, and less each time.
@@ -121,9 +121,9 @@ fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
         if to.role == Role::Sequencer { Delivery::Delay(ms(120)) } else { Delivery::Pass }
     });
     let load = Load { during_ms: 1_000..SECONDS * 1_000, ..market(160_000) };
-    let [_, tally] = offer(&mut scene, [market(5_000), load], |_, _| {});
-    println!("120 ms from the log: {tally:?}");
-    assert!(tally.confirmed() >= 75_000 * (SECONDS - 1) * 9 / 10 && tally.unknown == 0, "{tally:?}");
+    let [_, summary] = offer(&mut scene, [market(5_000), load], |_, _| {});
+    println!("120 ms from the log: {summary:?}");
+    assert!(summary.confirmed() >= 75_000 * (SECONDS - 1) * 9 / 10 && summary.unknown == 0, "{summary:?}");
 }
 
 #[test]
@@ -150,17 +150,17 @@ fn a_market_of_costly_rules_opens_at_once_and_its_overload_is_as_dull() {
             scene
         };
         let opening = Load { asset: LOOSE, rule_us: 10, size: opening_size, ..market(60_000) };
-        let [tally] = offer(&mut scene(), [opening.clone()], |_, _| {});
-        println!("opening: {tally:?}");
-        assert!(tally.refused == 0 && tally.wait_max_ms < wait_max_ms, "{tally:?}");
+        let [summary] = offer(&mut scene(), [opening.clone()], |_, _| {});
+        println!("opening: {summary:?}");
+        assert!(summary.refused == 0 && summary.wait_max_ms < wait_max_ms, "{summary:?}");
         let capacity = 1_000_000 * 3 / (3 * 10 + 2);
         let overload = Load { rate: 2 * capacity, size: overload_size, ..opening };
-        let [tally] = offer(&mut scene(), [overload], |_, _| {});
-        println!("overloaded: {tally:?}");
-        assert!(tally.within_200_ms >= capacity * SECONDS * 9 / 10, "{tally:?}");
+        let [summary] = offer(&mut scene(), [overload], |_, _| {});
+        println!("overloaded: {summary:?}");
+        assert!(summary.within_200_ms >= capacity * SECONDS * 9 / 10, "{summary:?}");
         assert!(
-            tally.early_within_200_ms >= capacity * 9 / 10 && tally.refusal_wait_max_ms <= 50,
-            "{tally:?}"
+            summary.early_within_200_ms >= capacity * 9 / 10 && summary.refusal_wait_max_ms <= 50,
+            "{summary:?}"
         );
     }
 }
@@ -179,11 +179,11 @@ fn brokers_who_move_from_a_failed_gateway_neither_queue_nor_are_refused() {
     scene.world.set_filter(
         |_, to, _| if to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass },
     );
-    for tally in
+    for summary in
         offer(&mut scene, [stayers, before, after, in_doubt, large, large_after, large_in_doubt], |_, _| {})
     {
-        println!("a gateway fails: {tally:?}");
-        assert!(tally.refused == 0 && tally.wait_max_ms <= 50, "{tally:?}");
+        println!("a gateway fails: {summary:?}");
+        assert!(summary.refused == 0 && summary.wait_max_ms <= 50, "{summary:?}");
     }
 }
 
@@ -196,7 +196,7 @@ fn a_failover_just_as_the_market_opens_causes_no_refusal() {
         _ => {}
     };
     let opening = Load { during_ms: 3_000..SECONDS * 1_000, ..market(80_000) };
-    let [_, tally] =
+    let [_, summary] =
         offer(&mut Scene::new(1, 100_000, Settings::default()), [market(200), opening], failover);
-    assert_eq!((tally.refused, tally.unknown), (0, 0), "{tally:?}");
+    assert_eq!((summary.refused, summary.unknown), (0, 0), "{summary:?}");
 }

@@ -1,4 +1,4 @@
-//! Under bad weather, lost leaders and partitions, every answer comes in time and is true.
+//! Under an unreliable network, lost leaders and partitions, every answer comes in time and is true.
 
 use std::collections::BTreeMap;
 

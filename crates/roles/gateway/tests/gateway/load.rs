@@ -16,7 +16,7 @@ pub const CASH: AssetId = AssetId(1);
 
 /// In transactions, but for the waits.
 #[derive(Debug, Default)]
-pub struct Tally {
+pub struct LoadSummary {
     pub within_50_ms: u64,
     pub within_200_ms: u64,
     /// The same, of those that were sent in the first second.
@@ -29,7 +29,7 @@ pub struct Tally {
     pub refusal_wait_max_ms: u64,
 }
 
-impl Tally {
+impl LoadSummary {
     pub fn confirmed(&self) -> u64 {
         self.within_200_ms + self.late
     }
@@ -91,8 +91,8 @@ pub fn offer<const N: usize>(
     scene: &mut Scene,
     loads: [Load; N],
     mut each_ms: impl FnMut(&mut Scene, u64),
-) -> [Tally; N] {
-    let mut tallies = std::array::from_fn(|_| Tally::default());
+) -> [LoadSummary; N] {
+    let mut summaries = std::array::from_fn(|_| LoadSummary::default());
     let (mut offered, mut sent) = ([0; N], Vec::new());
     let requests = loads.each_ref().map(|load| transfers(load.asset, load.rule_us, load.size));
     for now_ms in 0..(SECONDS + 5) * 1_000 {
@@ -113,25 +113,25 @@ pub fn offer<const N: usize>(
         }
         for (ticket, reply) in scene.step() {
             let (place, sent_ms) = sent[ticket as usize];
-            let tally: &mut Tally = &mut tallies[place];
+            let summary: &mut LoadSummary = &mut summaries[place];
             let (size, wait_ms) = (loads[place].size, now_ms - sent_ms);
             match reply {
                 Ok(_) => {
-                    *(if wait_ms <= 200 { &mut tally.within_200_ms } else { &mut tally.late }) += size;
-                    tally.within_50_ms += size * u64::from(wait_ms <= 50);
-                    tally.early_within_200_ms += size * u64::from(wait_ms <= 200 && sent_ms < 1_000);
-                    tally.wait_max_ms = tally.wait_max_ms.max(wait_ms);
+                    *(if wait_ms <= 200 { &mut summary.within_200_ms } else { &mut summary.late }) += size;
+                    summary.within_50_ms += size * u64::from(wait_ms <= 50);
+                    summary.early_within_200_ms += size * u64::from(wait_ms <= 200 && sent_ms < 1_000);
+                    summary.wait_max_ms = summary.wait_max_ms.max(wait_ms);
                 }
-                Err(failure) if failure.code == Code::OutcomeUnknown => tally.unknown += size,
+                Err(failure) if failure.code == Code::OutcomeUnknown => summary.unknown += size,
                 Err(failure) => {
-                    tally.refused += size;
-                    tally.refusal_wait_max_ms = tally.refusal_wait_max_ms.max(wait_ms);
+                    summary.refused += size;
+                    summary.refusal_wait_max_ms = summary.refusal_wait_max_ms.max(wait_ms);
                     if let Some(share) = failure.share {
-                        *tally.over_share.entry(share).or_default() += size;
+                        *summary.over_share.entry(share).or_default() += size;
                     }
                 }
             }
         }
     }
-    tallies
+    summaries
 }

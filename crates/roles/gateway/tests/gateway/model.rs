@@ -123,7 +123,7 @@ impl Model {
         ));
     }
 
-    fn recall(&self, stream: &StreamId, first: u64, count: u32) -> Vec<TransactionRange> {
+    fn look_up(&self, stream: &StreamId, first: u64, count: u32) -> Vec<TransactionRange> {
         let run = |&first: &Seq| {
             let mark = self.marks[first.0 as usize - 1];
             TransactionRange {
@@ -236,7 +236,7 @@ impl Node for Part {
                 let result = if has_forgotten {
                     LookupResult::Pruned(Seq(model.marks.len() as u64 + 1))
                 } else {
-                    LookupResult::StreamRange(model.recall(&stream, first, count))
+                    LookupResult::StreamRange(model.look_up(&stream, first, count))
                 };
                 Message::Archive(ArchiveMessage::LookupResult { id, result })
             }

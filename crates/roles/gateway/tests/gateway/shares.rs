@@ -123,8 +123,8 @@ fn one_honest_broker_can_send_half_the_peak_even_through_a_failover_and_an_attac
     let [large, payments, others, _] =
         offer(&mut scene(), [large, payments, honest(40_000), flood], failover);
     println!("the large broker: {large:?}\nthe others: {others:?}");
-    for tally in [large, payments, others] {
-        assert_eq!((tally.refused, tally.unknown, tally.late), (0, 0, 0), "{tally:?}");
+    for summary in [large, payments, others] {
+        assert_eq!((summary.refused, summary.unknown, summary.late), (0, 0, 0), "{summary:?}");
     }
 }
 
@@ -225,8 +225,8 @@ fn a_large_broker_earns_its_window_within_a_few_round_trips_and_keeps_it_through
         3_500 => scene.model.borrow_mut().leader = Some((2, 1)),
         _ => {}
     };
-    for tally in offer(&mut scene, [large, honest(80_000)], stall) {
-        assert!(tally.refused == 0 && tally.wait_max_ms <= 600, "{tally:?}");
+    for summary in offer(&mut scene, [large, honest(80_000)], stall) {
+        assert!(summary.refused == 0 && summary.wait_max_ms <= 600, "{summary:?}");
     }
 }
 

@@ -174,7 +174,7 @@ fn a_restarted_gateway_knows_no_key_until_it_knows_the_revocations() {
 }
 
 #[test]
-fn a_new_tail_that_was_long_in_being_recalled_is_still_answered_in_time() {
+fn a_new_tail_behind_a_slow_duplicate_lookup_is_still_answered_in_time() {
     let scene = &mut scene();
     submit(scene, 0, 1, &[10]).unwrap();
     let cut_off =
@@ -182,7 +182,7 @@ fn a_new_tail_that_was_long_in_being_recalled_is_still_answered_in_time() {
     cut_off(scene, Role::Archive);
     scene.call(0, 1, submission(7, Some(1), [10, 11]));
     scene.world.run_for(ms(2_000));
-    // The tail comes to stand behind a younger request, on a line that carries nothing.
+    // The tail comes to stand behind a younger request, while no proposal reaches the log.
     scene.world.heal();
     cut_off(scene, Role::Sequencer);
     scene.call(0, 2, submission(8, None, [99]));

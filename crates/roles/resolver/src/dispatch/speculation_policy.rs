@@ -73,7 +73,7 @@ impl SpeculationPolicy {
         now < self.predicting_until
     }
 
-    /// Whether a transaction with a expensive rule should go to an executor.
+    /// Whether a transaction with an expensive rule should go to an executor.
     pub fn speculates_on(&self, seq: Seq) -> bool {
         !self.is_futile || seq.0 % SAMPLE_PERIOD < SAMPLE_RUN
     }

@@ -33,13 +33,13 @@ fn set_up(mut rig: Rig, params: Params) -> (Rig, Workload) {
 #[test]
 fn every_workload_gives_the_serial_results_and_root_on_any_number_of_executors() {
     for (seed, name) in (1..).zip(["close", "heavy", "plain", "flat", "chain", "storm", "storm-groups"]) {
-        for (executors, weather) in [
+        for (executors, conditions) in [
             (1, NetworkConditions::RELIABLE),
             (4, NetworkConditions::LOSSY),
             (64, NetworkConditions::RELIABLE),
         ] {
             let (mut rig, workload) = venue(Params::named(name, 2000, seed), executors);
-            rig.world.set_network_conditions(weather);
+            rig.world.set_network_conditions(conditions);
             rig.send(workload.traffic().take(600), 40);
             rig.check();
         }
@@ -47,7 +47,7 @@ fn every_workload_gives_the_serial_results_and_root_on_any_number_of_executors()
 }
 
 #[test]
-fn conflicts_of_every_kind_are_caught_in_any_weather() {
+fn conflicts_of_every_kind_are_caught_on_any_network() {
     let mut caught = [0; 5];
     for seed in 0..18 {
         let mut rig = Rig::new(seed, [1, 4, 64][seed as usize % 3]);

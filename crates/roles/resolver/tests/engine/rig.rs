@@ -18,7 +18,7 @@ use keelhaul_sequencer::Sequencer;
 use keelhaul_sim_world::World;
 use keelhaul_state::Serial;
 
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 const GATEWAY: NodeId = node(Role::Gateway, 0);
 const CHANNEL: Channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
 const BUNDLES_IN_FLIGHT: u64 = 16;
@@ -183,7 +183,7 @@ impl Rig {
     }
 
     pub fn wait_for(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
-        let deadline = self.world.now() + PATIENCE;
+        let deadline = self.world.now() + TIMEOUT;
         while !done(self) {
             assert!(self.world.now() < deadline, "gave up waiting for {what}");
             self.world.run_for(Duration::from_millis(1));

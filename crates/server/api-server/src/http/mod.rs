@@ -97,7 +97,7 @@ struct SubmitBody {
     legs: Option<bool>,
 }
 
-/// Sequences up to 8,000 transactions, all or none. The answer is durable, and final.
+/// Sequences up to 8,000 transactions, all or none. The answer is durable, and never changes.
 #[utoipa::path(post, path = "/v1/transactions", request_body = rpc::SubmitRequest,
     responses((status = OK, body = rpc::SubmitReply)))]
 async fn submit(

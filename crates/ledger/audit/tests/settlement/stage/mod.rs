@@ -61,9 +61,9 @@ impl Stage {
         RefMut::map(self.shared.borrow_mut(), |shared| &mut shared.chain)
     }
 
-    /// Lets time pass until `done` says yes. False if `patience` ran out first.
-    pub fn run_until(&mut self, patience: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
-        let end = self.world.now() + patience;
+    /// Lets time pass until `done` says yes. False if `timeout` ran out first.
+    pub fn run_until(&mut self, timeout: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.world.now() + timeout;
         while !done(self) {
             if self.world.now() >= end {
                 return false;

@@ -5,10 +5,10 @@ use keelhaul_clearing::{BrokerId, Status, json::parse};
 use keelhaul_client::{Client, OnRefusal, Options};
 use serde_json::{Value, json};
 
-use crate::{Caller, PATIENCE, Refused, Venue, assert_refused, transfer, until};
+use crate::{Caller, Refused, TIMEOUT, Venue, assert_refused, transfer, until};
 
 #[tokio::test]
-async fn the_door_refuses_what_could_harm_others_and_says_why() {
+async fn a_gateway_refuses_what_could_harm_others_and_says_why() {
     let venue = Venue::funded().await;
     let broker = venue.broker(1, 0);
     the_venues_operations_are_forbidden_to_brokers(&venue, &broker).await;
@@ -57,7 +57,7 @@ async fn a_costly_request_is_split(venue: &Venue, broker: &Caller) {
     assert_eq!(error.await["fits"], 10);
     broker.post("/v1/transactions", json!({"txs": txs[..10]})).await.unwrap();
 
-    let options = Options { timeout: PATIENCE, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
+    let options = Options { timeout: TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
     let stream = Client::new(options).unwrap().with_key(&broker.key).new_stream();
     let parsed = |amount| parse(bond_transfer(amount).to_string().as_bytes(), Some(BrokerId(1))).unwrap();
     let answers = [1..=200, 201..=400].map(|amounts| stream.submit(amounts.map(parsed).collect()));
