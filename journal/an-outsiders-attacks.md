@@ -25,7 +25,7 @@ build and the new ones of a development build, so only large differences mean an
 | `empty-parts`: 128 calls at each gateway, each with 160,000 empty transactions | p99 5.5 s, 6 GiB | p99 20 ms, 0.9 GiB |
 | `small-bodies`: 512 bodies at each gateway, just small enough to be parsed on the spot | p99 672 ms | p99 23 ms |
 | `scatter`: failing groups that name random accounts | legs took 4.4 s, a page of the log 3.2 s | 0.11 and 0.30 s, but a statement took 0.9 s |
-| `out-of-order`: large requests that are never sequenced | p99 53 ms, but 200 MiB on an archive in 6 s, against no share | They now count against the share of state. Not run again. |
+| `out-of-order`: large requests that are never sequenced | p99 53 ms, but 200 MiB on an archive in 6 s, against no share | They now count against the share of state, and were refused from about 260 MiB on. |
 | `replay`: feeds, pages and statements of its own large groups | p99 100 ms; the back office up to 0.6 s | p99 78 ms; up to 0.3 s |
 | `snapshots`: 512 keyless requests at each gateway | p99 9 ms; the back office up to 0.12 s | nothing was changed |
 
@@ -46,9 +46,12 @@ build and the new ones of a development build, so only large differences mean an
 Measured:
 
 - **Five brokers together** with `empty-parts` still caused a p99 of 1.9 s (3.2 s before they shared half of the threads), with a median of 7 ms and 2.6 GiB on a gateway.
-  The cause of that stall was not found. With `small-bodies` the back office waited up to 2.4 s. It runs in the attackers' process and opens its
+  The cause of that stall was not found, and a second run on a quieter machine had a p99 of 75 ms. With `small-bodies` the back office waited up to 2.4 s. It runs in the attackers' process and opens its
   connections amid their thousands, so that figure may be the attack's own.
 - **Feeds, legs and statements have no share.** They lag behind any flood of transactions. Under the plain `flood`, of 600,000 a second, legs took 0.7 s.
+- **At 80,000 a second this machine could not tell.** Honest brokers were refused in one of two runs of `empty-submissions` (259,566 times), in the one of
+  `empty-parts`, and not under `authorities`. But they were also refused in three of six runs with no attack and only the back office, in three of six beside a single broker
+  who asked for legs, its log or statements, and in one of seven with nothing beside them. So following the log may cost the others more than it should. That needs a quiet cluster.
 
 From reading only:
 
@@ -59,4 +62,4 @@ From reading only:
 - Strangers' processor time is not rationed, and a flood of TLS handshakes was not tried.
 
 Reading the handlers for statements, the feed, lookups by reference, records and legs showed no way to see or take what is another broker's.
-None of these attacks was run at 80,000 a second, or on separate machines.
+None of these attacks was run on separate machines.
