@@ -195,3 +195,20 @@ fn a_leader_without_a_majority_takes_only_so_much() {
     cluster.world.run_for(Duration::from_millis(10));
     assert!((10_000..25_000).contains(&(cluster.disks[leader].used_bytes() - before)));
 }
+
+/// With one follower away, the leader's own copy completes every quorum.
+#[test]
+fn a_leader_counts_its_own_copy_only_once_it_is_synced() {
+    for load_ms in (0..30).step_by(2) {
+        let mut cluster = Cluster::new(3, 0);
+        let [leader, away] = cluster.ranks();
+        cluster.isolate(&[away]);
+        cluster.load_for(load_ms);
+        cluster.world.run_for(Duration::from_millis(20));
+        let before = cluster.committed();
+        cluster.disks[leader].fail_syncs(true);
+        cluster.propose();
+        cluster.world.run_for(Duration::from_millis(20));
+        assert_eq!(cluster.committed(), before);
+    }
+}
