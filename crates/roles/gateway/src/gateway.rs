@@ -759,10 +759,10 @@ fn duplicate<Ticket>(job: &Job<Ticket>) -> &Submission {
     job.submission().expect("only a submission can be a duplicate")
 }
 
-/// What becomes of a refusal if nobody can say whether the request is a repeat. One for the backlog or for a
+/// What becomes of a refusal if nobody can say whether the request is a repeat. One for the backlog, its size or a
 /// share would let the broker think that its numbers are known to be unused.
 fn without_lookup(refusal: Failure) -> Failure {
-    if refusal.code == Code::SettlementBacklog || refusal.share.is_some() {
+    if matches!(refusal.code, Code::SettlementBacklog | Code::TooLarge) || refusal.share.is_some() {
         Code::Unavailable.because("this gateway cannot tell at the moment whether the request is a repeat")
     } else {
         refusal

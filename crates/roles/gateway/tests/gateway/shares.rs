@@ -6,6 +6,7 @@ use keelhaul_protocol::keys::KeyProof;
 use keelhaul_protocol::{
     Role,
     api::{Code, Share},
+    log::StreamId,
 };
 use keelhaul_sim_world::Delivery;
 
@@ -125,6 +126,24 @@ fn one_honest_broker_can_send_half_the_peak_even_through_a_failover_and_an_attac
     println!("the large broker: {large:?}\nthe others: {others:?}");
     for summary in [large, payments, others] {
         assert_eq!((summary.refused, summary.unknown, summary.late), (0, 0, 0), "{summary:?}");
+    }
+}
+
+#[test]
+fn a_repeat_that_cannot_be_looked_up_is_not_called_too_large() {
+    let mut scene = scene();
+    let request = || {
+        let Call::Submit(mut request) = submit(1, transfers(TIGHT, 1, 8_000)) else { unreachable!() };
+        request.stream = Some((StreamId { broker: BrokerId(1), name: "desk".into() }, 1));
+        Call::Submit(request)
+    };
+    assert_eq!(scene.ask(0, request()).unwrap_err().code, Code::TooLarge);
+    scene
+        .world
+        .set_filter(|from, _, _| if from.role == Role::Resolver { Delivery::Drop } else { Delivery::Pass });
+    for _ in ["the lookup times out", "none is begun"] {
+        assert_eq!(scene.ask(0, request()).unwrap_err().code, Code::Unavailable);
+        scene.world.run_for(ms(200));
     }
 }
 
