@@ -132,3 +132,12 @@ None gave a wrong answer. The standby has since [gone](two-active-resolvers.md),
   partition the status is old. The independent check met it in 1 of 29 exports, with the only other gateway paused, after many runs that had not. `balance` had the same line, and so could miss
   the `transfer` just before it. Both now ask as a query without `min_seq` does, and working without a majority is a flag.
   A search for more of the kind found two: that side also denied that a later batch existed, and an `export` that failed at once had emptied its file first.
+
+## Found by a long run of the simulation
+
+- **A gap in an executor's roots** (seeds 1003341, 1010002 and 1094042). An executor that had skipped to a later checkpoint kept roots from before and after
+  the skip, but went back for missing roots only if they were older than all that it kept. When every archive then lost its disk and wanted a batch in the gap,
+  no header was ever finished again. It now goes back for any past batch that it lacks.
+- **The only checkpoint left was damaged** (seed 1019687). Two archives lost their disks, and the third came back with an old one whose checkpoint nobody could repair.
+  The two tried to copy it for ever, and never turned to the store, because a peer was ahead of them. An archive that the log cannot help now refills from the store
+  once four transfers have stalled.

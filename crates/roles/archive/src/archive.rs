@@ -295,10 +295,11 @@ impl Archive {
     fn back_up(&mut self, now: Time) -> io::Result<Time> {
         let Some(backup) = &mut self.backup else { return Ok(Time::MAX) };
         let stored = self.storage.position().index;
-        let has_source = stored >= self.log_pruned
-            || self.repair.is_transferring()
-            || self.peers.any(|peer| peer.stored.index > stored);
-        if backup.is_refill_due((!has_source).then_some(stored), now) {
+        let is_transferring = self.repair.is_transferring();
+        let peer_is_ahead = is_transferring || self.peers.any(|peer| peer.stored.index > stored);
+        let has_source = stored >= self.log_pruned || (peer_is_ahead && !self.repair.doubts_peers());
+        // A transfer that is under way may yet succeed, so a refill begins only between two of them.
+        if backup.is_refill_due((!has_source).then_some(stored), now) && !is_transferring {
             self.compactor.abandon()?;
             self.files.block_writer.catch_up(self.files.disk.as_mut())?;
             backup.start_refill(stored, &self.files)?;

@@ -22,8 +22,9 @@ const MISSING_ROOTS_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct RootPublisher {
+    /// In order of batch, with a gap wherever the shard skipped to a later checkpoint.
     roots: VecDeque<ShardRoots>,
-    /// Archives that want a batch older than any kept: which, and since when.
+    /// Archives that want a past batch that is not kept: which, and since when.
     lacking: BTreeMap<NodeId, (BatchNumber, Time)>,
     proofs: VecDeque<(NodeId, u64, Key)>,
 }
@@ -31,6 +32,8 @@ pub(crate) struct RootPublisher {
 impl RootPublisher {
     pub fn announce(&mut self, roots: ShardRoots, archives: &[NodeId], io: &mut dyn Io) {
         archives.iter().for_each(|&archive| io.send(archive, ArchiveMessage::Roots(roots.clone()).into()));
+        // A shard that went back to an earlier checkpoint makes the later roots again.
+        self.roots.truncate(self.roots.partition_point(|kept| kept.batch < roots.batch));
         if self.roots.len() == ROOTS_KEPT {
             self.roots.pop_front();
         }
@@ -41,7 +44,7 @@ impl RootPublisher {
         self.roots.back().map_or(BatchNumber(0), |roots| roots.batch)
     }
 
-    /// Sends roots again. Gives the number of archives that have long been stuck on a batch before them all.
+    /// Sends roots again. Gives the number of archives that have long been stuck on a past batch not kept.
     pub fn resend(&mut self, archive: NodeId, from: BatchNumber, io: &mut dyn Io) -> usize {
         for roots in self.roots.iter().filter(|roots| roots.batch >= from).take(ROOTS_RESENT_MAX) {
             io.send(archive, ArchiveMessage::Roots(roots.clone()).into());
@@ -50,7 +53,7 @@ impl RootPublisher {
         self.lacking.retain(|&node, &mut (batch, since)| {
             (node != archive || batch == from) && now < since + MISSING_ROOTS_TIMEOUT * 2
         });
-        if self.roots.front().is_some_and(|oldest| from < oldest.batch) {
+        if self.roots.iter().find(|roots| roots.batch >= from).is_some_and(|next| next.batch > from) {
             self.lacking.entry(archive).or_insert((from, now));
         }
         self.lacking.values().filter(|&&(_, since)| now > since + MISSING_ROOTS_TIMEOUT).count()

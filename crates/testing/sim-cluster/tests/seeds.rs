@@ -42,3 +42,11 @@ fn a_seed_always_gives_the_same_run() {
     });
     assert_ne!(simulate(SEEDS).fingerprint, simulate(SEEDS + 1).fingerprint);
 }
+
+/// The first three left a gap in an executor's roots, and the last left only a damaged checkpoint.
+#[test]
+fn settlement_resumes_on_the_seeds_where_it_once_stalled() {
+    for seed in [1_003_341, 1_010_002, 1_094_042, 1_019_687] {
+        assert_eq!(simulate(seed).failure.map(|failure| failure.to_string()), None, "seed {seed}");
+    }
+}

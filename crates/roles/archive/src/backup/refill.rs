@@ -1,7 +1,8 @@
 //! Refilling an archive from the store, when neither its peers nor the log can bring it up to date.
 //!
-//! That takes the loss of every archive's disk. The archive becomes what it was at the newest snapshot, and a resolver
-//! then executes the log again from there, which is why the log is never pruned beyond a snapshot.
+//! That takes the loss of every archive's disk, or damage to the only checkpoint left. The archive becomes what it was
+//! at the newest snapshot, and a resolver then executes the log again from there, which is why the log is never pruned
+//! beyond a snapshot.
 
 use std::{io, time::Duration};
 

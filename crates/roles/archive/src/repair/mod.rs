@@ -77,6 +77,11 @@ impl Repair {
         self.transfer.is_some()
     }
 
+    /// Whether a transfer of the state alone has stalled too, so that the peers may have no intact checkpoint.
+    pub fn doubts_peers(&self) -> bool {
+        self.stalls > STALLS_MAX
+    }
+
     /// Has damage repaired. A failure of the disk itself stops the node.
     pub fn on_read_error(&mut self, storage: &Storage, error: ReadError) -> io::Result<()> {
         match error {
