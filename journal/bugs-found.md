@@ -60,6 +60,10 @@ Reading the [workers'](archive-workers.md) code found two more, each of which ne
 - **History released before its sync.** An archive that adopted a peer's checkpoint never synced the segments under it that it had
   just stored itself. It now syncs them first.
 - **A failed sync that nobody heard of.** Giving up a compaction threw its error away, and the transfer could then trust the same file.
+- **A repair that no peer could supply** (seeds 1086211 and 1086762). A bit flipped in one archive's history or headers before the other two had caught up, so all three
+  asked each other for that record for ever. Nothing was lost, since the backup held it, but a repair never looked there. It now does once every peer has been asked in vain.
+- **A damaged block that nobody made again** (seed 1069877). The only archive that was up to date had a flipped bit in the writes after its checkpoint, so the others could not follow it,
+  and the resolvers saw no reason to execute those entries again. It now starts over from its checkpoint, as a restart would, provided that the log continues from there and every peer is behind it.
 
 ## In settlement
 

@@ -6,7 +6,7 @@ use keelhaul_disk::Disk;
 use keelhaul_history::Destination;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    archive::{ArchiveMessage, ArchiveStatus, LookupResult},
+    archive::{ArchiveFile, ArchiveMessage, ArchiveStatus, LookupResult},
     log::{LogIndex, LogMessage, SequencerStatus},
     settlement::SettlementProgress,
     timing::{ARCHIVE_HEARTBEAT_PERIOD, ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS, CatchUp, Periodic},
@@ -30,6 +30,8 @@ use crate::{
 
 /// How often it prunes, and tells the sequencers what they may.
 const RELEASE_PERIOD: Duration = Duration::from_secs(1);
+/// A damaged block is given up after this many requests for it, which leaves time to try the backup first.
+const UNANSWERED_REQUESTS_MAX: usize = 20;
 
 /// The archive role.
 pub struct Archive {
@@ -308,6 +310,44 @@ impl Archive {
         backup.advance(&self.storage, &self.files, &self.peers, now)
     }
 
+    /// Repairs from the backup what no peer sends, and says when to look again.
+    fn restore(&mut self, now: Time) -> io::Result<Time> {
+        let Some(backup) = &mut self.backup else { return Ok(Time::MAX) };
+        let (restored, due) = backup.restore(self.repair.unanswered(self.peers.others.len()), now)?;
+        if let Some(restored) = restored {
+            let (file, offset) = (restored.file, restored.offset);
+            tracing::info!(?file, offset, "no peer sends a damaged record, so it is taken from the backup");
+            self.repair.receive_records(&mut self.files, file, offset, &restored.bytes)?;
+        }
+        Ok(due)
+    }
+
+    /// Starts over from its own checkpoint, as a restart would, if the only copy of a later block is damaged.
+    ///
+    /// That drops the blocks from the damaged one on. While this archive claims to hold them, no resolver executes
+    /// them again, and the peers that need them wait for ever.
+    fn drop_damaged_blocks(&mut self, now: Time) -> Result<(), Fatal> {
+        let (checkpoint, stored) =
+            (self.storage.checkpoints.newest.position.index, self.storage.position().index);
+        let Some(damaged) = self.repair.unanswered(UNANSWERED_REQUESTS_MAX).find(|extent| {
+            matches!(extent.file, ArchiveFile::Writes(start) | ArchiveFile::History(start) if start >= checkpoint)
+        }) else {
+            return Ok(());
+        };
+        // A peer that is silent, or that has come as far, may yet send the record.
+        let are_peers_behind =
+            self.peers.matching(|peer| peer.stored.index < stored).len() == self.peers.others.len();
+        let log_continues = self.catch_up.is_current() && self.log_pruned <= checkpoint;
+        // A checkpoint that is damaged too might not be opened again.
+        let is_checkpoint_intact = !self.repair.lacks(ArchiveFile::State(checkpoint));
+        if !are_peers_behind || !log_continues || !is_checkpoint_intact || self.repair.is_transferring() {
+            return Ok(());
+        }
+        tracing::warn!(file = ?damaged.file, "no peer has a damaged block: dropping it and all after it, to be executed again");
+        self.compactor.abandon()?;
+        self.reopen(now)
+    }
+
     fn is_refilling(&self) -> bool {
         self.backup.as_ref().is_some_and(Backup::is_refilling)
     }
@@ -321,6 +361,10 @@ impl Archive {
         } else {
             return Ok(());
         }
+        self.reopen(now)
+    }
+
+    fn reopen(&mut self, now: Time) -> Result<(), Fatal> {
         self.storage = Storage::open(&mut self.files, self.storage.settings, now)?;
         self.repair.find_short_files(&self.storage, &mut self.files)
     }
@@ -348,6 +392,7 @@ impl Node for Archive {
         if self.is_refilling() {
             return Ok(now + POLL_PERIOD);
         }
+        self.drop_damaged_blocks(now)?;
         self.storage.batches.finish_rooted(&mut self.files)?;
         self.root_collector.advance(self.storage.batches.unrooted(), &self.peers, io);
         let due = [
@@ -355,6 +400,7 @@ impl Node for Archive {
             self.block_fetcher.advance(self.storage.position().index, &self.peers, io),
             self.run_timers(io)?,
             self.repair.step(&self.storage, &mut self.files, &self.peers.others, io)?,
+            self.restore(now)?,
             self.compact(now)?,
             self.keep_history(io)?,
             self.back_up(now)?,

@@ -51,6 +51,11 @@ pub(super) fn piece_key(end: &BackupEnd) -> String {
     format!("{PIECES_FOLDER}/{:020}-{offset:012}-{:012}", segment.0, end.headers.0)
 }
 
+/// The last batch whose header is in the backup that ends with a piece.
+pub(super) fn last_header(piece_key: &str) -> Option<BatchNumber> {
+    piece_key.rsplit('-').next()?.parse().ok().map(BatchNumber)
+}
+
 /// Every key before this one is of a piece that holds nothing after the start of a segment.
 pub(super) fn first_key_of(segment: LogIndex) -> String {
     piece_key(&BackupEnd { next: (segment, 0), ..BackupEnd::default() })

@@ -12,6 +12,7 @@
 mod download;
 mod layout;
 mod refill;
+mod restorer;
 mod upload;
 mod uploader;
 
@@ -27,10 +28,15 @@ use keelhaul_protocol::{
 use keelhaul_store::SharedStore;
 
 pub use self::download::{Downloaded, discard_backup_from, download_backup};
-use self::{refill::Refill, uploader::Uploader};
+use self::{
+    refill::Refill,
+    restorer::{Restored, Restorer},
+    uploader::Uploader,
+};
 use crate::{
     files::Files,
     peers::Peers,
+    records::Extent,
     snapshot_uploader::SnapshotUploader,
     storage::{Storage, checkpoint::Manifest},
 };
@@ -59,6 +65,7 @@ pub(crate) struct Backup {
     uploader: Uploader,
     snapshots: SnapshotUploader,
     refill: Refill,
+    restorer: Restorer,
     /// A snapshot that the backup is yet to reach. A later one does not replace it, or it might never be reached.
     awaited_snapshot: Option<Position>,
     reached_snapshot: LogIndex,
@@ -69,6 +76,7 @@ impl Backup {
         Self {
             uploader: Uploader::new(id, store.clone(), venue.clone(), slot),
             snapshots: SnapshotUploader::new(id, store.clone(), venue.clone()),
+            restorer: Restorer::new(store.clone(), venue.clone()),
             refill: Refill::new(store, venue),
             awaited_snapshot: None,
             reached_snapshot: LogIndex(0),
@@ -113,6 +121,15 @@ impl Backup {
         }
         let snapshots_due = self.snapshots.advance(&storage.checkpoints.newest, files.disk.as_ref(), now)?;
         Ok(snapshots_due.min(self.uploader.advance(storage, files, peers, now)?))
+    }
+
+    /// See [`Restorer::advance`].
+    pub fn restore(
+        &mut self,
+        wanted: impl Iterator<Item = Extent>,
+        now: Time,
+    ) -> io::Result<(Option<Restored>, Time)> {
+        self.restorer.advance(wanted, now)
     }
 
     pub fn is_refilling(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Damage is found by any read, and by the *scrub*, which slowly reads everything, over and over. Each
 //! damaged file gets a [`FileRepair`]. When what is needed is gone from the peers too, a [`Transfer`] brings a
-//! later checkpoint of theirs.
+//! later checkpoint of theirs. What no peer sends at all is looked for in the backup.
 
 pub(crate) mod file_repair;
 mod transfer;
@@ -71,6 +71,13 @@ impl Repair {
 
     pub fn files_lacking(&self) -> usize {
         self.file_repairs.len()
+    }
+
+    /// What remains of each file for which more than so many requests in a row went unanswered.
+    pub fn unanswered(&self, request_count: usize) -> impl Iterator<Item = Extent> {
+        let unanswered =
+            self.file_repairs.iter().filter(move |file_repair| file_repair.failures > request_count);
+        unanswered.map(|file_repair| file_repair.rest)
     }
 
     pub fn is_transferring(&self) -> bool {

@@ -121,3 +121,19 @@ fn old_pieces_are_deleted_and_an_archive_still_starts_from_the_rest() {
     rig.settle();
     assert_eq!(rig.read_headers(0), Some(rig.position().batch.0));
 }
+
+#[test]
+fn records_that_are_damaged_on_every_archive_are_repaired_from_the_backup() {
+    let mut rig = rig_with_backup(1000, Settings::small());
+    rig.play_out();
+    rig.world.run_for(A_WHILE);
+    for name in ["headers", "history-00000000000000000000"] {
+        let intact = rig.disks[0].read(name, 0, 1 << 30).unwrap();
+        rig.disks.iter().for_each(|disk| disk.flip_bit_in(name, intact.len() as u64 * 4));
+        assert!(rig.disks[0].read(name, 0, 1 << 30).unwrap() != intact);
+        rig.world.run_for(2 * A_WHILE);
+        for disk in &mut rig.disks {
+            assert!(disk.read(name, 0, 1 << 30).unwrap() == intact, "{name}");
+        }
+    }
+}
