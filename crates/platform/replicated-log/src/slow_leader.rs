@@ -25,6 +25,9 @@ const ROUND_TRIP_TOLERATED: Duration = Duration::from_millis(10);
 /// It must be slow for one ping more, doubled for each leader that was lately complained of, as slowness that
 /// comes with leading is not cured by elections.
 const DOUBLINGS_MAX: u32 = 9;
+/// A new leader is slow while it works off what piled up without one, so its first answers, about a second's worth,
+/// are not held against it.
+const EXCUSED_ANSWERS: u32 = 20;
 /// One doubling is undone after this many quick answers from a leader.
 const QUICK_ANSWERS_TO_RELAX: u32 = 200;
 
@@ -38,6 +41,7 @@ pub struct SlowLeaderDetector {
     round_trips: BTreeMap<Peer, [Duration; SAMPLES]>,
     /// The term of the leader that is being judged.
     term: u64,
+    excused_answers: u32,
     slow_answers: u32,
     quick_answers: u32,
     doublings: u32,
@@ -54,6 +58,7 @@ impl SlowLeaderDetector {
             unanswered: Vec::new(),
             round_trips: BTreeMap::new(),
             term: 0,
+            excused_answers: 0,
             slow_answers: 0,
             quick_answers: 0,
             doublings: 0,
@@ -113,9 +118,16 @@ impl SlowLeaderDetector {
     }
 
     fn judge(&mut self, term: u64, is_slow: bool) {
-        if std::mem::replace(&mut self.term, term) != term {
+        let before = std::mem::replace(&mut self.term, term);
+        if before != term {
             self.doublings = DOUBLINGS_MAX.min(self.doublings + u32::from(self.complains()));
             self.slow_answers = 0;
+            // The first term that a replica learns of is no news of a failure.
+            self.excused_answers = if before == 0 { 0 } else { EXCUSED_ANSWERS };
+        }
+        if self.excused_answers > 0 {
+            self.excused_answers -= 1;
+            return;
         }
         if is_slow {
             self.slow_answers = self.slow_answers.saturating_add(1);

@@ -13,7 +13,8 @@ use super::{
 use crate::settings::Settings;
 
 /// The venue's window holds this many times a broker's expected time, as it submits the trades between brokers.
-const VENUE_WINDOWS: u32 = 10;
+/// Just after a failover its rules seem far slower than they are, and it must not be held back for that.
+const VENUE_WINDOWS: u32 = 100;
 /// However slow the cluster is, a window holds this many transactions: 50 ms of a broker that sends half the peak.
 pub(super) const WINDOW_TRANSACTIONS_MIN: f64 = 2_048.0;
 /// If so many brokers wait for their windows at once, the whole market is opening or is overloaded. Holding each
