@@ -45,6 +45,8 @@ though the archives had its results. A gateway now looks for repeats among the r
 `a_repeat_that_was_sent_just_as_the_majority_was_lost_gets_its_results`. That fix brought a wrong answer of its own, which 2 of
 10,000 seeds found: a request that had itself been applied, and then pruned, was told `already_applied`. It now stays in doubt:
 `a_request_that_was_given_up_is_not_refused_for_the_numbers_that_it_used_itself`.
+- **A repeat that was answered after 5.6 s** (seed 1052678). Looking up its old part took four seconds, and its new part then began a full wait in its broker's queue.
+  It is now refused as `unavailable` if that wait could outlast its deadline.
 
 ## In the archive
 

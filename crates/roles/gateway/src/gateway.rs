@@ -19,7 +19,7 @@ use keelhaul_protocol::{
 };
 
 use crate::{
-    admission::{Admission, Dequeued, is_urgent},
+    admission::{Admission, Dequeued, QUEUE_TIMEOUT, is_urgent},
     call::{Call, Reply, Results, Submission, numbered},
     cluster_view::{ClusterView, Overview},
     duplicates::{self, DuplicateLookups, StoreComparison},
@@ -192,6 +192,10 @@ impl<Ticket> Gateway<Ticket> {
             _ if self.cluster.is_backlog_full && job.submission().is_some_and(|it| !is_urgent(it)) => Some(
                 Code::SettlementBacklog.because("too much waits for the base ledger; it drains by itself"),
             ),
+            // The new part of a repeat may come back from its lookup so late that the queue would keep it past its deadline.
+            _ if now + QUEUE_TIMEOUT > job.arrived_at + GATEWAY_CALL_TIMEOUT => {
+                Some(job.unless_in_doubt(Code::Unavailable.because("the cluster did not answer in time")))
+            }
             _ => None,
         };
         if let Some(failure) = refusal {

@@ -47,7 +47,7 @@ const QUIET_REQUEST_CALLS: usize = 16;
 /// A broker's new requests are refused while its oldest has been queued for this long, stalls aside.
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(250);
 /// What is still queued after this long is refused, so that whatever is sent has time to get its result.
-const QUEUE_TIMEOUT: Duration = FAILOVER_MAX.saturating_add(QUEUE_DELAY_MAX);
+pub(crate) const QUEUE_TIMEOUT: Duration = FAILOVER_MAX.saturating_add(QUEUE_DELAY_MAX);
 /// The memory that requests may take while they are in one broker's queue, and while they are in flight.
 const QUEUE_BYTES_MAX: u64 = 8 << 20;
 const IN_FLIGHT_BYTES_MAX: u64 = 64 << 20;
