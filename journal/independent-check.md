@@ -9,6 +9,38 @@ This is the record of every run of [the black-box check](../tests/black-box/READ
 stop it. That check had played only a patient operator and polite brokers. Since then most of the system was rewritten, and it promises much more.
 So someone who had written neither the system nor the first check extended it, again from the documents and the public interface alone.
 
+## The last runs
+
+**On separate machines, at `11782a2`, all was kept: 14,536,451 transactions at 90,852 a second, under 39 faults.** It was run once, on 85 machines with
+TLS and 12 s slots, by the `remote` mode with `--rate 80000 --seconds 160`. The faults came one after another. There were 20 losses of power, twice on
+all five sequencers, 18 partitions, some of them one way, and a pause. The archives had private stores, so the store's files and snapshots were not read.
+
+**On one machine, at `11782a2`, 12 of 14 scenarios were kept and two failed: 25,861,487 transactions, under 669 faults.** It was run once, on 20 cores, and
+took 713 s. [The verdicts](../benchmarks/results/independent-check/11782a2.txt) list every claim. In no scenario was a transaction lost, repeated or reordered, or a result, leg, read or root wrong.
+
+| scenario | transactions | faults | outcome |
+|---|---|---|---|
+| `usual` | 4,334,174 | 95 | all kept |
+| `wide` | 8,647,173 | 98 | all kept |
+| `backlog` | 279,187 | 55 | **failed: the modest broker was blamed for the backlog.** All 45 forgeries were caught. |
+| `clients` | 1,111,254 | 89 | all kept |
+| `operations` | 1,030,256 | 18 | all kept |
+| `endurance` | 1,384,285 | 25 | all kept |
+| `cuts`, all 114 | 5,570,343 | 115 | all kept |
+| `sites` | 2,565,066 | 19 | **failed: ten nodes ended, and one request never had an outcome** |
+| `impatient` | 205,942 | 53 | all kept |
+| `disasters` | 321,889 | 18 | all kept |
+| `upgrade`, to `de846ad` and back | 411,918 | 84 | all kept |
+| `surface`, `falseroot`, `limits` | | | all kept |
+
+In `sites`, the ten nodes of the site that was paused all ended in the same instant, while they were stopped, and none logged a word. That was the second in which
+the shell that had launched the run ended, so a signal from outside is the likely cause. It is not proven, and the run was not repeated. The request without an outcome is
+[a finding](#what-it-found) of its own.
+
+The aims were 100,000,000 transactions and 100 faults on separate machines, and 1,000,000,000 and 1,000 on one. **All four were missed**, for lack of time.
+`pruning` and `absence` were not run at that commit, and `absence` not at all against this version. Changes after `11782a2`, to the archives' repair
+and to the gateway, have not been through this check.
+
 ## Choices
 
 **Everything is held against the model, and not against another answer.** A feed that agreed with a statement could be wrong in the same way, as both
@@ -32,7 +64,9 @@ A cut stays in force until the venue has served and settled in spite of it, or 3
 | `ca88307` | `backlog` | When others had nearly filled the backlog, a broker that sent 50 small transfers a second was told that *it* was over its share of the ledger: "21 bytes wait, and it may have 0". | The system was wrong. The share now has a floor. |
 | `ca88307` | `disasters` | After an earlier copy was put back, repeats got their results although `/health` said that the ledger held more, and reads with `min_seq` were answered before the comparison was made. The answers were true, but after a fork they would not be. | The system was wrong. Fixed in `06e6986`. |
 | `1e477a7` | `backlog` | For a quarter of a second after a restart of everything with a full backlog, repeats got `settlement_backlog`, which reads as "not applied". The fix above had brought this in. | The system was wrong. They now get `unavailable`, since `320702e`. |
-| `1e477a7` | `pruning` | Twice, a gateway that had run for under 20 ms answered a repeat with `too_large`. Nothing was lost or applied twice. | The system is wrong, or was: see below. |
+| `1e477a7` | `pruning` | Twice, a gateway that had run for under 20 ms answered a repeat with `too_large`. Nothing was lost or applied twice. | The system was wrong. At `9a5e1c3` a gateway whose site was cut off did the same. Fixed in `11782a2`, and not seen since. |
+| `11782a2` | `backlog` | With the budget about 98% full of others' bytes, the modest broker, which held under 1% of it, was told ten times that it was over its share of the ledger. That is what the table in [shares](../docs/shares.md) says, but not its promise that nobody else is refused. | **Open.** The floor of that share is below an equal part. Only the blame is wrong, and it appeared in one run of five. |
+| `11782a2` | `sites` | A request got no answer from a gateway that died, and then `too_large` 901 times from the other. The API's page said to keep sending it until its results come, which they never do. | **Open.** The page was incomplete: such a request has to go in pieces under the same numbers. The check's own writers do not do that yet. |
 
 ## Where the check was wrong
 
@@ -87,3 +121,13 @@ All were on one machine, with the nodes' disks in memory, so a sync cost nothing
 | | `surface`, `limits` | | | all kept |
 | `7758ded` | `backlog` | 271,308 | 58 | all kept, and all 45 forgeries caught |
 | | `limits` | | | all kept |
+| `de846ad` | `remote`, on this machine, with 12 s slots | 4,169,217 | 1 | all kept |
+| `9a5e1c3` | `usual` | 6,001,233 | 97 | **failed: `too_large` for a repeat** |
+| | `sites` | 1,148,928 | 20 | **failed: the same** |
+| | `wide` | 9,720,875 | 92 | all kept |
+| | `backlog` | 301,784 | 61 | all kept |
+| | `clients` | 1,127,193 | 89 | all kept |
+| | `disasters` | 314,222 | 22 | all kept |
+| | `impatient` | 211,529 | 54 | all kept |
+| | `falseroot` | | | all kept |
+| | the others | | | stopped by hand or never begun, to make room for the run at `11782a2` |
