@@ -84,3 +84,12 @@ gateway that could not send to any sequencer, and 232 for a resolver cut from al
 **The small cluster** of [three machines](../deploy/small.txt) does not carry `close` at 80,000 a second. It ran out of cores at 77,000 on one set of machines and 58,000 on another; about a fifth of them went to the virtual network.
 At 40,000 its p99 was 42 and 37 ms, against a target of 30. Killing every process of the leader's machine at that rate cost 215 ms and 1,564 refusals. It carries 80,000 plain transfers with a p99 of 17 ms, which
 [the comparison with Aeron Cluster](../experiments/aeron/README.md) has.
+
+## On the reference cluster
+
+The full cluster could be had only at the very end, and [there](../docs/performance.md#failures) the leader's loss cost 211 to 340 ms, and once 17,411 refusals. Each election was over in
+60 to 110 ms, but the slowest bundles were committed only after 150 to 270. So most of the time goes to a new leader of two cores working off what piled up. That is the thing to attack next.
+
+The logs showed two things that made it worse. In two of five failovers, the new leader resigned within 0.4 s because its followers found it slow, and its successor resigned too. And the refusals were all
+of the venue's own trades, for its share of execution. Now a follower excuses a new leader's first second, and the venue's window is ten times as wide. The same faults then cost 118 to 207 ms in four
+cases, and about 370 ms with 420 refusals in the fifth. That is one run before and one after, with both changes together, so it is weak evidence, and neither change has a test of its own.

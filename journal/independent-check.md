@@ -12,8 +12,11 @@ So someone who had written neither the system nor the first check extended it, a
 ## The last runs
 
 **On separate machines, at `11782a2`, all was kept: 14,536,451 transactions at 90,852 a second, under 39 faults.** It was run once, on 85 machines with
-TLS and 12 s slots, by the `remote` mode with `--rate 80000 --seconds 160`. The faults came one after another. There were 20 losses of power, twice on
-all five sequencers, 18 partitions, some of them one way, and a pause. The archives had private stores, so the store's files and snapshots were not read.
+TLS and 12 s slots, by the `remote` mode with `--rate 80000 --seconds 160`. The faults came one after another. There were 21 losses of power, twice on
+all five sequencers, 17 partitions, some of them one way, and a pause. The archives had private stores, so the store's files and snapshots were not read.
+
+**It was repeated at `077f6a9`, after the fixes for the simulation's stalls, and all was kept: 8,944,525 transactions, under 22 faults.** All sequencers lost power three times,
+and all archives twice. The verdicts of [the first run](../benchmarks/results/reference/check-1.txt) and [the second](../benchmarks/results/reference/check-2.txt) are kept.
 
 **On one machine, at `11782a2`, 12 of 14 scenarios were kept and two failed: 25,861,487 transactions, under 669 faults.** It was run once, on 20 cores, and
 took 713 s. [The verdicts](../benchmarks/results/independent-check/11782a2.txt) list every claim. In no scenario was a transaction lost, repeated or reordered, or a result, leg, read or root wrong.

@@ -74,3 +74,16 @@ That was chance. These are the seeds of 2,000 that catch each (`SEEDS=2000 tests
 | `31aa273` | 89 | 106 |
 
 In the last row, one 200 seeds after another gave from 5 to 14, and from 7 to 15. So a count out of 200 says little about a change.
+
+## A hundred thousand seeds
+
+Version 0.2 had passed 3,000 seeds, and we expected a long run to be a formality. Of 100,800 seeds at `de846ad`, in which work takes time, [24 failed](../benchmarks/results/reference/simulation.txt).
+That is one in 4,200, so the 200 seeds of the tests would hardly ever have met one. Twenty were settlement or an archive's repair standing still for good after several disks were lost,
+and three were requests left unanswered past their deadline. [Their causes](bugs-found.md#found-by-a-long-run-of-the-simulation) were fixed, and all 23 pass now.
+
+Seed 1041757 still fails, and we think that the checker is wrong. The traffic repeats itself, and the checker credits a place in the log to the longest request in doubt that fits it.
+It chose one that was sent 22 s after a shorter one with the same first transaction, which fits too, and then found that it came too early. We confirmed that for the first of its eight
+transactions only, and have not changed the checker.
+
+Of 15,000 more seeds at `077f6a9`, two failed. One was the missed deadline again, whose fix came later. The other, 2022062, still fails and is not understood. All archives lose their disks
+in it, and the checker cannot read a snapshot from the faulty store. In an earlier seed that same message hid a stall of settlement.
