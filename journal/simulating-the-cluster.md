@@ -85,5 +85,6 @@ Seed 1041757 still fails, and we think that the checker is wrong. The traffic re
 It chose one that was sent 22 s after a shorter one with the same first transaction, which fits too, and then found that it came too early. We confirmed that for the first of its eight
 transactions only, and have not changed the checker.
 
-Of 15,000 more seeds at `077f6a9`, two failed. One was the missed deadline again, whose fix came later. The other, 2022062, still fails and is not understood. All archives lose their disks
-in it, and the checker cannot read a snapshot from the faulty store. In an earlier seed that same message hid a stall of settlement.
+Of 15,000 more seeds at `077f6a9`, two failed. One was the missed deadline again, whose fix came later. The other, 2022062, still fails. All archives lose their disks in it,
+and one comes back with an old copy that is damaged. The two empty ones then try to copy it for ever, and settlement stalls. Nothing is lost, since the log and the backup are whole.
+The earlier fix turns to the store only when the log has been pruned; here they should give up on their peer and follow the log. The seed's message is about a snapshot, which hides this.
