@@ -4,31 +4,35 @@
 //! which case an archive is asked for the original results. A read is a hedged request to a resolver or an archive,
 //! which follows an empty bundle through the log if it must cover everything acknowledged so far.
 
+mod repeats;
+mod submissions;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use keelhaul_clearing::{BrokerId, Outcome, Seq};
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     api::{Code, Failure},
-    archive::{ArchiveMessage, Lookup, LookupResult},
+    archive::{ArchiveMessage, LookupResult},
     keys::Keyring,
     log::{KeyChange, LogIndex, LogMessage, StreamId},
-    results::{BundleResult, Disposition, Read, ReadResult, ResultMessage},
+    results::{Read, ReadResult, ResultMessage},
     timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT, Periodic},
-    usage::{GatewayUsage, RequestUsage},
+    usage::GatewayUsage,
 };
 
+use self::repeats::{duplicate, without_lookup};
 use crate::{
-    admission::{Admission, Dequeued, QUEUE_TIMEOUT, is_urgent},
-    call::{Call, Reply, Results, Submission, numbered},
+    admission::Admission,
+    call::{Call, Reply, Results},
     cluster_view::{ClusterView, Overview},
     duplicates::{self, DuplicateLookups, StoreComparison},
     hedged_requests::{HedgedRequests, Query},
-    job::{Job, Task, outcome_unknown},
+    job::{Job, Task},
     keys::Keys,
     proposer::Proposer,
     settings::Settings,
-    stages::{StageTimer, Timing},
+    stages::StageTimer,
     state_export::{StateCursor, StatePage, checkpoint_page, delta_page},
 };
 
@@ -36,12 +40,6 @@ use crate::{
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// How often gateways tell each other what brokers have used.
 const USAGE_PERIOD: Duration = Duration::from_millis(100);
-/// In an outage the channel is given up this much sooner, so that duplicates in it can still get their results.
-const DUPLICATE_LOOKUP_TIME: Duration = Duration::from_millis(600);
-/// How often the clock is looked at while jobs wait.
-const TICK: Duration = Duration::from_millis(50);
-/// Admission bounds the submissions. This bounds the reads that wait for a barrier.
-const UNSENT_JOBS_MAX: usize = 131_072;
 /// Several probes may be lost before the gateway says that it cannot serve reads.
 const PROBE_PERIOD: Duration = FAILOVER_MAX.checked_div(5).unwrap();
 
@@ -183,72 +181,6 @@ impl<Ticket> Gateway<Ticket> {
         self.replies.push((ticket, Err(failure)));
     }
 
-    fn admit(&mut self, job: Job<Ticket>, io: &mut dyn Io) {
-        let now = io.now();
-        let is_submission = matches!(job.task, Task::Submit { .. });
-        let refusal = match (self.cluster.progress.halted, self.cluster.outage(now)) {
-            (Some(_), _) if is_submission => Some(halted()),
-            (_, Some(outage)) => Some(Code::Unavailable.because(outage)),
-            _ if self.cluster.is_backlog_full && job.submission().is_some_and(|it| !is_urgent(it)) => Some(
-                Code::SettlementBacklog.because("too much waits for the base ledger; it drains by itself"),
-            ),
-            // The new part of a repeat may come back from its lookup so late that the queue would keep it past its deadline.
-            _ if now + QUEUE_TIMEOUT > job.arrived_at + GATEWAY_CALL_TIMEOUT => {
-                Some(job.unless_in_doubt(Code::Unavailable.because("the cluster did not answer in time")))
-            }
-            _ => None,
-        };
-        if let Some(failure) = refusal {
-            return self.refuse_unless_duplicate(job, failure, io);
-        }
-        let Some(submission) = job.submission() else {
-            // A flood of reads must not keep the venue from revoking the key that sends it.
-            if self.proposer.unsent.len() < UNSENT_JOBS_MAX || matches!(job.task, Task::SetKey(..)) {
-                return self.send(job);
-            }
-            return self.fail(job.ticket, Code::Overloaded.because("too many reads wait for the log"));
-        };
-        match self.admission.reserve(submission, now) {
-            Ok(reservation) => {
-                self.admission.enqueue(job, reservation, Job::shares_stream_with, now);
-                self.advance_admission(io);
-            }
-            Err(failure) => self.refuse_unadmitted(job, failure, io),
-        }
-    }
-
-    /// Sends on or refuses whatever has waited long enough in its broker's queue.
-    fn advance_admission(&mut self, io: &mut dyn Io) {
-        let now = io.now();
-        while let Some(dequeued) = self.admission.next(now) {
-            match (dequeued, self.cluster.outage(now)) {
-                (Dequeued::Send(job, reservation), _) => {
-                    self.send(Job { admitted_at: now, reservation: Some(reservation), ..job });
-                }
-                // It was not the broker that kept its queue from moving.
-                (Dequeued::Refuse(job, _), Some(outage)) => {
-                    self.refuse_unless_duplicate(job, Code::Unavailable.because(outage), io);
-                }
-                (Dequeued::Refuse(job, failure), None) => self.refuse_unadmitted(job, failure, io),
-            }
-        }
-    }
-
-    fn send(&mut self, job: Job<Ticket>) {
-        // A job that was queued, or comes back from a lookup, is older than the others, and so is its deadline.
-        let place = self.proposer.unsent.iter().rposition(|other| other.arrived_at <= job.arrived_at);
-        self.proposer.unsent.insert(place.map_or(0, |before| before + 1), job);
-    }
-
-    fn refuse_unadmitted(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
-        // Overload passes in a moment, and asking about every request that it refuses would only add to it.
-        if failure.code == Code::Overloaded && failure.share.is_none() {
-            self.fail(job.ticket, failure);
-        } else {
-            self.refuse_unless_duplicate(job, failure, io);
-        }
-    }
-
     /// Tells the other gateways what brokers have used here, and asks for the limits on cost if they have changed.
     fn share_usage(&mut self, io: &mut dyn Io) {
         let (now, progress) = (io.now(), &self.cluster.progress);
@@ -269,242 +201,6 @@ impl<Ticket> Gateway<Ticket> {
             self.cluster.on_keys_version(self.id, usage.keys_version);
             for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
                 io.send(other, Message::Usage(usage.clone()));
-            }
-        }
-    }
-
-    /// A refusal that may last must not keep a broker from learning what became of an earlier attempt.
-    fn refuse_unless_duplicate(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
-        let Some(submission @ Submission { stream: Some((stream, _)), .. }) = job.submission() else {
-            return self.fail(job.ticket, failure);
-        };
-        if !self.cluster.has_resolver(io.now()) || self.cluster.fork_guard.doubt().is_some() {
-            return self.fail(job.ticket, without_lookup(failure));
-        }
-        if !self.duplicate_lookups.begin(submission) {
-            // A refusal for a share would let the broker think that these numbers are known to be unused.
-            let failure =
-                if failure.share.is_some() { job.unless_in_doubt(too_many_duplicates()) } else { failure };
-            return self.fail(job.ticket, failure);
-        }
-        let read = Read::Stream(stream.clone());
-        let query = Query::Read {
-            reader: stream.broker,
-            read,
-            min_seq: self.cluster.progress.executed,
-            min_index: LogIndex(0),
-        };
-        let deadline = (job.arrived_at + GATEWAY_CALL_TIMEOUT).min(io.now() + ROUND_TRIP_MAX);
-        self.request(query, Continuation::Refusal(job, failure), deadline, io);
-    }
-
-    /// Sends, repeats and gives up what is due, and says when more will be.
-    fn advance_proposer(&mut self, io: &mut dyn Io) -> Time {
-        let now = io.now();
-        let can_only_look_up = self.cluster.outage(now).is_some() && self.cluster.has_resolver(now);
-        let timeout = if can_only_look_up {
-            GATEWAY_CALL_TIMEOUT - DUPLICATE_LOOKUP_TIME
-        } else {
-            GATEWAY_CALL_TIMEOUT
-        };
-        if self.proposer.oldest_arrival().is_some_and(|arrived_at| now >= arrived_at + timeout) {
-            self.abandon_channel(io);
-        }
-        let outage = self.cluster.outage(now);
-        let is_lost = |job: &mut Job<Ticket>| {
-            outage.is_some() || now >= job.arrived_at + GATEWAY_CALL_TIMEOUT - ROUND_TRIP_MAX
-        };
-        while let Some(mut job) = self.proposer.unsent.pop_front_if(is_lost) {
-            self.release(&mut job, None);
-            let failure =
-                Code::Unavailable.because(outage.as_deref().unwrap_or("the cluster is not answering"));
-            self.refuse_unless_duplicate(job, failure, io);
-        }
-        let leader = self.cluster.sequencers.leader.filter(|_| self.cluster.is_connected(now));
-        let bundle_at = leader.and_then(|leader| self.proposer.propose(leader.id, leader.committed, io));
-        let retry_at = self.proposer.retry(&self.cluster, io);
-        bundle_at.into_iter().chain(retry_at).fold(now + TICK, Time::min)
-    }
-
-    fn abandon_channel(&mut self, io: &mut dyn Io) {
-        self.cluster.await_resolvers();
-        for mut job in self.proposer.abandon() {
-            self.release(&mut job, None);
-            let failure = match job.task {
-                Task::Barrier(_) => Code::Unavailable.because("the cluster did not answer in time"),
-                _ => outcome_unknown(),
-            };
-            self.refuse_unless_duplicate(job, failure, io);
-        }
-    }
-
-    fn release(&mut self, job: &mut Job<Ticket>, usage: Option<RequestUsage>) {
-        if let Some(reservation) = job.reservation.take() {
-            self.admission.finish(reservation, usage);
-        }
-    }
-
-    fn on_bundle_result(&mut self, answer: &BundleResult, io: &mut dyn Io) {
-        let now = io.now();
-        let jobs = self.proposer.take_answered(answer.channel, answer.number, now);
-        let Some(admitted_at) = jobs.iter().map(|job| job.admitted_at).min() else { return };
-        self.confirmed += answer.outcomes.len() as u64;
-        // Duplicates have no outcome, but they were in flight, and after a failover they are much of what is answered.
-        let answered: usize = jobs.iter().map(|job| job.task.size().0).sum();
-        if answered > 0 {
-            self.admission.on_results(answered as u64, now - admitted_at, now);
-        }
-        self.cluster.note_executed(answer.seq);
-        let (mut dispositions, mut outcomes) = ((0..).zip(&answer.dispositions), answer.outcomes.iter());
-        let mut usages = answer.usage.iter().copied();
-        for mut job in jobs {
-            match job.task {
-                Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq)),
-                Task::Barrier(Some((reader, read))) => {
-                    let query = Query::Read { reader, read, min_seq: answer.seq, min_index: answer.index };
-                    self.request(
-                        query,
-                        Continuation::Reply(job.ticket),
-                        job.arrived_at + GATEWAY_CALL_TIMEOUT,
-                        io,
-                    );
-                }
-                Task::Submit { .. } | Task::SetKey(..) => {
-                    let (place, &disposition) = dispositions.next().expect("every request has a disposition");
-                    let usage = usages.next().unwrap_or_default();
-                    self.release(
-                        &mut job,
-                        matches!(disposition, Disposition::Sequenced { .. }).then_some(usage),
-                    );
-                    let timing = self.stages.timing(answer, place, job.arrived_at, job.sent_at, now);
-                    self.finish_job(job, disposition, answer.seq, timing, &mut outcomes, io);
-                }
-            }
-        }
-    }
-
-    fn finish_job(
-        &mut self,
-        job: Job<Ticket>,
-        disposition: Disposition,
-        reached: Seq,
-        timing: Timing,
-        outcomes: &mut impl Iterator<Item = Outcome>,
-        io: &mut dyn Io,
-    ) {
-        let failure = match disposition {
-            Disposition::Sequenced { first, count } if first <= job.arrived_after => {
-                self.cluster.fork_guard.note_reused(first);
-                outcomes.take(count as usize).for_each(drop);
-                outcome_unknown()
-            }
-            Disposition::Sequenced { first, count } => {
-                let Task::Submit { submission, mut original_results } = job.task else {
-                    panic!("only submissions are sequenced")
-                };
-                self.waits.observe(count.into(), io.now() - job.arrived_at);
-                self.stages.record(timing, submission.broker, first, count);
-                original_results.extend(numbered(first, outcomes.take(count as usize)));
-                return self.reply(job.ticket, Reply::Results(original_results, Some(timing)));
-            }
-            Disposition::KeySet => return self.reply(job.ticket, Reply::Reached(reached)),
-            Disposition::AuthorRevoked => Code::Unauthenticated.because("this key has just been revoked"),
-            // An earlier copy of the request may have been sequenced while the key still worked.
-            Disposition::Unauthorized => job.unless_in_doubt(
-                Code::Unauthenticated.because("this key has just been revoked, or has expired"),
-            ),
-            Disposition::LastVenueKey => {
-                Code::Forbidden.because("this is the venue's last key: add another first")
-            }
-            Disposition::Repeat { next } => return self.look_up_original(job, next, io),
-            Disposition::OutOfOrder { next } => {
-                Code::OutOfOrder.because(format_args!("the stream expects number {next}")).with_next(next)
-            }
-            Disposition::TooManyStreams => Code::Forbidden.because("this broker may open no more streams"),
-            Disposition::StreamEnded => {
-                job.unless_in_doubt(Code::Pruned.because("this temporary stream has ended: open a new one"))
-            }
-            Disposition::TooManyKeys => Code::Forbidden.because("the venue may add no more keys"),
-            Disposition::Halted => halted(),
-        };
-        self.fail(job.ticket, failure);
-    }
-
-    /// Goes on with a refusal, now that the stream is known to expect `next`.
-    fn resume_refusal(&mut self, job: Job<Ticket>, failure: Failure, next: u64, io: &mut dyn Io) {
-        self.duplicate_lookups.end(duplicate(&job));
-        match &job.task {
-            Task::Submit { submission: Submission { stream: Some((_, first)), .. }, .. } if *first < next => {
-                self.look_up_original(job, next, io);
-            }
-            _ => self.fail(job.ticket, failure),
-        }
-    }
-
-    fn look_up_original(&mut self, job: Job<Ticket>, next: u64, io: &mut dyn Io) {
-        let submission @ Submission { stream: Some((stream, first)), transactions, .. } = duplicate(&job)
-        else {
-            panic!("only a submission on a stream can be a repeat");
-        };
-        if !self.duplicate_lookups.begin(submission) {
-            let failure = job.unless_in_doubt(too_many_duplicates());
-            return self.fail(job.ticket, failure);
-        }
-        let count = (next - first).min(transactions.len() as u64) as u32;
-        let query = Query::Lookup(Lookup::StreamRange { stream: stream.clone(), first: *first, count });
-        let deadline = job.arrived_at + GATEWAY_CALL_TIMEOUT;
-        self.request(query, Continuation::Duplicate(job, next), deadline, io);
-    }
-
-    /// Ends a repeat that no archive has spoken of in time.
-    fn give_up_duplicate(&mut self, job: Job<Ticket>) {
-        self.duplicate_lookups.end(duplicate(&job));
-        self.fail(job.ticket, outcome_unknown());
-    }
-
-    /// Goes on with a repeat, now that an archive has said what its numbers were used for.
-    fn on_original(&mut self, mut job: Job<Ticket>, next: u64, result: LookupResult, io: &mut dyn Io) {
-        self.duplicate_lookups.end(duplicate(&job));
-        match duplicates::match_original(&mut job, next, result) {
-            Err(failure)
-                if failure.code == Code::AlreadyApplied && self.duplicate_lookups.begin(duplicate(&job)) =>
-            {
-                let deadline = (job.arrived_at + GATEWAY_CALL_TIMEOUT).min(io.now() + 2 * ROUND_TRIP_MAX);
-                let comparison = StoreComparison::new(duplicate(&job), next, deadline);
-                return self.compare_with_store(job, comparison, None, io);
-            }
-            Err(failure) => return self.fail(job.ticket, failure),
-            Ok(()) => {}
-        }
-        match job.task {
-            Task::Submit { submission, original_results } if submission.transactions.is_empty() => {
-                self.reply(job.ticket, Reply::Results(original_results, None));
-            }
-            // The rest of the request is new.
-            _ => self.admit(job, io),
-        }
-    }
-
-    fn compare_with_store(
-        &mut self,
-        job: Job<Ticket>,
-        mut comparison: StoreComparison,
-        found: Option<LookupResult>,
-        io: &mut dyn Io,
-    ) {
-        match comparison.step(duplicate(&job), found) {
-            Ok(lookup) => {
-                let deadline = comparison.deadline;
-                self.request(
-                    Query::Lookup(lookup),
-                    Continuation::OldDuplicate(job, comparison),
-                    deadline,
-                    io,
-                );
-            }
-            Err(verdict) => {
-                self.duplicate_lookups.end(duplicate(&job));
-                self.fail(job.ticket, verdict);
             }
         }
     }
@@ -757,26 +453,4 @@ impl<Ticket> Node for Gateway<Ticket> {
         }
         self.admission.report(self.proposer.report(self.stages.report(report)))
     }
-}
-
-fn duplicate<Ticket>(job: &Job<Ticket>) -> &Submission {
-    job.submission().expect("only a submission can be a duplicate")
-}
-
-/// What becomes of a refusal if nobody can say whether the request is a repeat. One for the backlog, its size or a
-/// share would let the broker think that its numbers are known to be unused.
-fn without_lookup(refusal: Failure) -> Failure {
-    if matches!(refusal.code, Code::SettlementBacklog | Code::TooLarge) || refusal.share.is_some() {
-        Code::Unavailable.because("this gateway cannot tell at the moment whether the request is a repeat")
-    } else {
-        refusal
-    }
-}
-
-fn too_many_duplicates() -> Failure {
-    Code::Overloaded.because("this broker has too many requests that may be duplicates under way")
-}
-
-fn halted() -> Failure {
-    Code::Halted.because("a challenge was upheld, and the venue takes no more transactions")
 }
