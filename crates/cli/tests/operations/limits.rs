@@ -126,12 +126,36 @@ fn pruning_frees_disks_and_what_was_pruned_can_still_be_exported() {
     };
     export();
     // With the store's history lost too, the base ledger still has it.
-    for folder in ["store/transactions", "store/index"] {
-        fs::remove_dir_all(dir.path().join(folder)).unwrap();
-    }
+    let lose_history = || {
+        let trash = TempDir::new_in(&dir).unwrap();
+        // A folder is moved away whole, because an archive may begin to fill it again at once.
+        for folder in ["transactions", "index"] {
+            let moved = fs::rename(dir.path().join("store").join(folder), trash.path().join(folder));
+            assert!(moved.is_ok() || !dir.path().join("store").join(folder).exists(), "{moved:?}");
+        }
+    };
+    let read = |from| threads.block_on(client.log(from, 100)).map_err(|failure| failure.code);
+    lose_history();
+    // An archive that has yet to notice still answers from its cache, and the first to notice stores those
+    // answers again. So the gap may begin anywhere, or close.
     until("the loss is noticed", || {
-        threads.block_on(client.log(Seq(1), 1)).is_err_and(|failure| failure.code == Code::Pruned)
+        let mut next = Seq(1);
+        while next.0 <= BALLAST_COUNT as u64 {
+            match read(next) {
+                Ok(page) => next = page.next,
+                Err(code) => return code == Code::Pruned,
+            }
+        }
+        dir.path().join("store/index").exists() && watcher.status().stored >= BALLAST_COUNT as u64
     });
+    export();
+
+    // Archives that start after the loss have no cache, so now the ledger alone has the first transaction.
+    let archives: Vec<_> = cluster.nodes().into_iter().filter(|id| id.role == Role::Archive).collect();
+    archives.iter().for_each(|&id| cluster.kill(id).unwrap());
+    lose_history();
+    archives.iter().for_each(|&id| cluster.restart(id).unwrap());
+    until("the first transaction is known to be lost", || read(Seq(1)).err() == Some(Code::Pruned));
     export();
     assert_eq!(cluster.ended(), []);
 }
