@@ -82,7 +82,7 @@ Each of these failed a run. None was mended by changing a seed, a rate or a limi
 | expected a gateway to keep 4,096 silent connections | Strangers now have 2,048. | Both budgets are tried. |
 | left `by` out where the venue named a broker | It was a slip in the check's own JSON. | Mended. |
 | took a file that `submit` had split for a request torn apart | The clients split costly requests, as documented. | They get requests that they must split, and each transaction is traced. |
-| expected `unauthenticated` for a revoked read-only key, from a gateway that was cut off | That gateway had not heard of the revocation, and said `forbidden`. | Revocation is tried with a key that could write. |
+| expected `unauthenticated` for a revoked read-only key, from a gateway that was cut off | That gateway had not heard of the revocation, and said `forbidden`. | Under faults such a key may get either refusal, and nothing of it may be sequenced. With no fault it must get `unauthenticated`. |
 | gave a machine that was replaced twice the address 127.0.2.300 | `init` now checks hosts. | Mended. |
 | kept `audit --follow` running with the old `ca.pem` after a rotation | Clients need the new one. | It is started anew, as is the Python client. |
 | expected a gateway with slow links to send its clients away | It now reports its distance, and the client chooses. | It must report a distance much longer than the other's. |

@@ -78,12 +78,14 @@ func (r *run) abuseKeys() {
 		if r.ask(r.anyGateway(), 0, "/v1/keys", fmt.Appendf(nil, `{"broker":%d,"read_only":%t}`, hostileBroker, readOnly), &made).Code != "ok" {
 			return
 		}
+		// A gateway that is cut off has not heard of the revocation, and refuses a read-only key for being that.
+		afterwards := "unauthenticated"
 		if readOnly {
+			afterwards = "read-only"
 			submitEverywhere("read-only", made.Key)
-			continue
 		}
 		if r.request("DELETE", r.Gateways[r.anyGateway()]+"/v1/keys/"+made.ID, r.Keys[0], nil, nil).Code == "ok" {
-			submitEverywhere("unauthenticated", made.Key)
+			submitEverywhere(afterwards, made.Key)
 		}
 	}
 }

@@ -138,14 +138,17 @@ func (r *run) keys() {
 	r.expect(private, "not_found", r.ask(0, 2, "/v1/streams/set-up/1", nil, nil))
 	r.expect(private, "forbidden", r.ask(0, 2, "/v1/keys", []byte(`{"broker":1}`), nil))
 	r.expect(keyed, "unauthenticated", r.exchange(r.Gateways[0]+"/v1/status", "", nil, nil))
-	var made struct{ ID, Key string }
-	r.expect(keyed, "ok", r.ask(0, 0, "/v1/keys", []byte(`{"broker":1}`), &made))
-	for _, gateway := range r.Gateways {
-		r.expect(keyed, "ok", r.exchange(gateway+"/v1/query", made.Key, query, nil))
-	}
-	r.command(keyed, 0, "", "keys", "--cluster", r.path, "revoke", made.ID)
-	for _, gateway := range r.Gateways {
-		r.expect(keyed, "unauthenticated", r.exchange(gateway+"/v1/query", made.Key, query, nil))
+	for _, readOnly := range []bool{false, true} {
+		var made struct{ ID, Key string }
+		r.expect(keyed, "ok", r.ask(0, 0, "/v1/keys", fmt.Appendf(nil, `{"broker":1,"read_only":%t}`, readOnly), &made))
+		for _, gateway := range r.Gateways {
+			r.expect(keyed, "ok", r.exchange(gateway+"/v1/query", made.Key, query, nil))
+		}
+		r.command(keyed, 0, "", "keys", "--cluster", r.path, "revoke", made.ID)
+		for _, gateway := range r.Gateways {
+			r.expect(keyed, "unauthenticated", r.exchange(gateway+"/v1/query", made.Key, query, nil))
+			r.expect(keyed, "unauthenticated", r.exchange(gateway+"/v1/transactions", made.Key, []byte(`{"txs":[`+payment+`]}`), nil))
+		}
 	}
 	for _, key := range []string{"", r.Keys[0]} {
 		r.expect("only the ledger token may rewrite", "forbidden", r.exchange(r.Ledgers[0]+"/v1/rewrite", key, []byte(`{"depth":1,"replace":false}`), nil))
