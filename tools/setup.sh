@@ -46,7 +46,7 @@ need_python() {
     for package in "$@"; do
         "$environment/bin/pip" show --quiet "$package" 2> /dev/null && continue
         announce "the Python package $package, into $environment"
-        "$environment/bin/pip" install --quiet "$package"
+        "$environment/bin/pip" install --quiet --constraint tools/python-versions.txt "$package"
     done
     export PATH="$environment/bin:$PATH"
 }

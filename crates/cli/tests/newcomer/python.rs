@@ -10,7 +10,8 @@ fn the_python_client_installs_is_well_typed_and_passes_its_tests() {
     let Some(_) = find_or_skip(&["python3"], "the Python client") else { return };
     let clone = fresh_clone();
     let mut terminal = Terminal::open(clone.path());
-    terminal.succeed("python3 -m venv .venv && . .venv/bin/activate && pip install './clients/python[test]'");
+    terminal.succeed("python3 -m venv .venv && . .venv/bin/activate");
+    terminal.succeed("pip install --constraint tools/python-versions.txt './clients/python[test]'");
     terminal.succeed("cd clients/python && mypy --cache-dir /dev/null");
     let printed =
         terminal.succeed(&format!("KEELHAUL_PROGRAM='{PROGRAM}' python -B -m unittest discover -vs tests"));
