@@ -5,10 +5,7 @@
 use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
-    os::unix::{
-        fs::{PermissionsExt, symlink},
-        process::CommandExt,
-    },
+    os::unix::{fs::symlink, process::CommandExt},
     path::Path,
     process::{Child, Command, Stdio},
     sync::mpsc::{self, Receiver},
@@ -31,10 +28,6 @@ pub fn fresh_clone() -> TempDir {
     CLONED.iter().for_each(|name| symlink(repository().join(name), place(name)).unwrap());
     fs::create_dir_all(place("target/release")).unwrap();
     symlink(PROGRAM, place("target/release/keelhaul")).unwrap();
-    fs::create_dir(place("stand-ins")).unwrap();
-    let cargo = format!("#!/bin/sh\necho cargo {}\n", env!("CARGO_PKG_RUST_VERSION"));
-    fs::write(place("stand-ins/cargo"), cargo).unwrap();
-    fs::set_permissions(place("stand-ins/cargo"), fs::Permissions::from_mode(0o755)).unwrap();
     clone
 }
 
@@ -60,7 +53,11 @@ impl Terminal {
         shell.current_dir(clone).env_remove("CARGO_TARGET_DIR").env_remove("KEELHAUL_KEY").process_group(0);
         let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let mut terminal = Self { lines: pieces(shell.stdout.take().unwrap(), b'\n'), shell };
-        terminal.succeed("PATH=$PWD/stand-ins:$PATH; export no_proxy=127.0.0.1,$no_proxy; set -o pipefail");
+        // A script would not do: it cannot be run while a process that another test was starting as it was written
+        // still has it open.
+        let version = env!("CARGO_PKG_RUST_VERSION");
+        terminal.succeed(&format!("cargo() {{ echo cargo {version}; }}; export -f cargo"));
+        terminal.succeed("export no_proxy=127.0.0.1,$no_proxy; set -o pipefail");
         terminal
     }
 
