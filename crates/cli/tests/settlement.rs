@@ -1,6 +1,8 @@
 //! Settlement on real processes: audits, proofs and challenges through the command line.
 
 mod common;
+#[path = "common/gateways.rs"]
+mod gateways;
 
 use std::{
     path::Path,
@@ -24,7 +26,7 @@ use keelhaul_workload::{Params, Workload};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::common::until;
+use crate::{common::until, gateways::each_gateway_alone};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul");
 
@@ -227,7 +229,13 @@ impl Venue {
             let nodes = self.own_nodes().into_iter().filter(|id| id.role == role);
             until("health fails", || !nodes.clone().any(|id| self.cluster.is_ready(id)));
         }
-        assert_eq!(self.try_submit(&[transaction]).unwrap_err().code, Code::Unavailable);
+        for manifest in each_gateway_alone(&self.cluster.manifest()) {
+            let answer = self.runtime.block_on(async {
+                let client = Client::new(keelhaul_client::Options::of(&manifest)).unwrap();
+                client.new_stream().submit([&transaction].into_iter().collect()).await
+            });
+            assert_eq!(answer.unwrap_err().code, Code::Unavailable);
+        }
         self.assert_ledger_holds();
     }
 }

@@ -4,11 +4,12 @@ use std::fs;
 
 use keelhaul_clearing::{Seq, json::parse};
 use keelhaul_client::{Client, Code, OnRefusal, Options};
+use keelhaul_manifest::Manifest;
 use keelhaul_node::Config;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::{Caller, Refused, TIMEOUT, Venue, assert_refused, transfer, until};
+use crate::{Caller, Refused, TIMEOUT, Venue, assert_refused, gateways::each_gateway_alone, transfer, until};
 
 #[tokio::test]
 async fn every_forbidden_access_is_refused() {
@@ -25,7 +26,9 @@ async fn try_every_forbidden_access(mut venue: Venue) {
     two.submit("desk", 1, json!([transfer(20, 21, 5), transfer(20, 10, 5)])).await.unwrap();
     a_broker_sees_only_its_own(&one).await;
     a_broker_acts_only_as_itself(&one).await;
-    grpc_is_guarded_too(&venue).await;
+    for manifest in each_gateway_alone(&venue.manifest) {
+        grpc_is_guarded_too(&manifest).await;
+    }
     an_api_key_means_nothing_to_the_base_ledger(&venue).await;
     a_revoked_key_stays_revoked(&mut venue).await;
     no_secret_is_logged(&venue);
@@ -81,12 +84,12 @@ async fn a_broker_acts_only_as_itself(one: &Caller) {
     assert_refused(stranger.get("/v1/status").await, 401, "unauthenticated");
 }
 
-async fn grpc_is_guarded_too(venue: &Venue) {
-    let options = Options { timeout: TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
+async fn grpc_is_guarded_too(manifest: &Manifest) {
+    let options = Options { timeout: TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
     let client = Client::new(options.clone()).unwrap();
     let as_venue = parse(transfer(20, 10, 5).to_string().as_bytes(), Some(Default::default())).unwrap();
     let submit = async |client: Client| client.new_stream().submit([&as_venue].into_iter().collect()).await;
-    let broker = client.with_key(&venue.manifest.keys[&1]);
+    let broker = client.with_key(&manifest.keys[&1]);
     assert_eq!(broker.balances(Seq(0)).await.unwrap_err().code, Code::Forbidden);
     assert_eq!(submit(broker).await.unwrap_err().code, Code::Forbidden);
     assert_eq!(submit(client.with_key("guess")).await.unwrap_err().code, Code::Unauthenticated);

@@ -6,6 +6,8 @@ mod contract;
 mod description;
 mod faults;
 mod floods;
+#[path = "../common/gateways.rs"]
+mod gateways;
 #[path = "../common/programs.rs"]
 mod programs;
 mod refusals;

@@ -11,6 +11,7 @@ use tempfile::TempDir;
 
 use crate::{
     broker::{Broker, Connection},
+    gateways::each_gateway_alone,
     node,
     process::{Running, keelhaul},
     start, until,
@@ -76,7 +77,7 @@ fn the_backlog_brake_engages_and_releases_by_itself() {
     let watcher = Connection::new(&cluster.manifest());
     let options = keelhaul_client::Options {
         timeout: crate::TIMEOUT,
-        ..keelhaul_client::Options::of(&cluster.manifest())
+        ..keelhaul_client::Options::of(&each_gateway_alone(&cluster.manifest()).next().unwrap())
     };
     let stream = watcher.threads.block_on(async { Client::new(options) }).unwrap().new_stream();
     let mut acknowledged = 0;

@@ -8,6 +8,8 @@ mod chaos;
 mod common;
 mod deployment;
 mod equivalence;
+#[path = "../common/gateways.rs"]
+mod gateways;
 mod kept_venues;
 mod limits;
 mod maxima;

@@ -16,7 +16,7 @@ use keelhaul_protocol::api::{self, REQUEST_TRANSACTIONS_MAX};
 use keelhaul_sequencing::{STREAMS_PER_BROKER_MAX, TEMPORARY_STREAMS_PER_BROKER_MAX};
 use tempfile::TempDir;
 
-use crate::{broker::Connection, start, until};
+use crate::{broker::Connection, gateways::each_gateway_alone, start, until};
 
 const BROKERS: u16 = 200;
 /// The most that one query may name.
@@ -142,7 +142,7 @@ fn reach_every_limit_and_restart(scale: &Scale) {
     let venue = Connection::new(&cluster.manifest());
     venue.threads.block_on(open_venue(&venue.client, scale));
     with_every_broker(&cluster.manifest(), scale, reach_limits);
-    with_every_broker(&cluster.manifest(), scale, check_limits);
+    each_gateway_alone(&cluster.manifest()).for_each(|one| with_every_broker(&one, scale, check_limits));
     let last = Seq(venue.status().sequenced);
     until("there is a checkpoint", || venue.metric("archive", "checkpoint_index") > 0);
     println!("{last} transactions after {:?}", began.elapsed());
@@ -153,7 +153,7 @@ fn reach_every_limit_and_restart(scale: &Scale) {
     let mut cluster = start(&dir, Options::default());
     cluster.wait_until_ready(&cluster.nodes()).unwrap();
     println!("every node was healthy {:?} after the restart", began.elapsed());
-    with_every_broker(&cluster.manifest(), scale, check_limits);
+    each_gateway_alone(&cluster.manifest()).for_each(|one| with_every_broker(&one, scale, check_limits));
     let venue = Connection::new(&cluster.manifest());
     let keys = venue.threads.block_on(venue.client.keys()).unwrap();
     assert_eq!(keys.len(), 1 + usize::from(BROKERS) * (1 + scale.keys_per_broker));
