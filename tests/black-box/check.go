@@ -3,6 +3,7 @@ package main
 // The verdict. Each claim counts how often it was put to the test, so one that was never tested shows as such.
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,8 +26,7 @@ type checker struct {
 	order   []int    // the chunks, in the log's order
 	acks    []ack    // by time; seq is the highest so far
 	headers []header
-
-	batchTransactions, batchResults []byte // encoded, since the last header that the replay passed
+	reached mark // by the ledger's last entry
 }
 
 type ack struct {
@@ -34,18 +34,35 @@ type ack struct {
 	seq uint64
 }
 
-// observed begins a verdict with the claims that were judged while the cluster ran.
+func newChecker(record *Record) *checker {
+	return &checker{Record: record, claims: map[string]*tally{}, counts: map[string]int{}}
+}
+
+// observed is a verdict of only the claims that were judged while the cluster ran.
 func observed(record *Record) *checker {
-	c := &checker{Record: record, claims: map[string]*tally{}, counts: map[string]int{}}
-	for _, o := range record.Observations {
-		c.hold(o.Claim, o.Kept, "%s", o.Evidence)
-	}
+	c := newChecker(record)
+	c.checkObservations()
 	return c
 }
 
-func check(record *Record) *checker {
-	c := observed(record)
+func (c *checker) checkObservations() {
+	for _, o := range c.Observations {
+		c.hold(o.Claim, o.Kept, "%s", o.Evidence)
+	}
+}
+
+func check(record *Record) *checker { return checkHistory(record).checkRest() }
+
+// checkRest looks at the parts of the record that may still have grown during checkHistory.
+func (c *checker) checkRest() *checker {
 	c.hold("1 the cluster heals by itself, and settlement catches up", len(c.Failures) == 0, "%q", c.Failures)
+	c.checkObservations()
+	c.checkAudits()
+	return c
+}
+
+func checkHistory(record *Record) *checker {
+	c := newChecker(record)
 	c.placeChunks()
 	c.checkAcknowledgements()
 	c.checkOrder()
@@ -80,6 +97,19 @@ func (c *checker) holdOften(claim string, kept bool, evidence func() string) boo
 		}
 	}
 	return kept
+}
+
+// absorb adds the tallies of a part of the check.
+func (c *checker) absorb(part *checker) {
+	for claim, theirs := range part.claims {
+		t := cmp.Or(c.claims[claim], &tally{})
+		t.tested, t.broken = t.tested+theirs.tested, t.broken+theirs.broken
+		t.examples = append(t.examples, theirs.examples[:min(len(theirs.examples), examplesMax-len(t.examples))]...)
+		c.claims[claim] = t
+	}
+	for name, count := range part.counts {
+		c.counts[name] += count
+	}
 }
 
 func (c *checker) acknowledgedBefore(moment time.Duration) uint64 {

@@ -6,7 +6,10 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"sort"
+	"sync/atomic"
 	"time"
 
 	"keelhaul/independent-check/model"
@@ -30,44 +33,77 @@ type view struct {
 	broken        bool
 }
 
-// A tab adds up the lines that a statement ought to have.
+// A tab adds up the lines that a statement ought to have, from each stretch that it reaches into.
 type tab struct {
 	*Statement
-	lines, transactions, digest, lastSeq uint64
+	lines, transactions, digest atomic.Uint64
 }
 
+type openTab struct {
+	*tab
+	lastSeq uint64
+}
+
+// The books are those of one stretch, and have tallies of their own.
 type books struct {
 	*checker
+	stretch
 	waiting, open []*view // waiting ones by their beginnings
-	tabs          map[uint32][]*tab
+	tabs          map[uint32][]*openTab
 	days          map[int64][2]uint64 // each business day's first and last transaction
-	legsThrough   map[uint64]uint64   // how many legs there are, up to each `stored` that a status gave
+	legsThrough   map[uint64]uint64   // how many legs the stretch has, up to each `stored` that a status gave
 	legCount      uint64
 	storedLegs    []StoredRow
 	storeBroken   bool
 	day           int64
 	dayText       string
+
+	batchTransactions, batchResults []byte // encoded, since the last header that the replay passed
 }
 
-func (c *checker) openBooks() *books {
-	b := &books{checker: c, tabs: map[uint32][]*tab{}, days: map[int64][2]uint64{}, legsThrough: map[uint64]uint64{}, day: -1}
+// share gives a stretch's part of a list that ought to be in order, and to lie within from and next. The parts
+// leave nothing out even if it does not, so an item that is out of place is found by the stretch that gets it.
+func share[T any](s stretch, list []T, from, next uint64, seqOf func(T) uint32) []T {
+	start, end := 0, len(list)
+	if from < s.first {
+		start = sort.Search(len(list), func(i int) bool { return uint64(seqOf(list[i])) >= s.first })
+	}
+	if next > s.next {
+		end = sort.Search(len(list), func(i int) bool { return uint64(seqOf(list[i])) >= s.next })
+	}
+	return list[start:end]
+}
+
+func (c *checker) openBooks(s stretch, tabs []*tab) *books {
+	b := &books{checker: newChecker(c.Record), stretch: s, tabs: map[uint32][]*openTab{}, days: map[int64][2]uint64{}, legsThrough: map[uint64]uint64{}, day: -1}
+	reachesIn := func(from, next uint64) bool { return from < s.next && max(from+1, next) > s.first }
+	watch := func(v *view) {
+		v.rest = share(s, v.rest, v.from, v.next, func(seen Sighting) uint32 { return seen.Seq })
+		b.waiting = append(b.waiting, v)
+	}
 	for _, page := range c.Pages {
-		if page.Code == "ok" {
-			b.waiting = append(b.waiting, &view{"4 a page of the log is what its broker may see of the last log", page.describe(), page.Broker, page.From, page.Next, sightings(page.Entries), false})
+		if page.Code == "ok" && reachesIn(page.From, page.Next) {
+			watch(&view{"4 a page of the log is what its broker may see of the last log", page.describe(), page.Broker, page.From, page.Next, sightings(page.Entries), false})
 		}
 	}
 	for _, feed := range c.Feeds {
-		c.counts["feed: connections"] += feed.Connections
-		c.counts["feed: entries"] += len(feed.Seen)
-		c.hold("feed: an event's id is its seq, and none comes after the feed has looked past it", len(feed.Disorders) == 0, "broker %d: %q", feed.Broker, feed.Disorders)
-		b.waiting = append(b.waiting, &view{"feed: it has each of its broker's entries once and in order, and no other", "in its feed", feed.Broker, 1, feed.Next, feed.Seen, false})
+		if reachesIn(1, feed.Next) {
+			watch(&view{"feed: it has each of its broker's entries once and in order, and no other", "in its feed", feed.Broker, 1, feed.Next, feed.Seen, false})
+		}
 	}
 	slices.SortFunc(b.waiting, func(one, other *view) int { return cmp.Compare(one.from, other.from) })
+	for _, t := range tabs {
+		if s.first > 1 && t.From <= s.first && s.first <= t.To { // the stop that opens it lies in an earlier stretch
+			b.tabs[t.Account] = append(b.tabs[t.Account], &openTab{tab: t})
+		}
+	}
 	for _, count := range c.StoreCounts {
-		b.legsThrough[count.Stored] = 0
+		if s.first <= count.Stored && count.Stored < s.next {
+			b.legsThrough[count.Stored] = 0
+		}
 	}
 	if c.Store != nil {
-		b.storedLegs = c.Store.Legs
+		b.storedLegs = share(s, c.Store.Legs, 1, math.MaxUint64, func(row StoredRow) uint32 { return row.Seq })
 	}
 	return b
 }
@@ -158,13 +194,12 @@ func (b *books) closeView(v *view) {
 func (b *books) compareSighting(v *view, s step, entry *Entry) {
 	seen, due := v.rest[0], entry.sighting()
 	if v.broker != 0 && v.broker != s.tx.By {
-		var own digest
+		due.Legs = 0
 		for _, leg := range s.state.Legs() {
 			if touched(leg, s.state)>>v.broker&1 == 1 {
-				own = own.addLeg(leg)
+				due.Legs = addLeg(due.Legs, leg)
 			}
 		}
-		due.Legs = uint32(own)
 	}
 	if v.broker != 0 && v.broker != s.chunk.Broker {
 		due.Reference = 0
@@ -177,23 +212,27 @@ func (b *books) compareSighting(v *view, s step, entry *Entry) {
 	v.broken = v.broken || seen != due
 }
 
-// scheduleStatements opens a tab before each statement's first transaction, and closes it after its last.
-func (b *books) scheduleStatements(at func(uint64, func(*model.State))) {
-	for i := range b.Statements {
-		s := &b.Statements[i]
-		if s.Code != "ok" || !b.hold("statements: the range is the one that was asked for", s.From > 0 && s.To+1 >= s.From, "%+v", *s) {
-			continue
+func (c *checker) openTabs() (tabs []*tab) {
+	for i := range c.Statements {
+		s := &c.Statements[i]
+		if s.Code == "ok" && c.hold("statements: the range is the one that was asked for", s.From > 0 && s.To+1 >= s.From, "%+v", *s) {
+			tabs = append(tabs, &tab{Statement: s})
 		}
-		t := &tab{Statement: s}
-		at(s.From-1, func(state *model.State) {
-			b.hold("statements: opening and closing are the model's balances", slices.Equal(s.Opening, state.Holdings(s.Account)), "opening %v: %+v", state.Holdings(s.Account), *s)
-			b.tabs[s.Account] = append(b.tabs[s.Account], t)
+	}
+	return tabs
+}
+
+// scheduleStatements opens a tab before each statement's first transaction, and closes it after its last.
+func scheduleStatements(tabs []*tab, at func(uint64, stop)) {
+	const claim = "statements: opening and closing are the model's balances"
+	for _, t := range tabs {
+		at(t.From-1, func(b *books, state *model.State) {
+			b.hold(claim, slices.Equal(t.Opening, state.Holdings(t.Account)), "opening %v: %+v", state.Holdings(t.Account), *t.Statement)
+			b.tabs[t.Account] = append(b.tabs[t.Account], &openTab{tab: t})
 		})
-		at(s.To, func(state *model.State) {
-			b.hold("statements: opening and closing are the model's balances", slices.Equal(s.Closing, state.Holdings(s.Account)), "closing %v: %+v", state.Holdings(s.Account), *s)
-			b.hold("statements: the lines are the account's sides of the model's legs", t.digest == s.Digest && t.lines == s.Lines && t.transactions == s.Transactions, "%d lines are due: %+v", t.lines, *s)
-			b.counts["statement: lines"] += int(s.Lines)
-			b.tabs[s.Account] = slices.DeleteFunc(b.tabs[s.Account], func(other *tab) bool { return other == t })
+		at(t.To, func(b *books, state *model.State) {
+			b.hold(claim, slices.Equal(t.Closing, state.Holdings(t.Account)), "closing %v: %+v", state.Holdings(t.Account), *t.Statement)
+			b.tabs[t.Account] = slices.DeleteFunc(b.tabs[t.Account], func(other *openTab) bool { return other.tab == t })
 		})
 	}
 }
@@ -204,11 +243,11 @@ func (b *books) addToTabs(seq uint64, time int64, legs []model.Leg) {
 			return
 		}
 		for _, t := range b.tabs[uint32(account)] {
-			t.lines++
-			t.digest += digestLine(seq, time, leg.Kind, leg.Asset, amount, counterparty)
+			t.lines.Add(1)
+			t.digest.Add(digestLine(seq, time, leg.Kind, leg.Asset, amount, counterparty))
 			if t.lastSeq != seq {
 				t.lastSeq = seq
-				t.transactions++
+				t.transactions.Add(1)
 			}
 		}
 	}
@@ -219,21 +258,21 @@ func (b *books) addToTabs(seq uint64, time int64, legs []model.Leg) {
 }
 
 // checkRange needs the business days, and so the whole replay.
-func (b *books) checkRange(s *Statement) {
+func (c *checker) checkRange(s *Statement, days map[int64][2]uint64) {
 	const claim, linesMax = "statements: the range is the one that was asked for", 10000
-	from, end := max(s.Asked.From, 1), cmp.Or(s.Asked.To, uint64(len(b.Log)))
-	least := cmp.Or(s.Asked.To, b.acknowledgedBefore(s.Start))
+	from, end := max(s.Asked.From, 1), cmp.Or(s.Asked.To, uint64(len(c.Log)))
+	least := cmp.Or(s.Asked.To, c.acknowledgedBefore(s.Start))
 	if s.Asked.Day > 0 {
-		day, came := b.days[s.Asked.Day]
+		day, came := days[s.Asked.Day]
 		if s.To < s.From {
-			b.hold(claim, !came || max(from, day[0]) > min(least, day[1]), "the day is %v: %+v", day, *s)
+			c.hold(claim, !came || max(from, day[0]) > min(least, day[1]), "the day is %v: %+v", day, *s)
 			return
 		}
 		from, end, least = max(from, day[0]), day[1], min(least, day[1])
 	}
 	whole, stopsEarly := s.Next == 0 && least <= s.To, s.Next == s.To+1 && s.To >= s.From && s.To < end
 	fits := s.Lines <= cmp.Or(s.Asked.Limit, linesMax) || s.Transactions == 1
-	b.hold(claim, s.From == from && s.To <= end && (whole || stopsEarly) && fits, "from %d to between %d and %d is due: %+v", from, least, end, *s)
+	c.hold(claim, s.From == from && s.To <= end && (whole || stopsEarly) && fits, "from %d to between %d and %d is due: %+v", from, least, end, *s)
 }
 
 func (b *books) compareWithStore(s step, entry *Entry) {
@@ -244,7 +283,7 @@ func (b *books) compareWithStore(s step, entry *Entry) {
 	if b.Store == nil || b.storeBroken {
 		return
 	}
-	row := StoredRow{uint32(s.seq), digestRow(entry.Time, s.tx.Op, uint64(s.tx.By), entry.Status, entry.Amount)}
+	row := StoredRow{uint32(s.seq), digestRow(entry.Time, s.tx.Op, uint64(s.tx.By), entry.Status.String(), entry.Amount)}
 	found := s.seq <= uint64(len(b.Store.Transactions)) && b.Store.Transactions[s.seq-1] == row
 	b.holdOften(storedTransactionsClaim, found, func() string { return fmt.Sprint("at ", s.seq) })
 	b.storeBroken = !found
@@ -257,31 +296,52 @@ func (b *books) compareWithStore(s step, entry *Entry) {
 
 const storedTransactionsClaim, storedLegsClaim = "store: each transaction has one row, as in the log", "store: each leg of the model has one row"
 
-func (b *books) close(state *model.State) {
+func (b *books) closeStretch() {
 	for _, v := range slices.Concat(b.open, b.waiting) {
 		b.closeView(v)
 	}
-	for i := range b.Statements {
-		if b.Statements[i].Code == "ok" {
-			b.checkRange(&b.Statements[i])
-		}
-	}
-	for _, feed := range b.Feeds {
-		if feed.Next > uint64(len(b.Log)) && feed.Balances != nil {
-			b.reconcile(&feed, state)
-		}
-	}
 	if b.Store != nil && !b.storeBroken {
-		b.hold(storedTransactionsClaim, len(b.Store.Transactions) == len(b.Log), "it has %d", len(b.Store.Transactions))
 		b.hold(storedLegsClaim, len(b.storedLegs) == 0, "%d transactions too many have legs", len(b.storedLegs))
 	}
-	for _, count := range b.StoreCounts {
-		b.hold("store: at any moment it has all up to `stored`", count.Transactions >= count.Stored && count.Legs >= b.legsThrough[count.Stored], "%+v, of %d legs", count, b.legsThrough[count.Stored])
+}
+
+// closeBooks checks what takes every stretch, and the state after the last.
+func (c *checker) closeBooks(all []*books, tabs []*tab, state *model.State) {
+	days, legsThrough, legsBefore := map[int64][2]uint64{}, map[uint64]uint64{}, uint64(0)
+	for _, b := range all {
+		c.absorb(b.checker)
+		for day, span := range b.days {
+			days[day] = [2]uint64{cmp.Or(days[day][0], span[0]), span[1]}
+		}
+		for seq, legs := range b.legsThrough {
+			legsThrough[seq] = legsBefore + legs
+		}
+		legsBefore += b.legCount
+	}
+	for _, t := range tabs {
+		same := t.digest.Load() == t.Digest && t.lines.Load() == t.Lines && t.transactions.Load() == t.Transactions
+		c.hold("statements: the lines are the account's sides of the model's legs", same, "%d lines are due: %+v", t.lines.Load(), *t.Statement)
+		c.counts["statement: lines"] += int(t.Lines)
+		c.checkRange(t.Statement, days)
+	}
+	for _, feed := range c.Feeds {
+		c.counts["feed: connections"] += feed.Connections
+		c.counts["feed: entries"] += len(feed.Seen)
+		c.hold("feed: an event's id is its seq, and none comes after the feed has looked past it", len(feed.Disorders) == 0, "broker %d: %q", feed.Broker, feed.Disorders)
+		if feed.Next > uint64(len(c.Log)) && feed.Balances != nil {
+			c.reconcile(&feed, state)
+		}
+	}
+	if c.Store != nil {
+		c.hold(storedTransactionsClaim, len(c.Store.Transactions) == len(c.Log), "it has %d", len(c.Store.Transactions))
+	}
+	for _, count := range c.StoreCounts {
+		c.hold("store: at any moment it has all up to `stored`", count.Transactions >= count.Stored && count.Legs >= legsThrough[count.Stored], "%+v, of %d legs", count, legsThrough[count.Stored])
 	}
 }
 
 // reconcile holds the books that a broker kept from its feed against the model, to which every query and statement is held too.
-func (b *books) reconcile(feed *Feed, state *model.State) {
+func (c *checker) reconcile(feed *Feed, state *model.State) {
 	rest := maps.Clone(feed.Balances)
 	for _, account := range state.AccountsOf(feed.Broker) {
 		for _, holding := range state.Holdings(account) {
@@ -289,22 +349,31 @@ func (b *books) reconcile(feed *Feed, state *model.State) {
 		}
 	}
 	for book, difference := range rest {
-		b.hold("feed: from it alone, a broker rebuilds each of its balances", difference == 0, "broker %d is off by %d in %+v", feed.Broker, difference, book)
+		c.hold("feed: from it alone, a broker rebuilds each of its balances", difference == 0, "broker %d is off by %d in %+v", feed.Broker, difference, book)
 	}
 }
 
 func (c *checker) checkLookups() {
 	for _, l := range c.Lookups {
-		if seq := c.place[l.Chunk] + l.Offset; l.Code == "ok" {
-			c.hold("entries: a reference leads to its entry", c.place[l.Chunk] > 0 && l.Entry == c.Log[seq-1], "%d should be found: %+v", seq, l)
+		pieces, offset := c.piecesOf(l.Chunk), l.Offset
+		for ; len(pieces) > 1 && offset >= uint64(c.Chunks[pieces[0]].Count); pieces = pieces[1:] {
+			offset -= uint64(c.Chunks[pieces[0]].Count)
+		}
+		if place := c.place[pieces[0]]; l.Code == "ok" {
+			c.hold("entries: a reference leads to its entry", place > 0 && l.Entry == c.Log[place+offset-1], "%d should be found: %+v", place+offset, l)
 		}
 	}
 	for _, a := range c.Attempts {
 		for i, legs := range a.Legs {
 			seq := a.Results[i].Seq
-			c.hold("entries: the legs that come with a result are the log's", seq <= uint64(len(c.Log)) && legs == c.Log[seq-1].Legs, "%d %s", seq, a.describe())
+			c.holdOften("entries: the legs that come with a result are the log's", seq <= uint64(len(c.Log)) && legs == c.Log[seq-1].Legs,
+				func() string { return fmt.Sprint(seq, " ", a.describe()) })
 		}
 	}
+}
+
+func (c *checker) sequencedAt(seq uint64) time.Duration {
+	return time.UnixMilli(c.Log[seq-1].Time).Sub(c.Began)
 }
 
 // checkTimes allows for the difference between this machine's clock and the sequencers'.
@@ -313,7 +382,7 @@ func (c *checker) checkTimes() {
 	firsts := c.earliestAttempts(func(*Attempt) bool { return true })
 	for _, a := range c.Attempts {
 		if id := a.Chunks[0]; a.Code == "ok" && c.place[id] > 0 {
-			sequenced := time.UnixMilli(c.Log[c.place[id]-1].Time).Sub(c.Began)
+			sequenced := c.sequencedAt(c.place[id])
 			c.hold("entries: the time lies between the request and its answer", firsts[id].Start-skewMax <= sequenced && sequenced <= a.End+skewMax, "%v: %s", sequenced, a.describe())
 		}
 	}

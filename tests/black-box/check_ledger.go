@@ -41,8 +41,12 @@ func (c *checker) checkChain() {
 	c.checkFrames(stream, reached.published.seq == total)
 	c.checkRewritten(hashes, stream)
 	c.checkHeads(hashes)
+	c.reached = reached
+}
+
+func (c *checker) checkAudits() {
 	if a := c.Audit; a != nil {
-		c.hold("3 `keelhaul audit` gets the same root from the bodies", a.Batches >= reached.published.batch && c.agrees(a), "%+v", *a)
+		c.hold("3 `keelhaul audit` gets the same root from the bodies", a.Batches >= c.reached.published.batch && c.agrees(a), "%+v", *a)
 	}
 	for _, a := range c.BatchAudits {
 		c.hold("snapshots: `audit --batch` gets that batch's root", a.Batches == a.Batch && a.FirstBatch <= a.Batch && c.agrees(&a.Audit), "%+v", a)

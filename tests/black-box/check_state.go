@@ -4,47 +4,52 @@ package main
 
 import (
 	"fmt"
+	"math"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/blake3"
 
 	"keelhaul/independent-check/model"
 )
 
-// stops lists what to compare with the state after each sequence number.
-func (c *checker) stops(books *books) map[uint64][]func(*model.State) {
-	stops := map[uint64][]func(*model.State){}
-	at := func(seq uint64, compare func(*model.State)) {
+// A stop compares something with the state after one sequence number, and tells the books of the stretch in which that lies.
+type stop func(*books, *model.State)
+
+func (c *checker) stops(tabs []*tab) map[uint64][]stop {
+	stops := map[uint64][]stop{}
+	at := func(seq uint64, compare stop) {
 		if c.hold("4 nothing that was shown lies beyond the last log", seq <= uint64(len(c.Log)), "%d", seq) {
 			stops[seq] = append(stops[seq], compare)
 		}
 	}
-	books.scheduleStatements(at)
-	for _, q := range c.Queries {
-		if q.Code == "ok" {
-			at(q.Seq, func(state *model.State) { c.compareQuery(&q, state) })
+	scheduleStatements(tabs, at)
+	for i := range c.Queries {
+		if q := &c.Queries[i]; q.Code == "ok" {
+			at(q.Seq, func(b *books, state *model.State) { b.compareQuery(q, state) })
 		}
 	}
 	for _, h := range c.headers {
-		at(h.last, func(state *model.State) {
+		at(h.last, func(b *books, state *model.State) {
 			root := state.Root()
-			c.hold("3 every root on the ledger is the model's", root == h.root, "batch %d has %x, not %x", h.number, h.root, root)
-			same := blake3.Sum256(c.batchTransactions) == h.transactions && blake3.Sum256(c.batchResults) == h.result
-			c.hold("3 every header has the hashes of what was sent, and of the model's results", same, "batch %d", h.number)
-			c.batchTransactions, c.batchResults = c.batchTransactions[:0], c.batchResults[:0]
+			b.hold("3 every root on the ledger is the model's", root == h.root, "batch %d has %x, not %x", h.number, h.root, root)
+			same := blake3.Sum256(b.batchTransactions) == h.transactions && blake3.Sum256(b.batchResults) == h.result
+			b.hold("3 every header has the hashes of what was sent, and of the model's results", same, "batch %d", h.number)
+			b.batchTransactions, b.batchResults = b.batchTransactions[:0], b.batchResults[:0]
 		})
 	}
 	for _, p := range c.Proofs {
 		if p.Code == "ok" && p.Batch > 0 && c.hold("3 a proof names a batch on the ledger", p.Batch <= uint64(len(c.headers)), "%+v", p) {
-			at(c.headers[p.Batch-1].last, func(state *model.State) {
-				c.hold("4 a proof's amount is the balance after its batch", p.Amount == state.Balance(p.Account, p.Asset), "%+v", p)
-				c.hold("4 a proof's bytes lead from its amount to the root on the ledger", p.leadsTo(c.headers[p.Batch-1].root), "%+v", p)
+			at(c.headers[p.Batch-1].last, func(b *books, state *model.State) {
+				b.hold("4 a proof's amount is the balance after its batch", p.Amount == state.Balance(p.Account, p.Asset), "%+v", p)
+				b.hold("4 a proof's bytes lead from its amount to the root on the ledger", p.leadsTo(c.headers[p.Batch-1].root), "%+v", p)
 			})
 		}
 	}
 	for _, e := range c.Exports {
-		at(e.Seq, func(state *model.State) {
-			c.hold("4 `export balances` writes the state after exactly its seq", blake3.Sum256(state.BalancesFile()) == e.Digest, "%d %v", e.Seq, e.Span)
+		at(e.Seq, func(b *books, state *model.State) {
+			b.hold("4 `export balances` writes the state after exactly its seq", blake3.Sum256(state.BalancesFile()) == e.Digest, "%d %v", e.Seq, e.Span)
 		})
 	}
 	return stops
@@ -61,38 +66,107 @@ func (c *checker) compareQuery(q *Query, state *model.State) {
 	c.hold(claim, true, "")
 }
 
-func (c *checker) replay() {
-	state, books := model.Genesis(), c.openBooks()
-	stops := c.stops(books)
-	for _, compare := range stops[0] {
-		compare(state)
+// A stretch is a part of the log that holds whole requests and whole batches. The last one has no end,
+// so that whatever was shown of a transaction beyond the log belongs to some stretch too.
+type stretch struct {
+	first, next uint64
+	chunks      []int
+}
+
+func (c *checker) stretches() []stretch {
+	const count, lengthMin = 40, 60_000
+	endsBatch := map[uint64]bool{}
+	for _, h := range c.headers {
+		endsBatch[h.last] = true
 	}
-	var seq uint64
-	var text []byte
+	stretches, seq := []stretch{{first: 1}}, uint64(0)
 	for _, id := range c.order {
-		chunk := &c.Chunks[id]
-		for i, t := range c.transactions(id, chunk) {
-			entry := &c.Log[seq]
+		if last := &stretches[len(stretches)-1]; endsBatch[seq] && seq >= last.first+uint64(max(len(c.Log)/count, lengthMin)) {
+			last.next = seq + 1
+			stretches = append(stretches, stretch{first: seq + 1})
+		}
+		last := &stretches[len(stretches)-1]
+		last.chunks, seq = append(last.chunks, id), seq+uint64(c.Chunks[id].Count)
+	}
+	stretches[len(stretches)-1].next = math.MaxUint64
+	return stretches
+}
+
+// replay executes the log twice. One model runs ahead, one transaction at a time, and only leaves a copy of its state
+// at the start of each stretch. The comparisons cost several times as much, so they go on from those copies, side by side.
+func (c *checker) replay() {
+	tabs, stretches := c.openTabs(), c.stretches()
+	stops, state := c.stops(tabs), model.Genesis()
+	all := make([]*books, len(stretches))
+	var group sync.WaitGroup
+	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
+	for i, s := range stretches {
+		start := state.Clone()
+		group.Go(func() {
+			turns <- struct{}{}
+			all[i] = c.openBooks(s, tabs)
+			all[i].replayStretch(start, stops)
+			<-turns
+		})
+		c.execute(s, state)
+	}
+	group.Wait()
+	c.closeBooks(all, tabs, state)
+}
+
+func (c *checker) execute(s stretch, state *model.State) {
+	requests := make(chan []tx, 256)
+	go func() {
+		defer close(requests)
+		for _, id := range s.chunks {
+			requests <- c.transactions(id, &c.Chunks[id])
+		}
+	}()
+	for txs := range requests {
+		for i := range txs {
+			state.Apply(&txs[i])
+		}
+	}
+}
+
+func (b *books) replayStretch(state *model.State, stops map[uint64][]stop) {
+	seq := b.first - 1
+	stopHere := func() {
+		for _, compare := range stops[seq] {
+			compare(b, state)
+		}
+	}
+	if seq == 0 {
+		stopHere()
+	}
+	var text []byte
+	results := map[string]int{}
+	for _, id := range b.chunks {
+		chunk := &b.Chunks[id]
+		txs := b.transactions(id, chunk)
+		for i := range txs {
+			t, entry := &txs[i], &b.Log[seq]
 			seq++
 			text = t.AppendJSON(text[:0], true)
-			status, amount := state.Apply(&t)
-			c.batchTransactions, c.batchResults = t.AppendCanonical(c.batchTransactions), model.AppendResult(c.batchResults, status, amount)
-			c.counts["result: "+status]++
-			c.holdOften("1 the log has each transaction as it was sent", entry.Seq == seq && entry.Fingerprint == model.Fingerprint(text),
+			status, amount := state.Apply(t)
+			b.batchTransactions, b.batchResults = t.AppendCanonical(b.batchTransactions), model.AppendResult(b.batchResults, status, amount)
+			results[status]++
+			b.holdOften("1 the log has each transaction as it was sent", entry.Seq == seq && entry.Fingerprint == model.Fingerprint(text),
 				func() string { return fmt.Sprintf("%d should be %s", seq, text) })
-			c.holdOften("2 every result is the model's", entry.Status == status && entry.Amount == amount,
+			b.holdOften("2 every result is the model's", entry.Status.String() == status && entry.Amount == amount,
 				func() string { return fmt.Sprintf("%s gave %+v, not %s %d", text, entry, status, amount) })
 			var reference uint32
 			if chunk.Stream != "" {
 				reference = digestReference(chunk.Stream, chunk.First+uint64(i))
 			}
-			books.enter(step{seq, &t, chunk, reference, state})
-			for _, compare := range stops[seq] {
-				compare(state)
-			}
+			b.enter(step{seq, t, chunk, reference, state})
+			stopHere()
 		}
 	}
-	books.close(state)
+	for status, count := range results {
+		b.counts["result: "+status] = count
+	}
+	b.closeStretch()
 }
 
 func (c *checker) checkFreshness() {

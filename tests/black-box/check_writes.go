@@ -11,16 +11,45 @@ import (
 	"keelhaul/independent-check/model"
 )
 
+// piecesOf gives the chunks in whose shape a chunk must be looked for in the log.
+func (c *checker) piecesOf(ids ...int) (pieces []int) {
+	for _, id := range ids {
+		if halves, split := c.Pieces[id]; split {
+			pieces = append(pieces, c.piecesOf(halves...)...)
+		} else {
+			pieces = append(pieces, id)
+		}
+	}
+	return pieces
+}
+
 // placeChunks finds each chunk's marker in the log. The replay compares the rest of its transactions.
+// A piece has no marker, and is known by its first transaction together with its number in its stream.
 func (c *checker) placeChunks() {
-	markers := map[uint64]int{}
+	type sign struct {
+		fingerprint uint64
+		reference   uint32
+	}
+	for i := range c.Attempts {
+		c.Attempts[i].Chunks = c.piecesOf(c.Attempts[i].Chunks...)
+	}
+	markers := map[sign]int{}
 	for id, chunk := range c.Chunks {
-		first := c.opening(id, &chunk)
-		markers[model.Fingerprint(first.AppendJSON(nil, true))] = id
+		if _, split := c.Pieces[id]; split {
+			c.counts["requests that were sent again in pieces"]++
+		} else if chunk.isPiece() {
+			markers[sign{model.Fingerprint(c.transactions(id, &chunk)[0].AppendJSON(nil, true)), digestReference(chunk.Stream, chunk.First)}] = id
+		} else {
+			first := c.opening(id, &chunk)
+			markers[sign{model.Fingerprint(first.AppendJSON(nil, true)), 0}] = id
+		}
 	}
 	c.place = make([]uint64, len(c.Chunks))
 	for i := 0; i < len(c.Log); {
-		id, sent := markers[c.Log[i].Fingerprint]
+		id, sent := markers[sign{c.Log[i].Fingerprint, 0}]
+		if !sent {
+			id, sent = markers[sign{c.Log[i].Fingerprint, c.Log[i].Reference}]
+		}
 		whole := sent && i+c.Chunks[id].Count <= len(c.Log)
 		if !c.hold("1 the log is made of whole requests that were sent", whole, "at %d: %+v", i+1, c.Log[i]) {
 			return
@@ -48,7 +77,10 @@ func (c *checker) checkAcknowledgements() {
 		}
 		claim, id := "1 an acknowledgement is in the last log, with the same numbers and results", attempt.Chunks[0]
 		if answered[id] {
-			claim = "1 a repeat gets the original results"
+			const oldest = "oldest request that got its results again, s"
+			if claim = "1 a repeat gets the original results"; c.place[id] > 0 {
+				c.counts[oldest] = max(c.counts[oldest], int((attempt.Start - c.sequencedAt(c.place[id])).Seconds()))
+			}
 		}
 		for _, id := range attempt.Chunks {
 			answered[id] = true
@@ -106,7 +138,10 @@ func (c *checker) checkOrder() {
 // Any request may get these, with these HTTP statuses.
 var passingTroubles = map[string]int{"overloaded": 429, "settlement_backlog": 429, "unavailable": 503, "outcome_unknown": 504, notConnected: 0, noAnswer: 0}
 
-var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "unauthenticated": 401, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409}
+var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "unauthenticated": 401, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409, "already_applied": 409}
+
+// resultsKept is how long a repeat is promised its results.
+const resultsKept = 10 * time.Minute
 
 // away says whether a call's gateway was down, paused or out of reach. That may be noticed a little after it began.
 func (c *checker) away(call *Call) bool {
@@ -174,6 +209,9 @@ func (c *checker) checkAnswers() {
 		}
 		if place := c.place[attempt.Chunks[len(attempt.Chunks)-1]]; place > 0 && place <= c.acknowledgedBefore(attempt.Start) && !c.noResolver(attempt.Span) {
 			c.hold("5 a backlog does not refuse a repeat", attempt.Code != "settlement_backlog", "at %d %s", place, attempt.describe())
+		}
+		if place := c.place[attempt.Chunks[0]]; attempt.Code == "already_applied" && expected == "ok" && place > 0 && attempt.End-c.sequencedAt(place) >= resultsKept {
+			expected = attempt.Code
 		}
 		if attempt.Code == "too_large" {
 			c.checkTooLarge(&attempt)

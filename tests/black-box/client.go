@@ -55,7 +55,8 @@ type run struct {
 	authorities   atomic.Pointer[x509.CertPool]
 	acknowledged  atomic.Uint64 // the highest sequence number so far
 	stopping      atomic.Bool
-	abandoned     atomic.Bool // the writers give up even the requests whose outcome they do not know
+	abandoned     atomic.Bool    // the writers give up even the requests whose outcome they do not know
+	lingering     sync.WaitGroup // what collect has left running
 	finishFeeds   func(last uint64)
 	lock          sync.Mutex // guards record, and Ledgers, as one may be replaced
 	record        *Record
@@ -89,7 +90,7 @@ func newRun(path string) (*run, error) {
 	multiplexed.Protocols.SetUnencryptedHTTP2(true)
 	r.http2 = &http.Client{Transport: multiplexed}
 	r.record = &Record{World: World{*seed, uint32(max(*accounts/20000, 1) * 500)}, Pruning: *pruning,
-		Began: time.Now(), Seen: map[[32]byte]LedgerEntry{}, Absences: map[int][]Span{}, Peaks: map[string]int{}}
+		Began: time.Now(), Seen: map[[32]byte]LedgerEntry{}, Absences: map[int][]Span{}, Peaks: map[string]int{}, Pieces: map[int][]int{}}
 	return r, nil
 }
 

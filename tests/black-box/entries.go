@@ -30,16 +30,15 @@ func (d digest) addText(text string) digest {
 	return d.add(uint64(len(text)))
 }
 
-func (d digest) addLeg(leg model.Leg) digest {
-	return d.addText(leg.Kind).add(leg.From, leg.To, uint64(leg.Asset), leg.Amount)
+func addLeg(legs uint32, leg model.Leg) uint32 {
+	return uint32(digest(legs).addText(leg.Kind).add(leg.From, leg.To, uint64(leg.Asset), leg.Amount))
 }
 
-func digestLegs(legs []model.Leg) uint32 {
-	var d digest
+func digestLegs(legs []model.Leg) (sum uint32) {
 	for _, leg := range legs {
-		d = d.addLeg(leg)
+		sum = addLeg(sum, leg)
 	}
-	return uint32(d)
+	return sum
 }
 
 func digestTerms(date string, member int) uint32 {
@@ -103,12 +102,12 @@ func (e *shownEntry) digest() Entry {
 	if e.Member != nil {
 		member = *e.Member
 	}
-	return Entry{Result{e.Seq, e.Amount, intern(e.Status)}, model.Fingerprint(e.Tx), milliseconds(e.Time),
+	return Entry{Result{e.Seq, e.Amount, model.StatusNamed(e.Status)}, model.Fingerprint(e.Tx), milliseconds(e.Time),
 		digestTerms(e.Date, member), digestLegs(legsOf(e.Legs)), digestReference(e.Stream, e.Number)}
 }
 
 func (e *Entry) sighting() Sighting {
-	common := digest(0).addText(e.Status).add(e.Amount, e.Fingerprint, uint64(e.Time), uint64(e.Terms))
+	common := digest(0).add(uint64(e.Status), e.Amount, e.Fingerprint, uint64(e.Time), uint64(e.Terms))
 	return Sighting{uint32(e.Seq), uint32(common), e.Legs, e.Reference}
 }
 

@@ -95,7 +95,7 @@ func (c *rpc) end(code, text string) {
 }
 
 func statusOf(code string) int {
-	return cmp.Or(passingTroubles[code], answerStatuses[code], map[string]int{"already_applied": 409, "too_large": 413}[code])
+	return cmp.Or(passingTroubles[code], answerStatuses[code], map[string]int{"too_large": 413}[code])
 }
 
 func (c *rpc) receive() message {
@@ -157,7 +157,7 @@ func unpack(reply message) (results []Result) {
 	for _, stretch := range reply.fields(2) {
 		s, first := scanner{rest: stretch.field(3)}, stretch.number(1)
 		for i := range stretch.number(2) {
-			results = append(results, Result{Seq: first + i, Status: model.StatusName(s.number()), Amount: s.number()})
+			results = append(results, Result{Seq: first + i, Status: model.StatusNumbered(s.number()), Amount: s.number()})
 		}
 	}
 	return results

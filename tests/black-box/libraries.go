@@ -71,7 +71,7 @@ func (r *run) runPython(next uint64) uint64 {
 	input, output := converse(python)
 	defer input.Close()
 	for ; !r.stopping.Load() && r.authorities.Load() == trusted; time.Sleep(writeGap) {
-		chunks, text := r.newRequest(Chunk{"traffic", stream, broker, next, 1}, ",")
+		chunks, text := r.newRequest(Chunk{Kind: "traffic", Stream: stream, Broker: broker, First: next, Count: 1}, ",")
 		began := r.now()
 		var told struct {
 			Code     string

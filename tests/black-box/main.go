@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,7 +16,7 @@ import (
 
 const usage = `usage: independent-check local --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check remote --cluster FILE --seconds S --quiet S [--keelhaul PROGRAM]
-       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
+       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters|surges|bucket --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
        independent-check surface|limits|false-root --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check recheck --record FILE
        independent-check tamper --record FILE
@@ -32,6 +33,8 @@ var (
 	drain      = flag.Bool("drain", false, "remote: wait until every body is final, and not only every header")
 	pruning    = flag.Bool("pruning", false, "the archives are set to keep little, so old results may be gone, and the log is exported")
 	clients    = flag.Bool("clients", false, "half of the requests go by gRPC, and the Python client and the commands join in")
+	surges     = flag.Bool("surges", false, "surges of cheap transactions come every 8 s, and a request in doubt is often sent again in pieces")
+	bucket     = flag.String("bucket", "", "serve the folder of --store as the S3 bucket `venue`, at this HOST:PORT")
 	follow     = flag.Bool("follow", false, "an audit follows the ledger throughout")
 	smallDisks = flag.Bool("small-disks", false, "endurance: mount disks in memory, to fill them; for a mount namespace of its own")
 	rate       = flag.Float64("rate", 40000, "transactions offered a second, besides the bursts")
@@ -44,13 +47,16 @@ var (
 func main() {
 	modes := map[string]func() (bool, error){"local": local, "remote": remote, "recheck": recheck, "surface": surface, "limits": limits, "false-root": falseRoot,
 		"operations": operations, "endurance": endurance, "cuts": cuts, "sites": sites, "impatient": impatient, "upgrade": upgrade, "disasters": disasters,
-		"tamper": func() (bool, error) { return tamper(*recordPath), nil }}
+		"surges": surging, "bucket": failingBucket, "tamper": func() (bool, error) { return tamper(*recordPath), nil }}
 	if len(os.Args) < 2 || modes[os.Args[1]] == nil {
 		fmt.Println(usage)
 		flag.PrintDefaults()
 		os.Exit(2)
 	}
 	flag.CommandLine.Parse(os.Args[2:])
+	if *bucket != "" {
+		serveBucket()
+	}
 	if kept, err := modes[os.Args[1]](); err != nil {
 		fmt.Println("could not check:", err)
 		os.Exit(2)
@@ -68,10 +74,10 @@ func begin(path string) (*run, error) {
 }
 
 // conclude gives the verdict first, so that a record which cannot be saved does not cost it.
-func conclude(record *Record) (bool, error) {
-	kept := check(record).report()
+func conclude(c *checker) (bool, error) {
+	kept := c.report()
 	if *recordPath != "" {
-		return kept, record.save(*recordPath)
+		return kept, c.save(*recordPath)
 	}
 	return kept, nil
 }
@@ -128,13 +134,14 @@ func (s *saboteur) underLoad(faults func()) (bool, error) {
 	// What is read back must come from the disks.
 	s.round(card{func() { s.crash("kill-everything", s.all, nil) }, true})
 	s.collect(true)
+	s.lingering.Wait()
 	if *follow {
 		s.awaitFollower()
 	}
 	s.expectAlive(s.all)
 	kill(s.all...)
 	s.lock.Lock() // the follower must not write while the record is read
-	return conclude(s.record)
+	return conclude(check(s.record))
 }
 
 func remote() (bool, error) {
@@ -142,10 +149,12 @@ func remote() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	var over atomic.Bool
+	var over, loadOver atomic.Bool
+	var watchers, follower sync.WaitGroup
 	for gateway := range r.Gateways {
-		go r.watchGateway(gateway, over.Load)
+		watchers.Go(func() { r.watchGateway(gateway, over.Load) })
 	}
+	follower.Go(func() { r.followLog(loadOver.Load) })
 	r.load(*rate, func() {
 		time.Sleep(time.Duration(*seconds-*quiet) * time.Second)
 		r.say("FAULTS MUST BE OVER")
@@ -153,8 +162,20 @@ func remote() (bool, error) {
 		r.record.Troubled = []Span{{0, r.now() + time.Duration(*quiet)*time.Second/2}}
 		time.Sleep(time.Duration(*quiet) * time.Second)
 	})
+	loadOver.Store(true)
+	follower.Wait()
+	for _, n := range r.Nodes {
+		if !eventually(recoveryLimit, func() bool { return r.exchange(n.URL+"/health", "", nil, nil).HTTP == 200 }) {
+			r.fail("%s is not healthy %v after the last fault", n.Name, recoveryLimit)
+			break
+		}
+	}
 	r.collect(*drain)
 	over.Store(true)
-	r.lock.Lock() // a last look at a gateway must not write while the record is read
-	return conclude(r.record)
+	watchers.Wait()
+	c := checkHistory(r.record)
+	r.say("the history is checked, and these claims are broken so far: %q", c.broken())
+	r.lingering.Wait()
+	r.say("all is checked")
+	return conclude(c.checkRest())
 }

@@ -97,7 +97,9 @@ func (o *operator) deploy() (fresh []*process) {
 // newOperator makes a cluster, starts it and sets it up.
 func newOperator(machines string, prepare func(*process)) (*operator, error) {
 	o := &operator{machines: machines, flags: flag.Args()}
-	if *store != "" {
+	if *bucket != "" {
+		o.flags = append(o.flags, "--store", "s3://venue/?endpoint=http://"+*bucket+"&region=none")
+	} else if *store != "" {
 		o.flags = append(o.flags, "--store", "file://"+*store)
 	}
 	r, err := o.initialise("venue", o.machines)

@@ -51,7 +51,14 @@ type Chunk struct {
 	Broker       uint32
 	First        uint64
 	Count        int
+	Cheap        bool // its transactions call no costly rule, so thousands may be in flight
+	Piece        Piece
 }
+
+// A Piece says which part of another chunk this one is, if that was sent again in pieces under the same numbers.
+type Piece struct{ Whole, WholeCount, Offset int }
+
+func (c *Chunk) isPiece() bool { return c.Piece.WholeCount > 0 }
 
 // mayBeTaken is false for the chunks that are wrong on purpose.
 func (c *Chunk) mayBeTaken() bool {
@@ -70,7 +77,7 @@ type Attempt struct {
 type Result struct {
 	Seq    uint64 `json:",string"`
 	Amount uint64 `json:",string"`
-	Status string
+	Status model.Status
 }
 
 // An Entry is one line of the log.
@@ -230,6 +237,7 @@ type Record struct {
 	Began       time.Time
 	Load        Span
 	Chunks      []Chunk
+	Pieces      map[int][]int // the chunks that have taken the place of each one that was split
 	Attempts    []Attempt
 	Queries     []Query
 	Pages       []Page
@@ -262,7 +270,7 @@ type Record struct {
 	Drained     bool   // whether everything had to become final
 }
 
-// intern keeps millions of equal statuses from each taking memory.
+// intern keeps millions of equal codes and messages from each taking memory.
 func intern(text string) string { return unique.Make(text).Value() }
 
 func (r *Record) save(path string) error {

@@ -65,7 +65,7 @@ func (r *run) expectStatus(claim, what, wasm, status string) {
 		results, call := r.postAll(txs...)
 		kept := call.Code == status && status == "malformed" || len(results) == len(txs)
 		for i := 2; i < len(results); i++ {
-			kept = kept && results[i].Status == status
+			kept = kept && results[i].Status.String() == status
 		}
 		r.observe(claim, kept, "%s should give %s: %v %s", what, status, results, call.describe())
 	}

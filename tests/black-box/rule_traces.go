@@ -63,7 +63,7 @@ func (r *run) expectAll(claim, what, status string, txs []tx) (last uint64, kept
 	results, call := r.postAll(txs...)
 	kept = len(results) == len(txs)
 	for _, result := range results {
-		last, kept = result.Seq, kept && result.Status == status
+		last, kept = result.Seq, kept && result.Status.String() == status
 	}
 	return last, r.observe(claim, kept, "%s should give %s: %v %s", what, status, results, call.describe())
 }

@@ -12,7 +12,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"keelhaul/independent-check/model"
 )
@@ -28,7 +30,7 @@ func (r *run) setUp() error {
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	chunk := r.newChunk(Chunk{"set-up", "set-up", 0, 1, 1 + len(r.record.setUp())})
+	chunk := r.newChunk(Chunk{Kind: "set-up", Stream: "set-up", First: 1, Count: 1 + len(r.record.setUp())})
 	if !eventually(recoveryLimit, func() bool { answer, _ := r.settle(&calls, chunk); return answer.Code == "ok" }) {
 		return errors.New("the set-up was not acknowledged")
 	}
@@ -61,10 +63,11 @@ func (r *run) load(rate float64, meanwhile func()) {
 }
 
 // collect reads back the log, every balance and the ledger. With drain, it waits until all is final.
+// The audits take long, and checkHistory does not need them, so they are left running in r.lingering.
 func (r *run) collect(drain bool) {
 	var calls sync.WaitGroup
 	var last uint64
-	closing := r.newChunk(Chunk{"traffic", "closing", 0, 1, 2})
+	closing := r.newChunk(Chunk{Kind: "traffic", Stream: "closing", First: 1, Count: 2})
 	eventually(recoveryLimit, func() bool { answer, _ := r.settle(&calls, closing); last = answer.lastSeq(); return last > 0 })
 	if last == 0 {
 		r.fail("the cluster takes no transactions after the faults")
@@ -83,30 +86,69 @@ func (r *run) collect(drain bool) {
 	if r.program != "" {
 		r.exportBalances()
 	}
+	r.say("read the statements and the balances")
 	calls.Wait()
 }
 
-func (r *run) collectLog(last uint64) {
-	const readers, pageMax = 8, 20000
-	r.record.Log = make([]Entry, last)
+const logPageMax = 20000
+
+// readLog gives each page of a stretch of the log to visit, from several readers at once.
+func (r *run) readLog(first, last uint64, visit func(from uint64, entries []Entry)) {
+	const readers = 8
 	var group sync.WaitGroup
-	for i := range uint64(readers) {
+	for i, count := uint64(0), last+1-first; i < readers; i++ {
+		from, next := first+count*i/readers, first+count*(i+1)/readers
 		group.Go(func() {
-			for from, end := 1+last*i/readers, last*(i+1)/readers; from <= end; {
+			for from < next {
 				var page Page
-				if !eventually(recoveryLimit, func() bool { page = r.readPage(0, from, min(pageMax, end-from+1)); return len(page.Entries) > 0 }) {
+				if !eventually(recoveryLimit, func() bool { page = r.readPage(0, from, min(logPageMax, next-from)); return len(page.Entries) > 0 }) {
 					r.fail("the log cannot be read at %d: %s %s", from, page.Code, page.Message)
 					return
 				}
-				from += uint64(copy(r.record.Log[from-1:], page.Entries))
+				visit(from, page.Entries)
+				from += uint64(len(page.Entries))
 			}
 		})
 	}
 	group.Wait()
+}
+
+// extendLog reads the part of the log that the record lacks.
+func (r *run) extendLog(last uint64) {
+	first := uint64(len(r.record.Log)) + 1
+	r.record.Log = slices.Grow(r.record.Log, int(last+1-first))[:last]
+	r.readLog(first, last, func(from uint64, entries []Entry) { copy(r.record.Log[from-1:], entries) })
+}
+
+// followLog reads the log while the load runs, so that a long run's verdict need not wait for that.
+// The room for it is mapped and not allocated, as only the part that gets used should count as memory.
+func (r *run) followLog(over func() bool) {
+	const entriesMax = 1 << 30
+	room, err := syscall.Mmap(-1, 0, entriesMax*int(unsafe.Sizeof(Entry{})), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON|syscall.MAP_NORESERVE)
+	must(err)
+	r.record.Log = unsafe.Slice((*Entry)(unsafe.Pointer(&room[0])), entriesMax)[:0]
+	for ; !over(); time.Sleep(200 * time.Millisecond) {
+		r.extendLog(r.acknowledged.Load())
+	}
+}
+
+// collectLog reads the whole log after the last fault. What was read before is read again, and must not have changed.
+func (r *run) collectLog(last uint64) {
+	early := uint64(len(r.record.Log))
+	r.extendLog(last)
 	if beyond := r.readPage(0, last+1, 10); len(beyond.Entries) > 0 {
 		r.fail("transaction %d was sequenced after every request had long ended", last+1)
 	}
 	r.say("read the log")
+	if early > 0 {
+		r.lingering.Go(func() {
+			r.readLog(1, early, func(from uint64, entries []Entry) {
+				same := slices.Equal(entries, r.record.Log[from-1:][:len(entries)])
+				r.observe("1 after the last fault, each page of the log is as it was before", same, "the one from %d differs", from)
+			})
+			r.say("read the log again")
+		})
+	}
 }
 
 // exportLog is for a log whose beginning the archives have pruned.
@@ -137,7 +179,7 @@ func readResults(path string) (results []Result) {
 		fields := strings.Fields(line)
 		seq, _ := strconv.ParseUint(fields[0], 10, 64)
 		amount, _ := strconv.ParseUint(fields[2], 10, 64)
-		results = append(results, Result{seq, amount, intern(fields[1])})
+		results = append(results, Result{seq, amount, model.StatusNamed(fields[1])})
 	}
 	return results
 }
@@ -176,12 +218,12 @@ func (r *run) collectLedger(last uint64, drain bool) {
 	if r.program == "" {
 		return
 	}
-	var audits sync.WaitGroup
 	if reached.published.batch > 0 && r.store != "" {
-		audits.Go(func() { r.auditFromSnapshots(reached.published.batch) })
+		r.lingering.Go(func() { r.auditFromSnapshots(reached.published.batch) })
 	}
-	audit, _ := r.audit()
-	r.record.Audit = &audit
-	audits.Wait()
-	r.say("the audit is done")
+	r.lingering.Go(func() {
+		audit, _ := r.audit()
+		r.record.Audit = &audit
+		r.say("the audit is done")
+	})
 }

@@ -10,33 +10,41 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/parquet-go/parquet-go"
 
 	"keelhaul/independent-check/model"
 )
 
-// eachTableFile opens what `TABLE/**/*.parquet` matches, in the order of the names.
-func (r *run) eachTableFile(table string, read func(*parquet.File)) {
+// tableFiles gives what `TABLE/**/*.parquet` matches, in the order of the names.
+func (r *run) tableFiles(table string) (paths []string) {
 	filepath.WalkDir(filepath.Join(r.store, table), func(path string, _ fs.DirEntry, _ error) error {
-		if !strings.HasSuffix(path, ".parquet") {
-			return nil
+		if strings.HasSuffix(path, ".parquet") {
+			paths = append(paths, path)
 		}
-		file, err := os.Open(path)
-		var opened *parquet.File
-		if err == nil {
-			defer file.Close()
-			info, _ := file.Stat()
-			opened, err = parquet.OpenFile(file, info.Size())
-		}
-		if err != nil {
-			r.observe("store: a file appears whole, and stays", false, "%s: %v", path, err)
-			return nil
-		}
-		read(opened)
 		return nil
 	})
+	return paths
+}
+
+func (r *run) withTableFile(path string, read func(*parquet.File)) {
+	file, err := os.Open(path)
+	var opened *parquet.File
+	if err == nil {
+		defer file.Close()
+		info, _ := file.Stat()
+		opened, err = parquet.OpenFile(file, info.Size())
+	}
+	if err != nil {
+		r.observe("store: a file appears whole, and stays", false, "%s: %v", path, err)
+		return
+	}
+	read(opened)
 }
 
 // countStored counts the rows as a query would find them at this moment.
@@ -44,38 +52,68 @@ func (r *run) countStored() {
 	r.storeInPlace.Lock()
 	defer r.storeInPlace.Unlock()
 	count := StoreCount{Stored: r.readStatus().Stored}
-	r.eachTableFile("transactions", func(file *parquet.File) { count.Transactions += uint64(file.NumRows()) })
-	r.eachTableFile("legs", func(file *parquet.File) { count.Legs += uint64(file.NumRows()) })
+	for table, rows := range map[string]*uint64{"transactions": &count.Transactions, "legs": &count.Legs} {
+		for _, path := range r.tableFiles(table) {
+			r.withTableFile(path, func(file *parquet.File) { *rows += uint64(file.NumRows()) })
+		}
+	}
 	keep(r, &r.record.StoreCounts, count)
 }
 
-// eachRow gives the values of some columns of each row of a table.
-func (r *run) eachRow(table string, columns []string, visit func([]parquet.Value)) {
-	buffer, picked := make([]parquet.Row, 1024), make([]parquet.Value, len(columns))
-	r.eachTableFile(table, func(file *parquet.File) {
-		var places []int
-		for _, name := range columns {
-			column, found := file.Schema().Lookup(name)
-			if !r.observe("store: the tables have the documented columns", found, "%s lacks %s", table, name) {
-				return
+// digestTable reads some columns of a table's files side by side, and joins the digests that add makes of their rows.
+func (r *run) digestTable(table string, columns []string, add func([]StoredRow, []parquet.Value) []StoredRow) []StoredRow {
+	paths := r.tableFiles(table)
+	digests := make([][]StoredRow, len(paths))
+	var next atomic.Int64
+	var readers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		readers.Go(func() {
+			for i := next.Add(1) - 1; i < int64(len(paths)); i = next.Add(1) - 1 {
+				r.withTableFile(paths[i], func(file *parquet.File) {
+					r.eachRow(file, columns, func(row []parquet.Value) { digests[i] = add(digests[i], row) })
+				})
 			}
-			places = append(places, column.ColumnIndex)
+		})
+	}
+	readers.Wait()
+	return slices.Concat(digests...)
+}
+
+func (r *run) eachRow(file *parquet.File, columns []string, visit func([]parquet.Value)) {
+	var places []int
+	for _, name := range columns {
+		column, found := file.Schema().Lookup(name)
+		if !r.observe("store: the tables have the documented columns", found, "one lacks %s", name) {
+			return
 		}
-		for _, group := range file.RowGroups() {
-			rows := group.Rows()
-			for err := error(nil); err == nil; { // an error before the end shows as missing rows
-				var count int
-				count, err = rows.ReadRows(buffer)
-				for _, row := range buffer[:count] {
-					for i, place := range places {
-						picked[i] = row[place]
-					}
-					visit(picked)
-				}
+		places = append(places, column.ColumnIndex)
+	}
+	values, row := make([][]parquet.Value, len(columns)), make([]parquet.Value, len(columns))
+	for _, group := range file.RowGroups() {
+		count := int(group.NumRows())
+		for i, place := range places {
+			values[i] = readColumn(values[i][:0], group.ColumnChunks()[place])
+			count = min(count, len(values[i])) // an error before the end shows as missing rows
+		}
+		for n := range count {
+			for i := range row {
+				row[i] = values[i][n]
 			}
-			rows.Close()
+			visit(row)
 		}
-	})
+	}
+}
+
+// readColumn does not release the pages, as texts among the values point into them.
+func readColumn(values []parquet.Value, column parquet.ColumnChunk) []parquet.Value {
+	pages := column.Pages()
+	defer pages.Close()
+	for page, err := pages.ReadPage(); err == nil; page, err = pages.ReadPage() {
+		values = slices.Grow(values, int(page.NumValues()))
+		count, _ := page.Values().ReadValues(values[len(values):cap(values)])
+		values = values[:len(values)+count]
+	}
+	return values
 }
 
 func storedNumber(value parquet.Value) uint64 {
@@ -95,18 +133,18 @@ func digestRow(time int64, op string, by uint64, status string, amount uint64) u
 // readStore keeps a digest of each row of the transactions, and of each run of legs that have the same `seq`.
 func (r *run) readStore() {
 	store := &Store{}
-	r.eachRow("transactions", []string{"seq", "time", "op", "by", "status", "amount"}, func(v []parquet.Value) {
+	store.Transactions = r.digestTable("transactions", []string{"seq", "time", "op", "by", "status", "amount"}, func(rows []StoredRow, v []parquet.Value) []StoredRow {
 		row := digestRow(v[1].Int64(), string(v[2].ByteArray()), storedNumber(v[3]), string(v[4].ByteArray()), storedNumber(v[5]))
-		store.Transactions = append(store.Transactions, StoredRow{uint32(storedNumber(v[0])), row})
+		return append(rows, StoredRow{uint32(storedNumber(v[0])), row})
 	})
-	var legs digest
-	r.eachRow("legs", []string{"seq", "kind", "from_account", "to_account", "asset", "amount"}, func(v []parquet.Value) {
-		if seq := uint32(storedNumber(v[0])); len(store.Legs) == 0 || store.Legs[len(store.Legs)-1].Seq != seq {
-			store.Legs, legs = append(store.Legs, StoredRow{Seq: seq}), 0
+	store.Legs = r.digestTable("legs", []string{"seq", "kind", "from_account", "to_account", "asset", "amount"}, func(rows []StoredRow, v []parquet.Value) []StoredRow {
+		if seq := uint32(storedNumber(v[0])); len(rows) == 0 || rows[len(rows)-1].Seq != seq {
+			rows = append(rows, StoredRow{Seq: seq})
 		}
-		legs = legs.addLeg(model.Leg{Kind: string(v[1].ByteArray()), From: storedNumber(v[2]), To: storedNumber(v[3]),
+		last := &rows[len(rows)-1]
+		last.Digest = addLeg(last.Digest, model.Leg{Kind: string(v[1].ByteArray()), From: storedNumber(v[2]), To: storedNumber(v[3]),
 			Asset: uint32(storedNumber(v[4])), Amount: storedNumber(v[5])})
-		store.Legs[len(store.Legs)-1].Digest = uint32(legs)
+		return rows
 	})
 	r.record.Store = store
 }

@@ -4,6 +4,7 @@ package main
 // Each chunk opens with a marker that no other has, by which it is recognised in the log.
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -129,6 +130,10 @@ func (w World) opening(id int, c *Chunk) tx {
 
 // transactions gives what a chunk holds.
 func (w World) transactions(id int, c *Chunk) []tx {
+	if c.isPiece() {
+		whole := Chunk{Kind: c.Kind, Broker: c.Broker, Count: c.Piece.WholeCount}
+		return w.transactions(c.Piece.Whole, &whole)[c.Piece.Offset:][:c.Count]
+	}
 	txs := append(make([]tx, 0, c.Count), w.opening(id, c))
 	if c.Kind == "set-up" {
 		return append(txs, w.setUp()...)
@@ -147,6 +152,8 @@ func (w World) transactions(id int, c *Chunk) []tx {
 			t = d.hostility(id)
 		case c.Broker == modestBroker:
 			t = d.modesty()
+		case c.Cheap:
+			t = d.cheapDealing(cmp.Or(c.Broker, d.broker()))
 		case c.Broker == 0:
 			t = d.dealing(d.broker())
 		default:

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"keelhaul/independent-check/model"
 )
 
 const (
@@ -59,7 +61,7 @@ func (r *run) submitJSON(gateway int, key string, parts ...submission) Attempt {
 	attempt.Call = r.exchange(r.Gateways[gateway]+"/v1/transactions", key, append(body[:len(body)-1], "]}"...), &answer)
 	attempt.Server, attempt.Results = gateway, make([]Result, len(answer.Results))
 	for i, result := range answer.Results {
-		attempt.Results[i] = Result{result.Seq, result.Amount, result.Status}
+		attempt.Results[i] = Result{result.Seq, result.Amount, model.StatusNamed(result.Status)}
 		if wantsLegs {
 			attempt.Legs = append(attempt.Legs, digestLegs(legsOf(result.Legs)))
 		}
@@ -105,9 +107,6 @@ func (r *run) submitSplit(calls *sync.WaitGroup, broker uint32, count int) {
 func smallerThan(fits int) int { return max(2, fits*3/4) }
 
 func (r *run) keepAttempt(attempt Attempt) Attempt {
-	for i := range attempt.Results {
-		attempt.Results[i].Status = intern(attempt.Results[i].Status)
-	}
 	for last, known := attempt.lastSeq(), r.acknowledged.Load(); last > known; known = r.acknowledged.Load() {
 		r.acknowledged.CompareAndSwap(known, last)
 	}
@@ -125,9 +124,10 @@ func (a *Attempt) lastSeq() uint64 {
 // settle sends a stream's request until it has results, or every attempt was refused. A slow attempt is
 // left running beside the next. It gives the last answer, and whether the outcome is known.
 func (r *run) settle(calls *sync.WaitGroup, parts ...submission) (Attempt, bool) {
+	fresh := parts[len(parts)-1]
 	answers, over := make(chan Attempt), make(chan struct{})
 	defer close(over)
-	gateway, open, inDoubt := r.anyGateway(), 0, false
+	gateway, open, inDoubt := r.anyGateway(), 0, fresh.isPiece() // the whole may still be sequenced
 	send := func() {
 		gateway, open = (gateway+1)%len(r.Gateways), open+1
 		to := gateway
@@ -153,6 +153,9 @@ func (r *run) settle(calls *sync.WaitGroup, parts ...submission) (Attempt, bool)
 			if inDoubt = inDoubt || !answer.refused(); open == 0 && !inDoubt && answer.Code != notConnected {
 				return answer, true
 			}
+			if inDoubt && fresh.Kind == "traffic" && fresh.Count > 1 && (answer.Code == "too_large" || *surges && !fresh.isPiece() && rand.IntN(2) == 0) {
+				return r.settleInPieces(calls, fresh)
+			}
 			if open == 0 {
 				time.Sleep(writeGap)
 				send()
@@ -163,6 +166,27 @@ func (r *run) settle(calls *sync.WaitGroup, parts ...submission) (Attempt, bool)
 	}
 	r.fail("chunk %d had no outcome after %v", parts[0].id, recoveryLimit)
 	return Attempt{}, false
+}
+
+// settleInPieces does what docs/api.md asks when a request whose outcome is unknown has become `too_large`.
+// Each half goes under the numbers that it had in the whole, and is halved again if need be.
+func (r *run) settleInPieces(calls *sync.WaitGroup, whole submission) (answer Attempt, known bool) {
+	front := whole.Chunk
+	if front.Count /= 2; !whole.isPiece() {
+		front.Piece = Piece{whole.id, whole.Count, 0}
+	}
+	back := front
+	back.First, back.Count, back.Piece.Offset = front.First+uint64(front.Count), whole.Count-front.Count, front.Piece.Offset+front.Count
+	halves := []submission{r.newChunk(front), r.newChunk(back)}
+	r.lock.Lock()
+	r.record.Pieces[whole.id] = []int{halves[0].id, halves[1].id}
+	r.lock.Unlock()
+	for _, half := range halves {
+		if answer, known = r.settle(calls, half); !known {
+			break
+		}
+	}
+	return answer, known
 }
 
 // A pacer says how many transactions have come due.
@@ -191,7 +215,7 @@ func (r *run) writeStream(calls *sync.WaitGroup, broker uint32, name string, rat
 			time.Sleep(writeGap)
 			owed, piece = pace.due(), chunkMax
 		}
-		fresh := r.newChunk(Chunk{"traffic", name, broker, next, min(owed, piece)})
+		fresh := r.newChunk(Chunk{Kind: "traffic", Stream: name, Broker: broker, First: next, Count: min(owed, piece)})
 		parts := []submission{fresh}
 		if len(done) > 0 && rand.IntN(25) == 0 {
 			parts = []submission{done[len(done)-1], fresh} // partly used, and partly new
@@ -226,6 +250,7 @@ func (r *run) writeStream(calls *sync.WaitGroup, broker uint32, name string, rat
 // misbehave sends a request that must be refused whole.
 func (r *run) misbehave(used Chunk) {
 	wrong := used
+	wrong.Piece = Piece{}
 	switch draw := rand.IntN(4); {
 	case draw == 0:
 		wrong.Kind, wrong.First = "out_of_order", 1<<40
@@ -284,6 +309,9 @@ func (r *run) startWriters(calls *sync.WaitGroup, rate float64) {
 		calls.Go(func() { r.writeLoose(calls, each) })
 	}
 	calls.Go(func() { r.repeatOld(calls) })
+	if *surges {
+		calls.Go(func() { r.repeat(0, r.surgeByTheClock) })
+	}
 	r.startHostility(calls, rate)
 	calls.Go(func() {
 		for !eventually(burstGap, r.stopping.Load) {

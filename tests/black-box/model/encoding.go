@@ -43,12 +43,28 @@ func AppendResult(out []byte, status string, amount uint64) []byte {
 	return numbers(numbers(out, slices.Index(statuses, status)), amount)
 }
 
-// StatusName decodes a result's status.
-func StatusName(code uint64) string {
-	if code >= uint64(len(statuses)) {
+// A Status is a result's status as it is encoded. It holds no pointer, so a record of many millions costs the garbage collector nothing.
+type Status uint8
+
+const unknownStatus = 255
+
+// StatusNamed gives a status that equals no documented one if the name is not documented.
+func StatusNamed(name string) Status { return Status(slices.Index(statuses, name)) }
+
+// StatusNumbered decodes a result's status.
+func StatusNumbered(code uint64) Status { return Status(min(code, unknownStatus)) }
+
+func (s Status) String() string {
+	if int(s) >= len(statuses) {
 		return "(unknown)"
 	}
-	return statuses[code]
+	return statuses[s]
+}
+
+// UnmarshalText reads a status from JSON.
+func (s *Status) UnmarshalText(name []byte) error {
+	*s = StatusNamed(string(name))
+	return nil
 }
 
 // AppendCanonical encodes a transaction.

@@ -1,7 +1,5 @@
 package model
 
-import "slices"
-
 // Nobody is the side that an issue or a retirement lacks.
 const Nobody = 1 << 40
 
@@ -45,11 +43,10 @@ func (s *State) Date() int64 { return s.date }
 
 // AccountsOf lists the accounts that a broker carries.
 func (s *State) AccountsOf(broker uint32) (ids []uint32) {
-	for id, a := range s.accounts {
+	for id, a := range s.accounts.inOrder() {
 		if a.broker == broker {
 			ids = append(ids, id)
 		}
 	}
-	slices.Sort(ids)
 	return ids
 }

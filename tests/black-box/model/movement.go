@@ -69,7 +69,7 @@ func (s *State) reliedOn(t *Tx, by uint32) iter.Seq2[uint32, *authority] {
 			return
 		}
 		for _, id := range [...]uint32{t.Buyer, t.Seller} {
-			if a := s.accounts[id]; a.broker != by {
+			if a := s.accounts.get(id); a.broker != by {
 				if i, _ := a.findAuthority(by); !yield(id, &a.authorities[i]) {
 					return
 				}
@@ -90,7 +90,7 @@ func (s *State) admit(t *Tx, a *asset, by uint32) string {
 	case "subscribe", "redeem":
 		first, second, kindFits = t.Account, t.Account, a.Kind == "fund"
 	}
-	one, other := s.accounts[first], s.accounts[second]
+	one, other := s.accounts.get(first), s.accounts.get(second)
 	mayTrade := func(a *account) bool {
 		_, authorised := a.findAuthority(by)
 		return a.broker == by || authorised

@@ -71,8 +71,8 @@ func (s *State) accountsTop() Hash {
 	nodes := s.dirty
 	for i, id := range nodes {
 		nodes[i] = (id>>4)%256<<24 + (id>>12)*16 + id%16
-		s.tree[0][nodes[i]] = s.accounts[id].leaf()
-		s.accounts[id].dirty = false
+		s.tree[0][nodes[i]] = s.accounts.get(id).leaf()
+		s.accounts.get(id).dirty = false
 	}
 	slices.Sort(nodes)
 	for level := 1; level <= levels; level++ {

@@ -33,7 +33,7 @@ func (s *State) churn(a *asset, p *plan) (int64, bool) {
 		holds = 1
 	}
 	answers := []uint64{1, p.moved.amount, p.price, s.Balance(p.moved.from, a.Asset), holds,
-		uint64(s.accounts[p.moved.to].class), a.Price, uint64(s.date)}
+		uint64(s.accounts.get(p.moved.to).class), a.Price, uint64(s.date)}
 	if a.Param%2 == 1 {
 		answers = append(answers, s.Balance(1, 1))
 	}
@@ -55,7 +55,7 @@ func (s *State) churn(a *asset, p *plan) (int64, bool) {
 
 // stressCharge is the repository's rules/stress-charge.wat.
 func (s *State) stressCharge(a *asset, p *plan) int64 {
-	class, quantity, limit := s.accounts[p.moved.to].class, p.moved.amount, uint64(1e17)
+	class, quantity, limit := s.accounts.get(p.moved.to).class, p.moved.amount, uint64(1e17)
 	if class == 0 {
 		limit = 1e11
 	}

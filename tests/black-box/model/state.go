@@ -62,7 +62,7 @@ type oldBalance struct {
 type State struct {
 	date      int64
 	dateLimit uint32
-	accounts  map[uint32]*account
+	accounts  accounts
 	assets    map[uint32]*asset
 	rules     map[uint32]string // the module, in base64
 	undo      []oldBalance
@@ -77,7 +77,7 @@ type State struct {
 
 // Genesis is the state before any transaction.
 func Genesis() *State {
-	s := &State{accounts: map[uint32]*account{0: {}}, assets: map[uint32]*asset{},
+	s := &State{accounts: accounts{[]*account{{}}, map[uint32]*account{}}, assets: map[uint32]*asset{},
 		rules: map[uint32]string{}, losses: map[lossKey]uint64{}}
 	for level := range s.tree {
 		s.tree[level] = map[uint32]Hash{}
@@ -86,9 +86,23 @@ func Genesis() *State {
 	return s
 }
 
+// Clone gives a state that shares nothing which changes. Its first root is hashed from nothing.
+func (s *State) Clone() *State {
+	clone := Genesis()
+	clone.date, clone.dateLimit, clone.rules, clone.dirty = s.date, s.dateLimit, maps.Clone(s.rules), nil
+	for id, a := range s.accounts.inOrder() {
+		clone.accounts.put(id, &account{a.broker, a.class, a.frozen, false, slices.Clone(a.authorities), slices.Clone(a.holdings)})
+		clone.touch(id)
+	}
+	for id, a := range s.assets {
+		clone.assets[id] = &asset{a.Tx, a.supply}
+	}
+	return clone
+}
+
 // touch gives an account that is about to change.
 func (s *State) touch(id uint32) *account {
-	a := s.accounts[id]
+	a := s.accounts.get(id)
 	if !a.dirty {
 		a.dirty = true
 		s.dirty = append(s.dirty, id)
@@ -98,7 +112,7 @@ func (s *State) touch(id uint32) *account {
 
 // Holdings lists an account's balances above zero, by asset.
 func (s *State) Holdings(id uint32) []Holding {
-	if a := s.accounts[id]; a != nil {
+	if a := s.accounts.get(id); a != nil {
 		return a.holdings
 	}
 	return nil
@@ -106,8 +120,8 @@ func (s *State) Holdings(id uint32) []Holding {
 
 // BalancesFile has a line for each balance above zero, by account and then by asset.
 func (s *State) BalancesFile() (text []byte) {
-	for _, id := range slices.Sorted(maps.Keys(s.accounts)) {
-		for _, holding := range s.accounts[id].holdings {
+	for id, a := range s.accounts.inOrder() {
+		for _, holding := range a.holdings {
 			text = fmt.Appendf(text, "%d %d %d\n", id, holding.Asset, holding.Amount)
 		}
 	}
@@ -182,7 +196,7 @@ func (s *State) Apply(t *Tx) (status string, amount uint64) {
 }
 
 func (s *State) setAuthority(t *Tx) string {
-	if s.accounts[t.Account] == nil {
+	if s.accounts.get(t.Account) == nil {
 		return "unknown_account"
 	}
 	a := s.touch(t.Account)
@@ -201,7 +215,7 @@ func (s *State) setAuthority(t *Tx) string {
 
 func (s *State) countOpen(t *Tx) (open uint32) {
 	for i := range t.Count {
-		if s.accounts[t.First+i] != nil {
+		if s.accounts.get(t.First+i) != nil {
 			open++
 		}
 	}
@@ -218,7 +232,7 @@ func (s *State) administer(t *Tx) string {
 			return "already_exists"
 		}
 		for i := range t.Count {
-			s.accounts[t.First+i] = &account{broker: t.Broker, class: t.Class}
+			s.accounts.put(t.First+i, &account{broker: t.Broker, class: t.Class})
 			s.touch(t.First + i)
 		}
 	case "list_asset":
@@ -233,7 +247,7 @@ func (s *State) administer(t *Tx) string {
 	case "set_date_limit":
 		s.dateLimit = t.Days
 	case "set_frozen":
-		if s.accounts[t.Account] == nil {
+		if s.accounts.get(t.Account) == nil {
 			return "unknown_account"
 		}
 		s.touch(t.Account).frozen = t.Frozen
@@ -257,7 +271,7 @@ func (s *State) list(t *Tx) string {
 		return "unknown_asset"
 	case cash.Kind != "cash":
 		return "wrong_kind"
-	case s.accounts[t.Issuer] == nil:
+	case s.accounts.get(t.Issuer) == nil:
 		return "unknown_account"
 	}
 	s.assets[t.Asset] = &asset{Tx: *t}
@@ -282,7 +296,7 @@ func (s *State) changeAsset(t *Tx) string {
 			s.legs = append(s.legs, Leg{"issue", Nobody, uint64(t.First + i), t.Asset, t.Amount})
 		}
 	case t.Op == "retire":
-		if s.accounts[t.Account] == nil {
+		if s.accounts.get(t.Account) == nil {
 			return "unknown_account"
 		} else if s.Balance(t.Account, t.Asset) < t.Amount {
 			return "insufficient_funds"
@@ -304,7 +318,7 @@ func (s *State) changeAsset(t *Tx) string {
 
 // Carrier gives an account's broker, and whether the account is open.
 func (s *State) Carrier(id uint32) (uint32, bool) {
-	if a := s.accounts[id]; a != nil {
+	if a := s.accounts.get(id); a != nil {
 		return a.broker, true
 	}
 	return 0, false

@@ -4,6 +4,7 @@ package model
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"time"
 )
 
@@ -49,16 +50,26 @@ func DateText(day int64) string { return calendar(day).Format(time.DateOnly) }
 func (t *Tx) AppendJSON(out []byte, withBy bool) []byte {
 	out = append(append(append(out, `{"op":"`...), t.Op...), `",`...)
 	put := func(format string, values ...any) { out = fmt.Appendf(out, format, values...) }
+	// Transfers and trades are most of the traffic, and are written without the cost of a format.
+	field := func(name string, value uint64) { out = strconv.AppendUint(append(out, name...), value, 10) }
 	if withBy {
-		put(`"by":%d,`, t.By)
+		field(`"by":`, uint64(t.By))
+		out = append(out, ',')
 	}
 	switch t.Op {
 	case "transfer":
-		put(`"from":%d,"to":%d,"asset":%d,"amount":%d`, t.From, t.To, t.Asset, t.Amount)
+		field(`"from":`, uint64(t.From))
+		field(`,"to":`, uint64(t.To))
+		field(`,"asset":`, uint64(t.Asset))
+		field(`,"amount":`, t.Amount)
 	case "sweep":
 		put(`"from":%d,"to":%d,"asset":%d,"keep":"%d"`, t.From, t.To, t.Asset, t.Keep)
 	case "trade":
-		put(`"buyer":%d,"seller":%d,"asset":%d,"quantity":%d,"price":%d`, t.Buyer, t.Seller, t.Asset, t.Quantity, t.Price)
+		field(`"buyer":`, uint64(t.Buyer))
+		field(`,"seller":`, uint64(t.Seller))
+		field(`,"asset":`, uint64(t.Asset))
+		field(`,"quantity":`, t.Quantity)
+		field(`,"price":`, t.Price)
 	case "subscribe":
 		put(`"account":%d,"asset":%d,"cash_amount":%d`, t.Account, t.Asset, t.CashAmount)
 	case "redeem":
