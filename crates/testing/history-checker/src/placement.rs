@@ -47,7 +47,7 @@ pub(crate) fn check<'a>(record: &'a Record, log: &Log, seen: &Frontier) -> Resul
     let mut doubts: Vec<_> = record.submits.iter().filter(|attempt| attempt.is_in_doubt()).collect();
     // Of two that fit a place, the longer explains more, and the earlier is the more lenient.
     doubts.sort_by_key(|attempt| (std::cmp::Reverse(size(attempt)), attempt.sent));
-    let streams = walk(record, log, doubts.clone(), &mut claims)?;
+    let streams = walk(record, log, seen, doubts.clone(), &mut claims)?;
     for attempt in doubts {
         backdate(attempt, &streams, &mut claims);
     }
@@ -109,6 +109,7 @@ fn claim<'a>(
 fn walk<'a>(
     record: &Record,
     log: &Log,
+    seen: &Frontier,
     mut doubts: Vec<&'a Attempt>,
     claims: &mut [Option<Claim<'a>>],
 ) -> Result<Streams<'a>, Violation> {
@@ -116,7 +117,11 @@ fn walk<'a>(
     for (place, seq) in (1..=log.len() as u64).map(Seq).enumerate() {
         if claims[place].is_none() {
             let fits = |attempt: &Attempt| fit(attempt, &streams, &log[place..], &claims[place..]);
-            let found = doubts.iter().enumerate().find_map(|(index, attempt)| Some((index, fits(attempt)?)));
+            let fitting =
+                doubts.iter().enumerate().filter_map(|(index, attempt)| Some((index, fits(attempt)?)));
+            // Traffic may repeat itself, so an attempt that was sent long after this place was filled may fit it too.
+            // That one is taken only if no other fits, and the check of real time then says what is wrong with it.
+            let found = fitting.min_by_key(|&(index, _)| seq <= seen.before(doubts[index].sent));
             let (index, applied) = found.ok_or_else(|| unexplained(record, seq, &log[place..]))?;
             let attempt = doubts.remove(index);
             claim(attempt, (applied..size(attempt)).zip((seq.0..).map(Seq)), claims)?;

@@ -96,6 +96,21 @@ fn what_is_sent_after_an_acknowledgement_comes_after_it() {
 }
 
 #[test]
+fn a_place_is_not_credited_to_a_later_request_in_doubt_while_an_earlier_one_explains_it() {
+    for (earlier, verdict) in
+        [(&[0..1, 1..3][..], None), (&[][..], Some(Check::RealTime)), (&[0..1, 2..3], Some(Check::AllOrNone))]
+    {
+        let found = after(|story| {
+            earlier.iter().for_each(|places| _ = story.fail(None, places.clone(), Code::OutcomeUnknown));
+            story.sequence(0..3);
+            story.submit(None, 10..11);
+            story.fail(None, 0..3, Code::OutcomeUnknown);
+        });
+        assert_eq!(found, verdict, "{earlier:?}");
+    }
+}
+
+#[test]
 fn the_log_must_have_the_serial_results() {
     let wrong_throughout = |story: &mut Story| {
         story.submit(None, 0..1).answer.as_mut().unwrap()[0].1.amount.0 += 1;
