@@ -116,6 +116,9 @@ impl Executor {
     }
 
     fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) {
+        if from.role == Role::Archive {
+            self.root_publisher.hear(from, io.now());
+        }
         match message {
             ArchiveMessage::Checkpoint(shard, page) => {
                 self.shard_follower.on_page(from, shard, &page, io.now())
@@ -128,8 +131,10 @@ impl Executor {
                 self.shard_follower.on_deltas(from, shard, after, &deltas, io.now());
             }
             ArchiveMessage::GetRoots(batch) => {
-                let stuck_archives = self.root_publisher.resend(from, batch, io);
-                if stuck_archives > self.shard_follower.archives().len() / 2 {
+                let are_archives_stuck = self.root_publisher.resend(from, batch, io);
+                if are_archives_stuck {
+                    // This archive's checkpoint is from before the batch, which another's may not be.
+                    self.shard_follower.choose(from);
                     self.reload(self.shard_follower.shard());
                 }
             }

@@ -10,6 +10,7 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, ShardRoots},
     settlement::BatchNumber,
     speculation::Key,
+    timing::HEALTHY_LAG_MAX,
 };
 
 use super::versioned_shard::VersionedShard;
@@ -17,15 +18,26 @@ use super::versioned_shard::VersionedShard;
 const ROOTS_KEPT: usize = 512;
 const ROOTS_RESENT_MAX: usize = 32;
 const PROOFS_WAITING_MAX: usize = 1024;
-/// An archive that lags gets old headers from its peers. If most go on asking this long, nobody has them.
+/// An archive that lags gets old headers from its peers. If most of those that are up go on asking this long, nobody
+/// has them.
 const MISSING_ROOTS_TIMEOUT: Duration = Duration::from_secs(5);
+/// An archive that has been silent for this long is gone, and one that has not asked has got what it wanted.
+const SILENCE_MAX: Duration = HEALTHY_LAG_MAX;
+
+/// An archive's wish for the roots of a past batch that are not kept.
+struct Want {
+    batch: BatchNumber,
+    since: Time,
+    repeated_at: Time,
+}
 
 #[derive(Default)]
 pub(crate) struct RootPublisher {
     /// In order of batch, with a gap wherever the shard skipped to a later checkpoint.
     roots: VecDeque<ShardRoots>,
-    /// Archives that want a past batch that is not kept: which, and since when.
-    lacking: BTreeMap<NodeId, (BatchNumber, Time)>,
+    wants: BTreeMap<NodeId, Want>,
+    /// When each archive was last heard.
+    heard_at: BTreeMap<NodeId, Time>,
     proofs: VecDeque<(NodeId, u64, Key)>,
 }
 
@@ -44,19 +56,27 @@ impl RootPublisher {
         self.roots.back().map_or(BatchNumber(0), |roots| roots.batch)
     }
 
-    /// Sends roots again. Gives the number of archives that have long been stuck on a past batch not kept.
-    pub fn resend(&mut self, archive: NodeId, from: BatchNumber, io: &mut dyn Io) -> usize {
+    pub fn hear(&mut self, archive: NodeId, now: Time) {
+        self.heard_at.insert(archive, now);
+    }
+
+    /// Sends roots again. True if the archives have long been stuck on a past batch that is not kept.
+    pub fn resend(&mut self, archive: NodeId, from: BatchNumber, io: &mut dyn Io) -> bool {
         for roots in self.roots.iter().filter(|roots| roots.batch >= from).take(ROOTS_RESENT_MAX) {
             io.send(archive, ArchiveMessage::Roots(roots.clone()).into());
         }
         let now = io.now();
-        self.lacking.retain(|&node, &mut (batch, since)| {
-            (node != archive || batch == from) && now < since + MISSING_ROOTS_TIMEOUT * 2
+        self.wants.retain(|&node, want| {
+            (node != archive || want.batch == from) && now < want.repeated_at + SILENCE_MAX
         });
-        if self.roots.iter().find(|roots| roots.batch >= from).is_some_and(|next| next.batch > from) {
-            self.lacking.entry(archive).or_insert((from, now));
+        if self.roots.iter().find(|roots| roots.batch >= from).is_none_or(|next| next.batch == from) {
+            return false;
         }
-        self.lacking.values().filter(|&&(_, since)| now > since + MISSING_ROOTS_TIMEOUT).count()
+        self.wants.entry(archive).or_insert(Want { batch: from, since: now, repeated_at: now }).repeated_at =
+            now;
+        let stuck = self.wants.values().filter(|want| now > want.since + MISSING_ROOTS_TIMEOUT);
+        let live = self.heard_at.values().filter(|&&heard_at| now < heard_at + SILENCE_MAX);
+        stuck.count() > live.count() / 2
     }
 
     pub fn want_proof(&mut self, gateway: NodeId, id: u64, key: Key) {

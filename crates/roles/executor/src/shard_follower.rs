@@ -100,6 +100,11 @@ impl ShardFollower {
         self.fed_at = now;
     }
 
+    /// Asks this archive next.
+    pub fn choose(&mut self, archive: NodeId) {
+        self.archives.choose(archive);
+    }
+
     /// Goes back to the usual archive, which may have returned.
     pub fn return_to_preferred(&mut self) {
         self.archives.choose(self.preferred);

@@ -6,8 +6,9 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, RuleId, Seq, Transaction, Write,
 };
 use keelhaul_protocol::{
-    archive::{CheckpointPage, Delta, Position},
+    archive::{ArchiveStatus, CheckpointPage, Delta, Position},
     log::LogIndex,
+    settlement::BatchNumber,
     speculation::{Chunk, ChunkHeader},
 };
 use keelhaul_state::{Recording, State, WriteCoalescer};
@@ -29,6 +30,8 @@ struct TestIo {
     served: Vec<Role>,
     /// The first transaction of each chunk whose traces were sent.
     chunks_done: Vec<Seq>,
+    /// The archives that were asked for a checkpoint.
+    asked_for_checkpoint: Vec<NodeId>,
 }
 
 impl Io for TestIo {
@@ -39,6 +42,9 @@ impl Io for TestIo {
     fn send(&mut self, to: NodeId, message: Message) {
         if let Message::Speculation(SpeculationMessage::Traces(traces)) = &message {
             self.chunks_done.push(traces.header.first);
+        }
+        if let Message::Archive(ArchiveMessage::GetCheckpoint { .. }) = message {
+            self.asked_for_checkpoint.push(to);
         }
         if let Message::Speculation(SpeculationMessage::Traces(_))
         | Message::Archive(ArchiveMessage::Roots(_)) = message
@@ -174,4 +180,51 @@ fn chunks_that_the_shard_already_reflects_go_last() {
         executor.advance(&mut io).unwrap();
     }
     assert_eq!(io.chunks_done, [200, 300, 50].map(Seq));
+}
+
+/// An executor that began at batch 9 hears the `live` archives twice a second, and each of the `stuck` ones asks it
+/// for batch 3 from some second on. Gives the archive from which it then loads its shard again, if it does.
+fn source_of_reload(live: &[u16], stuck: &[(u16, u32)]) -> Option<u16> {
+    let archive = |index| NodeId { role: Role::Archive, index };
+    let nodes = vec![EXECUTOR, archive(0), archive(1), archive(2)];
+    let mut executor = Executor::new(EXECUTOR, &Topology { nodes, shards: 1, ..Topology::default() });
+    let io = &mut TestIo::default();
+    let position = Position { index: LogIndex(90), seq: Seq(900), batch: BatchNumber(9) };
+    let page =
+        CheckpointPage { position, page: 0, last: true, writes: Packed::default(), registry: Vec::new() };
+    executor.receive(ARCHIVE, ArchiveMessage::Checkpoint(Shard::WHOLE, page).into(), io).unwrap();
+    for half_second in 0..120 {
+        io.now.set(Duration::from_millis(500) * half_second);
+        for &index in live {
+            executor
+                .receive(archive(index), ArchiveMessage::Status(ArchiveStatus::default()).into(), io)
+                .unwrap();
+        }
+        for &(index, _) in stuck.iter().filter(|(_, second)| half_second >= 2 * second) {
+            executor.receive(archive(index), ArchiveMessage::GetRoots(BatchNumber(3)).into(), io).unwrap();
+        }
+        while executor.advance(io).unwrap() <= io.now.get() {}
+        if let Some(asked) = io.asked_for_checkpoint.first() {
+            return Some(asked.index);
+        }
+    }
+    None
+}
+
+#[test]
+fn roots_that_no_live_archive_has_are_made_again_whenever_each_began_to_ask() {
+    for second in 0..12 {
+        assert!(source_of_reload(&[1, 2], &[(1, 0), (2, second)]).is_some(), "{second} s apart");
+    }
+}
+
+#[test]
+fn missing_roots_are_made_from_the_checkpoint_of_an_archive_that_lacks_them() {
+    assert_eq!(source_of_reload(&[2], &[(2, 0)]), Some(2));
+}
+
+#[test]
+fn one_archive_that_lags_is_left_to_get_old_roots_from_its_peers() {
+    assert_eq!(source_of_reload(&[0, 1, 2], &[(2, 0)]), None);
+    assert_eq!(source_of_reload(&[1, 2], &[(2, 0)]), None);
 }
