@@ -60,7 +60,7 @@ pub struct Bundle {
     pub number: u64,
     /// The requests, in order.
     pub requests: Vec<Request>,
-    /// The leader's clock when it appended the bundle. What the gateway puts here does not count.
+    /// When the leader appended the bundle. What the gateway puts here does not count.
     pub time: Timestamp,
     /// For each request, the proof of the key that it came with. A resolver checks them, and leaves them out of the
     /// block, so that no archive or store holds any.
@@ -249,4 +249,6 @@ pub enum LogMessage {
     /// From an archive, each second: entries up to here are in my durable checkpoint, and their
     /// transactions are final. Sequencers prune what a majority of the archives has released.
     Release(LogIndex),
+    /// From a sequencer to the others, regularly: what its clock shows.
+    Clock(Timestamp),
 }

@@ -92,6 +92,7 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
         | LogMessage::Tentative { .. }
         | LogMessage::Confirm { .. }
         | LogMessage::Pruned(_) => link.is(&[Sequencer], &[Resolver]),
+        LogMessage::Clock(_) => link.is(&[Sequencer], &[Sequencer]),
         LogMessage::Release(_) => link.is(&[Archive], &[Sequencer]),
     }
 }

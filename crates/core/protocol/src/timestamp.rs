@@ -1,4 +1,4 @@
-//! The time of day, which only people read: no result and no timeout depends on it.
+//! The time of day, which people read and keys expire by. No transaction's result and no timeout depends on it.
 
 use std::fmt;
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use keelhaul_protocol::{
-    Io, NodeId, Time,
+    Io, NodeId, Time, Timestamp,
     log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal},
 };
 use keelhaul_replicated_log::Replica;
@@ -80,8 +80,8 @@ impl Leadership {
         &mut self,
         proposal: Proposal,
         relay: Option<NodeId>,
+        time: Timestamp,
         replica: &mut Replica,
-        io: &dyn Io,
     ) -> u64 {
         let mut appended = 0;
         for bundle in proposal.bundles {
@@ -101,8 +101,7 @@ impl Leadership {
             open.is_news_due |= open.committed.is_some_and(|news| number <= news.through);
             // After a gap, or when the queue is full, the gateway's timeout brings the bundle again.
             if number == open.next
-                && let Some(index) =
-                    append(&Command::Bundle(Bundle { time: io.wall_clock(), ..bundle }), replica)
+                && let Some(index) = append(&Command::Bundle(Bundle { time, ..bundle }), replica)
             {
                 open.next += 1;
                 open.uncommitted

@@ -4,6 +4,7 @@
 //! committed. Nobody depends on a link to the leader, though. Every sequencer relays proposals to the leader and its
 //! answers back, says who leads, pushes the log to its subscribers, and prunes what the archives have released.
 
+mod clocks;
 mod leadership;
 pub mod payload;
 mod subscribers;
@@ -21,7 +22,7 @@ use keelhaul_protocol::{
 use keelhaul_replicated_log::Replica;
 pub use keelhaul_replicated_log::Settings;
 
-use crate::{leadership::Leadership, subscribers::Subscribers};
+use crate::{clocks::Clocks, leadership::Leadership, subscribers::Subscribers};
 
 /// One of the nodes that keep the log.
 pub struct Sequencer {
@@ -32,6 +33,7 @@ pub struct Sequencer {
     forged_halts: LogLimiter,
     /// Present while this node leads.
     leadership: Option<Leadership>,
+    clocks: Clocks,
     subscribers: Subscribers,
     /// Whether its own log holds what its leader has committed.
     catch_up: CatchUp<LogIndex>,
@@ -61,6 +63,7 @@ impl Sequencer {
             halt_key,
             forged_halts: LogLimiter::default(),
             leadership: None,
+            clocks: Clocks::new(id, topology),
             subscribers: Subscribers::default(),
             status_timer: Periodic::new(SEQUENCER_STATUS_PERIOD),
             catch_up: CatchUp::default(),
@@ -90,6 +93,7 @@ impl Sequencer {
             LogMessage::Subscribe { have, limit, rewind } if self.topology.nodes.contains(&from) => {
                 self.subscribers.subscribe(from, have, limit, rewind, io.now());
             }
+            LogMessage::Clock(reading) => self.clocks.hear(from, reading),
             LogMessage::Release(through) => self.release(from, through)?,
             _ => {}
         }
@@ -103,9 +107,13 @@ impl Sequencer {
             return io.send(leader, LogMessage::Propose(proposal).into());
         }
         let relay = (from.role == Role::Sequencer).then_some(from);
-        let leadership = self.leadership.as_mut();
-        let appended =
-            leadership.map_or(0, |leadership| leadership.propose(proposal, relay, &mut self.replica, io));
+        let appended = if let Some(leadership) = &mut self.leadership
+            && let Some(time) = self.clocks.stamp(io)
+        {
+            leadership.propose(proposal, relay, time, &mut self.replica)
+        } else {
+            0
+        };
         self.bundles_appended += appended;
         self.bundles_ignored += count - appended;
     }
@@ -150,6 +158,7 @@ impl Sequencer {
     fn announce(&mut self, io: &mut dyn Io) {
         let leader = self.replica.leader().map(|leader| (self.replica.term(), leader));
         let is_new_leader = std::mem::replace(&mut self.announced, leader) != leader && leader.is_some();
+        self.clocks.announce(is_new_leader, io);
         // Gateways ask for the status, but news of an election must not wait for that.
         let listeners: &[Role] = match (self.status_timer.due(io.now()), is_new_leader) {
             (_, true) => &[Role::Gateway, Role::Resolver, Role::Archive],

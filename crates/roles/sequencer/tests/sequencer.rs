@@ -248,3 +248,25 @@ fn a_poster_can_halt_the_venue_only_with_the_referees_order() {
     assert!(!halts_after(HaltOrder { batch: BatchNumber(4), ..genuine }));
     assert!(halts_after(genuine));
 }
+
+#[test]
+fn one_clock_that_jumps_ahead_does_not_take_the_logs_time_with_it() {
+    const DAY: Duration = Duration::from_secs(86_400);
+    let mut scene = Scene::new();
+    let sequencers: Vec<_> = scene.topology.of(Role::Sequencer).collect();
+    let mut times = Vec::new();
+    for number in 0..2 {
+        // The second time it is another leader's clock, and so two of the three agree.
+        let leader = scene.leader().unwrap();
+        scene.world.jump_clock(leader, DAY);
+        scene.wait(500);
+        assert!(scene.commit(number));
+        let time = |command| if let Command::Bundle(bundle) = command { Some(bundle.time.0) } else { None };
+        let stamps = entries(scene.subscribe(leader, 0, u64::MAX, true)).into_iter().filter_map(time);
+        times.push(Duration::from_millis(stamps.max().unwrap()));
+        sequencers.iter().for_each(|&other| scene.world.cut(leader, other));
+        scene.wait(500);
+        scene.world.heal();
+    }
+    assert!(times[0] < scene.world.now() && times[1] > DAY, "{times:?}");
+}
