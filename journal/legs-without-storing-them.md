@@ -33,9 +33,23 @@ trying them. The vectors' `.legs` files check that function, and the reconciliat
 The leader of the sequencers stamps each bundle as it appends it, and the registry keeps the greatest stamp so far. A time is thus part of the log, the same on every node,
 and never decreases when a leader with a slower clock takes over. A gateway's clock was the other candidate, but then any one of many machines could move the time.
 
-The cost is that a leader whose clock jumps *ahead* pins the time there until the real time has caught up. Nothing depends on it but what people read.
+At first a leader whose clock jumped *ahead* pinned the time there until the real time had caught up. We accepted that while only people read it, but keys now expire by it,
+so one bad clock could have ended every such key for good. In a test, a jump of a day moved the log's time by that day.
+
+| remedy | why not |
+|---|---|
+| limit each stamp's step from the one before | An idle weekend is a large step too. |
+| measure the wall clock against the leader's monotonic one | It misses a clock that was wrong when the process started, which is the usual way. |
+| followers reject entries from the future | It puts clocks into consensus, where a follower's bad clock could stop commits. |
+| **the leader caps its stamp at a second past what a majority's clocks have shown** | |
+
+Each sequencer tells the others its time five times a second, so it costs a commit nothing. A leader appends no bundle until it has heard enough of them, which matters only after a cold start.
 
 ## Legs in a result
 
 A result goes from a resolver straight to the gateway, and carries no details. Sending them always would tax every broker for the few that ask. So a submission with
 `"legs": true` [follows the log](the-feed.md) as a feed does, and is answered when its entries pass by. It waits a little longer, and it needs an archive.
+
+With no archive up, such a submission used to be sequenced and then answered `outcome_unknown`, which a broker without a stream cannot safely resend. Answering without the legs would
+look like a transaction that moved nothing, to any client that does not tell a missing list from an empty one. So the gateway now refuses it beforehand, and the doubt is left only
+for the 1.5 s in which it has yet to notice that the last archive is gone.

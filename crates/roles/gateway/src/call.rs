@@ -39,6 +39,8 @@ pub struct Submission {
     pub stream: Option<(StreamId, u64)>,
     /// The transactions.
     pub transactions: Packed<Transaction>,
+    /// Whether the answer must have the legs, which only an archive can give.
+    pub wants_legs: bool,
 }
 
 /// A request to a gateway. Each gets the [`Reply`] that its comment names.

@@ -160,6 +160,10 @@ impl ClusterView {
         }
     }
 
+    pub fn has_archive(&self, now: Time) -> bool {
+        self.holdings.values().any(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT)
+    }
+
     pub fn backlog(&self) -> Backlog {
         Backlog {
             bytes: self.backlog_bytes,

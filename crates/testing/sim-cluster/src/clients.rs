@@ -158,6 +158,7 @@ impl Clients {
                 broker: stream.as_ref().map_or(BrokerId::VENUE, |(id, _)| id.broker),
                 stream: stream.clone(),
                 transactions: transactions.clone(),
+                wants_legs: false,
             }),
             Request::Read(question, _) => reading::first_call(question),
         };

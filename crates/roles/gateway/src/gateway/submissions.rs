@@ -37,6 +37,13 @@ impl<Ticket> Gateway<Ticket> {
             _ if self.cluster.is_backlog_full && job.submission().is_some_and(|it| !is_urgent(it)) => Some(
                 Code::SettlementBacklog.because("too much waits for the base ledger; it drains by itself"),
             ),
+            // Once it was sequenced, it could be answered neither in full nor with a refusal.
+            _ if job.submission().is_some_and(|it| it.wants_legs) && !self.cluster.has_archive(now) => Some(
+                job.unless_in_doubt(
+                    Code::Unavailable
+                        .because("no archive is up to give legs: send it without asking for them"),
+                ),
+            ),
             // The new part of a repeat may come back from its lookup so late that the queue would keep it past its deadline.
             _ if now + QUEUE_TIMEOUT > job.arrived_at + GATEWAY_CALL_TIMEOUT => {
                 Some(job.unless_in_doubt(Code::Unavailable.because("the cluster did not answer in time")))

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_gateway::{Call, Reply, Settings};
-use keelhaul_protocol::api::Code;
+use keelhaul_gateway::{Call, Reply, Settings, Submission};
+use keelhaul_protocol::{Role, api::Code};
 use keelhaul_sim_world::{Delivery, NetworkConditions};
 use rand::Rng;
 
@@ -91,4 +91,19 @@ fn a_gateway_tells_clients_how_far_it_is_from_the_log() {
     assert_eq!(distance_ms(&mut scene, 0, &[0]), 102);
     assert!(scene.ask(0, submission(1, None, [1])).is_ok(), "it still serves");
     assert_eq!(distance_ms(&mut scene, 0, &[]), 2);
+}
+
+#[test]
+fn a_submission_that_wants_its_legs_is_refused_unsequenced_while_no_archive_is_up() {
+    let mut scene = Scene::new(0, 50_000, Settings::default());
+    let with_legs = |first| {
+        let Call::Submit(plain) = submission(1, Some(first), [first]) else { unreachable!() };
+        Call::Submit(Submission { wants_legs: true, ..plain })
+    };
+    assert!(scene.ask(0, with_legs(1)).is_ok());
+    scene.topology.of(Role::Archive).for_each(|archive| scene.world.kill(archive));
+    scene.world.run_for(ms(2_000));
+    assert_eq!(scene.ask(0, with_legs(2)).err().map(|failure| failure.code), Some(Code::Unavailable));
+    // Its number is still free for another transaction.
+    assert!(scene.ask(0, submission(1, Some(2), [7])).is_ok());
 }

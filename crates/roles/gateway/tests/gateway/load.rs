@@ -84,6 +84,7 @@ pub fn submit(broker: u16, transactions: Packed<Transaction>) -> Call {
         key: KeyProof::of("first"),
         stream: None,
         transactions,
+        wants_legs: false,
     })
 }
 

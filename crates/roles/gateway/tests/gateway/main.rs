@@ -31,6 +31,7 @@ fn submission(broker: u16, first: Option<u64>, marks: impl IntoIterator<Item = u
         key: KeyProof::of("first"),
         stream,
         transactions: marks.into_iter().map(marked).collect(),
+        wants_legs: false,
     })
 }
 

@@ -68,7 +68,10 @@ pub fn pack(
     if transactions.bytes().len() > REQUEST_BYTES_MAX {
         return Err(too_large());
     }
-    Ok(CheckedRequest { submission: Submission { broker, key, stream, transactions }, installations })
+    Ok(CheckedRequest {
+        submission: Submission { broker, key, stream, transactions, wants_legs: false },
+        installations,
+    })
 }
 
 fn pack_message(writer: Writer, request: SubmitRequest) -> Result<CheckedRequest, Failure> {
@@ -168,7 +171,7 @@ pub async fn check_message(
     writer: Writer,
     request: SubmitRequest,
 ) -> Result<Submission, Failure> {
-    let parts = typed_parts(&request);
+    let (parts, wants_legs) = (typed_parts(&request), request.legs());
     let checked = if parts <= QUICK_TYPED_PARTS_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX {
         pack_message(writer, request)
     } else {
@@ -178,7 +181,7 @@ pub async fn check_message(
         quota.ensure_space()?;
         quota.compute(move || pack_message(writer, request)).await
     };
-    check(service, checked?).await
+    Ok(Submission { wants_legs, ..check(service, checked?).await? })
 }
 
 /// How many typed transactions and members of groups a request holds.

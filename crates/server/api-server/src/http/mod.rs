@@ -109,8 +109,9 @@ async fn submit(
     let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
     let checked =
         submit::pack(caller.writer().map_err(ErrorResponse)?, place, transactions).map_err(ErrorResponse)?;
-    let submission = submit::check(&service, checked).await.map_err(ErrorResponse)?;
-    let legs = (body.legs == Some(true)).then(|| LegsWanted::new(&service, caller.broker));
+    let mut submission = submit::check(&service, checked).await.map_err(ErrorResponse)?;
+    submission.wants_legs = body.legs == Some(true);
+    let legs = submission.wants_legs.then(|| LegsWanted::new(&service, caller.broker));
     let (results, timing) = submit::submit(&service, submission).await.map_err(ErrorResponse)?;
     let reply = add_legs(legs, submit::acknowledge(&results, None, false)).await.map_err(ErrorResponse)?;
     Ok((timing.map(submit::timing_headers), Json(reply)))

@@ -197,5 +197,6 @@ fn submission(transactions: impl IntoIterator<Item = Transaction>) -> Call {
         broker: BrokerId::VENUE,
         stream: None,
         transactions: transactions.into_iter().collect(),
+        wants_legs: false,
     })
 }
