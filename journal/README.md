@@ -9,7 +9,7 @@ One file for each key decision: the problem, how we knew, what we tried, the num
 | the state | [One cache line an account](state-layout.md) · [A quad tree that keeps no leaves](state-commitment.md) |
 | the log | [Which Raft library](raft-library.md) · [The log's files](log-files.md) · [Restarting without trusting the disk](restarting-without-trusting-the-disk.md) · [Routing round a broken link](routing-round-a-broken-link.md) · [Faster failover](faster-failover.md) · [The registry is a fold over the log](the-registry.md) · [Thirteen million streams](thirteen-million-streams.md) |
 | gateways | [One port for HTTP and gRPC](one-port.md) · [Strangers](strangers.md) · [Stolen certificates](stolen-certificates.md) · [Pinning the formats](pinning-formats.md) · [Resending safely](resending-safely.md) · [A gateway that lags](a-gateway-that-lags.md) · [Telling overload from a stall](telling-overload-from-a-stall.md) · [One broker against the rest](one-broker-against-the-rest.md) · [Brokers' shares](brokers-shares.md) · [Overload by Little's law](overload-by-littles-law.md) · [An outsider's attacks](an-outsiders-attacks.md) |
-| archives | [Archives hold the same bytes](archive-files.md) · [Checkpoints without the state](archive-checkpoints.md) · [Two workers for the archive](archive-workers.md) · [The store is the backup](the-store-is-the-backup.md) · [A day's backlog](a-days-backlog.md) |
+| archives | [Archives hold the same bytes](archive-files.md) · [Checkpoints without the state](archive-checkpoints.md) · [Two workers for the archive](archive-workers.md) · [The store is the backup](the-store-is-the-backup.md) · [Falling back](falling-back.md) · [A day's backlog](a-days-backlog.md) |
 | history | [History in the store](history-in-the-store.md) · [Legs without storing them](legs-without-storing-them.md) · [The feed](the-feed.md) · [A description of the API that is true](a-true-description.md) |
 | settlement | [A codec that learns](codec.md) · [Posting without memory](posting.md) · [How the base ledger keeps time](base-ledger.md) · [The audit and the referee](audit-and-referee.md) · [Auditing from snapshots](auditing-from-snapshots.md) · [Noticing a restored copy](noticing-a-restored-copy.md) · [Reads and restarts of the ledger](ledger-reads-and-restarts.md) |
 | processes | [One thread for a role](the-runtime.md) · [What health means](what-health-means.md) · [Leaving no process behind](leaving-no-process-behind.md) · [Killing nodes from the console](killing-nodes-from-the-console.md) |

@@ -147,3 +147,10 @@ None gave a wrong answer. The standby has since [gone](two-active-resolvers.md),
 - **The only checkpoint left was damaged** (seed 1019687). Two archives lost their disks, and the third came back with an old one whose checkpoint nobody could repair.
   The two tried to copy it for ever, and never turned to the store, because a peer was ahead of them. An archive that the log cannot help now refills from the store
   once four transfers have stalled.
+- **The same with the log not yet pruned** (seed 2022062), and with any other kind of file. The damaged archive now [falls back](falling-back.md).
+
+## Found by reading
+
+- **Two archives out of phase.** An executor went back for old roots once most archives had each been asking for 5 s, but forgot a request after 10 s and began to count anew.
+  With one archive down, two that began 5 s apart were never both counted, as a test of every offset showed. One archive alone was never enough either. It now counts from the
+  first request for as long as they go on, and among the archives that it hears.

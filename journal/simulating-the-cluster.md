@@ -81,10 +81,9 @@ Version 0.2 had passed 3,000 seeds, and we expected a long run to be a formality
 That is one in 4,200, so the 200 seeds of the tests would hardly ever have met one. Twenty were settlement or an archive's repair standing still for good after several disks were lost,
 and three were requests left unanswered past their deadline. [Their causes](bugs-found.md#found-by-a-long-run-of-the-simulation) were fixed, and all 23 pass now.
 
-Seed 1041757 still fails, and we think that the checker is wrong. The traffic repeats itself, and the checker credits a place in the log to the longest request in doubt that fits it.
-It chose one that was sent 22 s after a shorter one with the same first transaction, which fits too, and then found that it came too early. We confirmed that for the first of its eight
-transactions only, and have not changed the checker.
+Seed 1041757 was the checker's mistake. The traffic repeats itself, and the checker credited a place in the log to the longest request in doubt that fitted it.
+It gave places 8990 to 8997 to a request of eight that was sent at 32.96 s, and then found that they came too early. They belong to requests of one, five and two, sent from 10.53 s to 10.57 s.
+It now prefers a request that was sent in time. That only changes which explanation it tries, and the explanation must still pass every check, as the whole of that seed's does.
 
-Of 15,000 more seeds at `077f6a9`, two failed. One was the missed deadline again, whose fix came later. The other, 2022062, still fails. All archives lose their disks in it,
-and one comes back with an old copy that is damaged. The two empty ones then try to copy it for ever, and settlement stalls. Nothing is lost, since the log and the backup are whole.
-The earlier fix turns to the store only when the log has been pruned; here they should give up on their peer and follow the log. The seed's message is about a snapshot, which hides this.
+Of 15,000 more seeds at `077f6a9`, two failed. One was the missed deadline again, whose fix came later. In the other, 2022062, the only archive that kept anything was damaged, and settlement stalled.
+That was [one case of a wide class](falling-back.md). Its message was about a snapshot, because the audit that follows a stall ran while the store was still failing. The store is now healed first.

@@ -31,6 +31,21 @@ procedures found that the venue then lacked what the ledger held. Such entries a
 The referee signs its verdict with a secret that it shares only with the sequencers. A key pair would add nothing, as a thief who has a sequencer's file can write the log anyway.
 This does not stop a thief who poses as a poster from posting a false root and challenging it. A poster is the venue's voice at the ledger, and that halt would be deserved.
 
+## State roots
+
+An archive took the first executor's word for a shard's hashes, and panicked if another's differed. So one false message stopped all three archives, and if it came first, the false header
+was already on their disks. Merely dropping the panic would have been worse, since the header would then be anchored and a challenge would halt the venue.
+
+| option | why not |
+|---|---|
+| archives or resolvers hash the state too | Archives do not hold it, and hashing is the work that was spread over the executors to spare the resolvers. |
+| always demand two executors | Settlement would stop with one copy of a shard down, which it survives today. |
+| **demand two that agree, but take one after 2 s, and at once while it stays alone** | |
+
+A root now waits for the second fastest copy instead of the fastest, and for 2 s once when a copy dies. A thief is outvoted two to one on other shards. On its own shard it can force a tie, which holds
+up settlement and shows in `/health`, while trading goes on. It still wins if every honest copy of a shard is over 2 s late. The simulation used to rely on the panic to notice
+executors that disagree, and now compares their messages itself.
+
 ## Replacing the secrets
 
 Nodes get their files one by one, so a change takes three steps: accept the new too, use the new, drop the old. One command does all the secrets together, because an operator who has lost one

@@ -25,8 +25,12 @@ each since the last one that was published. Those take the state and the registr
 - The earlier moment is a snapshot in the store, and the log is never pruned beyond it.
 
 The last needs nothing new. An archive that neither its peers nor the log can help loads that snapshot and the history before it, and a resolver goes
-back and executes the log for it, while the other resolver serves. A venue without a store has no such way back: its resolvers keep the state, and say
-in `/health` that they must not be restarted.
+back and executes the log for it, while the other resolver serves.
+
+**A venue without a store** at first had no way back, and never served again after losing its archives. What it lacks is not the state but that earlier moment, and there is one earlier moment
+that needs no storing: the empty state before the first entry. So its log is now never pruned. That is the same rule as above, with no snapshot, and took one line.
+The price is 7 GB on each sequencer for a day of 400,000,000 transactions, beside the 17 GB that such a venue already keeps for ever in each archive's private store, and a refill that executes
+everything again. We did not make `init` demand a choice, because its command line is part of the interface. It says what it does, and a setting turns it off.
 
 **`keelhaul recover`** treats the download as one more archive's folder, and takes each record from whichever source has it intact. It does not execute
 anything. Equal transactions on an equal state give equal roots, so it is enough to check the checkpoint's root, and the hash of each later batch's

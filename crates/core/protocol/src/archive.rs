@@ -142,6 +142,8 @@ pub struct ArchiveStatus {
     pub backlog_bytes: u64,
     /// Whether it is keeping up with the log.
     pub is_current: bool,
+    /// Whether it knows of no file that is missing or damaged.
+    pub is_whole: bool,
     /// The last transaction that it knows to be in the object store.
     pub in_store: Seq,
     /// How far it knows the backup in the object store to reach, unless the store is failing it.

@@ -6,10 +6,12 @@ use keelhaul_disk::Disk;
 use keelhaul_history::Destination;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    archive::{ArchiveFile, ArchiveMessage, ArchiveStatus, LookupResult},
+    archive::{ArchiveMessage, ArchiveStatus, LookupResult},
     log::{LogIndex, LogMessage, SequencerStatus},
     settlement::SettlementProgress,
-    timing::{ARCHIVE_HEARTBEAT_PERIOD, ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS, CatchUp, Periodic},
+    timing::{
+        ARCHIVE_HEARTBEAT_PERIOD, ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS, CatchUp, LogLimiter, Periodic,
+    },
 };
 
 use crate::{
@@ -20,7 +22,10 @@ use crate::{
     files::Files,
     history_service::HistoryService,
     peers::{Peers, send},
-    repair::Repair,
+    repair::{
+        Repair,
+        fallback::{self, Fallback},
+    },
     retention,
     root_collector::RootCollector,
     server::{self, Server},
@@ -30,8 +35,6 @@ use crate::{
 
 /// How often it prunes, and tells the sequencers what they may.
 const RELEASE_PERIOD: Duration = Duration::from_secs(1);
-/// A damaged block is given up after this many requests for it, which leaves time to try the backup first.
-const UNANSWERED_REQUESTS_MAX: usize = 20;
 
 /// The archive role.
 pub struct Archive {
@@ -42,6 +45,7 @@ pub struct Archive {
     peers: Peers,
     block_fetcher: BlockFetcher,
     root_collector: RootCollector,
+    contradiction_log: LogLimiter,
     server: Server,
     compactor: Compactor,
     /// Present if the venue has a store that all archives share.
@@ -70,7 +74,8 @@ impl Archive {
         destination: Destination,
     ) -> io::Result<Self> {
         let mut files = Files::new(disk);
-        let storage = Storage::open(&mut files, settings, Time::ZERO)?;
+        let mut storage = Storage::open(&mut files, settings, Time::ZERO)?;
+        storage.batches.votes.expect(topology);
         let mut repair = Repair::default();
         repair.find_short_files(&storage, &mut files)?;
         Ok(Self {
@@ -81,6 +86,7 @@ impl Archive {
             peers: Peers::new(id, topology),
             block_fetcher: BlockFetcher::new(id, topology),
             root_collector: RootCollector::new(topology),
+            contradiction_log: LogLimiter::default(),
             server: Server::default(),
             compactor: Compactor::new(),
             backup: None,
@@ -104,7 +110,7 @@ impl Archive {
     }
 
     fn limits(&self) -> Limits {
-        self.backup.as_ref().map_or(Limits::NONE, Backup::limits)
+        self.backup.as_ref().map_or(Limits::without_backup(&self.storage.settings), Backup::limits)
     }
 
     /// How far it has come.
@@ -115,6 +121,7 @@ impl Archive {
             rooted: self.storage.batches.rooted(),
             backlog_bytes: self.storage.batches.backlog_bytes(),
             is_current: self.catch_up.is_current(),
+            is_whole: self.repair.files_lacking() == 0,
             in_store: self.history.historian.stored(),
             backup: self.backup.as_ref().and_then(Backup::announced_end),
             snapshot: self.backup.as_ref().map(Backup::newest_snapshot).unwrap_or_default(),
@@ -149,7 +156,14 @@ impl Archive {
                 );
                 self.storage.append(&mut self.files, blocks, io.now())?;
             }
-            ArchiveMessage::Roots(roots) => self.storage.batches.hear(roots),
+            ArchiveMessage::Roots(roots) => {
+                let batch = roots.batch.0;
+                if let Some(other) = self.storage.batches.hear(from, roots)
+                    && let Some(suppressed) = self.contradiction_log.admit(io.now())
+                {
+                    tracing::error!(%from, %other, batch, suppressed, "executors disagree on a state root");
+                }
+            }
             ArchiveMessage::LookupResult { result: LookupResult::Headers(headers), .. } => {
                 self.storage.batches.adopt(&mut self.files, &headers)?;
             }
@@ -295,16 +309,20 @@ impl Archive {
 
     /// Adds to the backup, or begins to refill from it, and says when to look again.
     fn back_up(&mut self, now: Time) -> io::Result<Time> {
-        let Some(backup) = &mut self.backup else { return Ok(Time::MAX) };
-        let stored = self.storage.position().index;
-        let is_transferring = self.repair.is_transferring();
+        let (stored, is_transferring) = (self.storage.position().index, self.repair.is_transferring());
         let peer_is_ahead = is_transferring || self.peers.any(|peer| peer.stored.index > stored);
         let has_source = stored >= self.log_pruned || (peer_is_ahead && !self.repair.doubts_peers());
+        // The earliest snapshot that would help. An archive that falls back keeps its checkpoint until it has that.
+        let wanted = match self.fallback() {
+            Some(Fallback::Snapshot) => Some(self.log_pruned),
+            _ => (!has_source).then_some(stored.next()),
+        };
+        let Some(backup) = &mut self.backup else { return Ok(Time::MAX) };
         // A transfer that is under way may yet succeed, so a refill begins only between two of them.
-        if backup.is_refill_due((!has_source).then_some(stored), now) && !is_transferring {
+        if let Some(earliest) = backup.due_refill(wanted, now).filter(|_| !is_transferring) {
             self.compactor.abandon()?;
             self.files.block_writer.catch_up(self.files.disk.as_mut())?;
-            backup.start_refill(stored, &self.files)?;
+            backup.start_refill(earliest, &self.files)?;
             return Ok(now);
         }
         backup.advance(&self.storage, &self.files, &self.peers, now)
@@ -322,29 +340,24 @@ impl Archive {
         Ok(due)
     }
 
-    /// Starts over from its own checkpoint, as a restart would, if the only copy of a later block is damaged.
-    ///
-    /// That drops the blocks from the damaged one on. While this archive claims to hold them, no resolver executes
-    /// them again, and the peers that need them wait for ever.
-    fn drop_damaged_blocks(&mut self, now: Time) -> Result<(), Fatal> {
-        let (checkpoint, stored) =
-            (self.storage.checkpoints.newest.position.index, self.storage.position().index);
-        let Some(damaged) = self.repair.unanswered(UNANSWERED_REQUESTS_MAX).find(|extent| {
-            matches!(extent.file, ArchiveFile::Writes(start) | ArchiveFile::History(start) if start >= checkpoint)
-        }) else {
-            return Ok(());
-        };
-        // A peer that is silent, or that has come as far, may yet send the record.
-        let are_peers_behind =
-            self.peers.matching(|peer| peer.stored.index < stored).len() == self.peers.others.len();
-        let log_continues = self.catch_up.is_current() && self.log_pruned <= checkpoint;
-        // A checkpoint that is damaged too might not be opened again.
-        let is_checkpoint_intact = !self.repair.lacks(ArchiveFile::State(checkpoint));
-        if !are_peers_behind || !log_continues || !is_checkpoint_intact || self.repair.is_transferring() {
-            return Ok(());
+    /// Where to start over, if a damaged record can be had in no other way.
+    fn fallback(&self) -> Option<Fallback> {
+        // Until a sequencer has been heard, it is not known how much of the log is pruned.
+        if !self.catch_up.is_current() && !self.catch_up.is_behind() {
+            return None;
         }
-        tracing::warn!(file = ?damaged.file, "no peer has a damaged block: dropping it and all after it, to be executed again");
+        let backup = self.backup.as_ref().map(Backup::limits);
+        Fallback::choose(&self.repair, &self.storage, &self.peers, backup, self.log_pruned)
+    }
+
+    /// Starts over from a place that needs nothing from the store, if that is called for.
+    fn fall_back(&mut self, now: Time) -> Result<(), Fatal> {
+        let Some(to @ (Fallback::Checkpoint | Fallback::Genesis)) = self.fallback() else { return Ok(()) };
+        tracing::warn!(?to, "nobody sends a damaged record: falling back, so that it is made again");
         self.compactor.abandon()?;
+        if to == Fallback::Genesis {
+            fallback::forget_after(LogIndex(0), &self.repair, &mut self.files)?;
+        }
         self.reopen(now)
     }
 
@@ -356,6 +369,7 @@ impl Archive {
     fn adopt_checkpoint(&mut self, now: Time) -> Result<(), Fatal> {
         if let Some(manifest) = self.backup.as_mut().and_then(Backup::poll_refill) {
             self.files.save(&manifest.name(), &manifest)?;
+            fallback::forget_after(manifest.position.index, &self.repair, &mut self.files)?;
         } else if let Some(transfer) = self.repair.take_transfer() {
             transfer.complete(&mut self.files)?;
         } else {
@@ -366,6 +380,9 @@ impl Archive {
 
     fn reopen(&mut self, now: Time) -> Result<(), Fatal> {
         self.storage = Storage::open(&mut self.files, self.storage.settings, now)?;
+        self.storage.batches.votes.expect(&self.topology);
+        // It may hold less than before, and must not pass for healthy on the strength of what it had.
+        self.catch_up = CatchUp::default();
         self.repair.find_short_files(&self.storage, &mut self.files)
     }
 }
@@ -392,8 +409,8 @@ impl Node for Archive {
         if self.is_refilling() {
             return Ok(now + POLL_PERIOD);
         }
-        self.drop_damaged_blocks(now)?;
-        self.storage.batches.finish_rooted(&mut self.files)?;
+        self.fall_back(now)?;
+        self.storage.batches.finish_rooted(&mut self.files, now)?;
         self.root_collector.advance(self.storage.batches.unrooted(), &self.peers, io);
         let due = [
             self.serve(io)?,
@@ -417,7 +434,7 @@ impl Node for Archive {
 
     fn report(&self) -> Report {
         let (status, checkpoint) = (self.status(), &self.storage.checkpoints.newest);
-        let is_current = self.catch_up.is_current();
+        let (is_current, batches) = (self.catch_up.is_current(), &self.storage.batches);
         let history_bytes: u64 = self.storage.segments().map(|segment| segment.history().end).sum();
         let mut report = self.history.historian.report(Report::healthy());
         if let Some(backup) = &self.backup {
@@ -434,6 +451,10 @@ impl Node for Archive {
                 self.repair.files_lacking() > 0,
                 "it is repairing files that are missing or damaged",
             )
+            .not_ready_if(
+                batches.unrooted().is_some_and(|batch| batches.votes.is_disputed(batch)),
+                "executors disagree on a state root, and its log names them",
+            )
             .gauge("stored_index", "The last entry of the log that is stored.", status.stored.index.0)
             .gauge("stored_seq", "The last transaction that is stored.", status.stored.seq.0)
             .gauge("durable_index", "The last entry of the log that is synced to disk.", status.durable.0)
@@ -448,6 +469,11 @@ impl Node for Archive {
             )
             .gauge("checkpoint_bytes", "Size of the newest checkpoint.", checkpoint.state().end)
             .counter("checkpoints_total", "Checkpoints written.", self.checkpoint_count)
+            .counter(
+                "roots_contradicted_total",
+                "Shards' roots that differed from another executor's.",
+                batches.votes.contradiction_count,
+            )
             .counter("answers_total", "Requests answered for other nodes.", self.server.answered_count)
             .counter("disk_read_bytes_total", "Bytes read from disk.", self.files.read_bytes)
             .gauge(

@@ -61,6 +61,9 @@ const COVERAGE_METRICS: [(Role, &str, &str); 21] = [
     (Role::Referee, "verdicts_total", "verdicts"),
 ];
 
+/// Those of them that an archive has only if it keeps a backup.
+const BACKUP_METRICS: [&str; 2] = ["refills_total", "snapshots_total"];
+
 pub(crate) struct Cluster {
     pub world: World,
     /// The object store, which all archives share.
@@ -143,11 +146,9 @@ impl Cluster {
             Role::Archive => {
                 let destination = Destination::small(store.clone());
                 let venue = destination.venue.clone();
-                world.start(
-                    id,
-                    Archive::new(id, topology, scenario.archive, disk, destination)?
-                        .with_backup(store, venue),
-                );
+                let archive = Archive::new(id, topology, scenario.archive, disk, destination)?;
+                world
+                    .start(id, if scenario.has_backup { archive.with_backup(store, venue) } else { archive });
             }
             Role::Poster => {
                 world.start(id, Poster::new(id, topology).with_segment_bytes(scenario.poster_segment_bytes));
@@ -198,10 +199,10 @@ impl Cluster {
 
     fn sample(&mut self, id: NodeId) {
         let Some(report) = self.world.report(id) else { return };
-        for (peak, (_, metric, _)) in
-            self.peaks.iter_mut().zip(COVERAGE_METRICS).filter(|(_, it)| it.0 == id.role)
-        {
-            *peak = report.metric(metric).max(*peak);
+        for (peak, (role, metric, _)) in self.peaks.iter_mut().zip(COVERAGE_METRICS) {
+            if role == id.role && (self.scenario.has_backup || !BACKUP_METRICS.contains(&metric)) {
+                *peak = report.metric(metric).max(*peak);
+            }
         }
     }
 

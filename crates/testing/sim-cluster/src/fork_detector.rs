@@ -10,6 +10,7 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, Block},
     ledger::{Height, LedgerMessage},
     log::{Command, LogIndex, LogMessage},
+    settlement::BatchNumber,
 };
 use keelhaul_sim_world::{Delivery, World};
 
@@ -19,6 +20,8 @@ pub(crate) struct ForkDetector {
     /// By term and index. They are held to the committed ones once a leader confirms them.
     tentative: BTreeMap<(u64, LogIndex), (NodeId, Command)>,
     blocks: BTreeMap<LogIndex, (NodeId, Block)>,
+    /// By batch and partition. The catalog has none.
+    roots: BTreeMap<(BatchNumber, Option<u16>), (NodeId, Hash)>,
     final_entries: BTreeMap<Height, (NodeId, Hash)>,
     pub violation: Option<Violation>,
 }
@@ -61,6 +64,12 @@ impl ForkDetector {
             Message::Archive(ArchiveMessage::Blocks(blocks)) => blocks
                 .iter()
                 .try_for_each(|block| agree(&mut self.blocks, from, block.index, block, Check::Serial)),
+            Message::Archive(ArchiveMessage::Roots(roots)) => {
+                let partitions = roots.shard.partitions().map(Some).zip(&roots.partitions);
+                partitions.chain([(None, &roots.catalog)]).try_for_each(|(part, root)| {
+                    agree(&mut self.roots, from, (roots.batch, part), root, Check::Serial)
+                })
+            }
             Message::Ledger(LedgerMessage::Response { response: answer, .. }) => {
                 let link = answer.head.finalized;
                 agree(&mut self.final_entries, from, link.height, &link.hash, Check::Chain)

@@ -4,7 +4,7 @@
 //! and any node that no condition keeps down is started again. Anything may be down at once. The one limit
 //! is on forgetting: of the sequencers, of the archives and of the ledger's replicas, only a minority may
 //! have a disk that lost something, until it has caught up. The one exception is the loss of all archives at once,
-//! which the backup in the store makes good.
+//! which the backup in the store makes good, or else the log.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},

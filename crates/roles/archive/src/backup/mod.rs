@@ -37,6 +37,7 @@ use crate::{
     files::Files,
     peers::Peers,
     records::Extent,
+    settings::Settings,
     snapshot_uploader::SnapshotUploader,
     storage::{Storage, checkpoint::Manifest},
 };
@@ -52,13 +53,16 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    /// For a venue that has no shared store, and so no backup.
-    pub const NONE: Self = Self {
-        anchorable: BatchNumber(u64::MAX),
-        backed_up: Seq(u64::MAX),
-        prunable_history: LogIndex(u64::MAX),
-        prunable_log: LogIndex(u64::MAX),
-    };
+    /// For a venue that has no shared store, and so no backup. Only its whole log can refill its archives, as the
+    /// third rule says when there is no snapshot.
+    pub fn without_backup(settings: &Settings) -> Self {
+        Self {
+            anchorable: BatchNumber(u64::MAX),
+            backed_up: Seq(u64::MAX),
+            prunable_history: LogIndex(u64::MAX),
+            prunable_log: LogIndex(if settings.prune_log_without_store { u64::MAX } else { 0 }),
+        }
+    }
 }
 
 pub(crate) struct Backup {
@@ -136,13 +140,13 @@ impl Backup {
         self.refill.is_busy()
     }
 
-    /// See [`Refill::is_due`].
-    pub fn is_refill_due(&mut self, stranded_at: Option<LogIndex>, now: Time) -> bool {
-        self.refill.is_due(stranded_at, now)
+    /// See [`Refill::due`].
+    pub fn due_refill(&mut self, wanted: Option<LogIndex>, now: Time) -> Option<LogIndex> {
+        self.refill.due(wanted, now)
     }
 
-    pub fn start_refill(&mut self, stored: LogIndex, files: &Files) -> io::Result<()> {
-        self.refill.start(stored, files.disk.as_ref())
+    pub fn start_refill(&mut self, earliest: LogIndex, files: &Files) -> io::Result<()> {
+        self.refill.start(earliest, files.disk.as_ref())
     }
 
     pub fn poll_refill(&mut self) -> Option<Manifest> {

@@ -20,7 +20,7 @@ pub(super) struct Refill {
     store: SharedStore,
     venue: String,
     worker: Worker<io::Result<Manifest>>,
-    /// Where the archive is stranded, and since when.
+    /// The earliest snapshot that would help the archive, and since when it has wanted that.
     stranded: Option<(LogIndex, Time)>,
     pub refill_count: u64,
 }
@@ -34,19 +34,18 @@ impl Refill {
         self.worker.is_busy()
     }
 
-    /// Whether the archive has been stranded at one entry for long enough. `None` means that it is not stranded.
-    pub fn is_due(&mut self, stranded_at: Option<LogIndex>, now: Time) -> bool {
-        self.stranded.take_if(|(index, _)| Some(*index) != stranded_at);
-        let Some(index) = stranded_at else { return false };
-        let &mut (_, since) = self.stranded.get_or_insert((index, now));
-        now >= since + STRANDED_TIMEOUT
+    /// Gives `wanted`, the earliest snapshot that would help, once that has been the same for long enough.
+    pub fn due(&mut self, wanted: Option<LogIndex>, now: Time) -> Option<LogIndex> {
+        self.stranded.take_if(|(index, _)| Some(*index) != wanted);
+        let &mut (index, since) = self.stranded.get_or_insert((wanted?, now));
+        (now >= since + STRANDED_TIMEOUT).then_some(index)
     }
 
     /// Begins to download. Nothing else may touch the disk until that has ended.
-    pub fn start(&mut self, stored: LogIndex, disk: &dyn Disk) -> io::Result<()> {
+    pub fn start(&mut self, earliest: LogIndex, disk: &dyn Disk) -> io::Result<()> {
         tracing::warn!(
-            stored = stored.0,
-            "neither a peer nor the log continues from here: refilling from the store"
+            earliest = earliest.0,
+            "neither a peer nor the log has what it lacks: refilling from the store"
         );
         self.stranded = None;
         let (store, venue) = (self.store.clone(), self.venue.clone());
@@ -57,8 +56,8 @@ impl Refill {
             if let Some(key) = downloaded.damaged.first() {
                 return Err(io::Error::other(format!("{key} is damaged")));
             }
-            let manifest = manifest.filter(|manifest| manifest.position.index > stored);
-            manifest.ok_or_else(|| io::Error::other("it has no later snapshot"))
+            let manifest = manifest.filter(|manifest| manifest.position.index >= earliest);
+            manifest.ok_or_else(|| io::Error::other("it has no snapshot that is late enough"))
         })
     }
 

@@ -2,8 +2,10 @@
 //!
 //! Damage is found by any read, and by the *scrub*, which slowly reads everything, over and over. Each
 //! damaged file gets a [`FileRepair`]. When what is needed is gone from the peers too, a [`Transfer`] brings a
-//! later checkpoint of theirs. What no peer sends at all is looked for in the backup.
+//! later checkpoint of theirs. What no peer sends at all is looked for in the backup, and what is not there either is made
+//! again, after a [`fallback`].
 
+pub(crate) mod fallback;
 pub(crate) mod file_repair;
 mod transfer;
 
@@ -29,6 +31,8 @@ use crate::{
 
 /// After this many stalled transfers the history may be lost, and the archive goes on without waiting for it.
 const STALLS_MAX: usize = 3;
+/// Repairs are stuck after this many requests in a row go unanswered, which leaves time to try the backup first.
+const UNANSWERED_REQUESTS_MAX: usize = 20;
 /// With [`STEP_BYTES`], this reads 10 MiB a second.
 const SCRUB_PERIOD: Duration = Duration::from_millis(100);
 /// The rest between two scrubs, which keeps a small archive quiet.
@@ -41,6 +45,8 @@ pub(crate) struct Repair {
     /// It goes before all repairs.
     transfer: Option<Transfer>,
     stalls: usize,
+    /// Requests in a row that went unanswered, whichever of the `file_repairs` they were for.
+    unanswered_count: usize,
     /// A manifest is welcome if it is later than this entry.
     wanted_beyond: Option<LogIndex>,
     /// The beginning of a manifest that is too long for one message: whose it is, of which entry, and its bytes.
@@ -78,6 +84,11 @@ impl Repair {
         let unanswered =
             self.file_repairs.iter().filter(move |file_repair| file_repair.failures > request_count);
         unanswered.map(|file_repair| file_repair.rest)
+    }
+
+    /// Whether the repairs have long made no headway at all. That takes no longer for many files than for one.
+    pub fn is_stuck(&self) -> bool {
+        self.unanswered_count > UNANSWERED_REQUESTS_MAX
     }
 
     pub fn is_transferring(&self) -> bool {
@@ -198,6 +209,7 @@ impl Repair {
             .find(|file_repair| (file_repair.rest.file, file_repair.rest.offset) == (file, offset))
         {
             self.fetched_bytes += bytes.len() as u64;
+            self.unanswered_count = 0;
             file_repair.patch(files, bytes)?;
         }
         Ok(())
@@ -228,7 +240,10 @@ impl Repair {
             return transfer.step(files, peers, io);
         }
         let scrub_due = self.scrub(storage, files, io.now())?;
-        let Some(file_repair) = self.file_repairs.front_mut() else { return Ok(scrub_due) };
+        let Some(file_repair) = self.file_repairs.front_mut() else {
+            self.unanswered_count = 0;
+            return Ok(scrub_due);
+        };
         if file_repair.rest.is_empty() || storage.extent(file_repair.rest.file).is_none() {
             tracing::info!(file = records::name(file_repair.rest.file), "a file needs no more repair");
             self.file_repairs.pop_front();
@@ -236,6 +251,7 @@ impl Repair {
         }
         let failures = file_repair.failures;
         let due = file_repair.step(files, peers, io)?;
+        self.unanswered_count += file_repair.failures - failures;
         // A file that no peer can supply must not hold up the others.
         if file_repair.failures > failures && file_repair.failures % (peers.len() + 1) == 0 {
             self.file_repairs.rotate_left(1);

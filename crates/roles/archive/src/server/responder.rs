@@ -288,7 +288,7 @@ impl<'a> Responder<'a> {
 
     fn roots(&mut self, batch: BatchNumber, io: &mut dyn Io) -> Option<LookupResult> {
         let rooted = self.storage.batches.rooted();
-        let roots = self.storage.batches.roots(batch).filter(|_| batch <= rooted);
+        let roots = self.storage.batches.votes.recall(batch).filter(|_| batch <= rooted);
         // Roots are not stored, but executors that still stand at this batch will send them again.
         if roots.is_none() && batch == rooted {
             self.root_collector.ask_executors(batch, io);

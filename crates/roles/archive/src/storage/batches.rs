@@ -1,23 +1,23 @@
 //! Batch headers: drafted from the blocks, and finished with the executors' roots.
 //!
 //! A seal leaves a *draft*, which lacks only the state root. Drafts are finished in order, since each
-//! header names the one before. The root comes from the executors' shards, from a peer's finished header,
+//! header names the one before. The root comes from the executors' votes, from a peer's finished header,
 //! or after a restart from the file of headers, in which each batch has a slot of the same size.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    io,
-};
+use std::{collections::VecDeque, io};
 
-use keelhaul_clearing::{PARTITIONS, Seq};
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
-    Hash, Shard,
+    Hash, NodeId, Time,
     archive::{ArchiveFile, ShardRoots},
     settlement::{BatchNumber, Header},
 };
 use serde::{Deserialize, Serialize};
 
-use super::segment::HistoryRecord;
+use super::{
+    root_votes::{RootVotes, SECOND_VOTE_TIMEOUT},
+    segment::HistoryRecord,
+};
 use crate::{
     files::Files,
     records::{self, Extent, ReadError},
@@ -25,8 +25,6 @@ use crate::{
 
 /// Room for five hashes, four numbers, and a record's framing and tag.
 const SLOT_BYTES: u64 = 216;
-/// Partition roots, 8 KiB a batch, are kept for this many batches either side of the last finished one.
-const ROOTS_WINDOW: u64 = 256;
 /// The most headers in one answer.
 pub(crate) const HEADERS_MAX: u32 = 2048;
 
@@ -38,10 +36,10 @@ pub(crate) struct Batch {
     pub total_bytes: u64,
 }
 
-/// What executors have said of one batch's state.
-struct Roots {
-    partitions: Vec<Option<Hash>>,
-    catalog: Hash,
+/// A batch that is sealed, and lacks its parent and its roots, which are zeros.
+struct Draft {
+    batch: Batch,
+    sealed_at: Time,
 }
 
 /// A hash of many short pieces. BLAKE3 is several times faster on long ones, so they are gathered first.
@@ -71,9 +69,11 @@ impl Digest {
 
 pub(crate) struct Batches {
     last: Option<Batch>,
-    /// Their parents and roots are zeros. There is one for each seal that the executors are behind.
-    drafts: VecDeque<Batch>,
-    roots: BTreeMap<BatchNumber, Roots>,
+    /// There is one for each seal that the executors are behind.
+    drafts: VecDeque<Draft>,
+    pub votes: RootVotes,
+    /// When the votes are next worth counting.
+    count_at: Time,
     transactions: Digest,
     outcomes: Digest,
     total_bytes: u64,
@@ -87,7 +87,8 @@ impl Batches {
         Self {
             last,
             drafts: VecDeque::new(),
-            roots: BTreeMap::new(),
+            votes: RootVotes::default(),
+            count_at: Time::ZERO,
             transactions: Digest::default(),
             outcomes: Digest::default(),
             total_bytes: last.map_or(0, |batch| batch.total_bytes),
@@ -107,7 +108,7 @@ impl Batches {
 
     /// The oldest batch that is sealed but has no root.
     pub fn unrooted(&self) -> Option<BatchNumber> {
-        self.drafts.front().map(|draft| draft.header.number)
+        self.drafts.front().map(|draft| draft.batch.header.number)
     }
 
     pub fn backlog_bytes(&self) -> u64 {
@@ -115,14 +116,14 @@ impl Batches {
     }
 
     /// Takes in the next entry of the log.
-    pub fn take(&mut self, entry: &HistoryRecord, sealed: bool) {
+    pub fn take(&mut self, entry: &HistoryRecord, sealed: bool, now: Time) {
         for submission in entry.submissions() {
             self.transactions.update(submission.transactions.bytes());
             self.total_bytes += submission.transactions.bytes().len() as u64;
         }
         self.outcomes.update(entry.outcomes.bytes());
         if sealed {
-            let before = self.drafts.back().or(self.last.as_ref());
+            let before = self.drafts.back().map(|draft| &draft.batch).or(self.last.as_ref());
             let header = Header {
                 number: entry.end.batch,
                 first: Seq(before.map_or(0, |batch| batch.header.last.0) + 1),
@@ -133,40 +134,31 @@ impl Batches {
                 transactions_hash: self.transactions.take(),
                 results_hash: self.outcomes.take(),
             };
-            self.drafts.push_back(Batch { header, total_bytes: self.total_bytes });
+            self.drafts
+                .push_back(Draft { batch: Batch { header, total_bytes: self.total_bytes }, sealed_at: now });
+            self.count_at = Time::ZERO;
         }
     }
 
-    /// Notes one shard's roots.
-    ///
-    /// # Panics
-    /// If they differ from another executor's.
-    pub fn hear(&mut self, ShardRoots { batch, shard, partitions, catalog }: ShardRoots) {
-        if batch.0.abs_diff(self.rooted().0) > ROOTS_WINDOW || shard.index >= shard.count {
-            return;
-        }
-        let empty = || Roots { partitions: vec![None; PARTITIONS.into()], catalog };
-        let known = self.roots.entry(batch).or_insert_with(empty);
-        assert_eq!(known.catalog, catalog, "executors disagree on the catalog after {batch:?}");
-        for (partition, root) in shard.partitions().zip(partitions) {
-            let first = *known.partitions[usize::from(partition)].get_or_insert(root);
-            assert_eq!(first, root, "executors disagree on partition {partition} after {batch:?}");
-        }
+    /// Notes one shard's roots, and names an executor that gave others.
+    pub fn hear(&mut self, from: NodeId, roots: ShardRoots) -> Option<NodeId> {
+        self.count_at = Time::ZERO;
+        self.votes.hear(from, roots, self.rooted())
     }
 
-    /// All the roots of a batch, if they are known.
-    pub fn roots(&self, batch: BatchNumber) -> Option<ShardRoots> {
-        let known = self.roots.get(&batch)?;
-        let partitions = known.partitions.iter().copied().collect::<Option<_>>()?;
-        Some(ShardRoots { batch, shard: Shard::WHOLE, partitions, catalog: known.catalog })
-    }
-
-    /// Finishes the drafts whose roots are all in.
-    pub fn finish_rooted(&mut self, files: &mut Files) -> io::Result<()> {
+    /// Finishes the drafts for whose roots enough executors have voted.
+    pub fn finish_rooted(&mut self, files: &mut Files, now: Time) -> io::Result<()> {
+        if now < self.count_at {
+            return Ok(());
+        }
         let mut finished = Vec::new();
-        while let Some(roots) = self.unrooted().and_then(|batch| self.roots(batch)) {
+        while let Some(draft) = self.drafts.front()
+            && let Some(roots) = self.votes.decide(draft.batch.header.number, draft.sealed_at, now)
+        {
             finished.push(self.finish(keelhaul_state::state_root(&roots.partitions, &roots.catalog)));
         }
+        let timeout = self.drafts.front().map(|draft| draft.sealed_at + SECOND_VOTE_TIMEOUT);
+        self.count_at = timeout.filter(|&timeout| timeout > now).unwrap_or(Time::MAX);
         save(files, &finished)
     }
 
@@ -198,14 +190,15 @@ impl Batches {
     }
 
     fn finish(&mut self, root: Hash) -> Batch {
-        let mut batch = self.drafts.pop_front().expect("there is a draft to finish");
+        let mut batch = self.drafts.pop_front().expect("there is a draft to finish").batch;
         batch.header.root = root;
         (batch.header.parent, batch.header.previous_root) = match &self.last {
             Some(before) => (before.header.hash(), before.header.root),
             None => (Hash::default(), keelhaul_state::genesis_root()),
         };
         self.last = Some(batch);
-        self.roots.remove(&BatchNumber(self.rooted().0.saturating_sub(ROOTS_WINDOW + 1)));
+        self.votes.forget_long_before(self.rooted());
+        self.count_at = Time::ZERO;
         batch
     }
 
@@ -237,7 +230,7 @@ impl Batches {
 
     /// Learns the last transaction that is on the base ledger.
     pub fn publish(&mut self, files: &mut Files, published: Seq) -> Result<(), ReadError> {
-        let newest = self.drafts.iter().rev().chain(&self.last);
+        let newest = self.drafts.iter().rev().map(|draft| &draft.batch).chain(&self.last);
         let batch = match newest.copied().find(|batch| batch.header.last <= published) {
             Some(batch) => Some(batch),
             None => self.containing(files, published)?,

@@ -10,6 +10,7 @@
 pub(crate) mod batches;
 pub(crate) mod checkpoint;
 pub(crate) mod recent_bundles;
+mod root_votes;
 pub(crate) mod segment;
 pub(crate) mod split;
 
@@ -119,7 +120,7 @@ impl Storage {
         let entries = files.intact(beyond(segment.history()), REPLAY_BYTES)?;
         // The changes come first, so that the history's footer is never read as an entry.
         for (change, entry) in records::decode(changes).zip(records::decode(entries)) {
-            let ends_segment = self.take(join(entry, change));
+            let ends_segment = self.take(join(entry, change), now);
             self.tail.assume_flushed();
             if ends_segment {
                 self.finish_segment(files, now)?;
@@ -168,7 +169,7 @@ impl Storage {
     /// Stores blocks, the first of which must be the next.
     pub fn append(&mut self, files: &mut Files, blocks: Vec<Block>, now: Time) -> io::Result<()> {
         for block in blocks {
-            if self.take(block) {
+            if self.take(block, now) {
                 self.finish_segment(files, now)?;
             }
         }
@@ -176,7 +177,7 @@ impl Storage {
     }
 
     /// Adds a block to the tail, and says whether the segment ends with it.
-    fn take(&mut self, Block { index, command, outcomes, particulars, writes }: Block) -> bool {
+    fn take(&mut self, Block { index, command, outcomes, particulars, writes }: Block, now: Time) -> bool {
         let before = self.position();
         let admitted = self.registry.admit(index, &command);
         let end = self.position();
@@ -192,7 +193,7 @@ impl Storage {
         self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
         self.remember(change);
         self.recent_bundles.push(&entry);
-        self.batches.take(&entry, sealed);
+        self.batches.take(&entry, sealed, now);
         let segment = &self.tail.segment;
         entry.command == Command::Seal
             && (segment.block_bytes() >= self.settings.segment_bytes

@@ -6,7 +6,7 @@ use keelhaul_archive::Settings;
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_disk::{Disk, DiskImage};
 use keelhaul_protocol::{Role, settlement::SettlementProgress};
-use keelhaul_sim_world::{Delivery, NetworkConditions};
+use keelhaul_sim_world::{Delivery, NetworkConditions, World};
 use rand::Rng;
 
 use crate::{
@@ -117,6 +117,40 @@ fn archives_that_all_lose_everything_refill_from_the_resolvers() {
     }
     rig.play_out();
     ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
+}
+
+/// The other two have lost their disks, so nobody can mend the state file of archive 2.
+fn only_checkpoint_damaged(log_pruned: u64) -> Rig {
+    let mut rig = Rig::new(2, 800, Settings::small());
+    rig.play_out();
+    rig.world.run_for(Duration::from_secs(1));
+    rig.stage.dropped.set(800);
+    rig.stage.pruned.set(log_pruned);
+    let (name, bytes) = contents(&rig, 2, "state").pop().unwrap();
+    rig.disks[2].flip_bit_in(&name, bytes.len() as u64);
+    for index in [0, 1] {
+        rig.disks[usize::from(index)].wipe();
+        rig.start(archive(index));
+    }
+    rig
+}
+
+#[test]
+fn an_archive_that_gives_up_its_damaged_checkpoint_is_not_healthy_until_it_has_caught_up_again() {
+    let mut rig = only_checkpoint_damaged(0);
+    let report = |world: &mut World| world.report(archive(2)).unwrap();
+    assert!(rig.world.run_until(SCRUB, |world| report(world).metric("stored_index") == 0));
+    assert!(!rig.world.run_until(SCRUB, |world| report(world).is_ready()));
+    rig.stage.dropped.set(0);
+    rig.settle();
+    rig.examine(2).unwrap();
+}
+
+#[test]
+fn a_damaged_checkpoint_is_kept_if_nothing_could_make_it_again() {
+    let mut rig = only_checkpoint_damaged(100);
+    let has_fallen_back = |world: &mut World| world.report(archive(2)).unwrap().metric("stored_index") < 800;
+    assert!(!rig.world.run_until(2 * SCRUB, has_fallen_back));
 }
 
 #[test]

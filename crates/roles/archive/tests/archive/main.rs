@@ -5,6 +5,7 @@ mod faults;
 mod finality;
 mod questions;
 mod rig;
+mod root_votes;
 mod script;
 mod stored;
 
@@ -14,7 +15,7 @@ use keelhaul_archive::{Archive, Settings};
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard, Transaction, Write};
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
-    Message, Node, Role,
+    Node, Role,
     archive::{ArchiveMessage, Lookup, LookupResult},
     log::LogIndex,
     settlement::SettlementProgress,
@@ -108,17 +109,6 @@ fn the_last_roots_come_back_after_a_restart() {
     let expected = rig.script.roots.last().unwrap().clone();
     let result = rig.look_up(0, Lookup::Roots(expected.batch));
     assert!(matches!(result, Some(LookupResult::Roots(roots)) if *roots == expected));
-}
-
-#[test]
-#[should_panic(expected = "executors disagree")]
-fn roots_that_disagree_stop_the_archive() {
-    let mut rig = Rig::new(6, 100, Settings::small());
-    rig.play_out();
-    let mut forged = rig.script.roots[0].clone();
-    forged.partitions[7][0] ^= 1;
-    rig.world.send(node(Role::Executor, 0), archive(0), Message::Archive(ArchiveMessage::Roots(forged)));
-    rig.play(1);
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub struct Stage {
     pub committed: Cell<usize>,
     /// Resolvers no longer have this many blocks.
     pub dropped: Cell<usize>,
+    /// The sequencers no longer have this many entries.
+    pub pruned: Cell<u64>,
 }
 
 /// A resolver or an executor.
@@ -111,8 +113,9 @@ impl Node for Probe {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let committed = LogIndex(self.stage.committed.get() as u64);
-        let leading =
-            Message::Log(LogMessage::Status(SequencerStatus { head: Some(committed), ..Default::default() }));
+        let pruned = LogIndex(self.stage.pruned.get());
+        let status = SequencerStatus { head: Some(committed), pruned, ..Default::default() };
+        let leading = Message::Log(LogMessage::Status(status));
         ARCHIVES.into_iter().for_each(|index| io.send(archive(index), leading.clone()));
         Ok(io.now() + SEQUENCER_STATUS_PERIOD)
     }
@@ -160,7 +163,8 @@ impl Rig {
                 slot: Duration::from_secs(12),
                 ..Topology::default()
             },
-            settings,
+            // Most tests keep no backup, and still look at what is released.
+            settings: Settings { prune_log_without_store: true, ..settings },
         };
         rig.topology.nodes.clone().into_iter().for_each(|id| rig.start(id));
         rig

@@ -64,7 +64,8 @@ impl Plan {
         self.is_store_beside = true;
     }
 
-    pub(super) fn store(&self) -> Option<String> {
+    /// The URL of the store, if the venue has one that its nodes share.
+    pub fn store(&self) -> Option<String> {
         let beside = || Location::Folder(self.dir.join("store")).to_string();
         self.store.clone().or_else(|| self.is_store_beside.then(beside))
     }

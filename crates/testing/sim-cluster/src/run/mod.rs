@@ -3,6 +3,9 @@
 //! First comes one fault alone, through which service must go on. Then comes a storm of overlapping ones,
 //! in which only the truth is owed. Then all is healed, and must come back by itself.
 
+#[cfg(test)]
+mod tests;
+
 use std::{cell::RefCell, ops::Range, panic, rc::Rc, time::Duration};
 
 use keelhaul_clearing::Seq;
@@ -71,7 +74,8 @@ pub(crate) fn run(seed: u64) -> Outcome {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
-        let scenario = Scenario::draw(&mut rng);
+        let mut scenario = Scenario::draw(&mut rng);
+        scenario.has_backup = seed % 8 != 7;
         let mut world = World::new(rng.random())
             .checking_permissions()
             .with_time_per_byte(TIMES_PER_BYTE[seed as usize % TIMES_PER_BYTE.len()]);
@@ -245,8 +249,16 @@ impl Run {
                 [barrier, _] => Some(format!("{barrier:?}")),
             }
         });
-        // A chain that is wrong says more than the stall that follows from it.
-        waited.or_else(|stall| self.cluster.check_chain().and(Err(stall)))?;
+        if let Err(stall) = waited {
+            // A chain that is wrong says more than the stall that follows from it. The audit needs the store, whose
+            // failures must not be mistaken for the chain's.
+            self.store_faults.end(&self.cluster.store);
+            self.cluster.check_chain().map_err(|mut broken| {
+                broken.evidence += &format!("; and {}", stall.evidence);
+                broken
+            })?;
+            return Err(stall);
+        }
         Ok(end)
     }
 

@@ -1,0 +1,85 @@
+//! Executors that give false roots, as one would whose memory is faulty or whose certificate was stolen.
+
+use std::time::Duration;
+
+use keelhaul_archive::Settings;
+use keelhaul_protocol::{
+    Role,
+    archive::{ArchiveMessage, ShardRoots},
+};
+
+use crate::rig::{ARCHIVES, Rig, SHARDS, archive, node};
+
+/// The stand-ins hold one copy of each shard. These two executors hold everything, and say what the test tells them to.
+const LIAR: u16 = SHARDS;
+const HONEST: u16 = SHARDS + 1;
+
+/// A rig that has played half its script, and the roots of the batch that will be sealed next.
+fn half_played() -> (Rig, ShardRoots) {
+    let mut rig = Rig::new(6, 200, Settings::small());
+    rig.play(100);
+    rig.settle();
+    let next = rig.script.roots[rig.position().batch.0 as usize].clone();
+    (rig, next)
+}
+
+fn vote(rig: &mut Rig, executor: u16, roots: &ShardRoots) {
+    for index in ARCHIVES {
+        rig.world.send(
+            node(Role::Executor, executor),
+            archive(index),
+            ArchiveMessage::Roots(roots.clone()).into(),
+        );
+    }
+    rig.world.run_for(Duration::from_millis(10));
+}
+
+fn forged(mut roots: ShardRoots) -> ShardRoots {
+    roots.partitions[7][0] ^= 1;
+    roots
+}
+
+fn assert_all_headers_are_true(rig: &mut Rig) {
+    rig.play_out();
+    ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
+}
+
+#[test]
+fn a_false_root_is_outvoted_though_it_comes_first() {
+    let (mut rig, next) = half_played();
+    vote(&mut rig, LIAR, &forged(next.clone()));
+    vote(&mut rig, HONEST, &next);
+    assert_all_headers_are_true(&mut rig);
+    assert!(rig.metric(0, "roots_contradicted_total") > 0);
+}
+
+#[test]
+fn a_tie_holds_up_the_batch_and_shows_in_the_health_until_it_is_broken() {
+    let (mut rig, next) = half_played();
+    vote(&mut rig, LIAR, &forged(next.clone()));
+    rig.play(100);
+    rig.world.run_for(Duration::from_secs(10));
+    let report = rig.world.report(archive(0)).unwrap();
+    assert_eq!((report.metric("stored_index"), report.metric("rooted_batch")), (200, next.batch.0 - 1));
+    assert!(report.not_ready.unwrap().contains("executors disagree"));
+
+    vote(&mut rig, LIAR, &next);
+    assert_all_headers_are_true(&mut rig);
+}
+
+#[test]
+fn a_false_root_for_a_finished_batch_is_counted_and_changes_nothing() {
+    let (mut rig, _) = half_played();
+    let false_roots = forged(rig.script.roots[0].clone());
+    vote(&mut rig, LIAR, &false_roots);
+    assert_all_headers_are_true(&mut rig);
+    assert_eq!(rig.metric(0, "roots_contradicted_total"), 1);
+}
+
+#[test]
+fn a_shard_with_one_copy_does_not_wait_for_a_second_vote_every_time() {
+    let (mut rig, _) = half_played();
+    rig.play(100);
+    rig.world.run_for(Duration::from_millis(50));
+    assert_eq!(rig.metric(0, "rooted_batch"), rig.position().batch.0);
+}

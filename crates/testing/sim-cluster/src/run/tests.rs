@@ -1,0 +1,98 @@
+//! Faults that a seed reaches too seldom, dealt by hand to the same cluster and held to the same checks.
+
+use keelhaul_disk::Disk;
+use keelhaul_protocol::NodeId;
+use keelhaul_store::Condition;
+
+use super::*;
+
+const ARCHIVES: [NodeId; 3] = [archive(0), archive(1), archive(2)];
+
+const fn archive(index: u16) -> NodeId {
+    NodeId { role: Role::Archive, index }
+}
+
+/// A venue that has traded until its archives released all that they would, and whose resolvers keep no spare blocks.
+fn seasoned_venue(has_backup: bool) -> Result<Run, Violation> {
+    let mut run = Run::new(0);
+    let scenario = &mut run.cluster.scenario;
+    scenario.has_backup = has_backup;
+    scenario.topology.slot = Duration::from_millis(300);
+    scenario.request_gap = Duration::from_millis(50);
+    scenario.resolver.block_buffer_bytes = 0;
+    scenario.gateway.backlog_budget_bytes = 1 << 30;
+    run.store_faults.end(&run.cluster.store);
+    run.await_health()?;
+    run.pass(Duration::from_secs(6))?;
+    let pruned = run.cluster.report(run.cluster.of(Role::Sequencer)[0]).metric("log_pruned_index");
+    assert!(pruned > 0 || !has_backup, "the log was never pruned");
+    Ok(run)
+}
+
+/// All archives lose their disks but the last, on which every file of one kind is damaged.
+fn damage_the_only_copy(kind: &str, has_backup: bool, is_one_away: bool) -> Result<(), Violation> {
+    let mut run = seasoned_venue(has_backup)?;
+    // The backup must lack some of what the last checkpoint covers, or it could simply supply that.
+    run.cluster.store.set_condition(Condition::Away);
+    run.pass(Duration::from_secs(2))?;
+    let disk = run.cluster.drive(archive(2)).disk.clone();
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with(kind)) {
+        // The end of a state file is the registry, without which the checkpoint is not even opened.
+        let size_bits = 8 * disk.filled_bytes(name);
+        disk.flip_bit_in(name, if kind == "headers" { size_bits * 7 / 8 } else { size_bits / 2 });
+    }
+    for id in &ARCHIVES[..2] {
+        run.cluster.kill(*id);
+        run.cluster.drive(*id).disk.wipe();
+        run.cluster.start(*id);
+    }
+    // New executors have none of the old roots.
+    for id in run.cluster.of(Role::Executor) {
+        run.cluster.kill(id);
+        run.cluster.start(id);
+    }
+    run.cluster.store.set_condition(Condition::Healthy);
+    run.cluster.world.set_paused(archive(0), is_one_away);
+    run.is_trading = false;
+    run.await_finality()?;
+    run.cluster.world.set_paused(archive(0), false);
+    run.heal()?;
+    run.check()
+}
+
+fn assert_heals(kind: &str) {
+    let cases = [(true, false), (true, true), (false, true)];
+    let stalls: Vec<_> = cases
+        .into_iter()
+        .filter_map(|case| Some((case, damage_the_only_copy(kind, case.0, case.1).err()?.to_string())))
+        .collect();
+    assert!(stalls.is_empty(), "with a backup, and with an archive away: {stalls:#?}");
+}
+
+#[test]
+fn settlement_resumes_when_the_only_checkpoint_is_damaged() {
+    assert_heals("state");
+}
+
+#[test]
+fn settlement_resumes_when_the_only_history_is_damaged() {
+    assert_heals("history");
+}
+
+#[test]
+fn settlement_resumes_when_the_only_headers_are_damaged() {
+    assert_heals("headers");
+}
+
+#[test]
+fn settlement_resumes_when_the_only_writes_are_damaged() {
+    assert_heals("writes");
+}
+
+#[test]
+fn a_venue_without_a_store_survives_the_loss_of_every_archives_disk() -> Result<(), Violation> {
+    let mut run = seasoned_venue(false)?;
+    run.nemesis.inject(FaultKind::LostArchives, Duration::from_millis(100), &mut run.cluster);
+    run.heal()?;
+    run.check()
+}
