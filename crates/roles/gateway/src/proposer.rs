@@ -1,9 +1,13 @@
 //! Packs jobs into numbered bundles, and proposes each to the log until it is answered.
 //!
 //! The log counts a channel's bundles once each and in order, so sending one again is always harmless, and a change
-//! of leader costs only time. When a commit is overdue, the bundles go to the leader again and also through a
-//! follower, which relays them. New bundles go both ways for as long as the relayed copy is the one that gets an
-//! answer first, so nothing has to decide whether the direct link is broken.
+//! of leader costs only time. When a commit is overdue, the bundles also go through a follower, which relays them.
+//! New bundles go both ways for as long as the relayed copy is the one that gets an answer first, so nothing has to
+//! decide whether the direct link is broken.
+//!
+//! Bundles that are sent again are *replayed*: they keep their original spacing, only faster. Every gateway does the
+//! same, so a new leader gets the oldest work of all gateways first, in small batches. Sent at once, the whole pile
+//! would be one batch, and its oldest transaction would wait for its youngest at every stage.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -12,7 +16,7 @@ use keelhaul_protocol::{
     api::REQUEST_TRANSACTIONS_MAX,
     log::{Bundle, Channel, Committed, LogIndex, LogMessage, Proposal},
     results::ResultMessage,
-    timing::{Backoff, LOG_HEDGE_DELAY, MovingAverage},
+    timing::{Backoff, LOG_HEDGE_DELAY, MovingAverage, SEQUENCER_TIMEOUT},
 };
 
 use crate::{cluster_view::ClusterView, job::Job};
@@ -29,12 +33,13 @@ const COMMIT_TIME_WEIGHT: f64 = 1.0 / 16.0;
 const COMMIT_TIME_SAMPLE_MAX: Duration = Duration::from_millis(100);
 /// A relay that was the quicker way is used for this long more.
 const RELAY_LEASE: Duration = Duration::from_millis(500);
-/// A cautious rate at which resent bundles get committed, when every gateway resends to one leader at once.
-const RESEND_BYTES_PER_S: f64 = 10e6;
-/// About what a request takes besides its transactions: its stream's name and the proof of its key.
-const REQUEST_OVERHEAD_BYTES: usize = 64;
-/// Bundles that are sent again share messages of about this size.
-const RESEND_BYTES: usize = 2 << 20;
+/// A replay runs this many times as fast as the original, so it catches up in a third of the time that was lost.
+const REPLAY_SPEED: u32 = 4;
+/// It begins with this much of the original at once, which is about what is in flight when all is well.
+const REPLAY_HEAD_START: Duration = Duration::from_millis(8);
+/// A longer pause between two bundles counts as this long, so that a replay does not sit out the time in which the
+/// clients were at another gateway.
+const REPLAY_PAUSE_MAX: Duration = Duration::from_millis(20);
 /// Jobs that were held through a failover go out this much of their arrivals at a time. Else one gateway's
 /// youngest would stand in the log before another's oldest.
 const CATCH_UP_STEP: Duration = Duration::from_millis(16);
@@ -44,6 +49,8 @@ struct Sent<Ticket> {
     /// Empty once it is answered.
     jobs: Vec<Job<Ticket>>,
     sent_at: Time,
+    /// Its place in a replay: when its first job was admitted, with long pauses cut out.
+    replay_offset: Duration,
     /// When the oldest job arrived, of this bundle and those after it.
     oldest: Time,
 }
@@ -51,6 +58,24 @@ struct Sent<Ticket> {
 impl<Ticket> Sent<Ticket> {
     fn bundle(&self, channel: Channel) -> Bundle {
         Bundle::new(channel, self.number, self.jobs.iter().filter_map(|job| job.task.request()))
+    }
+}
+
+/// A sequencer to which bundles are sent in order, and how far that has come.
+struct Route {
+    sequencer: NodeId,
+    /// The next bundle to send.
+    next: u64,
+    /// When the replay began, and the offset of its first bundle.
+    replay: Option<(Time, Duration)>,
+}
+
+impl Route {
+    /// When a bundle may be sent. Once a replay has caught up, that is always in the past.
+    fn due(&self, replay_offset: Duration) -> Time {
+        self.replay.map_or(Time::ZERO, |(began, origin)| {
+            began + replay_offset.saturating_sub(origin + REPLAY_HEAD_START) / REPLAY_SPEED
+        })
     }
 }
 
@@ -84,13 +109,20 @@ pub(crate) struct Proposer<Ticket> {
     sent: VecDeque<Sent<Ticket>>,
     next_number: u64,
     first_uncommitted: u64,
+    /// The first bundle that has gone by no route yet.
+    first_untried: u64,
     bundle_at: Time,
+    /// When the last bundle's first job was admitted, and its place in a replay.
+    last_admitted_at: Time,
+    replay_offset: Duration,
     commit_timer: RetryTimer,
     answer_timer: RetryTimer,
     /// In seconds.
     commit_time: MovingAverage,
+    /// The way to the leader. There is none while no sequencer that answers is in touch with one.
+    direct: Option<Route>,
     /// The follower that gets a copy of every proposal, and until when.
-    relay: Option<(NodeId, Time)>,
+    relay: Option<(Route, Time)>,
     /// How many relays were tried since the last commit.
     hedge_attempts: usize,
     bundles: u64,
@@ -107,10 +139,14 @@ impl<Ticket> Proposer<Ticket> {
             sent: VecDeque::new(),
             next_number: 0,
             first_uncommitted: 0,
+            first_untried: 0,
             bundle_at: Time::ZERO,
+            last_admitted_at: Time::ZERO,
+            replay_offset: Duration::ZERO,
             commit_timer: RetryTimer::start(Time::ZERO, LOG_HEDGE_DELAY),
             answer_timer: RetryTimer::start(Time::ZERO, ANSWER_TIMEOUT),
             commit_time: MovingAverage::new(COMMIT_TIME_WEIGHT),
+            direct: None,
             relay: None,
             hedge_attempts: 0,
             bundles: 0,
@@ -118,8 +154,8 @@ impl<Ticket> Proposer<Ticket> {
         }
     }
 
-    /// Bundles and proposes what is unsent, or says when it will.
-    pub fn propose(&mut self, leader: NodeId, committed: LogIndex, io: &mut dyn Io) -> Option<Time> {
+    /// Bundles what is unsent, or says when it will. [`Self::transmit`] must follow.
+    pub fn bundle(&mut self, committed: LogIndex, io: &mut dyn Io) -> Option<Time> {
         let now = io.now();
         if now < self.bundle_at {
             return (!self.unsent.is_empty()).then_some(self.bundle_at);
@@ -127,7 +163,7 @@ impl<Ticket> Proposer<Ticket> {
         let horizon = self.unsent.front()?.admitted_at + CATCH_UP_STEP.max(4 * self.period);
         while self.unsent.front().is_some_and(|job| job.arrived_at <= horizon) {
             let open = || Channel { gateway: self.gateway, nonce: io.random(), opened: committed };
-            let channel = *self.channel.get_or_insert_with(open);
+            self.channel.get_or_insert_with(open);
             if self.sent.is_empty() {
                 self.answer_timer = RetryTimer::start(now, ANSWER_TIMEOUT);
             }
@@ -139,14 +175,19 @@ impl<Ticket> Proposer<Ticket> {
             let oldest = jobs[0].arrived_at;
             let younger = self.sent.iter_mut().rev().take_while(|earlier| earlier.oldest > oldest);
             younger.for_each(|earlier| earlier.oldest = oldest);
-            let sent = Sent { number: self.next_number, jobs, sent_at: now, oldest };
-            self.send(vec![sent.bundle(channel)], leader, io);
-            self.sent.push_back(sent);
+            let replay_offset = self.advance_replay_offset(jobs[0].admitted_at);
+            self.sent.push_back(Sent { number: self.next_number, jobs, sent_at: now, replay_offset, oldest });
             self.next_number += 1;
             self.bundles += 1;
         }
         self.bundle_at = now + self.period;
         (!self.unsent.is_empty()).then_some(self.bundle_at)
+    }
+
+    fn advance_replay_offset(&mut self, admitted_at: Time) -> Duration {
+        self.replay_offset += admitted_at.saturating_sub(self.last_admitted_at).min(REPLAY_PAUSE_MAX);
+        self.last_admitted_at = self.last_admitted_at.max(admitted_at);
+        self.replay_offset
     }
 
     fn take_bundle(&mut self, horizon: Time) -> Vec<Job<Ticket>> {
@@ -162,34 +203,47 @@ impl<Ticket> Proposer<Ticket> {
         jobs
     }
 
-    /// Proposes again every bundle that is not known to be committed.
-    fn resend(&mut self, leader: NodeId, io: &mut dyn Io) {
-        let Some(channel) = self.channel else { return };
-        let mut uncommitted =
-            self.sent.iter().filter(|sent| sent.number >= self.first_uncommitted).peekable();
-        while uncommitted.peek().is_some() {
+    /// The bundles from this number on, leaving out those known to be committed.
+    fn uncommitted_from(&self, number: u64) -> impl Iterator<Item = &Sent<Ticket>> {
+        let count = self.next_number.saturating_sub(number.max(self.first_uncommitted));
+        self.sent.range(self.sent.len() - count as usize..)
+    }
+
+    /// A route that begins with the first bundle that is not known to be committed.
+    fn replay_to(&self, sequencer: NodeId, now: Time) -> Route {
+        let replay = self.uncommitted_from(0).next().map(|first| (now, first.replay_offset));
+        Route { sequencer, next: self.first_uncommitted, replay }
+    }
+
+    /// Sends on each route what is due, and says when more will be.
+    fn send_due(&mut self, io: &mut dyn Io) -> Option<Time> {
+        let (mut direct, mut relay) = (self.direct.take(), self.relay.take());
+        let in_use = relay.as_mut().filter(|(_, until)| io.now() < *until).map(|(route, _)| route);
+        let due = direct.iter_mut().chain(in_use).filter_map(|route| self.send_along(route, io)).min();
+        (self.direct, self.relay) = (direct, relay);
+        due
+    }
+
+    fn send_along(&mut self, route: &mut Route, io: &mut dyn Io) -> Option<Time> {
+        let (channel, now) = (self.channel?, io.now());
+        loop {
             let (mut bundles, mut bytes) = (Vec::new(), 0);
-            while let Some(sent) = uncommitted.next_if(|_| bytes < RESEND_BYTES) {
+            for sent in self.uncommitted_from(route.next) {
+                if bytes >= BUNDLE_BYTES || route.due(sent.replay_offset) > now {
+                    break;
+                }
                 bytes += sent.jobs.iter().map(|job| job.task.size().1).sum::<usize>();
                 bundles.push(sent.bundle(channel));
             }
-            // What is only taking its time on the wire must not be sent yet again, or resends would pile up.
-            let requests: usize = bundles.iter().map(|bundle| bundle.requests.len()).sum();
-            let on_the_wire = (bytes + requests * REQUEST_OVERHEAD_BYTES) as f64 / RESEND_BYTES_PER_S;
-            self.commit_timer.due += Duration::from_secs_f64(on_the_wire);
-            self.send(bundles, leader, io);
+            let Some(last) = bundles.last() else {
+                return self.uncommitted_from(route.next).next().map(|sent| route.due(sent.replay_offset));
+            };
+            route.next = last.number + 1;
+            self.resends += bundles.iter().filter(|bundle| bundle.number < self.first_untried).count() as u64;
+            self.first_untried = self.first_untried.max(route.next);
+            let proposal = Proposal { first_uncommitted: self.first_uncommitted, bundles };
+            io.send(route.sequencer, LogMessage::Propose(proposal).into());
         }
-        self.resends += self.next_number - self.first_uncommitted;
-    }
-
-    fn send(&self, bundles: Vec<Bundle>, leader: NodeId, io: &mut dyn Io) {
-        let proposal = Proposal { first_uncommitted: self.first_uncommitted, bundles };
-        if let Some((relay, until)) = self.relay
-            && io.now() < until
-        {
-            io.send(relay, LogMessage::Propose(proposal.clone()).into());
-        }
-        io.send(leader, LogMessage::Propose(proposal).into());
     }
 
     fn restart_commit_timer(&mut self, now: Time) {
@@ -198,12 +252,10 @@ impl<Ticket> Proposer<Ticket> {
         self.hedge_attempts = 0;
     }
 
-    /// Starts afresh with a new leader.
-    pub fn on_new_leader(&mut self, leader: NodeId, io: &mut dyn Io) {
+    /// Forgets what was sent where, as when the leader has changed. [`Self::transmit`] then starts afresh.
+    pub fn drop_routes(&mut self) {
+        self.direct = None;
         self.relay = None;
-        self.restart_commit_timer(io.now());
-        self.answer_timer = RetryTimer::start(io.now(), ANSWER_TIMEOUT);
-        self.resend(leader, io);
     }
 
     /// Notes that bundles are committed, and if that is news, says how long the last of them took.
@@ -242,25 +294,44 @@ impl<Ticket> Proposer<Ticket> {
         jobs
     }
 
-    /// Repeats whatever is overdue, and says when to look again.
-    pub fn retry(&mut self, cluster: &ClusterView, io: &mut dyn Io) -> Option<Time> {
-        let (channel, leader, from) = (self.channel?, cluster.sequencers.leader?, self.sent.front()?.number);
+    /// Sends what is new, repeats what is overdue, and says when to look again.
+    pub fn transmit(&mut self, cluster: &ClusterView, io: &mut dyn Io) -> Option<Time> {
+        let now = io.now();
+        match cluster.sequencers.reachable_leader(now, SEQUENCER_TIMEOUT) {
+            None => self.drop_routes(),
+            // After a cut it starts afresh too, as clients come back long before a timeout that has grown would end.
+            Some(leader) if self.direct.is_none() => {
+                self.direct = Some(self.replay_to(leader, now));
+                self.restart_commit_timer(now);
+                self.answer_timer = RetryTimer::start(now, ANSWER_TIMEOUT);
+            }
+            Some(_) => {}
+        }
+        let retry_at = self.retry(cluster, io);
+        retry_at.into_iter().chain(self.send_due(io)).min()
+    }
+
+    fn retry(&mut self, cluster: &ClusterView, io: &mut dyn Io) -> Option<Time> {
+        let (channel, from) = (self.channel?, self.sent.front()?.number);
         let now = io.now();
         if self.answer_timer.fires(now) && from < self.first_uncommitted {
             for resolver in cluster.topology.of(Role::Resolver) {
                 io.send(resolver, ResultMessage::Resend { channel, from }.into());
             }
         }
-        if self.first_uncommitted == self.next_number {
+        let leader = self.direct.as_ref().map(|route| route.sequencer);
+        let (Some(leader), true) = (leader, self.first_uncommitted < self.next_number) else {
             return Some(self.answer_timer.due);
-        }
+        };
         if self.commit_timer.fires(now) {
             // The relay has until the next timeout to prove itself.
             let relay = cluster.sequencers.relay(self.hedge_attempts, now);
-            self.relay = relay.map(|relay| (relay, self.commit_timer.due));
+            self.relay = relay.map(|relay| (self.replay_to(relay, now), self.commit_timer.due));
+            // Most commits are only late, and a replay to the leader would hold up the new bundles behind it.
+            if relay.is_none() || self.hedge_attempts > 0 {
+                self.direct = Some(self.replay_to(leader, now));
+            }
             self.hedge_attempts += 1;
-            self.resend(leader.id, io);
-            self.relay = relay.map(|relay| (relay, self.commit_timer.due));
         }
         Some(self.answer_timer.due.min(self.commit_timer.due))
     }
@@ -272,7 +343,9 @@ impl<Ticket> Proposer<Ticket> {
 
     /// Leaves the channel, and gives back all its jobs. Their bundles may still be committed.
     pub fn abandon(&mut self) -> Vec<Job<Ticket>> {
-        (self.channel, self.next_number, self.first_uncommitted) = (None, 0, 0);
+        self.channel = None;
+        (self.next_number, self.first_uncommitted, self.first_untried) = (0, 0, 0);
+        self.drop_routes();
         self.sent.drain(..).flat_map(|sent| sent.jobs).map(|job| Job { is_in_doubt: true, ..job }).collect()
     }
 

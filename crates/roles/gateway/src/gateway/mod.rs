@@ -321,10 +321,8 @@ impl<Ticket> Gateway<Ticket> {
             LogMessage::Status(status) => status,
             _ => return,
         };
-        if self.cluster.on_sequencer_status(from, &status, now)
-            && let Some(leader) = status.leader
-        {
-            self.proposer.on_new_leader(leader, io);
+        if self.cluster.on_sequencer_status(from, &status, now) {
+            self.proposer.drop_routes();
         }
     }
 

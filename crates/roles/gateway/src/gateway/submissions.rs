@@ -124,8 +124,8 @@ impl<Ticket> Gateway<Ticket> {
             self.refuse_unless_duplicate(job, failure, io);
         }
         let leader = self.cluster.sequencers.leader.filter(|_| self.cluster.is_connected(now));
-        let bundle_at = leader.and_then(|leader| self.proposer.propose(leader.id, leader.committed, io));
-        let retry_at = self.proposer.retry(&self.cluster, io);
+        let bundle_at = leader.and_then(|leader| self.proposer.bundle(leader.committed, io));
+        let retry_at = self.proposer.transmit(&self.cluster, io);
         bundle_at.into_iter().chain(retry_at).fold(now + TICK, Time::min)
     }
 

@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 
 use keelhaul_gateway::{Call, Reply, Settings, Submission};
-use keelhaul_protocol::{Role, api::Code};
+use keelhaul_protocol::{Message, Role, api::Code, log::LogMessage};
 use keelhaul_sim_world::{Delivery, NetworkConditions};
 use rand::Rng;
 
-use crate::{GATEWAYS, Scene, gateway, ms, submission};
+use crate::{
+    GATEWAYS, Scene, gateway,
+    load::{Load, market, offer},
+    ms, submission,
+};
 
 const FAULTS_MS: u64 = 30_000;
 const CALM_MS: u64 = 8_000;
@@ -106,4 +110,40 @@ fn a_submission_that_wants_its_legs_is_refused_unsequenced_while_no_archive_is_u
     assert_eq!(scene.ask(0, with_legs(2)).err().map(|failure| failure.code), Some(Code::Unavailable));
     // Its number is still free for another transaction.
     assert!(scene.ask(0, submission(1, Some(2), [7])).is_ok());
+}
+
+/// If one gateway's whole pile stood before the other's oldest bundle, that would wait for 30 ms more.
+#[test]
+fn a_new_leader_gets_the_oldest_bundles_of_all_gateways_first() {
+    let mut scene = Scene::new(0, 60_000, Settings::default());
+    let load = Load { during_ms: 0..1_000, ..market(40_000) };
+    let [summary] = offer(&mut scene, [load], |scene, now_ms| match now_ms {
+        // Its followers still name the silent leader, so the gateways go on sending to it.
+        500 => scene.world.set_filter(|_, to, message| match message {
+            Message::Log(LogMessage::Propose(_)) if to.index == 0 => Delivery::Drop,
+            _ => Delivery::Pass,
+        }),
+        595 => scene.model.borrow_mut().leader = Some((2, 1)),
+        _ => {}
+    });
+    assert_eq!(summary.confirmed(), 40_000);
+    assert!(summary.wait_max_ms <= 115, "{summary:?}");
+}
+
+#[test]
+fn a_gateway_that_was_cut_off_serves_at_full_speed_as_soon_as_it_says_that_it_is_connected() {
+    for cut_ms in [300, 700, 1_000] {
+        let mut scene = Scene::new(0, 100_000, Settings::default());
+        scene.topology.nodes.iter().for_each(|&node| scene.world.cut(gateway(0), node));
+        scene.call(0, 1, submission(1, None, [1]));
+        scene.world.run_for(ms(cut_ms));
+        scene.world.heal();
+        scene.world.run_for(ms(25));
+        scene.step();
+        assert!(matches!(scene.ask(0, Call::Ping), Ok(Reply::Pong { is_connected: true, .. })));
+        let asked_at = scene.world.now();
+        assert!(scene.ask(0, submission(1, None, [2])).is_ok());
+        assert_eq!(scene.model.borrow().marks, [1, 2]);
+        assert!(scene.world.now() < asked_at + ms(50), "after a cut of {cut_ms} ms");
+    }
 }
