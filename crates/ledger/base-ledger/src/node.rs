@@ -63,6 +63,8 @@ fn log_settings() -> keelhaul_replicated_log::Settings {
         heartbeat_ms: 50,
         election_ms: 300,
         tail_cache_bytes_max: 16 << 20,
+        // One entry in a slot gains nothing by it, and the saved state must not get ahead of the log on the disk.
+        write_behind_bytes_max: 0,
         ..Default::default()
     }
 }

@@ -78,9 +78,11 @@ impl Member {
         self.peers.len().div_ceil(2) + 1
     }
 
-    /// The last entry that is known to be committed and is on this disk.
+    /// The last entry that is known to be committed and can be read from this replica's log.
     pub fn committed(&self) -> u64 {
-        self.raft.raft_log.committed.min(self.raft.raft_log.persisted)
+        let log = &self.raft.raft_log;
+        // A quorum of followers may have synced an entry before the leader has.
+        log.committed.min(if self.is_leader() { log.unstable.offset - 1 } else { log.persisted })
     }
 
     /// Becomes a follower with no leader, in this term or a later one.

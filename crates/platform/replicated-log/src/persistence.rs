@@ -1,7 +1,10 @@
 //! Fsync before answering.
 //!
-//! A leader's appends promise nothing, so they leave first and travel while it syncs. Votes and
-//! acknowledgements are promises. Sending one takes a [`Durable`], which only [`Persistence::persist`] makes.
+//! Votes and acknowledgements are promises. Sending one takes a [`Durable`], which only [`Persistence::persist`] makes.
+//!
+//! A leader's appends promise nothing, so they leave at once, and its own copy is written on another thread. That copy
+//! counts towards a quorum only once it is synced, like any follower's. So a leader's disk can stall without delaying
+//! a commit or a heartbeat, and is no reason for an election.
 
 use std::collections::BTreeMap;
 
@@ -12,33 +15,73 @@ use crate::{
     log::Entry,
     member::Member,
     raft_storage,
+    settings::Settings,
     wire::{Incarnation, PeerMessage, RaftMessage},
 };
 
-/// Proof that all which Raft had accepted when this turn began is on the disk.
+/// Proof that all which this replica may promise in this turn is on the disk: its term, its vote, and unless it leads,
+/// every entry.
 pub struct Durable(());
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Persistence {
+    write_behind_bytes_max: usize,
     /// Messages that wait for the fsync of this turn.
     held: Vec<Message>,
     pub sync_times: Histogram,
 }
 
 impl Persistence {
-    /// Sends what may go early, then makes the term, the vote and all new entries durable.
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            write_behind_bytes_max: settings.write_behind_bytes_max,
+            held: Vec::new(),
+            sync_times: Histogram::default(),
+        }
+    }
+
+    /// Sends what may go early, then saves the term, the vote and all new entries.
     pub fn persist(&mut self, member: &mut Member, io: &mut dyn Io) -> Result<Durable, Fatal> {
         self.send_early(member, io);
-        if has_unsaved_state(member) {
-            io.flush();
-            let began = io.now();
+        if self.may_write_behind(member) {
+            member.log_mut().write_behind();
             save(member)?;
-            self.sync_times.observe(1, io.now().saturating_sub(began));
+            let durable = member.log_mut().advance_writes()?;
+            durable
+                .into_iter()
+                .for_each(|durable| member.raft.on_persist_entries(durable.index, durable.term));
+        } else {
+            self.write_through(member, io)?;
         }
         assert!(!has_unsaved_state(member), "nothing is promised before it is saved");
         // The library reads whatever is not applied before it campaigns. We apply nothing.
-        member.raft.commit_apply(member.committed());
+        member.raft.commit_apply(member.raft.raft_log.committed.min(member.raft.raft_log.persisted));
         Ok(Durable(()))
+    }
+
+    /// A leader without followers has nothing to gain by it. One whose disk is too far behind waits for that, and is
+    /// replaced if it takes long.
+    fn may_write_behind(&self, member: &Member) -> bool {
+        member.is_leader()
+            && !member.peers.is_empty()
+            && !has_unsaved_hard_state(member)
+            && member.log().queued_bytes() < self.write_behind_bytes_max
+    }
+
+    fn write_through(&mut self, member: &mut Member, io: &mut dyn Io) -> Result<(), Fatal> {
+        let has_work = has_unsaved_state(member) || has_unsynced_entries(member);
+        if has_work {
+            io.flush();
+        }
+        let began = io.now();
+        member.log_mut().write_through()?;
+        if has_work {
+            save(member)?;
+            let last = member.log().last();
+            member.raft.on_persist_entries(last.index, last.term);
+            self.sync_times.observe(1, io.now().saturating_sub(began));
+        }
+        Ok(())
     }
 
     /// Sends the votes and acknowledgements that waited for the disk.
@@ -100,6 +143,11 @@ pub fn has_pending_work(member: &Member) -> bool {
     !member.raft.msgs.is_empty() || has_unsaved_state(member)
 }
 
+/// Whether entries that were written behind are not yet known to be durable.
+pub fn has_unsynced_entries(member: &Member) -> bool {
+    member.raft.raft_log.persisted + 1 < member.raft.raft_log.unstable.offset
+}
+
 fn has_unsaved_state(member: &Member) -> bool {
     let unstable = &member.raft.raft_log.unstable;
     !unstable.entries.is_empty() || unstable.snapshot.is_some() || has_unsaved_hard_state(member)
@@ -123,7 +171,6 @@ fn save(member: &mut Member) -> Result<(), Fatal> {
     if let Some(last) = entries.last().map(|entry| entry.position) {
         member.log_mut().append(&entries, member.raft.raft_log.committed)?;
         member.raft.raft_log.stable_entries(last.index, last.term);
-        member.raft.on_persist_entries(last.index, last.term);
     }
     Ok(())
 }

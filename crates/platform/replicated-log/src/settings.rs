@@ -20,6 +20,8 @@ pub struct Settings {
     pub tail_cache_bytes_max: usize,
     /// A leader refuses proposals while this much waits to be committed.
     pub uncommitted_bytes_max: usize,
+    /// A leader goes on without its own disk until this much waits for that. With 0, it waits for every write.
+    pub write_behind_bytes_max: usize,
     /// How often one file is read back in search of damage.
     pub scrub_ms: u64,
 }
@@ -33,6 +35,7 @@ impl Default for Settings {
             segment_bytes: 4 << 20,
             tail_cache_bytes_max: 64 << 20,
             uncommitted_bytes_max: 16 << 20,
+            write_behind_bytes_max: 16 << 20,
             scrub_ms: 2000,
         }
     }

@@ -1,8 +1,11 @@
 //! Noticing a leader that is slow, but never silent.
 //!
-//! Such a leader cannot itself tell a slow link, disk or processor from a slow network. Its followers can. Each
-//! pings all its peers, and complains if the leader takes far longer to answer than a quorum without it would. A
-//! leader resigns if a quorum complains. A pong waits for its turn's fsync, so a slow disk shows too.
+//! Such a leader cannot itself tell a slow link or processor from a slow network. Its followers can. Each pings all
+//! its peers, and complains if the leader takes far longer to answer than a quorum without it would. A leader resigns
+//! if a quorum complains.
+//!
+//! A leader that carries a heavy load is slow too, and its successor would be no quicker. So the time that it may
+//! reasonably need for the entries that it sends is not held against it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -25,9 +28,8 @@ const ROUND_TRIP_TOLERATED: Duration = Duration::from_millis(10);
 /// It must be slow for one ping more, doubled for each leader that was lately complained of, as slowness that
 /// comes with leading is not cured by elections.
 const DOUBLINGS_MAX: u32 = 9;
-/// A new leader is slow while it works off what piled up without one, so its first answers, about a second's worth,
-/// are not held against it.
-const EXCUSED_ANSWERS: u32 = 20;
+/// Any leader that is well replicates at least this quickly.
+const BYTES_PER_SECOND_MIN: f64 = 40e6;
 /// One doubling is undone after this many quick answers from a leader.
 const QUICK_ANSWERS_TO_RELAX: u32 = 200;
 
@@ -39,9 +41,10 @@ pub struct SlowLeaderDetector {
     unanswered: Vec<(Peer, Time)>,
     /// The latest to each peer, newest first.
     round_trips: BTreeMap<Peer, [Duration; SAMPLES]>,
+    /// What each peer has sent since its last pong.
+    received_bytes: BTreeMap<Peer, usize>,
     /// The term of the leader that is being judged.
     term: u64,
-    excused_answers: u32,
     slow_answers: u32,
     quick_answers: u32,
     doublings: u32,
@@ -57,8 +60,8 @@ impl SlowLeaderDetector {
             ping: Periodic::new(period),
             unanswered: Vec::new(),
             round_trips: BTreeMap::new(),
+            received_bytes: BTreeMap::new(),
             term: 0,
-            excused_answers: 0,
             slow_answers: 0,
             quick_answers: 0,
             doublings: 0,
@@ -85,7 +88,14 @@ impl SlowLeaderDetector {
         self.unanswered.push((from, sent));
     }
 
+    pub fn on_message(&mut self, from: Peer, bytes: usize) {
+        *self.received_bytes.entry(from).or_default() += bytes;
+    }
+
     pub fn on_pong(&mut self, member: &Member, from: Peer, round_trip: Duration) {
+        let bytes = self.received_bytes.remove(&from).unwrap_or_default();
+        let round_trip =
+            round_trip.saturating_sub(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN));
         let samples = self.round_trips.entry(from).or_insert([round_trip; SAMPLES]);
         samples.rotate_right(1);
         samples[0] = round_trip;
@@ -118,16 +128,9 @@ impl SlowLeaderDetector {
     }
 
     fn judge(&mut self, term: u64, is_slow: bool) {
-        let before = std::mem::replace(&mut self.term, term);
-        if before != term {
+        if std::mem::replace(&mut self.term, term) != term {
             self.doublings = DOUBLINGS_MAX.min(self.doublings + u32::from(self.complains()));
             self.slow_answers = 0;
-            // The first term that a replica learns of is no news of a failure.
-            self.excused_answers = if before == 0 { 0 } else { EXCUSED_ANSWERS };
-        }
-        if self.excused_answers > 0 {
-            self.excused_answers -= 1;
-            return;
         }
         if is_slow {
             self.slow_answers = self.slow_answers.saturating_add(1);

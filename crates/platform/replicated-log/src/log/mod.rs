@@ -2,7 +2,7 @@
 //!
 //! The log is a series of [`segment`] files and its [`metadata`]. Opening it reads the listing and the last file,
 //! and memory holds two numbers for each other file, so neither depends much on the log's length.
-//! Every method that writes has synced by the time it returns.
+//! Every method that writes has synced by the time it returns, unless the log has been told to [`Log::write_behind`].
 
 mod metadata;
 mod mirrored;
@@ -10,6 +10,7 @@ mod segment;
 mod tail_cache;
 #[cfg(test)]
 mod tests;
+mod write_behind;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -21,7 +22,7 @@ use keelhaul_disk::Disk;
 use serde::{Deserialize, Serialize};
 
 pub use self::tail_cache::weight;
-use self::{metadata::Metadata, segment::Segment, tail_cache::TailCache};
+use self::{metadata::Metadata, segment::Segment, tail_cache::TailCache, write_behind::WriteBehind};
 use crate::settings::Settings;
 
 /// Old files kept in memory: one each for a few readers that are catching up.
@@ -46,7 +47,9 @@ pub struct Entry {
 }
 
 pub struct Log {
-    disk: Box<dyn Disk>,
+    disk: WriteBehind,
+    /// The last entry when the disk's worker was last free, which is durable when it next is.
+    handed_over: Option<Position>,
     segment_bytes: u64,
     metadata: Metadata,
     /// Each file's first index and term.
@@ -70,7 +73,8 @@ impl Log {
         let names = disk.list()?;
         let firsts = names.iter().filter_map(|name| segment::first_of(name));
         let mut log = Self {
-            disk,
+            disk: WriteBehind::new(disk),
+            handed_over: None,
             segment_bytes: settings.segment_bytes,
             metadata,
             segments: firsts.map(|first| (first.index, first.term)).collect(),
@@ -89,6 +93,28 @@ impl Log {
         Ok(log)
     }
 
+    /// From now on, methods that write return at once, and [`advance_writes`](Self::advance_writes) does their work.
+    pub fn write_behind(&mut self) {
+        self.disk.start_queueing();
+    }
+
+    /// Makes the whole log durable, and keeps it so from now on.
+    pub fn write_through(&mut self) -> io::Result<()> {
+        self.handed_over = None;
+        self.disk.stop_queueing()
+    }
+
+    /// Keeps the writes going on their thread. Returns an entry up to which the log is durable, if there is news.
+    pub fn advance_writes(&mut self) -> io::Result<Option<Position>> {
+        let last = self.last();
+        Ok(if self.disk.advance()? { self.handed_over.replace(last) } else { None })
+    }
+
+    /// The size of the writes that wait for the disk to finish earlier ones.
+    pub fn queued_bytes(&self) -> usize {
+        self.disk.queued_bytes()
+    }
+
     /// The saved term and vote.
     pub fn hard_state(&self) -> (u64, u64) {
         (self.metadata.term.max(self.last().term), self.metadata.vote)
@@ -96,7 +122,7 @@ impl Log {
 
     pub fn save_hard_state(&mut self, term: u64, vote: u64) -> io::Result<()> {
         (self.metadata.term, self.metadata.vote) = (term, vote);
-        self.metadata.save(&mut *self.disk)
+        self.metadata.save(&mut self.disk)
     }
 
     /// The last entry that is gone.
@@ -183,7 +209,7 @@ impl Log {
         let kept = self.segments.split_off(&needed.index);
         let unused = std::mem::replace(&mut self.segments, kept);
         if !unused.is_empty() {
-            self.metadata.save(&mut *self.disk)?;
+            self.metadata.save(&mut self.disk)?;
         }
         unused
             .into_iter()
@@ -195,7 +221,7 @@ impl Log {
         self.tail_cache.drop_last(u64::MAX);
         self.cut(0)?;
         (self.metadata.pruned, self.last_index, self.committed) = (pruned, pruned.index, pruned.index);
-        self.metadata.save(&mut *self.disk)
+        self.metadata.save(&mut self.disk)
     }
 
     /// Fills a hole with a peer's copy of the entry.
@@ -205,9 +231,9 @@ impl Log {
             return Ok(());
         }
         let first = self.segment_of(index).expect("a hole is in a file");
-        let segment = Segment::read(&mut *self.disk, first)?;
+        let segment = Segment::read(&mut self.disk, first)?;
         if index <= segment.end_index() {
-            segment.rewrite(&mut *self.disk, index, &entry.payload)?;
+            segment.rewrite(&mut self.disk, index, &entry.payload)?;
         }
         self.load(index)
     }
@@ -216,7 +242,7 @@ impl Log {
     pub fn scrub(&mut self) -> io::Result<()> {
         let Some((&index, &term)) = self.segments.range(self.scrubbed + 1..).next() else {
             self.scrubbed = 0;
-            return self.metadata.save(&mut *self.disk);
+            return self.metadata.save(&mut self.disk);
         };
         self.scrubbed = index;
         self.inspect(Position { term, index }).map(drop)
@@ -242,11 +268,11 @@ impl Log {
 
     /// Reads a file, notes its holes, and renews its damaged headers and its zeros.
     fn inspect(&mut self, first: Position) -> io::Result<Segment> {
-        let mut segment = Segment::read(&mut *self.disk, first)?;
+        let mut segment = Segment::read(&mut self.disk, first)?;
         let end =
             self.segments.range(first.index + 1..).next().map_or(self.last_index + 1, |(&next, _)| next);
         if segment.end_index() == end {
-            segment.clear_tail(&mut *self.disk)?;
+            segment.clear_tail(&mut self.disk)?;
         }
         segment.slots.truncate(end.saturating_sub(first.index) as usize);
         // Beyond a lost header nothing can be found, so what is missing there is repaired one by one.
@@ -257,7 +283,7 @@ impl Log {
         for index in start..end.min(segment.end_index() + 1) {
             match segment.slot(index).and_then(|slot| Some((slot.payload.as_ref()?, slot.has_damaged_header)))
             {
-                Some((payload, true)) => segment.rewrite(&mut *self.disk, index, payload)?,
+                Some((payload, true)) => segment.rewrite(&mut self.disk, index, payload)?,
                 Some((_, false)) => {}
                 None => drop(self.holes.insert(index)),
             }
@@ -309,7 +335,7 @@ impl Log {
         let mut last = None;
         while let Some(first) = self.segment_of(u64::MAX) {
             if first.index < end {
-                let segment = Segment::read(&mut *self.disk, first)?;
+                let segment = Segment::read(&mut self.disk, first)?;
                 if segment.end_index() > first.index.max(self.metadata.pruned.index) {
                     last = Some(segment);
                     break;
@@ -319,7 +345,7 @@ impl Log {
             self.disk.remove(&segment::name(first))?;
         }
         // This sync makes the removals durable, before anything is written in their place.
-        self.metadata.save(&mut *self.disk)?;
+        self.metadata.save(&mut self.disk)?;
         self.loaded.clear();
         let end =
             last.as_ref().map_or(self.metadata.pruned.index + 1, |segment| segment.end_index().min(end));

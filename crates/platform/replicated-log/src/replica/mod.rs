@@ -29,6 +29,9 @@ use crate::{
     wire::{Incarnation, Peer, PeerMessage},
 };
 
+/// A leader looks whether its own copy is synced in every turn, and at least this often.
+const SYNC_POLL_PERIOD: Duration = Duration::from_micros(100);
+
 /// One copy of a replicated log. Its peers are the other nodes of its role.
 ///
 /// Its owner passes on every `Message::Consensus`, and calls [`advance`](Self::advance) after every burst
@@ -67,7 +70,7 @@ impl Replica {
             recovery_server: RecoveryServer::default(),
             election: Election::new(&member, topology),
             slow_leader: SlowLeaderDetector::new(&member),
-            persistence: Persistence::default(),
+            persistence: Persistence::new(&settings),
             repair: Repair::new(&settings),
             proposals: Proposals::new(&settings),
             answered_at: BTreeMap::new(),
@@ -82,8 +85,9 @@ impl Replica {
         if from.role != self.member.id.role || !self.member.peers.contains(&peer_of(from)) {
             return Ok(());
         }
-        let Some(message) = PeerMessage::decode(message) else { return Ok(()) };
         let from = peer_of(from);
+        self.slow_leader.on_message(from, message.len());
+        let Some(message) = PeerMessage::decode(message) else { return Ok(()) };
         let incarnation = self.begin_turn(io);
         let member = &mut self.member;
         match (message, &mut self.recovery) {
@@ -133,11 +137,14 @@ impl Replica {
             self.recovery = Some(Recovery::default());
             self.incarnation = None;
         }
-        let due = self.run_timers(&durable, io);
+        let mut due = self.run_timers(&durable, io);
         self.log_outage();
         self.member.raft.store().end_turn()?;
         if persistence::has_pending_work(&self.member) {
             return Ok(io.now());
+        }
+        if persistence::has_unsynced_entries(&self.member) {
+            due = due.min(self.member.now() + SYNC_POLL_PERIOD);
         }
         Ok(self.member.timers.clock_at(due.min(self.proposals.due())))
     }
@@ -148,7 +155,7 @@ impl Replica {
         self.proposals.propose(&self.member, payload).map(LogIndex)
     }
 
-    /// The last entry that is known to be committed and is on this disk.
+    /// The last entry that is known to be committed and can be [`read`](Self::read) here.
     pub fn committed(&self) -> LogIndex {
         LogIndex(self.member.committed())
     }
@@ -244,7 +251,7 @@ impl Replica {
             .counter("log_repairs_total", "Damaged entries repaired from a peer.", self.repair.repaired_count)
             .histogram(
                 "log_sync_seconds",
-                "Time to write and sync the log once.",
+                "Time that a turn waited for the disk. A leader usually writes beside its thread.",
                 &self.persistence.sync_times,
             )
             .histogram(

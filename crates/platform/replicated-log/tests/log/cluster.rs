@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
-use keelhaul_disk::SimulatedDisk;
+use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_protocol::{NodeId, Role, Topology, log::LogIndex};
 use keelhaul_replicated_log::{Replica, Settings};
 use keelhaul_sim_world::World;
@@ -57,6 +57,11 @@ impl Cluster {
     }
 
     pub fn start(&mut self, index: usize) {
+        self.start_through(index, Box::new(self.disks[index].clone()));
+    }
+
+    /// Starts a replica that reaches its disk through this handle.
+    pub fn start_through(&mut self, index: usize, handle: Box<dyn Disk>) {
         let topology = Topology {
             nodes: self.all().map(node).collect(),
             shards: 1,
@@ -66,7 +71,7 @@ impl Cluster {
         let (id, disk) = (node(index), self.disks[index].clone());
         disk.fail_syncs(false);
         disk.set_full(false);
-        let replica = Replica::open(id, &topology, self.settings, Box::new(disk.clone())).unwrap();
+        let replica = Replica::open(id, &topology, self.settings, handle).unwrap();
         let (history, none) = (self.history.clone(), Duration::ZERO);
         self.world
             .start(id, Host { id, replica, history, checked: LogIndex(0), disk, sync_time: none, lag: none });

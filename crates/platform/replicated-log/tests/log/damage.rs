@@ -58,6 +58,10 @@ fn a_header_lost_among_pruned_entries_does_not_hide_those_after_it() {
     let mut cluster = Cluster::new(3, 0);
     cluster.load_for(200);
     cluster.all().for_each(|index| cluster.prune(index, LogIndex(30)));
+    // A leader removes files beside its thread, and the damage must not go to one that is about to be removed.
+    cluster.until("the pruned files are gone", |cluster| {
+        segments(cluster, 0).len() as u64 == cluster.metric(0, "log_segments")
+    });
     let name = &segments(&cluster, 0)[0];
     cluster.disks[0].write(name, 0, &[0; 100]).unwrap();
     cluster.until("the rest of its file was fetched", |cluster| cluster.metric(0, "log_repairs_total") > 0);

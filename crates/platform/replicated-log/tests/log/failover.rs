@@ -2,6 +2,7 @@
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
+use bytes::Bytes;
 use keelhaul_protocol::{Message, NodeId};
 use keelhaul_replicated_log::Settings;
 use keelhaul_sim_world::{Delivery, NetworkConditions};
@@ -101,6 +102,23 @@ fn a_leader_stays_when_a_follower_is_slow_or_every_link_is() {
         creep(&mut cluster, move |from| everyone || from == node(follower));
         cluster.load_for(5_000);
         assert_eq!(cluster.elections(), 1);
+    }
+}
+
+/// Its successor would be just as slow. With the same delay and a light load, a leader is replaced.
+#[test]
+fn a_leader_stays_when_its_load_explains_its_slowness() {
+    for (entry_bytes, elections) in [(30_000, 1), (30, 2)] {
+        let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+        let [leader] = cluster.ranks();
+        let delay = Delivery::Delay(Duration::from_millis(20));
+        cluster.world.set_filter(move |from, _, _| if from == node(leader) { delay } else { Delivery::Pass });
+        let payload = Bytes::from(vec![1; entry_bytes]);
+        for _ in 0..300 {
+            cluster.world.call(node(leader), |host: &mut Host, _| host.replica.propose(payload.clone()));
+            cluster.world.run_for(Duration::from_millis(2));
+        }
+        assert_eq!(cluster.elections(), elections, "entries of {entry_bytes} bytes");
     }
 }
 

@@ -5,4 +5,5 @@ mod damage;
 mod failover;
 mod host;
 mod restarts;
+mod stalling_disk;
 mod storms;

@@ -1,0 +1,107 @@
+//! A leader's disk that stalls. It is worked by a real thread, which is held until the test lets it go.
+
+use std::{
+    io,
+    sync::{Arc, RwLock},
+    thread::{self, ThreadId},
+    time::Duration,
+};
+
+use keelhaul_disk::{Disk, SimulatedDisk};
+use keelhaul_replicated_log::Settings;
+
+use crate::cluster::{Cluster, node};
+
+#[derive(Clone)]
+struct StallingDisk {
+    disk: SimulatedDisk,
+    /// The disk is stalled while this is locked for writing.
+    gate: Arc<RwLock<()>>,
+    replica_thread: ThreadId,
+}
+
+impl StallingDisk {
+    fn change(&mut self) -> &mut SimulatedDisk {
+        let may_wait = thread::current().id() != self.replica_thread;
+        assert!(may_wait || self.gate.try_read().is_ok(), "the replica's own thread waits for its disk");
+        drop(self.gate.read());
+        &mut self.disk
+    }
+}
+
+impl Disk for StallingDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn length(&mut self, name: &str) -> io::Result<u64> {
+        self.disk.length(name)
+    }
+
+    fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.disk.read(name, offset, length)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.change().write(name, offset, bytes)
+    }
+
+    fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
+        self.change().truncate(name, length)
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        self.change().sync(name)
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        self.change().rename(from, to)
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        self.change().remove(name)
+    }
+
+    fn share(&self) -> Box<dyn Disk> {
+        Box::new(self.clone())
+    }
+
+    fn is_simulated(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_stalls_goes_on_committing_but_never_counts_its_own_copy() {
+    let settings = Settings { segment_bytes: 4096, scrub_ms: 3_600_000, ..Settings::default() };
+    let mut cluster = Cluster::with_settings(3, 0, settings);
+    let [old, leader, follower] = cluster.ranks();
+    let gate = Arc::new(RwLock::new(()));
+    let disk = cluster.disks[leader].clone();
+    let replica_thread = thread::current().id();
+    cluster.start_through(leader, Box::new(StallingDisk { disk, gate: gate.clone(), replica_thread }));
+    cluster.settle();
+    cluster.world.set_paused(node(old), true);
+    cluster.until("the next in turn leads", |cluster| {
+        cluster.host(leader).unwrap().replica.leader() == Some(node(leader))
+    });
+    cluster.world.set_paused(node(old), false);
+    cluster.settle();
+
+    let stall = gate.write().unwrap();
+    let before = cluster.committed();
+    assert!(cluster.load_for(500) < 10);
+    // It begins new files and removes old ones meanwhile.
+    cluster.prune(leader, before);
+    assert!(cluster.load_for(500) < 10);
+    assert_eq!(cluster.elections(), 2);
+
+    cluster.world.run_for(Duration::from_millis(20));
+    cluster.isolate(&[follower]);
+    let before = cluster.committed();
+    cluster.load_for(200);
+    assert_eq!(cluster.committed(), before, "one follower's copy is no quorum");
+    drop(stall);
+    cluster.world.heal();
+    cluster.settle();
+}
