@@ -21,7 +21,9 @@ use crate::{Code, Failure, Results, latency_monitor::LatencyMonitor};
 
 /// With the time to the next ping and the resend, losing a gateway stays under 100 ms. To leave one needlessly costs
 /// only the resend.
-const SILENCE_MAX: Duration = Duration::from_millis(40);
+const SILENCE_MAX: Duration = Duration::from_millis(25);
+/// Another gateway must have answered this long after the silence began, or it may be the client that is cut off.
+const WITNESS_DELAY: Duration = Duration::from_millis(15);
 /// When the leader fails, all gateways lose the cluster and regain it, but their pings tell of it up to
 /// this far apart. That is no reason to move.
 const SKEW_MAX: Duration = Duration::from_millis(30);
@@ -208,7 +210,7 @@ impl Link {
 
     /// Whether this gateway has answered a ping well after `time`.
     pub fn has_answered_since(&self, time: Instant, now: Instant) -> bool {
-        !self.is_silent(now) && self.confirmed_at >= time + SKEW_MAX
+        !self.is_silent(now) && self.confirmed_at >= time + WITNESS_DELAY
     }
 
     /// Whether this gateway has been well at a time when one in trouble since `trouble` was not.
