@@ -1,4 +1,4 @@
-//! The resolver's engine alone, on several numbers of cores: decoding, executing and packing, with no network.
+//! The resolver's engine alone, on several numbers of cores: executing and packing, with no decoding and no network.
 //!
 //!     cargo run --release --package engine-cores -- WORKLOAD TRANSACTIONS CORES...
 //!
@@ -7,8 +7,8 @@
 
 use std::time::Instant;
 
-use keelhaul_clearing::{Packed, RuleId, Rules, Seq, Shard, Transaction, View, answer, execute};
-use keelhaul_engine::{Engine, Journal, WAVE_MAX, Workers};
+use keelhaul_clearing::{RuleId, Rules, Seq, Shard, Transaction, View, answer, execute};
+use keelhaul_engine::{Engine, WAVE_MAX, Workers};
 use keelhaul_protocol::speculation::{PackedTraces, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Verdict};
@@ -20,7 +20,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ACCOUNTS: u32 = 3_000_000;
 const SEED: u64 = 71;
-const ENTRY_TRANSACTIONS: usize = 256;
+const ENTRY_TRANSACTIONS: usize = 2048;
 const CHUNK_TRANSACTIONS: usize = 1000;
 
 /// Stands in for the executors.
@@ -48,7 +48,7 @@ impl<V: View> Rules<V> for Tracer {
 /// All that an engine is given.
 struct Input {
     state: State,
-    entries: Vec<Packed<Transaction>>,
+    log: Vec<Transaction>,
     chunks: Vec<PackedTraces>,
 }
 
@@ -70,37 +70,22 @@ fn prepare(name: &str, count: usize) -> Input {
         }
         chunks.push(tracer.traces.drain(..).collect());
     }
-    let entries = log.chunks(ENTRY_TRANSACTIONS).map(|entry| entry.iter().collect()).collect();
-    Input { state, entries, chunks }
+    Input { state, log, chunks }
 }
 
-/// Returns the seconds spent decoding, executing and packing.
-fn measure(input: &Input, engine: &mut Engine) -> [f64; 3] {
+/// Returns the seconds that it took.
+fn measure(input: &Input, engine: &mut Engine) -> f64 {
     input.chunks.iter().for_each(|chunk| engine.traces.admit(chunk));
-    let (mut state, mut journal) = (input.state.clone(), Journal::default());
-    let (mut next, mut seconds) = (Seq(1), [0.0; 3]);
-    for entries in input.entries.chunks(WAVE_MAX / ENTRY_TRANSACTIONS) {
-        let began = Instant::now();
-        let mut lists = Vec::from_iter(entries.iter().map(|entry| (entry, Vec::new())));
-        let workers = engine.workers_for(WAVE_MAX).expect("a whole wave is worth a fork");
-        workers.for_each(lists.iter_mut(), |(entry, list)| list.extend(entry.iter()));
-        let mut transactions = Vec::with_capacity(WAVE_MAX);
-        lists.iter_mut().for_each(|(_, list)| transactions.append(list));
-
-        let decoded = Instant::now();
-        let mut rest = &transactions[..];
-        while !rest.is_empty() {
-            let (count, _) = engine.execute(&mut state, &mut journal, next, rest);
-            rest = &rest[count..];
-            next.0 += count as u64;
-        }
-
-        let executed = Instant::now();
-        std::hint::black_box(engine.pack(&mut journal, entries.iter().map(Packed::len)));
-        let spent = [decoded - began, executed - decoded, executed.elapsed()];
-        seconds.iter_mut().zip(spent).for_each(|(total, spent)| *total += spent.as_secs_f64());
+    let (mut state, mut executed, mut packed) = (input.state.clone(), 0, 0);
+    let began = Instant::now();
+    while executed < input.log.len() {
+        let offered = &input.log[executed..input.log.len().min(executed + 2 * WAVE_MAX)];
+        let runs = vec![ENTRY_TRANSACTIONS; executed / ENTRY_TRANSACTIONS - packed];
+        let step = engine.step(&mut state, Seq(executed as u64 + 1), offered, &runs, Vec::new());
+        executed += step.executed;
+        packed += std::hint::black_box(step.packed).len();
     }
-    seconds
+    began.elapsed().as_secs_f64()
 }
 
 fn main() {
@@ -111,13 +96,9 @@ fn main() {
         // Each engine's pool takes over the thread that makes it.
         let run = || {
             let workers = Workers::threads(cores.parse().expect("CORES is a number above 0"));
-            let mut engine = Engine::new(workers.expect("threads can be started"), 4096);
-            let ns = measure(&input, &mut engine).map(|seconds| seconds * 1e9 / count as f64);
-            let rate = 1e9 / ns.iter().sum::<f64>();
-            println!(
-                "{name} cores={cores} rate={rate:.0} decode_execute_pack_ns={ns:.0?} {:?}",
-                engine.totals()
-            );
+            let mut engine = Engine::new(&input.state, workers.expect("threads can be started"), 4096);
+            let ns = measure(&input, &mut engine) * 1e9 / count as f64;
+            println!("{name} cores={cores} rate={:.0} ns={ns:.0} {:?}", 1e9 / ns, engine.totals());
         };
         std::thread::scope(|scope| _ = scope.spawn(run));
     }

@@ -1,36 +1,40 @@
-//! Choosing how to execute the next transactions, and taking them through the phases.
+//! Choosing how to execute the next transactions, and taking the waves through their stages.
 
-use keelhaul_clearing::{Seq, Transaction};
+use std::ops::Range;
+
+use keelhaul_clearing::{Packed, Seq, Transaction, Write};
+use keelhaul_protocol::speculation::Key;
 use keelhaul_rule_engine::Runner;
 use keelhaul_state::State;
 
 use crate::{
-    exact::{Exact, WaveChanges},
-    journal::{self, Executed, Journal, Packers, Piece},
+    exact::Exact,
+    journal::{Executed, Journal, Packers, Packing, PackingTask},
     lookahead,
     plan::{Plans, Wave},
+    prices::NewPrices,
+    records::RecordChanges,
     serial_pass::{Passed, SerialPass, Stop},
+    snapshot::Snapshot,
     traces::Traces,
     verdicts::{LatestCosts, RuleCall, Runs, Source, Verdicts},
-    workers::Workers,
+    workers::{Job, Workers},
 };
 
 /// The most transactions in a wave. It takes a few milliseconds, which only a resolver that is behind ever spends.
 pub const WAVE_MAX: usize = 16_384;
-/// The most transactions that go through a serial pass outside a wave, which take about 0.1 ms.
+/// The most transactions that go through a serial pass without plans, which take about 0.1 ms.
 const SERIAL_MAX: usize = 512;
-/// Once the workers are awake, a fork pays for work on this many times fewer transactions.
-const AWAKE_DISCOUNT: usize = 4;
+/// While the first wave is planned, the serial pass executes at most one in so many of the transactions that wait.
+const UNPLANNED_DIVISOR: usize = 8;
 /// Several slices for each worker, so that all finish at about the same time.
 const SLICES_PER_WORKER: usize = 4;
-/// After a wave in which most plans were void, so many of the smallest waves' worth is executed without planning.
-const UNPLANNED_WAVES: usize = 48;
-/// What one thread may spend on rules and other slow work in one phase, in a rule's instructions: about a
+/// What one thread may spend on rules and other slow work in one step, in a rule's instructions: about a
 /// millisecond. The transaction that passes it is finished first.
 const BUDGET: u64 = 4_000_000;
-/// A worker begins no other call in a round of looking ahead once it has spent this much. The serial pass may be
-/// waiting for only the first call of the round.
-const LOOKAHEAD_BUDGET: u64 = BUDGET / 4;
+/// What the walk of a round of looking ahead may spend. The workers wait while it runs the calls that others depend
+/// on, and then it waits for the slowest of theirs, so a round should hold several of each.
+const LOOKAHEAD_BUDGET: u64 = 3 * BUDGET;
 
 /// Running totals of what the engine has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,8 +45,20 @@ pub struct Totals {
     pub plans_followed: u64,
     /// Transactions in waves that the serial pass had to execute itself.
     pub plans_void: u64,
+    /// Rounds of looking ahead.
+    pub lookahead_rounds: u64,
     /// Rules that were run to their end while looking ahead.
     pub lookahead_runs: u64,
+}
+
+/// What came of one step.
+pub struct Step<'a> {
+    /// How many transactions it executed.
+    pub executed: usize,
+    /// The runs that it was asked to pack.
+    pub packed: Vec<Executed>,
+    /// Every verdict that it took from a trace, and every call that it ran, also for plans that may yet prove void.
+    pub calls: &'a [RuleCall],
 }
 
 /// What each worker keeps to itself. It is aligned so that no two share a cache line.
@@ -52,11 +68,23 @@ struct Local {
     runner: Runner,
     calls: Vec<RuleCall>,
     packers: Packers,
-    /// What it has spent in the present phase.
+    /// What it has spent in the present step.
     spent: u64,
 }
 
-/// Executes transactions in sequence order.
+type Task<'a> = Box<dyn FnOnce(&mut Local) + Send + 'a>;
+
+/// The plans of one wave.
+#[derive(Default)]
+struct PlannedWave {
+    /// The first `used` hold the plans, and the rest only keep their memory.
+    slices: Vec<Plans>,
+    used: usize,
+    /// How many transactions it has.
+    length: usize,
+}
+
+/// Executes transactions in sequence order. Between [`Self::restart`]s, only the engine may change the state.
 pub struct Engine {
     /// The traces that it may take verdicts from.
     pub traces: Traces,
@@ -64,49 +92,73 @@ pub struct Engine {
     locals: Vec<Local>,
     /// Fewer transactions than this are done sooner on one thread than the workers can be woken.
     wave_min: usize,
-    /// Whether the last transactions were as many as a wave, so that the workers are probably still awake.
+    /// Whether the last step was one of waves.
     is_in_waves: bool,
-    plans: Vec<Plans>,
-    changes: WaveChanges,
+    snapshot: Snapshot,
+    changes: RecordChanges,
+    prices: NewPrices,
+    /// The wave that the serial pass takes next, and the one that is planned meanwhile.
+    waves: [PlannedWave; 2],
+    /// The transactions that are executed and not yet packed.
+    journal: Journal,
+    /// Those that the workers are packing, while the serial pass adds to the other.
+    closed_journal: Journal,
     calls: Vec<RuleCall>,
     costs: LatestCosts,
     /// Transactions since a pass last stopped early. Plans beyond a stop are wasted, so no wave is longer than this.
     unstopped: usize,
-    /// How many transactions are yet to be executed before planning is tried again.
-    unplanned_left: usize,
     /// How many calls the last round of looking ahead ran to their end.
     last_round_runs: usize,
+    /// The balances that most calls of that round read.
+    contended: Vec<Key>,
     totals: Totals,
 }
 
 impl Engine {
-    /// An engine that makes a wave of `wave_min` transactions or more, if it has more than one worker.
-    pub fn new(workers: Workers, wave_min: usize) -> Self {
+    /// An engine for `state`. It makes a wave of `wave_min` transactions or more, if it has more than one worker.
+    pub fn new(state: &State, workers: Workers, wave_min: usize) -> Self {
         Self {
             traces: Traces::default(),
             locals: (0..workers.count()).map(|_| Local::default()).collect(),
+            workers,
             wave_min: wave_min.max(1),
             is_in_waves: false,
-            plans: (0..workers.count() * SLICES_PER_WORKER).map(|_| Plans::default()).collect(),
-            workers,
-            changes: WaveChanges::default(),
+            snapshot: Snapshot::of(state),
+            changes: RecordChanges::default(),
+            prices: NewPrices::default(),
+            waves: Default::default(),
+            journal: Journal::default(),
+            closed_journal: Journal::default(),
             calls: Vec::new(),
             costs: LatestCosts::default(),
             unstopped: 0,
-            unplanned_left: 0,
             last_round_runs: 0,
+            contended: Vec::new(),
             totals: Totals::default(),
         }
     }
 
-    /// Its workers, for other work of the node's on so many transactions, if that is enough to be worth waking them.
-    pub fn workers_for(&mut self, transactions: usize) -> Option<&mut Workers> {
-        self.is_worth_forking(transactions).then_some(&mut self.workers)
+    /// Goes on from another state, and forgets whatever it had planned or not yet packed.
+    pub fn restart(&mut self, state: &State) {
+        self.snapshot = Snapshot::of(state);
+        self.changes = RecordChanges::default();
+        self.journal = Journal::default();
+        self.waves[0].length = 0;
     }
 
-    /// Whether the last transactions that it executed were as many as a wave.
+    /// Its workers, for other work of the node's on so many transactions, if that is enough to be worth waking them.
+    pub fn workers_for(&mut self, transactions: usize) -> Option<&mut Workers> {
+        (transactions >= self.wave_min).then_some(&mut self.workers)
+    }
+
+    /// Whether the last step was one of waves.
     pub fn is_in_waves(&self) -> bool {
         self.is_in_waves
+    }
+
+    /// Whether a wave is planned, so that the next step will leave the workers time for other jobs.
+    pub fn has_plans(&self) -> bool {
+        self.waves[0].length > 0
     }
 
     /// What it has done so far.
@@ -115,172 +167,215 @@ impl Engine {
     }
 
     /// Executes the first of `transactions`, which is numbered `first`, and as many more as take a few milliseconds.
-    /// Returns how many that was. `state` is then exactly what executing them one at a time would have made it.
+    /// `state` is then exactly what executing them one at a time would have made it. It may plan later ones, so the
+    /// next step must be given those that follow.
     ///
-    /// It also returns every verdict that it needed, including those for plans that turned out to be void.
-    pub fn execute(
+    /// Meanwhile it packs earlier transactions as [`Self::pack`] would, and has every one of the `jobs` done.
+    pub fn step(
         &mut self,
         state: &mut State,
-        journal: &mut Journal,
         first: Seq,
         transactions: &[Transaction],
-    ) -> (usize, &[RuleCall]) {
-        let wave = transactions.len().min(self.unstopped).min(WAVE_MAX);
-        self.is_in_waves = self.workers.count() > 1 && self.is_worth_forking(wave);
-        // Even unplanned, a whole wave is worth taking at once, so that the workers can pack it.
-        let few = &transactions[..if self.is_in_waves { wave } else { transactions.len().min(SERIAL_MAX) }];
-        let passed = if self.workers.count() == 1 {
-            self.serial_pass(state, journal, first, few, [Runs::All; 2])
-        } else if self.is_in_waves && self.unplanned_left == 0 {
-            self.wave(state, journal, first, &transactions[..wave])
+        run_lengths: &[usize],
+        jobs: Vec<Job<'_>>,
+    ) -> Step<'_> {
+        // The caller may have taken back transactions that it offered before.
+        if self.waves[0].length > transactions.len() {
+            self.waves[0].length = 0;
+        }
+        self.changes.begin_step(&mut self.snapshot);
+        self.calls.clear();
+        let offered = transactions.len().min(self.unstopped);
+        self.is_in_waves = self.has_plans() || (self.workers.count() > 1 && offered >= self.wave_min);
+        let (passed, packed) = if self.is_in_waves {
+            self.step_in_waves(state, first, transactions, run_lengths, jobs)
         } else {
-            self.serial_pass_with_lookahead(state, journal, first, few)
+            jobs.into_iter().for_each(|job| job());
+            let (packed, few) = (self.pack(run_lengths), &transactions[..transactions.len().min(SERIAL_MAX)]);
+            match self.workers.count() {
+                1 => (self.serial_pass(state, first, few, [Runs::All; 2]), packed),
+                _ => (self.serial_pass_with_lookahead(state, first, few), packed),
+            }
         };
         assert!(passed.transactions > 0 || transactions.is_empty(), "the engine always makes progress");
         self.unstopped = if passed.stop.is_some() { 0 } else { self.unstopped + passed.transactions };
-        self.unplanned_left = self.unplanned_left.saturating_sub(passed.transactions);
         self.traces.release(Seq(first.0 + passed.transactions as u64 - 1));
-        self.calls.clear();
         self.locals.iter_mut().for_each(|local| self.calls.append(&mut local.calls));
         self.calls
             .iter()
             .filter(|call| call.source != Source::Validated)
             .for_each(|it| self.costs.observe(it));
-        (passed.transactions, &self.calls)
+        Step { executed: passed.transactions, packed, calls: &self.calls }
     }
 
-    /// Takes the oldest transactions out of `journal` and packs them, in runs of the given lengths.
-    pub fn pack(&mut self, journal: &mut Journal, lengths: impl IntoIterator<Item = usize>) -> Vec<Executed> {
-        let (mut pieces, mut counts, mut end) = (Vec::new(), Vec::new(), 0);
-        for length in lengths {
-            let before = pieces.len();
-            pieces.extend(journal::pieces(end..end + length).map(|piece| (piece, Executed::default())));
-            counts.push(pieces.len() - before);
-            end += length;
-        }
-        let pack = |local: &mut Local, (piece, packed): &mut (Piece, Executed)| {
-            *packed = journal.pack(piece, &mut local.packers);
-        };
-        if self.is_worth_forking(end) {
-            self.workers.for_each_with(&mut self.locals, pieces.iter_mut(), pack);
+    /// Packs the oldest of the transactions that it has executed and not yet packed, in runs of the given lengths.
+    pub fn pack(&mut self, run_lengths: &[usize]) -> Vec<Executed> {
+        let mut packing = Packing::begin(&mut self.journal, &mut self.closed_journal, run_lengths);
+        if run_lengths.iter().sum::<usize>() >= self.wave_min {
+            let pack = |local: &mut Local, task: PackingTask| task.run(&mut local.packers);
+            self.workers.for_each_with(&mut self.locals, packing.tasks(), pack);
         } else {
-            pieces.iter_mut().for_each(|piece| pack(&mut self.locals[0], piece));
+            packing.tasks().for_each(|task| task.run(&mut self.locals[0].packers));
         }
-        journal.release(end);
-        let mut packed = pieces.into_iter().map(|(_, packed)| packed);
-        counts.into_iter().map(|count| Executed::join(packed.by_ref().take(count).collect())).collect()
+        packing.finish()
     }
 
-    fn is_worth_forking(&self, transactions: usize) -> bool {
-        transactions >= if self.is_in_waves { self.wave_min.div_ceil(AWAKE_DISCOUNT) } else { self.wave_min }
+    /// Finishes a run by the writes that another node has packed for it. All that the engine has executed and not
+    /// packed must be the beginning of that run.
+    pub fn apply(&mut self, state: &mut State, writes: &Packed<Write>) {
+        self.waves[0].length = 0;
+        self.changes.begin_step(&mut self.snapshot);
+        let unmade = writes.iter().skip(self.journal.abandon());
+        state.apply_all(unmade.inspect(|write| self.snapshot.apply(write)));
     }
 
-    fn wave(
+    fn step_in_waves(
         &mut self,
         state: &mut State,
-        journal: &mut Journal,
         first: Seq,
         transactions: &[Transaction],
-    ) -> Passed {
-        self.changes.prices.foresee(state, transactions);
-        let wave = Wave { snapshot: state, prices: &self.changes.prices, first, transactions };
-        let slice_length = transactions.len().div_ceil(self.plans.len());
-        let slices = &mut self.plans[..transactions.len().div_ceil(slice_length)];
-        self.locals.iter_mut().for_each(|local| local.spent = 0);
-        self.workers.for_each_with(
-            &mut self.locals,
-            slices.iter_mut().enumerate(),
-            |local, (index, plans)| {
-                let Local { runner, calls, spent, .. } = local;
-                let mut verdicts =
-                    Verdicts::new(&self.traces, &self.costs, runner, calls, Runs::CheapAndUntraced);
-                let slice = index * slice_length..transactions.len().min((index + 1) * slice_length);
-                verdicts.spent = *spent;
-                plans.make(&wave, slice, &mut verdicts, BUDGET);
-                *spent = verdicts.spent;
-            },
-        );
-
-        self.changes.balances.gather(state, slices, &mut self.workers);
-
-        let Local { runner, calls, .. } = &mut self.locals[0];
-        let pass = SerialPass {
-            exact: Exact { state, wave: Some(&mut self.changes), journal, spent: 0 },
-            verdicts: Verdicts::new(&self.traces, &self.costs, runner, calls, Runs::All),
-            later_runs: Runs::All,
-            budget: BUDGET,
+        run_lengths: &[usize],
+        jobs: Vec<Job<'_>>,
+    ) -> (Passed, Vec<Executed>) {
+        let [this, next] = &mut self.waves;
+        let start = match this.length {
+            0 => transactions.len().div_ceil(UNPLANNED_DIVISOR).min(SERIAL_MAX),
+            planned => planned,
         };
-        let passed = pass.run(first, transactions, slices.iter().flat_map(Plans::iter));
+        next.length = (transactions.len() - start).min(self.unstopped).min(WAVE_MAX);
+        let transactions = &transactions[..start + next.length];
+        self.prices.foresee(&self.snapshot, if next.length > 0 { transactions } else { &[] });
+        let wave = &Wave { snapshot: &self.snapshot, prices: &self.prices, transactions, first };
+        let slice_length = next.length.div_ceil(self.workers.count() * SLICES_PER_WORKER).max(1);
+        next.used = next.length.div_ceil(slice_length);
+        next.slices.resize_with(next.slices.len().max(next.used), Plans::default);
 
-        self.changes.balances.commit(state, &mut self.workers);
-        self.changes.records.clear();
-        // A void plan is pure loss, so where most are, as in a chain of sweeps, waves become only a sample.
-        if 2 * passed.executed > passed.transactions {
-            self.unplanned_left = passed.transactions + self.wave_min * UNPLANNED_WAVES;
+        let (traces, costs) = (&self.traces, &self.costs);
+        let mut packing = Packing::begin(&mut self.journal, &mut self.closed_journal, run_lengths);
+        let mut tasks = Vec::from_iter(jobs.into_iter().map(|job| -> Task { Box::new(|_| job()) }));
+        for (plans, start) in next.slices[..next.used].iter_mut().zip((start..).step_by(slice_length)) {
+            let slice = start..transactions.len().min(start + slice_length);
+            tasks.push(Box::new(move |local| local.plan(plans, wave, slice, traces, costs)));
         }
-        self.totals.waves += 1;
-        self.totals.plans_followed += (passed.transactions - passed.executed) as u64;
-        self.totals.plans_void += passed.executed as u64;
-        passed
+        tasks.extend(packing.tasks().map(|task| -> Task { Box::new(|local| task.run(&mut local.packers)) }));
+
+        self.locals.iter_mut().for_each(|local| local.spent = 0);
+        let exact = Exact { state, changes: &mut self.changes, journal: &mut self.journal, spent: 0 };
+        let serial_pass = |local: &mut Local| {
+            let pass = local.serial_pass(exact, first, traces, costs, [Runs::All; 2]);
+            match this.length {
+                0 => pass.execute_all(&transactions[..start]),
+                _ => pass.follow_all(transactions, &this.slices[..this.used]),
+            }
+        };
+        let passed =
+            self.workers.beside(&mut self.locals, tasks.into_iter(), |it, task| task(it), serial_pass);
+
+        if this.length > 0 {
+            let (end, mut void) = (Seq(first.0 + passed.transactions as u64), passed.void.iter().peekable());
+            let mut was_followed = |seq| {
+                while void.next_if(|&&void| void < seq).is_some() {}
+                seq < end && void.peek() != Some(&&seq)
+            };
+            let validated = this.slices[..this.used].iter().flat_map(|plans| &plans.validated);
+            self.calls.extend(validated.filter(|call| was_followed(call.seq)));
+            self.totals.waves += 1;
+            self.totals.plans_followed += (passed.transactions - passed.void.len()) as u64;
+            self.totals.plans_void += passed.void.len() as u64;
+        }
+        if passed.stop.is_some() {
+            next.length = 0;
+        }
+        self.waves.swap(0, 1);
+        (passed, packing.finish())
     }
 
     /// A pass with no plans. `runs` is for the first transaction, and for the others.
     fn serial_pass(
         &mut self,
         state: &mut State,
-        journal: &mut Journal,
         first: Seq,
         transactions: &[Transaction],
-        [runs, later_runs]: [Runs; 2],
+        runs: [Runs; 2],
     ) -> Passed {
-        let Local { runner, calls, .. } = &mut self.locals[0];
-        let pass = SerialPass {
-            exact: Exact { state, wave: None, journal, spent: 0 },
-            verdicts: Verdicts::new(&self.traces, &self.costs, runner, calls, runs),
-            later_runs,
-            budget: BUDGET,
-        };
-        pass.run(first, transactions, std::iter::repeat_with(|| None))
+        let exact = Exact { state, changes: &mut self.changes, journal: &mut self.journal, spent: 0 };
+        self.locals[0].serial_pass(exact, first, &self.traces, &self.costs, runs).execute_all(transactions)
     }
 
     fn serial_pass_with_lookahead(
         &mut self,
         state: &mut State,
-        journal: &mut Journal,
         first: Seq,
         transactions: &[Transaction],
     ) -> Passed {
-        let before = self.serial_pass(state, journal, first, transactions, [Runs::Cheap; 2]);
+        let before = self.serial_pass(state, first, transactions, [Runs::Cheap; 2]);
         if before.stop != Some(Stop::CostlyRule) {
             return before;
         }
         let (first, rest) = (Seq(first.0 + before.transactions as u64), &transactions[before.transactions..]);
         self.look_ahead(state, first, rest);
         // The members of a group may depend on each other's charges, so the first may still have rules to run.
-        let after = self.serial_pass(state, journal, first, rest, [Runs::All, Runs::Cheap]);
-        Passed {
-            transactions: before.transactions + after.transactions,
-            executed: before.executed + after.executed,
-            stop: before.stop,
-        }
+        let after = self.serial_pass(state, first, rest, [Runs::All, Runs::Cheap]);
+        Passed { transactions: before.transactions + after.transactions, ..before }
     }
 
     fn look_ahead(&mut self, state: &State, first: Seq, transactions: &[Transaction]) {
         // An abandoned call still costs something, so a round tries only twice what it may hope to finish.
-        let calls_max = 2 * self.last_round_runs.max(self.workers.count());
+        let calls_max = 2 * self.last_round_runs.max(2 * self.workers.count());
         let Local { runner, calls, .. } = &mut self.locals[0];
         let verdicts = Verdicts::new(&self.traces, &self.costs, runner, calls, Runs::Cheap);
-        let (versions, mut calls) =
-            lookahead::find_calls(state, first, transactions, verdicts, calls_max, BUDGET);
+        let (versions, mut calls) = lookahead::find_calls(
+            state,
+            first,
+            transactions,
+            verdicts,
+            &self.contended,
+            calls_max,
+            LOOKAHEAD_BUDGET,
+        );
         self.locals.iter_mut().for_each(|local| local.spent = 0);
-        self.workers.for_each_with(&mut self.locals, calls.iter_mut(), |local, call| {
-            if local.spent < LOOKAHEAD_BUDGET {
+        let unbegun = calls.iter_mut().filter(|call| !call.is_begun());
+        self.workers.for_each_with(&mut self.locals, unbegun, |local, call| {
+            if local.spent < BUDGET {
                 local.spent += call.run(state, &versions, &mut local.runner);
             }
         });
+        self.contended = lookahead::contended(&calls);
         let traces = Vec::from_iter(calls.into_iter().filter_map(|call| call.trace));
         self.last_round_runs = traces.len();
+        self.totals.lookahead_rounds += 1;
         self.totals.lookahead_runs += traces.len() as u64;
         traces.into_iter().for_each(|trace| self.traces.file_local(trace));
+    }
+}
+
+impl Local {
+    fn plan(
+        &mut self,
+        plans: &mut Plans,
+        wave: &Wave<'_>,
+        slice: Range<usize>,
+        traces: &Traces,
+        costs: &LatestCosts,
+    ) {
+        let earlier_calls = self.calls.len();
+        let mut verdicts =
+            Verdicts::new(traces, costs, &mut self.runner, &mut self.calls, Runs::CheapAndUntraced);
+        verdicts.spent = self.spent;
+        plans.make(wave, slice, &mut verdicts, BUDGET);
+        self.spent = verdicts.spent;
+        plans.validated.extend(self.calls.extract_if(earlier_calls.., |it| it.source == Source::Validated));
+    }
+
+    fn serial_pass<'a>(
+        &'a mut self,
+        exact: Exact<'a>,
+        first: Seq,
+        traces: &'a Traces,
+        costs: &'a LatestCosts,
+        [runs, later_runs]: [Runs; 2],
+    ) -> SerialPass<'a> {
+        let verdicts = Verdicts::new(traces, costs, &mut self.runner, &mut self.calls, runs);
+        SerialPass { exact, verdicts, later_runs, budget: BUDGET, first, passed: Passed::default() }
     }
 }

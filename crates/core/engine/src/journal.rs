@@ -14,30 +14,29 @@ use keelhaul_state::{Sink, WriteCoalescer};
 /// only within a piece, so this is part of what makes every resolver's blocks the same.
 const PIECE: usize = 512;
 
-/// Something that a transaction did.
-pub(crate) enum Effect {
+/// Something that a transaction did. It owns no memory, so that a journal is emptied without being read.
+#[derive(Clone, Copy)]
+enum Effect {
     /// A leg, with the balance that it left the payer and the one that it brought the payee to, and how many more
     /// balances are above 0 for it.
     Leg { from: AccountId, to: AccountId, asset: AssetId, left: Amount, reached: Amount, new_balances: i8 },
-    /// Any other change. These are rare, so they are boxed to keep the legs small.
-    Write(Box<Write>),
-    /// Not a change, but what readers of the block need besides the outcome. It is its transaction's last effect.
+    /// The commonest detail. A detail is what readers of the block need besides the outcome, and it is its
+    /// transaction's last effect.
+    Charge(Amount),
+    /// The next of the journal's rare effects.
+    Rare,
+}
+
+enum RareEffect {
+    Write(Write),
     Detail(Detail),
 }
 
-impl Effect {
-    #[inline]
-    pub(crate) fn leg(Leg { from, to, asset, amount }: Leg, left: Amount, reached: Amount) -> Self {
-        let new_balances = i8::from(reached == amount) - i8::from(left == Amount(0));
-        Self::Leg {
-            from,
-            to,
-            asset,
-            left,
-            reached,
-            new_balances: if amount == Amount(0) { 0 } else { new_balances },
-        }
-    }
+/// A place in both of a journal's lists of effects.
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    effects: u32,
+    rare: u32,
 }
 
 /// What a run of transactions came to, as a block carries it.
@@ -57,7 +56,7 @@ pub struct Executed {
 
 impl Executed {
     /// Joins the pieces of one run.
-    pub(crate) fn join(mut pieces: Vec<Self>) -> Self {
+    fn join(mut pieces: Vec<Self>) -> Self {
         if pieces.len() <= 1 {
             return pieces.pop().unwrap_or_default();
         }
@@ -72,14 +71,14 @@ impl Executed {
 }
 
 /// Part of a run, which one worker packs.
-pub(crate) struct Piece {
+struct Piece {
     transactions: Range<usize>,
     /// Its first transaction's place in the run.
     first_place: u32,
 }
 
 /// The pieces that a run is always packed in.
-pub(crate) fn pieces(run: Range<usize>) -> impl Iterator<Item = Piece> {
+fn pieces(run: Range<usize>) -> impl Iterator<Item = Piece> {
     run.clone().step_by(PIECE).map(move |start| Piece {
         transactions: start..run.end.min(start + PIECE),
         first_place: (start - run.start) as u32,
@@ -95,45 +94,104 @@ pub(crate) struct Packers {
     new_entries: Vec<(u32, i32)>,
 }
 
+/// Runs that are being packed.
+pub(crate) struct Packing<'a> {
+    journal: &'a Journal,
+    pieces: Vec<(Piece, Executed)>,
+    /// How many pieces each run has.
+    counts: Vec<usize>,
+}
+
+/// One worker's share of that.
+pub(crate) struct PackingTask<'a>(&'a Journal, &'a mut (Piece, Executed));
+
+impl<'a> Packing<'a> {
+    /// Moves the oldest transactions from `open` to `closed`, to be packed there in runs of the given lengths.
+    pub fn begin(open: &mut Journal, closed: &'a mut Journal, run_lengths: &[usize]) -> Self {
+        let (mut all, mut counts, mut end) = (Vec::new(), Vec::new(), 0);
+        for length in run_lengths {
+            all.extend(pieces(end..end + length).map(|piece| (piece, Executed::default())));
+            counts.push(length.div_ceil(PIECE));
+            end += length;
+        }
+        if end > 0 {
+            // The few transactions that stay are copied back, rather than the many that go.
+            std::mem::swap(open, closed);
+            closed.move_tail(end, open);
+        }
+        Self { journal: closed, pieces: all, counts }
+    }
+
+    pub fn tasks(&mut self) -> impl Iterator<Item = PackingTask<'_>> {
+        self.pieces.iter_mut().map(|piece| PackingTask(self.journal, piece))
+    }
+
+    /// Gives the runs, once every task is done.
+    pub fn finish(self) -> Vec<Executed> {
+        let mut packed = self.pieces.into_iter().map(|(_, packed)| packed);
+        self.counts.into_iter().map(|count| Executed::join(packed.by_ref().take(count).collect())).collect()
+    }
+}
+
+impl PackingTask<'_> {
+    pub fn run(self, packers: &mut Packers) {
+        let Self(journal, (piece, packed)) = self;
+        *packed = journal.pack(piece, packers);
+    }
+}
+
 /// The transactions that are executed and not yet packed.
 #[derive(Default)]
-pub struct Journal {
+pub(crate) struct Journal {
     /// For each transaction, its outcome and where its effects end.
-    outcomes: Vec<(Outcome, usize)>,
+    outcomes: Vec<(Outcome, Mark)>,
     effects: Vec<Effect>,
+    rare: Vec<RareEffect>,
 }
 
 impl Journal {
-    /// How many transactions it holds.
-    pub(crate) fn len(&self) -> usize {
-        self.outcomes.len()
+    /// Notes a leg, with the balances that it left the payer and the payee.
+    #[inline]
+    pub fn push_leg(&mut self, Leg { from, to, asset, amount }: Leg, left: Amount, reached: Amount) {
+        let new_balances = i8::from(reached == amount) - i8::from(left == Amount(0));
+        let new_balances = if amount == Amount(0) { 0 } else { new_balances };
+        self.effects.push(Effect::Leg { from, to, asset, left, reached, new_balances });
     }
 
-    #[inline]
-    pub(crate) fn push(&mut self, effect: Effect) {
-        self.effects.push(effect);
+    /// Notes any other change.
+    pub fn push_write(&mut self, write: Write) {
+        self.push_rare(RareEffect::Write(write));
     }
 
     /// Ends the present transaction.
     #[inline]
-    pub(crate) fn end(&mut self, (outcome, detail): (Outcome, Option<Detail>)) {
+    pub fn end(&mut self, outcome: Outcome, detail: Option<&Detail>) {
         if outcome.status != Status::Ok {
             self.discard();
         }
-        if let Some(detail) = detail {
-            self.effects.push(Effect::Detail(detail));
+        match detail {
+            None => {}
+            Some(&Detail::Charge(charge)) => self.effects.push(Effect::Charge(charge)),
+            Some(detail) => self.push_rare(RareEffect::Detail(detail.clone())),
         }
-        self.outcomes.push((outcome, self.effects.len()));
+        let end = Mark { effects: self.effects.len() as u32, rare: self.rare.len() as u32 };
+        self.outcomes.push((outcome, end));
     }
 
     /// Forgets the effects of the present transaction, all of which must have been taken back.
-    #[inline]
-    pub(crate) fn discard(&mut self) {
-        self.effects.truncate(self.effects_before(self.len()));
+    pub fn discard(&mut self) {
+        let start = self.start_of(self.outcomes.len());
+        self.effects.truncate(start.effects as usize);
+        self.rare.truncate(start.rare as usize);
+    }
+
+    fn push_rare(&mut self, effect: RareEffect) {
+        self.effects.push(Effect::Rare);
+        self.rare.push(effect);
     }
 
     /// Packs one piece of a run.
-    pub(crate) fn pack(&self, piece: &Piece, packers: &mut Packers) -> Executed {
+    fn pack(&self, piece: &Piece, packers: &mut Packers) -> Executed {
         let new_date = self.feed(piece, packers);
         let Packers { outcomes, details, writes, new_entries } = packers;
         Executed {
@@ -153,47 +211,60 @@ impl Journal {
         }
         let mut packers = Packers::default();
         let mut made = 0;
-        for piece in pieces(0..self.len()) {
+        for piece in pieces(0..self.outcomes.len()) {
             self.feed(&piece, &mut packers);
             let is_whole = piece.transactions.len() == PIECE;
             made += if is_whole { packers.writes.take().len() } else { packers.writes.abandon() };
         }
-        self.release(self.len());
+        self.clear();
         made
     }
 
-    /// Forgets the first `count` transactions.
-    pub(crate) fn release(&mut self, count: usize) {
-        let effects = self.effects_before(count);
-        self.effects.drain(..effects);
-        self.outcomes.drain(..count);
-        self.outcomes.iter_mut().for_each(|(_, end)| *end -= effects);
+    fn clear(&mut self) {
+        self.outcomes.clear();
+        self.effects.clear();
+        self.rare.clear();
+    }
+
+    /// Replaces what `other` holds with the transactions from place `start` on.
+    fn move_tail(&mut self, start: usize, other: &mut Self) {
+        let cut = self.start_of(start);
+        let shifted = |end: Mark| Mark { effects: end.effects - cut.effects, rare: end.rare - cut.rare };
+        other.clear();
+        other.outcomes.extend(self.outcomes.drain(start..).map(|(outcome, end)| (outcome, shifted(end))));
+        other.effects.extend(self.effects.drain(cut.effects as usize..));
+        other.rare.extend(self.rare.drain(cut.rare as usize..));
     }
 
     /// Gives a piece to the packers, and returns the last business date that it set.
     fn feed(&self, piece: &Piece, packers: &mut Packers) -> Option<Date> {
-        let (mut start, mut new_date) = (self.effects_before(piece.transactions.start), None);
+        let (mut start, mut new_date) = (self.start_of(piece.transactions.start), None);
+        let mut rare = self.rare[start.rare as usize..].iter();
         for (place, (outcome, end)) in (piece.first_place..).zip(&self.outcomes[piece.transactions.clone()]) {
             packers.outcomes.push(outcome);
+            let effects = &self.effects[start.effects as usize..end.effects as usize];
             let mut new_entries = 0;
-            for effect in &self.effects[start..*end] {
+            for effect in effects {
                 match *effect {
                     Effect::Leg { from, to, asset, left, reached, new_balances } => {
                         new_entries += i32::from(new_balances);
                         packers.writes.push(&Write::Balance { account: from, asset, amount: left });
                         packers.writes.push(&Write::Balance { account: to, asset, amount: reached });
                     }
-                    Effect::Write(ref write) => {
-                        if let Write::Date(date) = **write {
-                            new_date = Some(date);
+                    Effect::Charge(charge) => packers.details.push(&(place, Detail::Charge(charge))),
+                    Effect::Rare => match rare.next().expect("each rare effect is in both lists") {
+                        RareEffect::Detail(detail) => packers.details.push_alike(&(place, detail)),
+                        RareEffect::Write(write) => {
+                            if let Write::Date(date) = *write {
+                                new_date = Some(date);
+                            }
+                            // A trade rewrites the authority that it relies on, but only after its legs.
+                            if let Write::Authority { record: Some(_), .. } = write {
+                                new_entries += i32::from(effects.len() == 1);
+                            }
+                            packers.writes.push(write);
                         }
-                        // A trade rewrites the authority that it relies on, but only after its legs.
-                        if let Write::Authority { record: Some(_), .. } = **write {
-                            new_entries += i32::from(*end - start == 1);
-                        }
-                        packers.writes.push(write);
-                    }
-                    Effect::Detail(ref detail) => packers.details.push_alike(&(place, detail)),
+                    },
                 }
             }
             if new_entries != 0 {
@@ -205,7 +276,7 @@ impl Journal {
     }
 
     #[inline]
-    fn effects_before(&self, transaction: usize) -> usize {
-        transaction.checked_sub(1).map_or(0, |previous| self.outcomes[previous].1)
+    fn start_of(&self, transaction: usize) -> Mark {
+        transaction.checked_sub(1).map_or_else(Mark::default, |previous| self.outcomes[previous].1)
     }
 }

@@ -6,6 +6,9 @@
 //! charge changes are marked as *estimates*. The workers then run the rules, each on the versions from before its
 //! own transaction, and a rule that reads an estimate is abandoned at once.
 //!
+//! A balance that most rules read is *contended*, and an estimate of it would have them all abandoned. So the walk
+//! itself runs each call whose charge changes such a balance. Only those calls are then one at a time.
+//!
 //! The outcome is only traces. The serial pass validates them like any others, so a wrong guess costs only time.
 
 use std::{borrow::Cow, cell::Cell, collections::HashMap};
@@ -16,10 +19,10 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::speculation::{Key, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, Verdict};
+use keelhaul_rules::{Arguments, HostCall, Verdict};
 use keelhaul_state::State;
 
-use crate::verdicts::Verdicts;
+use crate::verdicts::{Validates, Verdicts};
 
 #[derive(Clone, Copy)]
 struct Version {
@@ -43,6 +46,8 @@ pub(crate) struct Call {
     arguments: Arguments,
     /// How many versions came before it.
     versions: usize,
+    /// The balances that it read exactly, once it is begun.
+    exact_reads: Option<Vec<Key>>,
     /// What came of it, unless it was abandoned or never begun.
     pub trace: Option<Trace>,
 }
@@ -53,17 +58,20 @@ pub(crate) fn find_calls(
     first: Seq,
     transactions: &[Transaction],
     verdicts: Verdicts<'_>,
+    contended: &[Key],
     calls_max: usize,
     budget: u64,
 ) -> (Versions, Vec<Call>) {
     let mut view = Expected::new(state, Cow::Owned(Versions::default()), usize::MAX);
-    let mut guesser = Guesser { verdicts, seq: first, calls: Vec::new() };
+    let mut guesser = Guesser { verdicts, seq: first, calls: Vec::new(), runs_now: false };
     for transaction in transactions {
         guesser.verdicts.begin(guesser.seq);
         let calls_before = guesser.calls.len();
+        let charged = transaction.movements().iter().filter_map(|it| charged_balances(state, it)).flatten();
+        guesser.runs_now = charged.clone().any(|key| contended.contains(&key));
         execute(transaction, &mut view, &mut guesser);
-        if guesser.calls.len() > calls_before {
-            transaction.movements().iter().for_each(|movement| view.mark_charge(movement));
+        if guesser.calls[calls_before..].iter().any(|call| call.trace.is_none()) {
+            charged.for_each(|key| view.push(key, Version { is_estimate: true, ..view.version(key) }));
         }
         if guesser.calls.len() >= calls_max || guesser.verdicts.spent > budget {
             break;
@@ -73,7 +81,29 @@ pub(crate) fn find_calls(
     (view.versions.into_owned(), guesser.calls)
 }
 
+/// The balances that more than half of the calls which were begun have read exactly.
+pub(crate) fn contended(calls: &[Call]) -> Vec<Key> {
+    let begun = calls.iter().filter_map(|call| call.exact_reads.as_ref());
+    let mut reads = Vec::from_iter(begun.clone().flatten().copied());
+    reads.sort_unstable();
+    let half = begun.count() / 2;
+    reads.chunk_by(PartialEq::eq).filter(|same| same.len() > half).map(|same| same[0]).collect()
+}
+
+/// The two balances that a movement's charge would change, if it can have one.
+fn charged_balances(state: &State, movement: &Movement) -> Option<[Key; 2]> {
+    let asset = state.asset(movement.asset())?;
+    let security =
+        asset.listing.security.filter(|_| asset.rule != RuleId::NONE && asset.charge_max > Amount(0))?;
+    let leg = charge_leg(movement, security.terms(), Amount(0));
+    Some([(leg.from, leg.asset), (leg.to, leg.asset)])
+}
+
 impl Call {
+    pub fn is_begun(&self) -> bool {
+        self.exact_reads.is_some()
+    }
+
     /// Runs the rule on what the state is expected to be at its turn, and returns what that cost.
     pub fn run(&mut self, state: &State, versions: &Versions, runner: &mut Runner) -> u64 {
         let view = Expected::new(state, Cow::Borrowed(versions), self.versions);
@@ -86,6 +116,13 @@ impl Call {
         let Self { seq, rule, arguments, .. } = *self;
         let module = state.rule(rule).expect("an asset's rule is installed");
         let run = runner.run(rule.0, module, &arguments, &mut host);
+        let mut exact_reads = Vec::from_iter(read_set.iter().filter_map(|&(question, _)| match question {
+            HostCall::Balance { account, asset } => Some((AccountId(account as u32), AssetId(asset as u32))),
+            _ => None,
+        }));
+        exact_reads.sort_unstable();
+        exact_reads.dedup();
+        self.exact_reads = Some(exact_reads);
         if !view.has_read_estimate.get() {
             self.trace = Some(Trace { seq, rule, arguments, read_set, verdict: run.verdict, cost: run.cost });
         }
@@ -116,24 +153,14 @@ impl<'a> Expected<'a> {
         }
     }
 
-    /// Marks as estimates the two balances that a movement's charge would change.
-    fn mark_charge(&mut self, movement: &Movement) {
-        let asset = self.state.asset(movement.asset());
-        let charging = asset.filter(|asset| asset.rule != RuleId::NONE && asset.charge_max > Amount(0));
-        if let Some(security) = charging.and_then(|asset| asset.listing.security) {
-            let leg = charge_leg(movement, security.terms(), Amount(0));
-            for key in [(leg.from, leg.asset), (leg.to, leg.asset)] {
-                self.push(key, Version { is_estimate: true, ..self.version(key) });
-            }
-        }
-    }
-
     fn push(&mut self, key: Key, version: Version) {
         let versions = self.versions.to_mut();
         let previous = versions.latest.insert(key, versions.all.len());
         versions.all.push(Version { previous, ..version });
     }
 }
+
+impl Validates for Expected<'_> {}
 
 impl View for Expected<'_> {
     keelhaul_clearing::read_records_from!(state);
@@ -165,11 +192,13 @@ impl View for Expected<'_> {
     fn write(&mut self, _: Write) {}
 }
 
-/// Gives verdicts without running any rule, and lists the calls at which it had to guess.
+/// Lists the calls that have no valid trace, and guesses their verdicts.
 struct Guesser<'a> {
     verdicts: Verdicts<'a>,
     seq: Seq,
     calls: Vec<Call>,
+    /// Whether the present transaction's calls are run instead, because others will read what they charge.
+    runs_now: bool,
 }
 
 impl Rules<Expected<'_>> for Guesser<'_> {
@@ -178,7 +207,13 @@ impl Rules<Expected<'_>> for Guesser<'_> {
             return verdict;
         }
         let versions = view.versions.all.len();
-        self.calls.push(Call { seq: self.seq, rule, arguments: *arguments, versions, trace: None });
-        Verdict::Charge(0)
+        let mut call =
+            Call { seq: self.seq, rule, arguments: *arguments, versions, exact_reads: None, trace: None };
+        if self.runs_now {
+            self.verdicts.spent += call.run(view.state, &view.versions, self.verdicts.runner);
+        }
+        let verdict = call.trace.as_ref().map_or(Verdict::Charge(0), |trace| trace.verdict);
+        self.calls.push(call);
+        verdict
     }
 }

@@ -1,63 +1,77 @@
-//! The first phase of a wave: executing every transaction at once, on the state as it was when the wave began.
+//! The first stage of a wave: executing every transaction at once, on a snapshot of the records.
 //!
-//! That state is a *snapshot*, and planning does not change it. Each worker runs the ordinary [`execute`] on a view
-//! that assumes every leg can be paid, and that notes all it was asked. The notes are the transaction's *plan*. A
-//! worker plans one *slice* of the wave at a time, and lists the balances that the slice needs, by stripe.
+//! Each worker runs the ordinary [`execute`](keelhaul_clearing::execute) on a view that has no balances. It assumes
+//! that every leg can be paid, and that a balance is as a rule's trace says it was. It notes all that it assumed and
+//! read, and those notes are the transaction's *plan*. A worker plans one *slice* of the wave at a time.
 
-use std::{cell::RefCell, ops::Range};
+use std::{cell::RefCell, collections::VecDeque, ops::Range};
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Detail, Leg, Movement, Outcome,
-    RuleId, Seq, Transaction, View, Write, execute_in_detail,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Detail, Leg, Movement, Operation,
+    Outcome, RuleId, Seq, Status, Transaction, View, Write, execute_in_detail,
 };
-use keelhaul_protocol::speculation::Key;
-use keelhaul_rules::Module;
-use keelhaul_state::{PREFETCH_BATCH, STRIPES, State, stripe_of};
+use keelhaul_protocol::speculation::{Key, Trace};
+use keelhaul_rules::{HostCall, Module};
+use keelhaul_state::prefetch;
 
-use crate::{prices::NewPrices, records::RecordId, verdicts::Verdicts};
+use crate::{
+    prices::NewPrices,
+    records::RecordId,
+    snapshot::Snapshot,
+    verdicts::{RuleCall, Validates, Verdicts},
+};
 
-/// A transaction that needs more steps or records than this is left to the serial pass, which bounds a wave's memory.
-/// The largest group fits if each of its rules reads a few balances.
+/// A transaction that needs more actions or records than this is left to the serial pass, which bounds a wave's
+/// memory. The largest group fits if each of its rules reads a few balances.
 const NOTES_MAX: usize = 128;
-/// The table of recently listed balances fits the nearest cache with room to spare.
-const RECENT_BITS: u32 = 10;
+/// How far ahead plans are prefetched, which is longer than a miss in another core's cache takes.
+const PLANS_AHEAD: usize = 24;
+/// A balance that was named this lately, by one worker's count, is taken to be in the serial pass's cache still.
+const RECENT_BITS: u32 = 8;
 
 /// What all of a wave's planners share.
 pub(crate) struct Wave<'a> {
-    pub snapshot: &'a State,
+    pub snapshot: &'a Snapshot,
     pub prices: &'a NewPrices,
-    /// The number of the first transaction.
-    pub first: Seq,
+    /// The transactions from the first that the snapshot does not reflect, and that one's number.
     pub transactions: &'a [Transaction],
+    pub first: Seq,
 }
 
-/// Something that a transaction did with balances. A balance is named by where its slice has listed it.
+/// Something that a transaction did with balances.
 #[derive(Clone, Copy)]
-pub(crate) enum Step {
-    /// A leg, with the balance that pays and the one that is paid.
-    Leg { from: AccountId, to: AccountId, asset: AssetId, amount: Amount, balances: [Listed; 2] },
-    /// A read. The rest of the plan holds only if, at this point, the balance lies in `least..=most`.
-    Guard { balance: Listed, least: Amount, most: Amount },
+pub(crate) enum Action {
+    /// A leg, laid out so that its padding holds the variant.
+    Leg { from: AccountId, to: AccountId, asset: AssetId, amount: Amount },
+    /// A read. The rest of the plan holds only if, at this point, the balance has this relation to the amount.
+    Guard { account: AccountId, asset: AssetId, relation: Relation, amount: Amount },
 }
 
-/// A place in one of a slice's lists of balances, and which stripe's list that is.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Listed(u32);
-
-impl Listed {
+impl Action {
     #[inline]
-    fn new(stripe: usize, place: usize) -> Self {
-        Self((place * STRIPES + stripe) as u32)
+    pub fn leg(&self) -> Option<Leg> {
+        match *self {
+            Self::Leg { from, to, asset, amount } => Some(Leg { from, to, asset, amount }),
+            Self::Guard { .. } => None,
+        }
     }
+}
 
-    #[inline]
-    fn stripe(self) -> usize {
-        self.0 as usize % STRIPES
-    }
+#[derive(Clone, Copy)]
+pub(crate) enum Relation {
+    Below,
+    Exactly,
+    AtLeast,
+}
 
+impl Relation {
     #[inline]
-    fn place(self) -> u32 {
-        self.0 / STRIPES as u32
+    pub fn holds(self, balance: Amount, amount: Amount) -> bool {
+        match self {
+            Self::Below => balance < amount,
+            Self::Exactly => balance == amount,
+            Self::AtLeast => balance >= amount,
+        }
     }
 }
 
@@ -66,46 +80,35 @@ pub(crate) struct Plan<'a> {
     /// Its outcome, provided that no record has changed, every guard holds and every leg is paid.
     pub outcome: Outcome,
     pub detail: Option<&'a Detail>,
-    pub steps: &'a [Step],
+    pub is_group: bool,
+    pub actions: &'a [Action],
     pub records: &'a [RecordId],
-    list_starts: &'a [u32; STRIPES],
 }
 
-impl Plan<'_> {
-    /// A balance's place among the lists of all slices.
-    #[inline]
-    pub fn place(&self, balance: Listed) -> u32 {
-        self.list_starts[balance.stripe()] + balance.place()
-    }
-}
-
-#[derive(Clone, Copy)]
+/// The serial pass fetches every one from another core, so it is kept to 16 bytes.
+#[derive(Clone, Copy, Default)]
 struct Header {
+    amount: Amount,
     /// `None` if the transaction has no plan.
-    outcome: Option<Outcome>,
+    status: Option<Status>,
     has_detail: bool,
-    steps: u8,
+    is_group: bool,
+    actions: u8,
     records: u8,
-}
-
-impl Header {
-    const UNPLANNED: Self = Self { outcome: None, has_detail: false, steps: 0, records: 0 };
 }
 
 #[derive(Default)]
 struct Notes {
-    steps: Vec<Step>,
+    actions: Vec<Action>,
     records: Vec<RecordId>,
     details: Vec<Detail>,
-    lists: [Vec<Key>; STRIPES],
-    /// By a balance's hash, where one with that hash was last listed. It keeps most repeats out of the lists, and
-    /// so spares the worker that gathers a hot account. It is never cleared, since what it says is checked.
-    recent: Vec<Listed>,
     /// Where those of the present transaction begin.
-    first_step: usize,
+    first_action: usize,
     first_record: usize,
     /// Whether the present transaction did something that a plan cannot express.
     is_unplannable: bool,
+    /// What the trace that is being validated was told of balances, as far as it has not been asked for again.
+    traced: VecDeque<(HostCall, i64)>,
 }
 
 /// The plans of a run of transactions, which one worker makes. It is aligned so that no two share a cache line.
@@ -114,114 +117,122 @@ struct Notes {
 pub(crate) struct Plans {
     headers: Vec<Header>,
     notes: Notes,
-    /// Where each of its lists begins among those of all slices. The overlay sets these.
-    pub list_starts: [u32; STRIPES],
+    /// The balances that the serial pass should prefetch, and where those of each batch end.
+    balances: Vec<Key>,
+    batch_ends: Vec<u32>,
+    /// The verdicts that were taken from traces. They count only if their plans hold.
+    pub validated: Vec<RuleCall>,
 }
 
 impl Plans {
+    /// Balances are prefetched for so many transactions at a time.
+    pub const BATCH: usize = 16;
+
     /// Plans one slice of a wave, until `verdicts` has spent `budget`.
     pub fn make(&mut self, wave: &Wave<'_>, slice: Range<usize>, verdicts: &mut Verdicts<'_>, budget: u64) {
-        self.headers.clear();
-        self.notes.clear();
-        let Wave { snapshot, prices, .. } = *wave;
+        self.clear();
+        let Wave { snapshot, prices, transactions, first } = *wave;
         let mut planner = Planner { snapshot, prices, place: 0, notes: RefCell::new(&mut self.notes) };
-        let transactions = &wave.transactions[..slice.end];
-        for place in slice.clone() {
-            let transaction = &transactions[place];
-            if (place - slice.start).is_multiple_of(PREFETCH_BATCH) {
-                prefetch(snapshot, &transactions[place..slice.end.min(place + PREFETCH_BATCH)]);
+        let mut recent = RecentBalances::default();
+        let batch = |start: usize| start.min(slice.end)..slice.end.min(start + Self::BATCH);
+        for start in slice.clone().step_by(Self::BATCH) {
+            let next = transactions[batch(start + Self::BATCH)].iter().flat_map(Transaction::movements);
+            next.flat_map(Movement::accounts).for_each(|account| snapshot.prefetch(account));
+            let first_action = planner.notes.get_mut().actions.len();
+            for place in batch(start) {
+                let transaction = &transactions[place];
+                let mut header = Header::default();
+                // What is not a movement exists to write, so there is nothing to gain from trying it.
+                if !transaction.movements().is_empty() && verdicts.spent <= budget {
+                    verdicts.begin(Seq(first.0 + place as u64));
+                    header = planner.plan(place, transaction, verdicts);
+                }
+                if header.status.is_none() {
+                    for movement in transaction.movements() {
+                        self.balances.extend(movement.accounts().map(|account| (account, movement.asset())));
+                    }
+                }
+                self.headers.push(header);
             }
-            // What is not a movement exists to write, so there is nothing to gain from trying it.
-            if transaction.movements().is_empty() || verdicts.spent > budget {
-                self.headers.push(Header::UNPLANNED);
-                continue;
+            for leg in planner.notes.get_mut().actions[first_action..].iter().filter_map(Action::leg) {
+                let keys = [(leg.from, leg.asset), (leg.to, leg.asset)];
+                self.balances.extend(keys.into_iter().filter(|&key| recent.insert(key)));
             }
-            planner.place = place;
-            planner.notes.get_mut().begin();
-            verdicts.begin(Seq(wave.first.0 + place as u64));
-            let result = execute_in_detail(transaction, &mut planner, verdicts);
-            planner.notes.get_mut().is_unplannable |= verdicts.is_put_off;
-            self.headers.push(planner.notes.get_mut().end(result));
+            self.batch_ends.push(self.balances.len() as u32);
         }
     }
 
-    /// The balances of one stripe that its plans need. Some may be there more than once.
-    pub fn listed(&self, stripe: usize) -> &[Key] {
-        &self.notes.lists[stripe]
+    /// For each batch in turn, the balances that it needs and that may not be in the cache.
+    pub fn balances(&self) -> impl Iterator<Item = &[Key]> {
+        let ranges = self.batch_ends.iter().scan(0, |start, &end| Some(std::mem::replace(start, end)..end));
+        ranges.map(|range| &self.balances[range.start as usize..range.end as usize])
     }
 
     /// The plan of each transaction in turn, where it has one.
     pub fn iter(&self) -> impl Iterator<Item = Option<Plan<'_>>> {
-        let (mut steps, mut records) = (&self.notes.steps[..], &self.notes.records[..]);
+        let (mut actions, mut records) = (&self.notes.actions[..], &self.notes.records[..]);
         let mut details = self.notes.details.iter();
         self.headers.iter().map(move |header| {
-            let steps = steps.split_off(..usize::from(header.steps))?;
+            // All of this is in the cache of the core that planned it. Most plans' actions take up one or two lines.
+            prefetch(std::ptr::from_ref(header).wrapping_add(PLANS_AHEAD));
+            prefetch(details.as_slice().as_ptr().wrapping_add(PLANS_AHEAD / 2));
+            prefetch(actions.as_ptr().wrapping_add(2 * PLANS_AHEAD));
+            prefetch(actions.as_ptr().wrapping_add(2 * PLANS_AHEAD + 2));
+            let outcome = Outcome { status: header.status?, amount: header.amount };
+            let actions = actions.split_off(..usize::from(header.actions))?;
             let records = records.split_off(..usize::from(header.records))?;
             let detail = if header.has_detail { details.next() } else { None };
-            Some(Plan { outcome: header.outcome?, detail, steps, records, list_starts: &self.list_starts })
+            Some(Plan { outcome, detail, is_group: header.is_group, actions, records })
         })
+    }
+
+    fn clear(&mut self) {
+        self.headers.clear();
+        self.balances.clear();
+        self.batch_ends.clear();
+        self.validated.clear();
+        self.notes.actions.clear();
+        self.notes.records.clear();
+        self.notes.details.clear();
     }
 }
 
-/// Starts loading what planning will read: the accounts' records, and the balances of those movements that are
-/// likely to read any. All other balances are left to the worker that gathers their stripe.
-fn prefetch(snapshot: &State, batch: &[Transaction]) {
-    let (mut accounts, mut balances) = (Vec::with_capacity(2 * batch.len()), Vec::new());
-    for movement in batch.iter().flat_map(Transaction::movements) {
-        let has_rule = snapshot.asset(movement.asset()).is_some_and(|asset| asset.rule != RuleId::NONE);
-        if has_rule || matches!(movement, Movement::Sweep { .. }) {
-            movement.accounts().for_each(|account| balances.push((account, movement.asset())));
-        } else {
-            movement.accounts().for_each(|account| accounts.push(account));
-        }
+/// The last balance that was named with each hash.
+struct RecentBalances([Key; 1 << RECENT_BITS]);
+
+impl Default for RecentBalances {
+    fn default() -> Self {
+        Self([(AccountId(0), AssetId(0)); _])
     }
-    snapshot.prefetch_records(accounts.iter().copied());
-    snapshot.prefetch_balances(balances.iter().copied());
+}
+
+impl RecentBalances {
+    /// Whether it was not there.
+    #[inline]
+    fn insert(&mut self, key: Key) -> bool {
+        let hash = (key.0.0 ^ key.1.0.rotate_left(16)).wrapping_mul(0x9e37_79b9) >> (u32::BITS - RECENT_BITS);
+        std::mem::replace(&mut self.0[hash as usize], key) != key
+    }
 }
 
 impl Notes {
-    fn clear(&mut self) {
-        self.steps.clear();
-        self.records.clear();
-        self.details.clear();
-        self.lists.iter_mut().for_each(Vec::clear);
-        self.recent.resize(1 << RECENT_BITS, Listed::default());
+    /// What the trace was told, if it asked this. Questions that need no balance, such as one about an id that is
+    /// out of range, never come here, and are passed over.
+    fn traced_answer(&mut self, question: HostCall) -> Option<i64> {
+        std::iter::from_fn(|| self.traced.pop_front()).find(|&(asked, _)| asked == question).map(|it| it.1)
     }
 
-    #[inline]
-    fn list(&mut self, key: Key) -> Listed {
-        let hash = (key.0.0 ^ key.1.0.rotate_left(16)).wrapping_mul(0x9e37_79b9) >> (u32::BITS - RECENT_BITS);
-        let (stripe, recent) = (stripe_of(key.0), &mut self.recent[hash as usize]);
-        if self.lists[recent.stripe()].get(recent.place() as usize) != Some(&key) {
-            *recent = Listed::new(stripe, self.lists[stripe].len());
-            self.lists[stripe].push(key);
+    fn guard(&mut self, account: AccountId, asset: AssetId, relation: Relation, amount: Amount) {
+        if self.actions.len() - self.first_action < NOTES_MAX {
+            self.actions.push(Action::Guard { account, asset, relation, amount });
+        } else {
+            self.is_unplannable = true;
         }
-        *recent
-    }
-
-    #[inline]
-    fn begin(&mut self) {
-        self.first_step = self.steps.len();
-        self.first_record = self.records.len();
-        self.is_unplannable = false;
-    }
-
-    #[inline]
-    fn end(&mut self, (outcome, detail): (Outcome, Option<Detail>)) -> Header {
-        let (steps, records) = (self.steps.len() - self.first_step, self.records.len() - self.first_record);
-        if self.is_unplannable || steps.max(records) > NOTES_MAX {
-            self.steps.truncate(self.first_step);
-            self.records.truncate(self.first_record);
-            return Header::UNPLANNED;
-        }
-        let has_detail = detail.is_some();
-        self.details.extend(detail);
-        Header { outcome: Some(outcome), has_detail, steps: steps as u8, records: records as u8 }
     }
 }
 
 struct Planner<'a> {
-    snapshot: &'a State,
+    snapshot: &'a Snapshot,
     prices: &'a NewPrices,
     /// The place in the wave of the transaction that is being planned.
     place: usize,
@@ -230,7 +241,39 @@ struct Planner<'a> {
 
 impl Planner<'_> {
     #[inline]
-    fn read(&self, record: RecordId) -> &State {
+    fn plan(&mut self, place: usize, transaction: &Transaction, verdicts: &mut Verdicts<'_>) -> Header {
+        self.place = place;
+        let notes = self.notes.get_mut();
+        notes.first_action = notes.actions.len();
+        notes.first_record = notes.records.len();
+        notes.is_unplannable = false;
+        notes.traced.clear();
+
+        let (Outcome { status, amount }, detail) = execute_in_detail(transaction, self, verdicts);
+
+        let notes = self.notes.get_mut();
+        let actions = notes.actions.len() - notes.first_action;
+        let records = notes.records.len() - notes.first_record;
+        if notes.is_unplannable || verdicts.is_put_off || actions.max(records) > NOTES_MAX {
+            notes.actions.truncate(notes.first_action);
+            notes.records.truncate(notes.first_record);
+            return Header::default();
+        }
+        let has_detail = detail.is_some();
+        notes.details.extend(detail);
+        let is_group = matches!(transaction.operation, Operation::Atomic(_));
+        Header {
+            amount,
+            status: Some(status),
+            has_detail,
+            is_group,
+            actions: actions as u8,
+            records: records as u8,
+        }
+    }
+
+    #[inline]
+    fn read(&self, record: RecordId) -> &Snapshot {
         let mut notes = self.notes.borrow_mut();
         // A rule tends to ask several things about one asset in a row.
         if notes.records[notes.first_record..].last() != Some(&record) {
@@ -238,50 +281,34 @@ impl Planner<'_> {
         }
         self.snapshot
     }
+}
 
-    /// Notes a read of a balance, whose answer stays the same within the bounds that `bounds` gives for its value.
-    /// The value need not be right, since the serial pass checks the guard.
-    #[inline]
-    fn guard(&self, key: Key, bounds: impl FnOnce(Amount) -> (Amount, Amount)) -> Amount {
-        let mut notes = self.notes.borrow_mut();
-        let mut value = self.snapshot.balance(key.0, key.1);
-        for step in notes.steps[notes.first_step..].iter() {
-            if let Step::Leg { from, to, asset, amount, .. } = *step {
-                if (from, asset) == key {
-                    value.0 = value.0.saturating_sub(amount.0);
-                }
-                if (to, asset) == key {
-                    value = Amount(value.0.saturating_add(amount.0)).min(Amount::MAX);
-                }
-            }
-        }
-        if notes.steps.len() - notes.first_step < NOTES_MAX {
-            let (balance, (least, most)) = (notes.list(key), bounds(value));
-            notes.steps.push(Step::Guard { balance, least, most });
-        } else {
-            notes.is_unplannable = true;
-        }
-        value
+impl Validates for Planner<'_> {
+    fn expect(&self, trace: &Trace) {
+        let traced = &mut self.notes.borrow_mut().traced;
+        traced.clear();
+        let is_of_balance = |question| matches!(question, HostCall::Balance { .. } | HostCall::Holds { .. });
+        traced.extend(trace.read_set.iter().filter(|&&(question, _)| is_of_balance(question)));
     }
 }
 
 impl View for Planner<'_> {
     fn date(&self) -> Date {
-        self.read(RecordId::DATE).date()
+        self.read(RecordId::DATE).catalog.date()
     }
 
     fn date_limit(&self) -> u16 {
-        self.read(RecordId::DATE).date_limit()
+        self.read(RecordId::DATE).catalog.date_limit()
     }
 
     #[inline]
     fn asset(&self, asset: AssetId) -> Option<&Asset> {
         let snapshot = self.read(RecordId::asset(asset));
-        self.prices.before(self.place, asset).or_else(|| snapshot.asset(asset))
+        self.prices.before(self.place, asset).or_else(|| snapshot.catalog.asset(asset))
     }
 
     fn rule(&self, rule: RuleId) -> Option<&Module> {
-        self.snapshot.rule(rule)
+        self.snapshot.catalog.rule(rule)
     }
 
     #[inline]
@@ -293,25 +320,39 @@ impl View for Planner<'_> {
         self.read(RecordId::authority(account, broker)).authority(account, broker)
     }
 
+    /// Without a trace there is no guessing an exact balance, so a sweep has no plan.
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
-        self.guard((account, asset), |value| (value, value))
+        let mut notes = self.notes.borrow_mut();
+        let traced =
+            notes.traced_answer(HostCall::Balance { account: account.0.into(), asset: asset.0.into() });
+        let Some(amount) = traced.and_then(|traced| u64::try_from(traced).ok()).map(Amount) else {
+            notes.is_unplannable = true;
+            return Amount(0);
+        };
+        notes.guard(account, asset, Relation::Exactly, amount);
+        amount
     }
 
+    /// Without a trace the guess is no, as it is for a limit on holdings. A wrong guess only voids the plan.
     fn holds(&self, account: AccountId, asset: AssetId, amount: Amount) -> bool {
-        let side_of_amount =
-            |value| if value >= amount { (amount, Amount::MAX) } else { (Amount(0), Amount(amount.0 - 1)) };
-        self.guard((account, asset), side_of_amount) >= amount
+        let mut notes = self.notes.borrow_mut();
+        let question = HostCall::Holds {
+            account: account.0.into(),
+            asset: asset.0.into(),
+            amount: amount.0.cast_signed(),
+        };
+        let holds = notes.traced_answer(question) == Some(1);
+        notes.guard(account, asset, if holds { Relation::AtLeast } else { Relation::Below }, amount);
+        holds
     }
 
     #[inline]
     fn try_leg(&mut self, Leg { from, to, asset, amount }: Leg) -> bool {
-        let notes = self.notes.get_mut();
-        let balances = [notes.list((from, asset)), notes.list((to, asset))];
-        notes.steps.push(Step::Leg { from, to, asset, amount, balances });
+        self.notes.get_mut().actions.push(Action::Leg { from, to, asset, amount });
         true
     }
 
-    /// The steps stay, because a leg that cannot be paid would have ended the group with another status.
+    /// The actions stay, because a leg that cannot be paid would have ended the group with another status.
     fn undo_leg(&mut self, _: Leg) {}
 
     fn write(&mut self, _: Write) {

@@ -1,15 +1,18 @@
-//! The prices that a wave is going to set, worked out before it is planned.
+//! The prices that are going to be set between the snapshot and the end of a wave, worked out before it is planned.
 //!
 //! Prices are the one kind of record that changes all day, and they change most for the assets that are traded
 //! most. If planning knew only the snapshot's, one plan in 25 would be void, and executing those again would be
 //! much of the serial pass. But what a `set_price` does depends on no balance, so it can be known in advance.
 
 use keelhaul_clearing::{
-    AccountId, Amount, Asset, AssetId, Leg, Operation, Transaction, View, Write, execute,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, Operation, RuleId,
+    Transaction, View, Write, execute,
 };
 use keelhaul_rule_engine::Runner;
-use keelhaul_state::State;
+use keelhaul_rules::Module;
 use rustc_hash::FxHashMap;
+
+use crate::snapshot::Snapshot;
 
 /// The records that each `set_price` of a wave writes, by asset and then by its place in the wave. Only the venue
 /// lists assets, so an unkeyed hash cannot be flooded.
@@ -18,8 +21,8 @@ pub(crate) struct NewPrices(FxHashMap<AssetId, Vec<(usize, Box<Asset>)>>);
 
 impl NewPrices {
     /// Executes each `set_price` on the snapshot. Assets are never delisted, so one that succeeds here also does at
-    /// its turn. It may then write other terms, and the serial pass checks for that.
-    pub fn foresee(&mut self, snapshot: &State, wave: &[Transaction]) {
+    /// its turn. If the asset is listed or given other terms in between, that voids the plans which read it.
+    pub fn foresee(&mut self, snapshot: &Snapshot, wave: &[Transaction]) {
         self.0.clear();
         for (place, transaction) in wave.iter().enumerate() {
             if let Operation::SetPrice { .. } = transaction.operation {
@@ -42,12 +45,34 @@ impl NewPrices {
 
 /// A view that keeps a transaction's write instead of making it.
 struct DryRun<'a> {
-    snapshot: &'a State,
+    snapshot: &'a Snapshot,
     written: Option<Write>,
 }
 
 impl View for DryRun<'_> {
-    keelhaul_clearing::read_records_from!(snapshot);
+    fn date(&self) -> Date {
+        self.snapshot.catalog.date()
+    }
+
+    fn date_limit(&self) -> u16 {
+        self.snapshot.catalog.date_limit()
+    }
+
+    fn asset(&self, asset: AssetId) -> Option<&Asset> {
+        self.snapshot.catalog.asset(asset)
+    }
+
+    fn rule(&self, rule: RuleId) -> Option<&Module> {
+        self.snapshot.catalog.rule(rule)
+    }
+
+    fn account(&self, account: AccountId) -> Option<Account> {
+        self.snapshot.account(account)
+    }
+
+    fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
+        self.snapshot.authority(account, broker)
+    }
 
     fn balance(&self, _: AccountId, _: AssetId) -> Amount {
         unreachable!("a new price depends on no balance")

@@ -1,10 +1,13 @@
-//! Telling which plans have read a record that changed during their wave.
+//! Telling which plans have read a record that has changed since their snapshot.
 //!
 //! A *record* is any part of the state but a balance: an asset's terms, an account's, an authority. Records seldom
 //! change, so a plan notes only a short hash of each one that it read. If two hashes collide, a transaction is
 //! executed again needlessly, and nothing worse happens.
 
-use keelhaul_clearing::{AccountId, Asset, AssetId, BrokerId, Write};
+use keelhaul_clearing::{AccountId, Amount, Asset, AssetId, BrokerId, Price, View, Write};
+use keelhaul_state::State;
+
+use crate::snapshot::Snapshot;
 
 /// The hash of a record's name.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,8 +39,39 @@ impl RecordId {
     }
 }
 
-/// The records that have changed since a wave was planned, as one bit for each [`RecordId`].
-pub(crate) struct ChangedRecords {
+/// What the serial pass has lately done to records.
+#[derive(Default)]
+pub(crate) struct RecordChanges {
+    /// The writes of this step, which the snapshot lacks.
+    writes: Vec<Write>,
+    this_step: ChangedRecords,
+    /// The plans that this step follows were made during the last, on a snapshot from its beginning.
+    last_step: ChangedRecords,
+}
+
+impl RecordChanges {
+    /// Brings the snapshot up to date.
+    pub fn begin_step(&mut self, snapshot: &mut Snapshot) {
+        self.writes.drain(..).for_each(|write| snapshot.apply(&write));
+        std::mem::swap(&mut self.this_step, &mut self.last_step);
+        self.this_step.clear();
+    }
+
+    /// Notes a write that is about to be made to `state`.
+    pub fn note(&mut self, write: &Write, state: &State) {
+        self.this_step.note(write, state);
+        self.writes.push(write.clone());
+    }
+
+    /// Whether a plan that read these records may be out of date.
+    #[inline]
+    pub fn includes_any(&self, records: &[RecordId]) -> bool {
+        self.this_step.contains_any(records) || self.last_step.contains_any(records)
+    }
+}
+
+/// One bit for each [`RecordId`].
+struct ChangedRecords {
     bits: Box<[u64; 1 << 10]>,
     is_empty: bool,
 }
@@ -49,17 +83,14 @@ impl Default for ChangedRecords {
 }
 
 impl ChangedRecords {
-    /// Notes a write that is about to be made. `planned` gives the terms that later plans have assumed for an asset.
-    pub fn note<'a>(&mut self, write: &Write, planned: impl FnOnce(AssetId) -> Option<&'a Asset>) {
+    fn note(&mut self, write: &Write, state: &State) {
         match *write {
             Write::Accounts { first, count, .. } => {
                 first.range(count).for_each(|account| self.insert(RecordId::account(account)));
             }
             Write::Authority { account, broker, .. } => self.insert(RecordId::authority(account, broker)),
             Write::Asset { asset, ref record } => {
-                // No movement reads a supply. Without this, one deposit of cash would void every plan after it.
-                let has_same_terms = |old: &Asset| Asset { supply: record.supply, ..old.clone() } == **record;
-                if !planned(asset).is_some_and(has_same_terms) {
+                if !state.asset(asset).is_some_and(|old| lasting_terms(old) == lasting_terms(record)) {
                     self.insert(RecordId::asset(asset));
                 }
             }
@@ -72,12 +103,12 @@ impl ChangedRecords {
     }
 
     #[inline]
-    pub fn contains_any(&self, records: &[RecordId]) -> bool {
+    fn contains_any(&self, records: &[RecordId]) -> bool {
         let contains = |&RecordId(id): &RecordId| self.bits[usize::from(id / 64)] >> (id % 64) & 1 == 1;
         !self.is_empty && records.iter().any(contains)
     }
 
-    pub fn clear(&mut self) {
+    fn clear(&mut self) {
         if !self.is_empty {
             self.bits.fill(0);
             self.is_empty = true;
@@ -88,4 +119,12 @@ impl ChangedRecords {
         self.bits[usize::from(id / 64)] |= 1 << (id % 64);
         self.is_empty = false;
     }
+}
+
+/// An asset's record, without the two fields whose changes void no plan. No movement reads a supply, and every new
+/// price is foreseen.
+fn lasting_terms(record: &Asset) -> Asset {
+    let mut terms = Asset { supply: Amount(0), ..record.clone() };
+    terms.listing.security.iter_mut().for_each(|security| security.price = Price(0));
+    terms
 }

@@ -1,29 +1,24 @@
 //! The one part of execution that goes in sequence order, on one thread.
 //!
-//! For a transaction with a plan, all that is left to do is to check its guards and add up its legs, on balances
-//! that are in the cache. A transaction without a plan, or whose plan is void, is executed on the exact state.
+//! For a transaction with a plan, all that is left to do is to check its guards and take its legs. A transaction
+//! without a plan, or whose plan is void, is executed on the exact state.
 
-use keelhaul_clearing::{Amount, Detail, Leg, Outcome, Seq, Status, Transaction, execute_in_detail};
-use keelhaul_state::{PREFETCH_BATCH, prefetch};
+use keelhaul_clearing::{Amount, Outcome, Seq, Status, Transaction, View, execute_in_detail};
+use keelhaul_state::{PREFETCH_BATCH, Prefetcher};
 
 use crate::{
     exact::Exact,
-    journal::Effect,
-    overlay::Overlay,
-    plan::{Plan, Step},
+    plan::{Action, Plan, Plans},
     verdicts::{Runs, Verdicts},
 };
-
-/// How far ahead steps are prefetched, which is about as long as a cache miss takes.
-const STEPS_AHEAD: usize = 32;
 
 /// How far a pass came.
 #[derive(Default)]
 pub(crate) struct Passed {
     /// The transactions that now have their outcomes.
     pub transactions: usize,
-    /// How many of them were executed in the pass, having no plan that held.
-    pub executed: usize,
+    /// Those of them that it executed itself, although they had been planned, in order.
+    pub void: Vec<Seq>,
     /// Why it ended early, if it did.
     pub stop: Option<Stop>,
 }
@@ -42,100 +37,106 @@ pub(crate) struct SerialPass<'a> {
     /// Which rules may be run from the second transaction on.
     pub later_runs: Runs,
     pub budget: u64,
+    /// The number of the first transaction.
+    pub first: Seq,
+    pub passed: Passed,
 }
 
 impl SerialPass<'_> {
-    /// Goes through transactions from the one numbered `first`.
-    pub fn run<'p>(
-        mut self,
-        first: Seq,
-        transactions: &[Transaction],
-        plans: impl Iterator<Item = Option<Plan<'p>>>,
-    ) -> Passed {
-        let mut passed = Passed::default();
-        let (mut prefetched, mut last_executed) = (0, 0);
-        for (place, (transaction, plan)) in transactions.iter().zip(plans).enumerate() {
-            if let Some(outcome) = plan.and_then(|plan| self.follow(transaction, &plan)) {
-                self.exact.journal.end(outcome);
-                passed.transactions += 1;
-                continue;
+    /// Executes transactions that have no plans.
+    pub fn execute_all(mut self, transactions: &[Transaction]) -> Passed {
+        for batch in transactions.chunks(PREFETCH_BATCH) {
+            self.exact.state.prefetch_for(batch);
+            if !batch.iter().all(|transaction| self.execute(transaction)) {
+                break;
             }
+        }
+        self.passed
+    }
+
+    /// Goes through a wave, whose plans are in `slices`.
+    pub fn follow_all(mut self, transactions: &[Transaction], slices: &[Plans]) -> Passed {
+        let mut balances = Prefetcher::new(self.exact.state, slices.iter().flat_map(Plans::balances));
+        for slice in slices {
+            for (place, plan) in slice.iter().enumerate() {
+                if place.is_multiple_of(Plans::BATCH) {
+                    balances.advance(self.exact.state);
+                }
+                if plan.is_some_and(|plan| self.follow(&plan)) {
+                    continue;
+                }
+                self.passed.void.push(self.next());
+                if !self.execute(&transactions[self.passed.transactions]) {
+                    return self.passed;
+                }
+            }
+        }
+        self.passed
+    }
+
+    fn next(&self) -> Seq {
+        Seq(self.first.0 + self.passed.transactions as u64)
+    }
+
+    /// Executes the next transaction on the exact state, and says whether the pass may go on.
+    fn execute(&mut self, transaction: &Transaction) -> bool {
+        self.verdicts.begin(self.next());
+        let (outcome, detail) = execute_in_detail(transaction, &mut self.exact, &mut self.verdicts);
+        if self.verdicts.is_put_off {
             self.exact.journal.discard();
-            // One void plan says little about the next. Two together suggest that the next will need the state too.
-            if place >= prefetched && place <= last_executed + 1 {
-                self.exact.state.prefetch_for(transactions[place..].iter().take(PREFETCH_BATCH));
-                prefetched = place + PREFETCH_BATCH;
-            }
-            last_executed = place;
-            if let Some(wave) = &mut self.exact.wave {
-                wave.place = place;
-            }
-            self.verdicts.begin(Seq(first.0 + place as u64));
-            let outcome = execute_in_detail(transaction, &mut self.exact, &mut self.verdicts);
-            if self.verdicts.is_put_off {
-                self.exact.journal.discard();
-                passed.stop = Some(Stop::CostlyRule);
-                break;
-            }
-            self.exact.journal.end(outcome);
-            self.verdicts.runs = self.later_runs;
-            passed.transactions += 1;
-            passed.executed += 1;
-            if self.verdicts.spent + self.exact.spent > self.budget {
-                passed.stop = Some(Stop::Budget);
-                break;
-            }
+            self.passed.stop = Some(Stop::CostlyRule);
+            return false;
         }
-        passed
+        self.exact.journal.end(outcome, detail.as_ref());
+        self.verdicts.runs = self.later_runs;
+        self.passed.transactions += 1;
+        if self.verdicts.spent + self.exact.spent > self.budget {
+            self.passed.stop = Some(Stop::Budget);
+        }
+        self.passed.stop.is_none()
     }
 
-    /// Takes a plan's steps, and gives the outcome. If the plan is void, it changes nothing and gives `None`.
+    /// Settles the next transaction by its plan. If the plan is void, it changes nothing and gives false.
     #[inline]
-    fn follow(&mut self, transaction: &Transaction, plan: &Plan<'_>) -> Option<(Outcome, Option<Detail>)> {
-        let wave = self.exact.wave.as_mut().expect("only a wave has plans");
-        if wave.records.contains_any(plan.records) {
-            return None;
+    fn follow(&mut self, plan: &Plan<'_>) -> bool {
+        if self.exact.changes.includes_any(plan.records) {
+            return false;
         }
-        // The steps are in the cache of the core that planned them. Most plans take up one or two lines.
-        prefetch(plan.steps.as_ptr().wrapping_add(STEPS_AHEAD));
-        prefetch(plan.steps.as_ptr().wrapping_add(STEPS_AHEAD + 2));
-        let (mut taken, mut outcome) = (0, Some((plan.outcome, plan.detail)));
-        for step in plan.steps {
-            match *step {
-                Step::Guard { balance, least, most } => {
-                    if !(least..=most).contains(&wave.balances[wave.balances.listed(plan.place(balance))]) {
-                        outcome = None;
-                        break;
-                    }
+        for (taken, action) in plan.actions.iter().enumerate() {
+            let is_as_planned = match *action {
+                Action::Guard { account, asset, relation, amount } => {
+                    relation.holds(self.exact.state.balance(account, asset), amount)
                 }
-                Step::Leg { from, to, asset, amount, balances } => {
-                    let cells = balances.map(|balance| wave.balances.listed(plan.place(balance)));
-                    let leg = Leg { from, to, asset, amount };
-                    let Some([left, reached]) = wave.balances.transfer(cells, amount) else {
-                        // Up to this leg the transaction did exactly as planned, so here it fails. A group must
-                        // also say which member failed, and the plan does not know.
-                        let failure = Outcome { status: Status::InsufficientFunds, amount: Amount(0) };
-                        outcome = (transaction.movements().len() == 1).then_some((failure, None));
-                        break;
-                    };
-                    self.exact.journal.push(Effect::leg(leg, left, reached));
-                }
+                Action::Leg { .. } => action.leg().is_some_and(|leg| self.exact.try_leg(leg)),
+            };
+            if !is_as_planned {
+                return self.fail(plan, taken);
             }
-            taken += 1;
         }
-        if outcome.is_none_or(|(outcome, _)| outcome.status != Status::Ok) {
-            take_back(plan, taken, &mut wave.balances);
+        if plan.outcome.status != Status::Ok {
+            self.take_back(plan.actions);
         }
-        outcome.map(|(outcome, detail)| (outcome, detail.cloned()))
+        self.exact.journal.end(plan.outcome, plan.detail);
+        self.passed.transactions += 1;
+        true
     }
-}
 
-/// Takes back the legs among the first `taken` steps of a plan.
-fn take_back(plan: &Plan<'_>, taken: usize, overlay: &mut Overlay) {
-    for step in plan.steps[..taken].iter().rev() {
-        if let Step::Leg { amount, balances: [payer, payee], .. } = *step {
-            let cells = [payee, payer].map(|balance| overlay.listed(plan.place(balance)));
-            overlay.transfer(cells, amount).expect("legs are taken back in reverse order");
+    /// Deals with a plan that went wrong after `taken` actions, and says whether the transaction is settled.
+    fn fail(&mut self, plan: &Plan<'_>, taken: usize) -> bool {
+        self.take_back(&plan.actions[..taken]);
+        // Up to an unpaid leg the transaction did exactly as planned, so there it fails. But a group must also say
+        // which member failed, and the plan does not know.
+        let is_settled = plan.actions[taken].leg().is_some() && !plan.is_group;
+        if is_settled {
+            self.exact.journal.end(Outcome { status: Status::InsufficientFunds, amount: Amount(0) }, None);
+            self.passed.transactions += 1;
+        } else {
+            self.exact.journal.discard();
         }
+        is_settled
+    }
+
+    fn take_back(&mut self, taken: &[Action]) {
+        taken.iter().rev().filter_map(Action::leg).for_each(|leg| self.exact.undo_leg(leg));
     }
 }

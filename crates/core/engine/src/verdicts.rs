@@ -71,12 +71,18 @@ pub(crate) enum Runs {
     CheapAndUntraced,
 }
 
+/// A view that traces can be validated on.
+pub(crate) trait Validates: View {
+    /// Tells it of the trace that is about to be validated, in case it has no balances of its own to answer from.
+    fn expect(&self, _trace: &Trace) {}
+}
+
 /// Gives verdicts to one transaction after another.
 pub(crate) struct Verdicts<'a> {
     traces: &'a Traces,
     cursor: Cursor<'a>,
     costs: &'a LatestCosts,
-    runner: &'a mut Runner,
+    pub runner: &'a mut Runner,
     calls: &'a mut Vec<RuleCall>,
     seq: Seq,
     pub runs: Runs,
@@ -111,10 +117,11 @@ impl<'a> Verdicts<'a> {
         &mut self,
         rule: RuleId,
         arguments: &Arguments,
-        view: &impl View,
+        view: &impl Validates,
     ) -> (Option<(Verdict, u64)>, Source) {
         let mut validate = |trace: &Trace| {
             self.spent += LOOKUP_COST * trace.read_set.len() as u64;
+            view.expect(trace);
             find_conflict(trace, rule, arguments, view)
         };
         let mut source = Source::Untraced;
@@ -139,7 +146,7 @@ impl<'a> Verdicts<'a> {
     }
 }
 
-impl<V: View> Rules<V> for Verdicts<'_> {
+impl<V: Validates> Rules<V> for Verdicts<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
         let (traced, source) = self.find_valid_trace(rule, arguments, view);
         let (verdict, cost) = match traced {

@@ -3,6 +3,8 @@
 //! All but a shard's roots is pulled. A request that cannot be answered yet is held for up to a second, and
 //! the sender turns to another node when it hears nothing.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use keelhaul_clearing::{AccountId, AssetId, Outcome, Packed, Seq, Transaction, Write};
 use serde::{Deserialize, Serialize};
@@ -183,7 +185,7 @@ pub enum ArchiveMessage {
     /// Asks a resolver or an archive for the blocks after this one.
     GetBlocks { after: LogIndex },
     /// Consecutive blocks. None at all means that the sender no longer has those asked for.
-    Blocks(Vec<Block>),
+    Blocks(Vec<Arc<Block>>),
     /// Asks for a page of the checkpoint at `index`, or with `None` for page 0 of the newest.
     /// An archive that has taken none answers with one empty page at the log's start.
     GetCheckpoint { shard: Shard, index: Option<LogIndex>, page: u32 },

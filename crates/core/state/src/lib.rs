@@ -13,13 +13,14 @@ mod prefetch;
 mod recording;
 mod serial;
 mod slot;
+mod spill;
 mod state;
 
 pub use catalog::Catalog;
 pub use coalescer::WriteCoalescer;
 pub use commitment::{BalanceProof, Commitment, Hash, PartitionPath, genesis_root, state_root};
-pub use page_table::{PREFETCH_BATCH, STRIPES, Stripe, stripe_of};
-pub use prefetch::prefetch;
+pub use page_table::PREFETCH_BATCH;
+pub use prefetch::{Prefetcher, prefetch};
 pub use recording::{Recording, Sink};
 pub use serial::Serial;
 pub use state::State;

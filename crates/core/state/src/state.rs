@@ -10,7 +10,7 @@ use keelhaul_rules::Module;
 
 use crate::{
     catalog::Catalog,
-    page_table::{Lookup, PREFETCH_BATCH, PageTable, STRIPES, Stripe},
+    page_table::{PREFETCH_BATCH, PageTable},
     prefetch::prefetch,
     slot::Slot,
 };
@@ -87,11 +87,6 @@ impl State {
         }
     }
 
-    /// Splits the accounts into parts whose balances can be changed by different threads.
-    pub fn stripes(&mut self) -> [Stripe<'_>; STRIPES] {
-        self.accounts.stripes()
-    }
-
     /// Starts loading the balances that a batch of up to [`PREFETCH_BATCH`] transactions name.
     pub fn prefetch_for<'a>(&self, transactions: impl IntoIterator<Item = &'a Transaction>) {
         let mut balances = Vec::with_capacity(2 * PREFETCH_BATCH);
@@ -101,21 +96,21 @@ impl State {
         self.prefetch_balances(balances.iter().copied());
     }
 
-    /// Starts loading the records of about [`PREFETCH_BATCH`] accounts.
-    pub fn prefetch_records(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
-        self.accounts.prefetch_slots(accounts);
-    }
-
     /// Starts loading about [`PREFETCH_BATCH`] balances, with their accounts' records.
     pub fn prefetch_balances(&self, balances: impl Iterator<Item = (AccountId, AssetId)> + Clone) {
         self.accounts.prefetch_balances(balances);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_directory(&self, account: AccountId) {
+        self.accounts.prefetch_directory(account);
     }
 
     /// Starts loading a batch of accounts that are about to be read whole.
     pub(crate) fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
         let slots = accounts.filter_map(|account| self.slot(account));
         slots.clone().for_each(|slot| prefetch(slot));
-        slots.for_each(|slot| slot.prefetch_spill());
+        slots.for_each(|slot| slot.spill().prefetch_size());
     }
 
     /// An open account's record, and its balances above 0 in order of asset.
@@ -154,6 +149,18 @@ impl State {
             .into_iter()
             .chain(rules)
             .chain(assets)
+    }
+
+    /// Writes that rebuild the accounts' records and authorities, and none of their balances.
+    pub fn account_record_writes(&self) -> impl Iterator<Item = Write> {
+        let accounts = self.accounts.open(0..PARTITIONS, AccountId(0));
+        let records = accounts
+            .filter_map(|(first, slot)| Some(Write::Accounts { first, count: 1, record: slot.record? }));
+        records.chain(self.authorities.iter().map(|(&(account, broker), &record)| Write::Authority {
+            account,
+            broker,
+            record: Some(Box::new(record)),
+        }))
     }
 
     /// Writes that rebuild a partition's accounts from `first` on. Each account's writes begin with its record.

@@ -131,7 +131,12 @@ fn play_tick(tick: u32, rate: u32, log: &mut Log, archive: &mut Archive, outside
     blocks.extend((0..BLOCKS_PER_TICK).map(|_| log.bundle(count)));
     let sealing = tick % TICKS_PER_BATCH == TICKS_PER_BATCH - 1;
     blocks.extend(sealing.then(|| log.block(Command::Seal, Packed::default(), Packed::default())));
-    outside.broadcast(archive, Role::Resolver, 0, ArchiveMessage::Blocks(blocks));
+    outside.broadcast(
+        archive,
+        Role::Resolver,
+        0,
+        ArchiveMessage::Blocks(blocks.into_iter().map(Into::into).collect()),
+    );
     if sealing {
         let (batch, partitions) = (archive.status().stored.batch, vec![[0; 32]; 256]);
         let roots = ShardRoots { batch, shard: Shard::WHOLE, partitions, catalog: [0; 32] };

@@ -149,7 +149,7 @@ impl Archive {
             ArchiveMessage::Blocks(blocks) => {
                 let blocks = self.block_fetcher.on_blocks(
                     from,
-                    blocks,
+                    blocks.into_iter().map(std::sync::Arc::unwrap_or_clone).collect(),
                     self.storage.position().index,
                     &self.peers,
                     io,

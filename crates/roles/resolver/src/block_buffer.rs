@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -30,7 +31,8 @@ struct Reader {
 pub(crate) struct BlockBuffer {
     /// The blocks after this one are here.
     after: LogIndex,
-    blocks: VecDeque<(Block, usize)>,
+    /// They are shared with the messages that carry them, since a copy would allocate for every request.
+    blocks: VecDeque<(Arc<Block>, usize)>,
     bytes: usize,
     readers: BTreeMap<NodeId, Reader>,
     log: LogLimiter,
@@ -77,18 +79,21 @@ impl BlockBuffer {
                 "no archive has the latest blocks safe: executing no more"
             );
         }
-        self.blocks.push_back((block, bytes));
+        self.blocks.push_back((Arc::new(block), bytes));
     }
 
-    /// Drops what is safe on the archives that can be heard: on all of them, or on one if room is short.
-    pub fn trim(&mut self, durable: impl Iterator<Item = LogIndex>, kept_bytes: usize) {
+    /// Gives up what is safe on the archives that can be heard: on all of them, or on one if room is short.
+    pub fn trim(&mut self, durable: impl Iterator<Item = LogIndex>, kept_bytes: usize) -> Vec<Arc<Block>> {
+        let mut spent = Vec::new();
         let safe = if self.bytes > FULL_BYTES / 2 { durable.max() } else { durable.min() };
         while self.bytes > kept_bytes
             && let Some((block, bytes)) = self.blocks.pop_front_if(|(block, _)| Some(block.index) <= safe)
         {
             self.after = block.index;
             self.bytes -= bytes;
+            spent.push(block);
         }
+        spent
     }
 
     pub fn want(&mut self, reader: NodeId, after: LogIndex) {

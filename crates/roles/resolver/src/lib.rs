@@ -7,6 +7,7 @@
 //! | module | does |
 //! |---|---|
 //! | `subscription` | gets entries from the sequencers |
+//! | `intake` | holds their requests to their keys, and numbers their transactions |
 //! | `pipeline` | queues them, and executes each on the exact state |
 //! | `validator` | gives each rule's verdict: from a trace if that still holds, or else by running the rule |
 //! | `gateway_service` | sends gateways their results, and answers their reads |
@@ -21,12 +22,12 @@
 //! | `block_fetcher` | when to catch up by applying another node's blocks in place of executing |
 
 mod archive_watch;
-mod authorization;
 mod block_buffer;
 mod block_fetcher;
 mod dispatch;
 mod entry_timer;
 mod gateway_service;
+mod intake;
 mod pipeline;
 mod read_predictor;
 mod read_service;
@@ -36,6 +37,8 @@ mod subscription;
 mod turn;
 mod usage_meter;
 mod validator;
+
+use std::sync::Arc;
 
 use keelhaul_engine::Engine;
 pub use keelhaul_engine::Workers;
@@ -54,12 +57,12 @@ use keelhaul_state::{PREFETCH_BATCH, State};
 pub use self::settings::{Reads, Reruns, Settings};
 use self::{
     archive_watch::ArchiveWatch,
-    authorization::Authorization,
     block_buffer::BlockBuffer,
     block_fetcher::BlockFetcher,
     dispatch::Dispatcher,
     entry_timer::EntryTimer,
     gateway_service::GatewayService,
+    intake::Intake,
     pipeline::Pipeline,
     read_service::{PendingRead, ReadService},
     state_loader::StateLoader,
@@ -79,9 +82,11 @@ pub struct Resolver {
     catch_up: CatchUp<LogIndex>,
     archive_watch: ArchiveWatch,
     timers: Timers,
+    /// Whether the last turn could neither execute nor finish anything.
+    is_held_up: bool,
     subscription: Subscription,
     block_fetcher: BlockFetcher,
-    authorization: Authorization,
+    intake: Intake,
     pipeline: Pipeline,
     dispatcher: Dispatcher,
     validator: Validator,
@@ -101,6 +106,8 @@ impl Resolver {
         workers: Workers,
     ) -> Self {
         let archives = Rotation::new(topology, Role::Archive, id.index.into());
+        let state = State::genesis(Shard::WHOLE);
+        let engine = Engine::new(&state, workers, settings.wave_transactions_min);
         Self {
             id,
             topology: topology.clone(),
@@ -109,12 +116,13 @@ impl Resolver {
             catch_up: CatchUp::default(),
             archive_watch: ArchiveWatch::new(id, topology),
             timers: Timers::new(),
+            is_held_up: false,
             subscription: Subscription::new(id, topology),
             block_fetcher: BlockFetcher::default(),
-            authorization: Authorization::new(initial_keys),
-            pipeline: Pipeline::new(State::genesis(Shard::WHOLE), Registry::default()),
+            intake: Intake::new(initial_keys),
+            pipeline: Pipeline::new(state, Registry::default()),
             dispatcher: Dispatcher::new(id, topology, settings),
-            validator: Validator::new(Engine::new(workers, settings.wave_transactions_min)),
+            validator: Validator::new(engine),
             gateway_service: GatewayService::default(),
             read_service: ReadService::default(),
             entry_timer: EntryTimer::default(),
@@ -145,6 +153,8 @@ impl Resolver {
             }
             tracing::info!(seq = page.position.seq.0, "loaded a checkpoint");
             self.catch_up = CatchUp::default();
+            self.intake.clear();
+            self.validator.engine.restart(&state);
             self.pipeline = Pipeline::new(state, registry);
             self.block_buffer = BlockBuffer::new(page.position.index);
             self.readiness = Readiness::CatchingUp(None);
@@ -170,8 +180,8 @@ impl Resolver {
                 }
             }
             push if self.is_loaded() => {
-                let entries = self.subscription.on_push(from, push, self.pipeline.taken(), now);
-                self.authorization.push(entries, &mut self.pipeline, &mut self.validator.engine, now);
+                let entries = self.subscription.on_push(from, push, self.received(), now);
+                self.intake.push(entries);
             }
             _ => {}
         }
@@ -192,7 +202,7 @@ impl Resolver {
             }
             ArchiveMessage::Blocks(blocks) => {
                 self.block_fetcher.on_blocks();
-                blocks.into_iter().for_each(|block| self.pipeline.push_block(block));
+                blocks.into_iter().for_each(|block| self.pipeline.push_block(Arc::unwrap_or_clone(block)));
             }
             _ => {}
         }
@@ -235,6 +245,11 @@ impl Resolver {
             }
             _ => {}
         }
+    }
+
+    /// The last committed entry that has come.
+    fn received(&self) -> LogIndex {
+        self.intake.last().unwrap_or_default().max(self.pipeline.taken())
     }
 
     fn is_loaded(&self) -> bool {
@@ -300,7 +315,7 @@ impl Node for Resolver {
             .counter(
                 "requests_unauthorized_total",
                 "Requests in the log that their keys did not allow.",
-                self.authorization.requests_unauthorized,
+                self.intake.requests_unauthorized(),
             )
             .gauge("sequenced_seq", "The last transaction seen committed.", self.pipeline.sequenced().0)
             .gauge("executed_seq", "The last transaction that has its result.", self.pipeline.executed().0)

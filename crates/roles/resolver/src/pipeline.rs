@@ -3,11 +3,12 @@
 //! An entry is finished in one of two ways: by executing it, or by applying the block that another resolver
 //! made of it. Both give the same state, so a resolver can change from one to the other at any time.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use keelhaul_clearing::{Date, Packed, Seq, Transaction, View};
-use keelhaul_engine::{Engine, Executed, Journal, WAVE_MAX};
+use keelhaul_engine::{Engine, Executed, Job, WAVE_MAX};
 use keelhaul_protocol::{
+    Time,
     archive::Block,
     history::Particulars,
     log::{Command, LogIndex},
@@ -16,15 +17,17 @@ use keelhaul_protocol::{
 use keelhaul_sequencing::{Admitted, Registry};
 use keelhaul_state::State;
 
-use super::{usage_meter::UsageMeter, validator::Validator};
+use super::{intake::Intake, validator::Validator};
 
+/// The most rounds of the intake's jobs in one turn, unless they are done beside the serial pass.
+const INTAKE_ROUNDS_MAX: usize = 3;
 /// The most transactions that are decoded in one step, and the most that wait decoded.
-const UNPACK_STEP: u64 = 4 * WAVE_MAX as u64;
+const UNPACK_STEP: u64 = 2 * WAVE_MAX as u64;
 const UNPACKED_MAX: u64 = 200_000;
 /// About so many are decoded by one worker in one go.
-const UNPACK_TASK: u64 = 256;
+const UNPACK_JOB: u64 = 1024;
 
-struct Entry {
+pub(crate) struct Entry {
     index: LogIndex,
     command: Command,
     admitted: Admitted,
@@ -34,6 +37,62 @@ struct Entry {
     length: usize,
     /// What another resolver made of it.
     made: Option<Executed>,
+}
+
+impl Entry {
+    /// Gives the registry its next entry.
+    pub fn admit(registry: &mut Registry, index: LogIndex, command: Command) -> Self {
+        let before = registry.position().seq;
+        let admitted = registry.admit(index, &command);
+        let last = registry.position().seq;
+        Self { index, command, admitted, last, length: (last.0 - before.0) as usize, made: None }
+    }
+}
+
+/// Entries that are being decoded by several workers.
+#[derive(Default)]
+struct Unpacking {
+    /// What each job has decoded.
+    lists: Vec<Vec<Transaction>>,
+    through: LogIndex,
+}
+
+impl Unpacking {
+    /// The jobs that decode some of `entries`, the first of which follows the transaction `reached`.
+    fn jobs<'a>(
+        &'a mut self,
+        entries: impl Iterator<Item = &'a Entry>,
+        reached: Seq,
+        executed: Seq,
+    ) -> Vec<Job<'a>> {
+        let goal = (reached.0 + UNPACK_STEP).min(executed.0 + UNPACKED_MAX);
+        // An entry whose block is at hand need not be executed.
+        let is_wanted = |entry: &&Entry| entry.last.0 - (entry.length as u64) < goal && entry.made.is_none();
+        // Entries differ too much in length to share the work out evenly, so it goes by requests.
+        let mut shares: Vec<Vec<(Seq, &Packed<Transaction>)>> = Vec::new();
+        for entry in entries.take_while(is_wanted) {
+            self.through = entry.index;
+            for request @ (first, _) in entry.admitted.sequenced(&entry.command) {
+                match shares.last_mut().filter(|share| first.0 < share[0].0.0 + UNPACK_JOB) {
+                    Some(share) => share.push(request),
+                    None => shares.push(vec![request]),
+                }
+            }
+        }
+        self.lists.resize_with(shares.len(), Vec::new);
+        let job = |(share, list): (Vec<_>, &'a mut _)| -> Job {
+            Box::new(move || *list = unpack(share.into_iter()))
+        };
+        shares.into_iter().zip(&mut self.lists).map(job).collect()
+    }
+}
+
+/// Does jobs on all cores, if they are for so many transactions that it is worth waking them.
+fn run(jobs: Vec<Job<'_>>, transactions: usize, engine: &mut Engine) {
+    match engine.workers_for(transactions) {
+        Some(workers) => workers.for_each(jobs.into_iter(), |job| job()),
+        None => jobs.into_iter().for_each(|job| job()),
+    }
 }
 
 fn unpack<'a>(requests: impl Iterator<Item = (Seq, &'a Packed<Transaction>)> + Clone) -> Vec<Transaction> {
@@ -78,10 +137,10 @@ pub(crate) struct Pipeline {
     /// The transactions after `executed`, as far as the entry `unpacked`.
     transactions: Decoded,
     unpacked: LogIndex,
-    /// What came of the entries at the front that are all executed.
+    /// What came of the entries at the front that are all executed and packed. The engine has the rest.
     packed: VecDeque<Executed>,
-    /// What has come of the entry after those, if it is begun.
-    journal: Journal,
+    /// Blocks that a worker will free.
+    spent: Vec<Arc<Block>>,
     /// The business date before the front entry.
     date: Date,
 }
@@ -99,7 +158,7 @@ impl Pipeline {
             transactions: Decoded::default(),
             unpacked: position.index,
             packed: VecDeque::new(),
-            journal: Journal::default(),
+            spent: Vec::new(),
         }
     }
 
@@ -127,25 +186,29 @@ impl Pipeline {
         )
     }
 
-    /// Takes in an entry if it is the next one.
-    pub fn push(&mut self, index: LogIndex, command: Command) {
-        if index == self.taken().next() {
-            let before = self.sequenced();
-            let admitted = self.registry.admit(index, &command);
-            let length = (self.sequenced().0 - before.0) as usize;
-            self.entries.push_back(Entry {
-                index,
-                command,
-                admitted,
-                last: self.sequenced(),
-                length,
-                made: None,
-            });
+    /// Whether the front entry needs no more work.
+    pub fn has_packed(&self) -> bool {
+        !self.packed.is_empty()
+    }
+
+    /// The last transaction that is decoded.
+    pub fn unpacked_through(&self) -> Seq {
+        Seq(self.executed.0 + self.transactions.waiting().len() as u64)
+    }
+
+    /// Takes in what the intake holds, or as much as takes a few milliseconds.
+    pub fn take_in(&mut self, intake: &mut Intake, engine: &mut Engine, now: Time) {
+        for _ in 0..INTAKE_ROUNDS_MAX {
+            let (mut admitted, weight) = (Vec::new(), intake.weight());
+            run(intake.jobs(&mut self.registry, &mut admitted, now), weight, engine);
+            self.entries.extend(admitted);
         }
     }
 
     pub fn push_block(&mut self, block: Block) {
-        self.push(block.index, block.command);
+        if block.index == self.taken().next() {
+            self.entries.push_back(Entry::admit(&mut self.registry, block.index, block.command));
+        }
         let place = block.index.0.checked_sub(self.finished.next().0);
         if let Some(entry) = place.and_then(|place| self.entries.get_mut(place as usize)) {
             let Block { outcomes, particulars, writes, .. } = block;
@@ -177,46 +240,86 @@ impl Pipeline {
 
     /// Decodes the next entries on all cores, if so many wait that it is worth waking them.
     pub fn unpack_ahead(&mut self, engine: &mut Engine) {
-        let reached = self.executed.0 + self.transactions.waiting().len() as u64;
-        let goal = (reached + UNPACK_STEP).min(self.executed.0 + UNPACKED_MAX);
-        let entries = self.entries.range((self.unpacked.0 - self.finished.0) as usize..);
-        // An entry whose block is at hand need not be executed.
-        let entries =
-            entries.take_while(|entry| entry.last.0 - (entry.length as u64) < goal && entry.made.is_none());
-        let Some(&Entry { index, last, .. }) = entries.clone().last() else { return };
-        let Some(workers) = engine.workers_for((last.0 - reached) as usize) else { return };
-        // Entries differ too much in length to share the work out evenly, so it goes by requests.
-        let requests = Vec::from_iter(entries.flat_map(|entry| entry.admitted.sequenced(&entry.command)));
-        let is_same_task = |a: &(Seq, _), b: &(Seq, _)| a.0.0 / UNPACK_TASK == b.0.0 / UNPACK_TASK;
-        let mut tasks =
-            Vec::from_iter(requests.chunk_by(is_same_task).map(|requests| (requests, Vec::new())));
-        workers.for_each(tasks.iter_mut(), |(requests, list)| *list = unpack(requests.iter().copied()));
-        tasks.into_iter().for_each(|(_, list)| self.transactions.append(list));
-        self.unpacked = index;
+        let (reached, mut unpacking) = (self.unpacked_through(), Unpacking::default());
+        let waiting = self.sequenced().0.min(self.executed.0 + UNPACKED_MAX).saturating_sub(reached.0);
+        if let Some(workers) = engine.workers_for(waiting as usize) {
+            let entries = self.entries.range((self.unpacked.0 - self.finished.0) as usize..);
+            workers.for_each(unpacking.jobs(entries, reached, self.executed).into_iter(), |job| job());
+            self.keep(unpacking);
+        }
     }
 
-    /// Executes transactions for a few milliseconds at most, and none after `through`. False if there was none to execute.
-    pub fn execute(&mut self, through: Seq, validator: &mut Validator) -> bool {
-        let through = through.min(self.sequenced()).min(Seq(self.executed.0 + WAVE_MAX as u64));
+    /// Executes transactions for a few milliseconds at most, and none after `through`. If the engine is in waves, the
+    /// entries behind them each come one stage nearer meanwhile. False if there was nothing to do.
+    pub fn execute(
+        &mut self,
+        through: Seq,
+        intake: &mut Intake,
+        validator: &mut Validator,
+        now: Time,
+    ) -> bool {
+        let through = through.min(self.sequenced()).min(Seq(self.executed.0 + 2 * WAVE_MAX as u64));
+        // With the front entry packed, the blocks that are at hand can take over from executing.
+        let has_block = self.entries.front().is_some_and(|entry| entry.made.is_some());
+        if (through <= self.executed || has_block) && self.pack(&mut validator.engine) {
+            return true;
+        }
         if through <= self.executed {
             return false;
         }
         self.transaction(through);
+        let (run_lengths, reached) = (self.complete_lengths(), self.unpacked_through());
+        let (mut admitted, mut unpacking, mut jobs) = (Vec::new(), Unpacking::default(), Vec::new());
+        let spent = std::mem::take(&mut self.spent);
+        if validator.engine.has_plans() {
+            let entries = self.entries.range((self.unpacked.0 - self.finished.0) as usize..);
+            jobs = intake.jobs(&mut self.registry, &mut admitted, now);
+            jobs.push(Box::new(|| drop(spent)));
+            jobs.extend(unpacking.jobs(entries, reached, self.executed));
+        }
         let transactions = &self.transactions.waiting()[..(through.0 - self.executed.0) as usize];
-        let count =
-            validator.execute(&mut self.state, &mut self.journal, Seq(self.executed.0 + 1), transactions);
+        let first = Seq(self.executed.0 + 1);
+        let (count, packed) = validator.execute(&mut self.state, first, transactions, &run_lengths, jobs);
+        self.packed.extend(packed);
         self.transactions.advance(count);
         self.executed.0 += count as u64;
-        let complete =
-            self.entries.range(self.packed.len()..).take_while(|entry| entry.last <= self.executed);
-        self.packed.extend(validator.engine.pack(&mut self.journal, complete.map(|entry| entry.length)));
+        self.entries.extend(admitted);
+        self.keep(unpacking);
+        // Otherwise they are packed beside the next wave.
+        if !validator.engine.has_plans() {
+            self.pack(&mut validator.engine);
+        }
         true
     }
 
-    /// Finishes the front entry, if it is all executed or its block is at hand.
+    /// Frees blocks, beside the next serial pass if one is planned. Each of their requests has memory of its own.
+    pub fn discard(&mut self, blocks: Vec<Arc<Block>>, engine: &Engine) {
+        self.spent = if engine.has_plans() { blocks } else { Vec::new() };
+    }
+
+    fn keep(&mut self, unpacking: Unpacking) {
+        unpacking.lists.into_iter().for_each(|list| self.transactions.append(list));
+        self.unpacked = self.unpacked.max(unpacking.through);
+    }
+
+    /// The lengths of the entries that are all executed, and not yet packed.
+    fn complete_lengths(&self) -> Vec<usize> {
+        let complete =
+            self.entries.range(self.packed.len()..).take_while(|entry| entry.last <= self.executed);
+        complete.map(|entry| entry.length).collect()
+    }
+
+    /// Packs those entries, and says whether there were any.
+    fn pack(&mut self, engine: &mut Engine) -> bool {
+        let run_lengths = self.complete_lengths();
+        self.packed.extend(engine.pack(&run_lengths));
+        !run_lengths.is_empty()
+    }
+
+    /// Finishes the front entry, if it is all executed and packed, or its block is at hand.
     pub fn finish(
         &mut self,
-        meter: &mut UsageMeter,
+        validator: &mut Validator,
         executors: usize,
     ) -> Option<(Block, Option<BundleResult>)> {
         let front = self.entries.front_mut()?;
@@ -225,11 +328,12 @@ impl Pipeline {
                 executed
             } else if front.length == 0 {
                 Executed::default()
+            } else if front.last <= self.executed {
+                return None;
             } else {
                 let made = front.made.take()?;
                 assert_eq!(made.outcomes.len(), front.length, "a block fits its entry");
-                // Whatever was executed here already is the beginning of the block.
-                self.state.apply_all(made.writes.iter().skip(self.journal.abandon()));
+                validator.engine.apply(&mut self.state, &made.writes);
                 let left = (front.last.0 - self.executed.0) as usize;
                 self.transactions.advance(left.min(self.transactions.waiting().len()));
                 self.executed = front.last;
@@ -243,7 +347,7 @@ impl Pipeline {
             (Command::Bundle(bundle), Admitted::Bundle(dispositions)) => {
                 let (channel, number, outcomes) = (bundle.channel, bundle.number, outcomes.clone());
                 Some(BundleResult {
-                    usage: meter.take(&dispositions, &new_entries, executors),
+                    usage: validator.usage.take(&dispositions, &new_entries, executors),
                     channel,
                     number,
                     index,

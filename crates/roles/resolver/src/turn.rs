@@ -44,19 +44,27 @@ impl Timers {
 impl Resolver {
     pub(crate) fn turn(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
-        self.entry_timer.begin_turn(self.pipeline.finished(), self.pipeline.taken(), now);
+        // With a wave planned, this is done beside its serial pass. Revocations must not wait for one that is held up.
+        let is_overlapping = self.validator.engine.has_plans() && !self.is_held_up;
+        if !is_overlapping {
+            self.pipeline.take_in(&mut self.intake, &mut self.validator.engine, now);
+        }
+        self.entry_timer.begin_turn(self.pipeline.finished(), self.received(), now);
         self.block_fetcher.poll(&self.pipeline, io);
-        self.subscription.poll(self.pipeline.taken(), self.wants_entries(now), io);
+        self.subscription.poll(self.received(), self.wants_entries(now), io);
         self.dispatcher.look_ahead(self.subscription.tentative(self.pipeline.taken()), &self.pipeline, now);
         let mut wake = Time::MAX;
         // Blocks that are at hand would overtake any chunk.
         if self.pipeline.made_through() == self.pipeline.finished() {
             let made_elsewhere = self.block_fetcher.made_elsewhere(self.pipeline.executed(), now);
-            self.pipeline.unpack_ahead(&mut self.validator.engine);
+            if !is_overlapping {
+                self.pipeline.unpack_ahead(&mut self.validator.engine);
+            }
             wake = self.dispatcher.poll(made_elsewhere, &mut self.pipeline, &mut self.validator, io);
             io.flush();
         }
-        if self.work(now + WORK_SLICE, io) {
+        self.is_held_up = !self.work(now + WORK_SLICE, io);
+        if !self.is_held_up || self.intake.last().is_some() {
             wake = now;
         } else if self.pipeline.executed() < self.pipeline.sequenced() {
             self.entry_timer.wait_for_executors(io.now());
@@ -76,29 +84,39 @@ impl Resolver {
 
     /// Whether to ask the sequencers for more.
     fn wants_entries(&self, now: Time) -> bool {
+        let waiting = self.pipeline.sequenced().0 - self.pipeline.executed().0;
         // The leader would have to read old entries from its disk, while every commit waited.
-        !self.block_fetcher.is_far_behind(self.pipeline.taken(), now)
-            && self.pipeline.sequenced().0 - self.pipeline.executed().0 <= WAITING_TRANSACTIONS_MAX
-            && self.pipeline.taken().0 - self.pipeline.finished().0 <= WAITING_ENTRIES_MAX
+        !self.block_fetcher.is_far_behind(self.received(), now)
+            && waiting + self.intake.weight() as u64 <= WAITING_TRANSACTIONS_MAX
+            && self.received().0 - self.pipeline.finished().0 <= WAITING_ENTRIES_MAX
     }
 
-    /// Finishes entries until `deadline`. True if it got anything done.
+    /// Executes and finishes entries until `deadline`. True if it got anything done.
     fn work(&mut self, deadline: Time, io: &mut dyn Io) -> bool {
         let (mut worked, executors) = (false, self.dispatcher.executor_pool().usable());
-        while !self.block_buffer.is_full() && (!worked || io.now() < deadline) {
-            if let Some((block, result)) = self.pipeline.finish(&mut self.validator.usage, executors) {
+        let mut has_done_wave = false;
+        while !self.block_buffer.is_full() {
+            let is_late = worked && io.now() >= deadline;
+            // What is packed costs little to finish, and its brokers are waiting.
+            if (!is_late || self.pipeline.has_packed())
+                && let Some((block, result)) = self.pipeline.finish(&mut self.validator, executors)
+            {
                 self.block_buffer.push(block, io.now());
                 if let Some(mut result) = result {
                     result.timing = self.entry_timer.timing(result.index, io.now());
                     self.gateway_service.push_result(result, self.is_current());
                 }
+            } else if is_late || has_done_wave {
+                // The next wave should have the entries and traces that came meanwhile to work on beside it.
+                break;
             } else {
                 let through = self.dispatcher.release(&self.pipeline, &mut self.validator);
                 let began = io.now();
-                if !self.pipeline.execute(through, &mut self.validator) {
+                if !self.pipeline.execute(through, &mut self.intake, &mut self.validator, began) {
                     break;
                 }
                 self.validator.usage.end_step(io.now() - began);
+                has_done_wave = self.validator.engine.is_in_waves();
             }
             worked = true;
         }
@@ -109,10 +127,11 @@ impl Resolver {
     fn on_heartbeat_timer(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.dispatcher.executor_pool().review(io);
-        self.block_buffer.trim(
+        let spent = self.block_buffer.trim(
             self.block_fetcher.archives(now).map(|(_, holding)| holding.durable),
             self.settings.block_buffer_bytes,
         );
+        self.pipeline.discard(spent, &self.validator.engine);
         self.review_readiness(now);
         for other in self.topology.of(Role::Resolver).filter(|&other| other != self.id) {
             let heartbeat = Heartbeat {
@@ -153,6 +172,7 @@ impl Resolver {
     }
 
     fn review_readiness(&mut self, now: Time) {
+        let received = self.received();
         let Readiness::CatchingUp(lap) = &mut self.readiness else { return };
         match *lap {
             Some((end, began)) if now < began + CATCH_UP_LAP && self.pipeline.finished() >= end => {
@@ -162,7 +182,7 @@ impl Resolver {
             Some((_, began)) if now < began + CATCH_UP_LAP => {}
             _ => {
                 let end = self.block_fetcher.furthest(now).max(self.subscription.committed(now));
-                *lap = end.map(|end| (end.max(self.pipeline.taken()), now));
+                *lap = end.map(|end| (end.max(received), now));
             }
         }
     }

@@ -63,7 +63,7 @@ impl ForkDetector {
             }
             Message::Archive(ArchiveMessage::Blocks(blocks)) => blocks
                 .iter()
-                .try_for_each(|block| agree(&mut self.blocks, from, block.index, block, Check::Serial)),
+                .try_for_each(|block| agree(&mut self.blocks, from, block.index, &**block, Check::Serial)),
             Message::Archive(ArchiveMessage::Roots(roots)) => {
                 let partitions = roots.shard.partitions().map(Some).zip(&roots.partitions);
                 partitions.chain([(None, &roots.catalog)]).try_for_each(|(part, root)| {

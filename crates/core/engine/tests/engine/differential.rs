@@ -4,7 +4,7 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Movement, Operation, Outcome, RuleId, Rules, Seq, Shard,
     Transaction, View, answer, execute,
 };
-use keelhaul_engine::{Engine, Executed, Journal, Source, Totals, Workers};
+use keelhaul_engine::{Engine, Executed, Job, Source, Totals, Workers};
 use keelhaul_protocol::speculation::{ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Verdict};
@@ -58,22 +58,31 @@ struct Run {
 /// Gives an engine the log in pieces of random lengths. It has a thread to itself, which its pool takes over.
 fn run(log: &[Transaction], traces: &[Trace], threads: usize, seed: u64) -> Run {
     let work = || {
-        let mut engine = Engine::new(Workers::threads(threads.try_into().unwrap()).unwrap(), 2);
+        let mut state = State::genesis(Shard::WHOLE);
+        let mut engine = Engine::new(&state, Workers::threads(threads.try_into().unwrap()).unwrap(), 2);
         traces
             .chunk_by(|a, b| a.seq.0 / 50 == b.seq.0 / 50)
             .for_each(|it| engine.traces.admit(&it.iter().collect()));
-        let (mut state, mut journal) = (State::genesis(Shard::WHOLE), Journal::default());
-        let (mut random, mut done) = (SmallRng::seed_from_u64(seed), 0);
+        let (mut random, mut done, mut offered) = (SmallRng::seed_from_u64(seed), 0, 0);
         let (mut blocks, mut sources) = (Vec::new(), Vec::new());
         while done < log.len() {
+            // Now and then it takes back what it offered before, as a resolver does when a chunk turns out to be out.
             let longest = [3, 30, 300, 3000][random.random_range(0..4)];
-            let piece = &log[done..log.len().min(done + random.random_range(1..=longest))];
-            let (count, calls) = engine.execute(&mut state, &mut journal, Seq(done as u64 + 1), piece);
-            sources.extend(calls.iter().map(|call| call.source));
-            done += count;
-            blocks.extend(engine.pack(&mut journal, vec![ENTRY; done / ENTRY - blocks.len()]));
+            let start = if random.random_ratio(1, 20) || offered > done + 3000 { done } else { offered };
+            offered = log.len().min(start.max(done) + random.random_range(1..=longest));
+            let runs = vec![ENTRY; done / ENTRY - blocks.len()];
+            let mut jobs_done = [0; 3];
+            let jobs = jobs_done.iter_mut().map(|count| -> Job { Box::new(|| *count += 1) }).collect();
+            let step = engine.step(&mut state, Seq(done as u64 + 1), &log[done..offered], &runs, jobs);
+            assert_eq!(jobs_done, [1; 3]);
+            sources.extend(step.calls.iter().map(|call| call.source));
+            done += step.executed;
+            blocks.extend(step.packed);
+            if random.random_ratio(1, 4) || done == log.len() {
+                blocks.extend(engine.pack(&vec![ENTRY; done / ENTRY - blocks.len()]));
+            }
         }
-        blocks.extend(engine.pack(&mut journal, [done % ENTRY]));
+        blocks.extend(engine.pack(&[done % ENTRY]));
         Run { blocks, state, totals: engine.totals(), sources }
     };
     std::thread::scope(|scope| scope.spawn(work).join().unwrap())
@@ -140,7 +149,6 @@ fn hostile_movements_between_rare_changes_to_records_give_the_serial_results() {
 #[test]
 fn every_workload_gives_the_serial_results() {
     for (seed, name) in (1..).zip(["close", "plain", "flat", "chain", "storm", "storm-groups"]) {
-        // So many accounts lie in every stripe.
         let log = workload_log(Params { param: Some(20), ..Params::named(name, 70_000, seed) }, 10_000);
         check(&log, &traces(&log, seed), seed);
     }
@@ -183,6 +191,9 @@ fn rules_that_each_read_the_last_ones_charge_are_still_run_side_by_side_and_seld
         check(&workload_log(Params { param: Some(250), ..Params::named("storm", 2000, 5) }, 2000), &[], 5);
     let (needed, ahead) = (run.sources.len() as u64, run.totals.lookahead_runs);
     assert!(ahead > needed / 2 && ahead < needed * 5 / 4, "{ahead} were run ahead, and {needed} needed");
+    // One trade in three changes the balance that they all read. A round that ended there would run three calls.
+    let rounds = run.totals.lookahead_rounds;
+    assert!(ahead > 8 * rounds, "{ahead} were run ahead, in {rounds} rounds");
 }
 
 #[test]
@@ -190,14 +201,43 @@ fn another_nodes_block_finishes_an_entry_that_is_any_part_of_the_way_executed() 
     let log = conflict::random(6, ENTRY);
     let whole = check(&log, &[], 6);
     for done in [0, 1, 300, 511, 512, 513, 1024, ENTRY - 1] {
-        let mut engine = Engine::new(Workers::simulated(3.try_into().unwrap(), 6), 2);
-        let (mut state, mut journal, mut executed) = (State::genesis(Shard::WHOLE), Journal::default(), 0);
+        let (mut state, mut executed) = (State::genesis(Shard::WHOLE), 0);
+        let mut engine = Engine::new(&state, Workers::simulated(3.try_into().unwrap(), 6), 2);
         while executed < done {
             executed +=
-                engine.execute(&mut state, &mut journal, Seq(executed as u64 + 1), &log[executed..done]).0;
+                engine.step(&mut state, Seq(executed as u64 + 1), &log[executed..done], &[], vec![]).executed;
         }
-        state.apply_all(whole.blocks[0].writes.iter().skip(journal.abandon()));
+        engine.apply(&mut state, &whole.blocks[0].writes);
         assert!(state.writes().eq(whole.state.writes()), "after {done} transactions");
+    }
+}
+
+/// The planners read a copy of the records, which must follow the state however that came to change.
+#[test]
+fn waves_after_another_nodes_block_or_a_restart_give_the_serial_results() {
+    for seed in 0..8 {
+        let log = conflict::random(seed, 3 * ENTRY);
+        let whole = check(&log, &[], seed);
+        let mut state = State::genesis(Shard::WHOLE);
+        let mut engine = Engine::new(&state, Workers::simulated(3.try_into().unwrap(), seed), 2);
+        for (entry, block) in whole.blocks[..3].iter().enumerate() {
+            let (mut done, end) = (entry * ENTRY, (entry + 1) * ENTRY);
+            // The first two entries are left with a wave planned, and finished by other means.
+            while done < end && (entry == 2 || !engine.has_plans()) {
+                let offered = &log[done..end.min(done + 40)];
+                done += engine.step(&mut state, Seq(done as u64 + 1), offered, &[], vec![]).executed;
+            }
+            match (entry, seed % 2) {
+                (2, _) => assert!(engine.pack(&[ENTRY])[0] == *block, "seed {seed}"),
+                (_, 0) => engine.apply(&mut state, &block.writes),
+                _ => {
+                    state = State::genesis(Shard::WHOLE);
+                    whole.blocks[..=entry].iter().for_each(|block| state.apply_all(block.writes.iter()));
+                    engine.restart(&state);
+                }
+            }
+        }
+        assert!(engine.totals().plans_followed > 0, "seed {seed}");
     }
 }
 

@@ -82,7 +82,7 @@ impl<'a> Responder<'a> {
             ArchiveMessage::GetBlocks { after } => {
                 let kept = self.storage.checkpoints.claim(after, now);
                 let blocks = if kept { reader::blocks(self.storage, self.files, after)? } else { Vec::new() };
-                Some(ArchiveMessage::Blocks(blocks))
+                Some(ArchiveMessage::Blocks(blocks.into_iter().map(Into::into).collect()))
             }
             ArchiveMessage::GetDeltas { shard, after } => {
                 let done = self.gather_deltas(shard, after, &mut pending.deltas, now)?;

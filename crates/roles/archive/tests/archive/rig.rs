@@ -79,7 +79,8 @@ impl Node for StandIn {
         let (committed, dropped) = (self.stage.committed.get(), self.stage.dropped.get());
         for (to, after) in self.wants.extract_if(.., |_, after| *after < committed) {
             let end = if after < dropped { after } else { committed.min(after + 50) };
-            io.send(to, Message::Archive(ArchiveMessage::Blocks(self.script.blocks[after..end].to_vec())));
+            let blocks = self.script.blocks[after..end].iter().cloned().map(Into::into).collect();
+            io.send(to, Message::Archive(ArchiveMessage::Blocks(blocks)));
         }
         if self.id.role == Role::Executor {
             let sealed = self.script.positions[committed].batch.0 as usize;

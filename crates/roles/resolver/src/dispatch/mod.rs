@@ -126,8 +126,8 @@ impl Dispatcher {
     pub fn release(&mut self, pipeline: &Pipeline, validator: &mut Validator) -> Seq {
         let (next, sequenced) = (Seq(pipeline.executed().0 + 1), pipeline.sequenced());
         let cut = self.open.range().map_or(self.cursor, |open| Seq(open.start().0 - 1));
-        // A wave spans many chunks. But before a chunk beyond the cut, another may yet be sent.
-        let reach = next.max(Seq(cut.0.min(next.0 + WAVE_MAX as u64)));
+        // The two waves of a step span many chunks. But before a chunk beyond the cut, another may yet be sent.
+        let reach = next.max(Seq(cut.0.min(next.0 + 2 * WAVE_MAX as u64)));
         while let Some(flight) = self.flights.front_mut() {
             match &flight.traces {
                 // A block has overtaken it.
@@ -251,6 +251,8 @@ impl Dispatcher {
             Some(_) => pipeline.sequenced().min(Seq(pipeline.executed().0 + read_predictor::RANGE_MAX)),
             None => self.sender.uncommitted.last().min(Seq(pipeline.executed().0 + LOOKAHEAD_MAX)),
         };
+        // The workers will decode the next transactions beside the serial pass, which is sooner than this thread could.
+        let end = if validator.engine.has_plans() { end.min(pipeline.unpacked_through()) } else { end };
         let mut covered =
             self.flights.next_covered(self.open.range().map_or(Seq(self.cursor.0 + 1), |it| *it.start()));
         while self.open.cost < full_cost && *budget > 0 && self.cursor < end {
@@ -295,10 +297,13 @@ impl Dispatcher {
         let waiting = &waiting[..waiting.len().min(CUT_SLICE)];
         // With costly rules the cutting waits for executors anyway, and estimates that were made long before their
         // turn would have missed what was learnt meanwhile. So there is a survey only while there are waves.
-        if !self.survey.covers(self.cursor)
-            && validator.engine.is_in_waves()
-            && let Some(workers) = validator.engine.workers_for(waiting.len())
-        {
+        if self.survey.covers(self.cursor) || !validator.engine.is_in_waves() {
+            return;
+        }
+        if validator.cost_estimator.expects_no_rules(&pipeline.state) {
+            let examine = |_, it: &_| changes_catalog(it).then_some(Finding::ChangesCatalog);
+            self.survey = Survey::make(self.cursor, waiting, None, examine);
+        } else if let workers @ Some(_) = validator.engine.workers_for(waiting.len()) {
             let examine = |seq, it: &_| self.examine(seq, it, &pipeline.state, &validator.cost_estimator);
             self.survey = Survey::make(self.cursor, waiting, workers, examine);
         }

@@ -29,18 +29,22 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    /// Looks at the transactions that follow `after`.
+    /// Looks at the transactions that follow `after`, on this thread if there are no `workers`.
     pub fn make(
         after: Seq,
         transactions: &[Transaction],
-        workers: &mut Workers,
+        workers: Option<&mut Workers>,
         examine: impl Fn(Seq, &Transaction) -> Option<Finding> + Sync,
     ) -> Self {
         let mut slices = Vec::from_iter(transactions.chunks(SLICE).map(|slice| (slice, Vec::new())));
-        workers.for_each(slices.iter_mut().enumerate(), |(index, (slice, findings))| {
+        let survey = |(index, (slice, findings)): (usize, &mut (&[Transaction], Vec<_>))| {
             let numbered = (after.0 + 1 + (index * SLICE) as u64..).map(Seq).zip(*slice);
             *findings = numbered.filter_map(|(seq, it)| Some((seq, examine(seq, it)?))).collect();
-        });
+        };
+        match workers {
+            Some(workers) => workers.for_each(slices.iter_mut().enumerate(), survey),
+            None => slices.iter_mut().enumerate().for_each(survey),
+        }
         let findings = slices.into_iter().flat_map(|(_, findings)| findings).collect();
         Self { after, through: Seq(after.0 + transactions.len() as u64), findings }
     }

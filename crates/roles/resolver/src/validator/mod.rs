@@ -7,7 +7,7 @@ mod cost_estimator;
 mod hot_accounts;
 
 use keelhaul_clearing::{Seq, Transaction};
-use keelhaul_engine::{Conflict, Engine, Journal, RuleCall, Source, Traces};
+use keelhaul_engine::{Conflict, Engine, Executed, Job, RuleCall, Source, Step, Traces};
 use keelhaul_protocol::{
     Report,
     speculation::{PackedTraces, Trace},
@@ -100,15 +100,17 @@ impl Validator {
         self.engine.traces = Traces::default();
     }
 
-    /// Executes some of `transactions`, from the one numbered `first`, and returns how many.
+    /// Has the engine take a [step](Engine::step), and returns how many transactions it executed and what it packed.
     pub fn execute(
         &mut self,
         state: &mut State,
-        journal: &mut Journal,
         first: Seq,
         transactions: &[Transaction],
-    ) -> usize {
-        let (count, calls) = self.engine.execute(state, journal, first, transactions);
+        run_lengths: &[usize],
+        jobs: Vec<Job<'_>>,
+    ) -> (usize, Vec<Executed>) {
+        let Step { executed: count, packed, calls } =
+            self.engine.step(state, first, transactions, run_lengths, jobs);
         self.usage.on_calls(first, calls);
         let sample_period = 1 + calls.len() / ESTIMATOR_SAMPLE;
         for (place, call) in calls.iter().enumerate() {
@@ -133,7 +135,7 @@ impl Validator {
         }
         self.costs.transactions += count as u64;
         self.hottest.sample(first, &transactions[..count]);
-        count
+        (count, packed)
     }
 
     /// Transactions executed, and the re-runs among their rules.
