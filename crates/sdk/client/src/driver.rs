@@ -161,10 +161,10 @@ impl Driver {
                 for (id, result) in answers {
                     let Some(attempt) = self.attempts.remove(&id) else { continue };
                     let Some(routed) = self.streams.get_mut(&attempt.routed) else { continue };
-                    if result.is_err() {
+                    routed.pipeline.answer(attempt.first, id, result, now);
+                    if routed.pipeline.is_holding_back() {
                         self.stirred.insert(attempt.routed);
                     }
-                    routed.pipeline.answer(attempt.first, id, result, now);
                 }
             }
             Event::Refused(failure) if self.links.iter().all(Option::is_none) => {

@@ -4,6 +4,10 @@
 //! slowest 1% for everybody. Late results prove nothing, as under overload all are late. Pings wait for no execution,
 //! so what is compared is the round trip to a gateway plus that gateway's own to the log. One that *lags* behind the
 //! middle one is *avoided* for a while.
+//!
+//! Near the highest rate, pings queue at every gateway, and leaving one for its lag or its silence would only crowd the
+//! others and send all that is in flight twice. So both judgements grow more lenient with the pings' *queueing*, which
+//! is their round trip less the session's shortest.
 
 use std::time::{Duration, Instant};
 
@@ -15,6 +19,12 @@ const SAMPLES_MIN: u32 = 6;
 const SAMPLE_MAX: Duration = Duration::from_millis(20);
 /// A gateway lags if it takes a quarter longer than the middle one, and this much more.
 const MARGIN: Duration = Duration::from_millis(1);
+/// Queueing up to this is the everyday jitter. Beyond it, the middle gateway's widens the margin by four times as much.
+const QUEUEING_USUAL: Duration = Duration::from_micros(1_500);
+/// A silence means nothing until it is three times the longest recent queueing, which counts as this much at most,
+const QUEUEING_PEAK_MAX: Duration = Duration::from_millis(60);
+/// and fades by one part in so many with each ping: by half in under half a second.
+const QUEUEING_PEAK_FADE: u32 = 64;
 /// Moving sends all that is in flight again, so it must be rare, even if the lag goes with the load.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 
@@ -23,12 +33,23 @@ pub struct LatencyMonitor {
     opened_at: Instant,
     mean: Duration,
     samples: u32,
+    shortest: Duration,
+    queueing_mean: Duration,
+    queueing_peak: Duration,
     avoided_until: Option<Instant>,
 }
 
 impl LatencyMonitor {
     pub fn new(opened_at: Instant) -> Self {
-        Self { opened_at, mean: Duration::ZERO, samples: 0, avoided_until: None }
+        Self {
+            opened_at,
+            mean: Duration::ZERO,
+            samples: 0,
+            shortest: Duration::MAX,
+            queueing_mean: Duration::ZERO,
+            queueing_peak: Duration::ZERO,
+            avoided_until: None,
+        }
     }
 
     /// A ping is named by the session's age in microseconds, so its answer says when it was sent.
@@ -41,6 +62,18 @@ impl LatencyMonitor {
         self.samples = SAMPLES.min(self.samples + 1);
         let sample = round_trip.min(SAMPLE_MAX) + log_round_trip;
         self.mean = (self.mean * (self.samples - 1) + sample) / self.samples;
+
+        self.shortest = self.shortest.min(round_trip);
+        let queueing = round_trip - self.shortest;
+        self.queueing_mean =
+            (self.queueing_mean * (self.samples - 1) + queueing.min(SAMPLE_MAX)) / self.samples;
+        self.queueing_peak -= self.queueing_peak / QUEUEING_PEAK_FADE;
+        self.queueing_peak = self.queueing_peak.max(queueing.min(QUEUEING_PEAK_MAX));
+    }
+
+    /// The longest silence that the gateway's being busy would explain.
+    pub fn busy_silence(&self) -> Duration {
+        3 * self.queueing_peak
     }
 
     pub fn is_avoided(&self, now: Instant) -> bool {
@@ -52,15 +85,14 @@ impl LatencyMonitor {
 pub fn review<'a>(gateways: impl Iterator<Item = &'a mut LatencyMonitor>, now: Instant) {
     let mut known: Vec<_> = gateways.filter(|latency| latency.samples >= SAMPLES_MIN).collect();
     known.sort_by_key(|latency| latency.mean);
-    let Some(middle) = known.get(known.len().saturating_sub(1) / 2).map(|latency| latency.mean) else {
-        return;
-    };
+    let Some(middle) = known.get(known.len().saturating_sub(1) / 2) else { return };
+    let tolerated = middle.mean * 5 / 4 + 4 * middle.queueing_mean.saturating_sub(QUEUEING_USUAL);
     let mut room =
         (known.len() / 2).saturating_sub(known.iter().filter(|latency| latency.is_avoided(now)).count());
     for latency in known
         .into_iter()
         .rev()
-        .filter(|latency| latency.mean > middle * 5 / 4 + MARGIN * SAMPLES / latency.samples)
+        .filter(|latency| latency.mean > tolerated + MARGIN * SAMPLES / latency.samples)
     {
         if !latency.is_avoided(now) {
             let Some(left) = room.checked_sub(1) else { continue };
@@ -118,6 +150,13 @@ mod tests {
         assert_eq!(gateways.ping(6, [3, 120, 3, 3]), [false; 4]);
         assert_eq!(gateways.ping(500, [15; 4]), [false; 4]);
         assert_eq!(gateways.ping(500, [1, 15, 15, 15]), [false; 4]);
+    }
+
+    #[test]
+    fn while_pings_queue_at_every_gateway_none_is_avoided() {
+        let mut gateways = Gateways::new();
+        gateways.ping(SAMPLES, [3; 4]);
+        assert_eq!(gateways.ping(500, [10, 10, 16, 18]), [false; 4]);
     }
 
     #[test]

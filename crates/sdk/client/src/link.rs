@@ -200,7 +200,8 @@ impl Link {
 
     /// Whether a ping has gone unanswered for too long.
     pub fn is_silent(&self, now: Instant) -> bool {
-        self.pinged_at.is_some_and(|pinged_at| now > pinged_at + SILENCE_MAX)
+        let silence_max = SILENCE_MAX.max(self.latency.busy_silence());
+        self.pinged_at.is_some_and(|pinged_at| now > pinged_at + silence_max)
     }
 
     /// Since when the gateway has been silent or cut off, if it is.
@@ -241,4 +242,22 @@ impl Link {
             });
         }
     }
+}
+
+#[test]
+fn a_gateway_whose_pings_have_lately_queued_may_be_silent_for_longer() {
+    let (mut now, ms) = (Instant::now(), Duration::from_millis);
+    let mut link = Link::new(mpsc::channel(1).0, now);
+    let mut is_silent_after = |pings: u32, round_trip: Duration| {
+        for _ in 0..pings {
+            let pong = Pong { connected: true, ping_id: link.latency.ping_id(now), log_round_trip: ms(2) };
+            now += round_trip;
+            link.hear(Some(pong), now);
+        }
+        link.flush(true, now);
+        link.is_silent(now + ms(50))
+    };
+    assert!(is_silent_after(100, ms(3)));
+    assert!(!is_silent_after(1, ms(25)));
+    assert!(is_silent_after(100, ms(3)));
 }

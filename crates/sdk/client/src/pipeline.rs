@@ -5,6 +5,9 @@
 //! that attempt may land at any time, and no later refusal says otherwise. So it keeps its numbers, as do
 //! all before it, and is sent again until its results come.
 //!
+//! Sending everything again after each refusal would multiply an overload, until the gateways did nothing but refuse.
+//! So after a refusal for overload, only a *window* of requests is sent again, which grows as TCP's does.
+//!
 //! A request that is too costly to be taken whole is split, and its pieces take its place and its numbers.
 
 use std::{
@@ -57,6 +60,8 @@ pub struct Pipeline {
     next: u64,
     /// While some request stands rejected: when it may be sent again.
     retry_at: Option<Instant>,
+    /// No request is sent again while this many are in flight.
+    window: usize,
     /// The latest refusal, which explains a request that times out.
     refusal: Option<Failure>,
     /// Why the stream takes no more.
@@ -74,7 +79,16 @@ impl Request {
 impl Pipeline {
     pub fn new(next: u64, on_refusal: OnRefusal) -> Self {
         let (numbered, waiting) = Default::default();
-        Self { on_refusal, numbered, waiting, next, retry_at: None, refusal: None, broken: None }
+        Self {
+            on_refusal,
+            numbered,
+            waiting,
+            next,
+            retry_at: None,
+            window: usize::MAX,
+            refusal: None,
+            broken: None,
+        }
     }
 
     pub fn push(&mut self, transactions: Packed<Transaction>, done: Done, deadline: Instant) {
@@ -110,15 +124,21 @@ impl Pipeline {
             if !self.release_numbers() || now < retry_at {
                 return;
             }
-            self.retry_at = None;
             for (place, entry) in self.numbered.iter_mut().enumerate() {
                 if matches!(entry.state, State::Rejected(_)) {
+                    if place >= self.window {
+                        return;
+                    }
                     let attempt = send(entry.first, &entry.request.transactions);
                     entry.state = State::Sent { attempt, leads: place == 0 };
                 }
             }
+            self.retry_at = None;
         }
-        while let Some(request) = self.waiting.pop_front() {
+        // Where refusals are reported, a waiting request goes only once, and adds no more than the caller offers.
+        while (self.on_refusal == OnRefusal::Report || self.numbered.len() < self.window)
+            && let Some(request) = self.waiting.pop_front()
+        {
             let first = self.next;
             self.next = first.saturating_add(request.transactions.len() as u64);
             let state = State::Sent { attempt: send(first, &request.transactions), leads: self.is_drained() };
@@ -178,6 +198,7 @@ impl Pipeline {
             (result, _) => {
                 entry.request.finish(result);
                 entry.state = State::Applied;
+                self.window = self.window.saturating_add(1);
                 while self.numbered.pop_front_if(|entry| matches!(entry.state, State::Applied)).is_some() {}
             }
         }
@@ -193,6 +214,9 @@ impl Pipeline {
         entry.in_doubt |= failure.code == Code::OutcomeUnknown;
         entry.state = State::Rejected(failure.clone());
         let retries = entry.in_doubt || entry.request.is_piece || self.on_refusal == OnRefusal::Retry;
+        if retries && failure.code == Code::Overloaded {
+            self.back_off(place, &failure);
+        }
         let pause = match failure.code {
             Code::StreamConflict => return self.fail_all(&failure),
             Code::OutOfOrder if leads => return self.fail_all(&failure),
@@ -209,6 +233,23 @@ impl Pipeline {
         if failure.code != Code::OutOfOrder && failure.code != Code::OutcomeUnknown {
             self.refusal = Some(failure);
         }
+    }
+
+    /// Slows down, as the request in this place was refused for overload and must be sent again.
+    fn back_off(&mut self, place: usize, failure: &Failure) {
+        // The gateway took as many as stand before it.
+        self.window = self.window.min(place.max(1));
+        if self.on_refusal == OnRefusal::Report {
+            // Sent behind it, these would have been refused too. Held, they would be too late to be of use.
+            while let Some(mut request) = self.waiting.pop_back_if(|request| !request.is_piece) {
+                request.finish(Err(failure.clone()));
+            }
+        }
+    }
+
+    /// Whether a result may have made room for a request that is held back.
+    pub fn is_holding_back(&self) -> bool {
+        self.retry_at.is_some() || !self.waiting.is_empty()
     }
 
     /// Replaces a request by pieces of `size` transactions, which are all due to be sent.

@@ -121,3 +121,48 @@ fn with_retries_every_request_is_applied_once_and_in_order() {
         assert!(log.into_iter().eq((0..REQUESTS).map(marked)), "seed {seed}");
     }
 }
+
+/// A client has moved with 200 requests in flight, and the next gateway refuses everything for a second.
+#[test]
+fn what_an_overloaded_gateway_refuses_is_not_all_sent_again_at_every_retry() {
+    for on_refusal in [OnRefusal::Report, OnRefusal::Retry] {
+        let (mut pipeline, mut now) = (Pipeline::new(1, on_refusal), Instant::now());
+        let told = Arc::new(Mutex::new(Told::new()));
+        let push = |pipeline: &mut Pipeline, request, now| {
+            let told = told.clone();
+            let done = Box::new(move |result| told.lock().unwrap().push((request, result)));
+            pipeline.push([marked(request)].iter().collect(), done, now + Duration::from_secs(10));
+        };
+        (0..200).for_each(|request| push(&mut pipeline, request, now));
+        pipeline.poll(now, |_, _| 0);
+        pipeline.abandon(now);
+
+        let (mut log, mut attempts) = (Vec::new(), 0);
+        for round_trip in 0..110 {
+            now += Duration::from_millis(10);
+            if round_trip == 50 {
+                push(&mut pipeline, 200, now);
+            }
+            let mut network = Vec::new();
+            pipeline.poll(now, |first, transactions| {
+                attempts += 1;
+                network.push(Attempt { id: attempts, first, transactions: transactions.iter().collect() });
+                attempts
+            });
+            for attempt in network {
+                let answer = if round_trip < 100 {
+                    Err(Code::Overloaded.because(""))
+                } else {
+                    serve(&mut log, &attempt)
+                };
+                pipeline.answer(attempt.first, attempt.id, answer, now);
+            }
+            if round_trip == 53 && on_refusal == OnRefusal::Report {
+                let told = told.lock().unwrap();
+                assert!(matches!(&told[..], [(200, Err(failure))] if failure.code == Code::Overloaded));
+            }
+        }
+        assert!(attempts < 500, "{attempts} attempts");
+        assert_eq!(log.len(), if on_refusal == OnRefusal::Retry { 201 } else { 200 });
+    }
+}
