@@ -29,7 +29,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             backlog_budget_bytes: 10 << 30,
-            queue_delay_ms: 90,
+            queue_delay_ms: 70,
             broker_window_ms: 10,
             broker_cost_max: 250_000_000,
             request_cost_max: 8_000_000,

@@ -13,7 +13,12 @@ use keelhaul_protocol::{Time, timing::MovingAverage};
 use tracing::{info, warn};
 
 /// Shedding begins when the wait is this far above the target. A hiccup of the machines must not reach it.
-const ONSET_MARGIN: Duration = Duration::from_millis(85);
+const ONSET_MARGIN: Duration = Duration::from_millis(105);
+/// In a *surge*, half as much again arrives as is answered, and shedding begins at this smaller margin. Otherwise the
+/// queue would be far too long by the time that the evidence was in, and a fifth of the first second's work too late.
+const SURGE_MARGIN: Duration = Duration::from_millis(35);
+/// Fewer in flight than this are no surge. A market that opens on cold nodes looks like one for a moment.
+const SURGE_TRANSACTIONS_MIN: f64 = 16_384.0;
 /// It must stay so for this long. When another gateway fails, its brokers arrive with all that they had in doubt,
 /// and only the results of that burst show how much the cluster can do.
 const ONSET_DELAY: Duration = Duration::from_millis(30);
@@ -53,6 +58,19 @@ impl Throughput {
     }
 }
 
+#[derive(Debug)]
+enum Cause {
+    LongQueue,
+    Surge,
+}
+
+/// A stretch of time in which the queue has been long enough for a surge.
+struct Watch {
+    since: Time,
+    in_flight_then: f64,
+    results: f64,
+}
+
 pub(crate) struct Overload {
     queue_delay: Duration,
     /// About the least that a commit takes. That is distance and no queue, so the target grows with it.
@@ -69,6 +87,7 @@ pub(crate) struct Overload {
     /// When the last stall ended.
     pub resumed_at: Time,
     too_long_since: Option<Time>,
+    watch: Option<Watch>,
     /// While shedding: when it ends, unless more is refused.
     shed_until: Option<Time>,
 }
@@ -86,6 +105,7 @@ impl Overload {
             usual_gap_seconds: MovingAverage::new(0.25),
             resumed_at: Time::ZERO,
             too_long_since: None,
+            watch: None,
             shed_until: None,
         }
     }
@@ -162,16 +182,42 @@ impl Overload {
 
         let left = self.in_flight.saturating_sub(count) as f64;
         self.excused = (self.excused - count as f64 / RESULTS_PER_WRITE_OFF).clamp(0.0, left);
-        // The rate of results is the cluster's capacity only while a queue stands in front of it.
-        let is_saturated = delay > self.target() * 3 / 4 && now >= self.resumed_at + STALL_MIN;
-        let is_too_long = left - self.excused > self.served_in(self.target() + ONSET_MARGIN);
-        self.too_long_since = (is_saturated && is_too_long).then(|| self.too_long_since.unwrap_or(now));
-        if self.too_long_since.is_some_and(|since| now >= since + ONSET_DELAY) && !self.is_shedding() {
+        if let Some(cause) = self.cause(left, count, delay, now)
+            && !self.is_shedding()
+        {
             let (in_flight, throughput) = (self.in_flight, self.served_in(Duration::from_secs(1)).round());
-            warn!(in_flight, throughput, ?delay, "overloaded: refusing some new transactions");
+            warn!(?cause, in_flight, throughput, ?delay, "overloaded: refusing some new transactions");
             self.shed_until = Some(now + SHEDDING_HOLD);
             self.excused = 0.0;
         }
+    }
+
+    /// Why shedding should begin, if it should, now that `count` results have come and left this many in flight.
+    fn cause(&mut self, in_flight: f64, count: u64, delay: Duration, now: Time) -> Option<Cause> {
+        // The rate of results is the cluster's capacity only while a queue stands in front of it.
+        let is_measured = now >= self.resumed_at + STALL_MIN;
+        let (queue, target) = (in_flight - self.excused, self.target());
+
+        let is_too_long = is_measured && delay > target && queue > self.served_in(target + ONSET_MARGIN);
+        self.too_long_since = is_too_long.then(|| self.too_long_since.unwrap_or(now));
+        if self.too_long_since.is_some_and(|since| now >= since + ONSET_DELAY) {
+            return Some(Cause::LongQueue);
+        }
+
+        let is_long = queue > self.served_in(target + SURGE_MARGIN).max(SURGE_TRANSACTIONS_MIN);
+        let fresh = Watch { since: now, in_flight_then: in_flight, results: 0.0 };
+        match &mut self.watch {
+            _ if !(is_measured && delay > target / 2 && is_long) => self.watch = None,
+            None => self.watch = Some(fresh),
+            Some(watch) => {
+                watch.results += count as f64;
+                if now >= watch.since + ONSET_DELAY {
+                    let watch = std::mem::replace(watch, fresh);
+                    return (in_flight - watch.in_flight_then > watch.results / 2.0).then_some(Cause::Surge);
+                }
+            }
+        }
+        None
     }
 
     /// Treats all that has piled up so far as if a stall had caused it.

@@ -24,6 +24,15 @@ fn offered_twice_its_capacity_a_cluster_confirms_nine_tenths_of_it_quickly_and_r
     }
 }
 
+/// At such rates a transaction also spends some 50 ms with its client and on the network, which no gateway sees.
+#[test]
+fn a_surge_is_shed_well_before_the_promised_wait_is_reached() {
+    let surge = Load { during_ms: 0..1_000, ..market(2_000_000) };
+    let [summary] = offer(&mut Scene::new(1, 1_000_000, Settings::default()), [surge], |_, _| {});
+    println!("a surge: {summary:?}");
+    assert!(summary.wait_max_ms <= 150 && summary.confirmed() >= 1_000_000, "{summary:?}");
+}
+
 #[test]
 fn with_only_the_hard_limits_it_does_not() {
     let settings = Settings { queue_delay_ms: 3_600_000, ..Settings::default() };
