@@ -294,7 +294,7 @@ impl Archive {
         if self.repair.is_transferring() {
             return Ok(Time::MAX);
         }
-        match self.compactor.advance(&mut self.storage, &mut self.files) {
+        match self.compactor.advance(&mut self.storage, &mut self.files, now) {
             Ok(None) => {}
             Ok(Some(manifest)) => {
                 let (seq, bytes) = (manifest.position.seq.0, manifest.state().end);
@@ -304,7 +304,7 @@ impl Archive {
             }
             Err(error) => self.repair.on_read_error(&self.storage, error)?,
         }
-        Ok(if self.compactor.is_busy() { now + POLL_PERIOD } else { Time::MAX })
+        Ok(self.compactor.due(now))
     }
 
     /// Adds to the backup, or begins to refill from it, and says when to look again.

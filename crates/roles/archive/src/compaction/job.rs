@@ -31,6 +31,8 @@ const CHUNK_BYTES: usize = 128 << 10;
 /// A checkpoint waits until the blocks since the last are as large as that one was, so that its cost is in
 /// proportion to the traffic, but never for more than this, which bounds the disk and a restart's work.
 const BLOCK_BYTES_MAX: u64 = 512 << 20;
+/// A compaction is behind once so many full segments have come after its end, which is half of that.
+const BEHIND_SEGMENTS: u64 = 8;
 
 /// The catalog or one partition, on its way into the new checkpoint.
 struct Part {
@@ -99,6 +101,17 @@ impl Compaction {
         self.registry_pages.is_none()
     }
 
+    /// How much of the state file is written.
+    pub fn written_bytes(&self) -> u64 {
+        self.chunks.last().map_or(0, |last| last.end)
+    }
+
+    /// Whether so many blocks have come since its end that the next checkpoint would be late, unless this one hurries.
+    pub fn is_behind(&self, storage: &Storage) -> bool {
+        let later = storage.segments().rev().take_while(|segment| segment.start.index >= self.end.index);
+        later.map(Segment::block_bytes).sum::<u64>() >= BEHIND_SEGMENTS * storage.settings.segment_bytes
+    }
+
     /// Does one step, if any is left. A failed step can be repeated.
     pub fn step(&mut self, files: &mut Files) -> Result<(), ReadError> {
         let Some(registry_pages) = &mut self.registry_pages else { return Ok(()) };
@@ -164,7 +177,7 @@ impl Compaction {
         section: Section,
         contents: &impl Serialize,
     ) -> Result<(), ReadError> {
-        let (offset, mut bytes) = (self.chunks.last().map_or(0, |last| last.end), Vec::new());
+        let (offset, mut bytes) = (self.written_bytes(), Vec::new());
         records::append(&mut bytes, self.file(), offset, contents);
         files.write(self.file(), offset, &bytes)?;
         let end = offset + bytes.len() as u64;

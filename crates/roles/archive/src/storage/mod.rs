@@ -40,7 +40,7 @@ use crate::{
 /// Blocks are synced this often, or sooner once they reach [`SYNC_BYTES`].
 const SYNC_PERIOD: Duration = Duration::from_millis(250);
 /// The most that one fsync should have to write, since the next blocks and other users of the disk wait for it.
-pub(crate) const SYNC_BYTES: u64 = 4 << 20;
+pub(crate) const SYNC_BYTES: u64 = 1 << 20;
 /// How much of each file a restart reads at a time.
 const REPLAY_BYTES: u64 = 1 << 20;
 /// How many ends of segments are remembered while they wait for their roots.
