@@ -3,6 +3,8 @@
 
 mod config_watcher;
 mod data_dir;
+#[cfg(target_os = "linux")]
+mod kernel;
 mod logging;
 mod monitor;
 mod roles;
@@ -37,6 +39,8 @@ pub fn run(config_path: &Path, data_dir: &Path) -> anyhow::Result<()> {
     exit_on_signals()?;
     crate::files::keep_new_files_private();
     let config = Config::read(config_path)?;
+    #[cfg(target_os = "linux")]
+    kernel::tune_for(config.name.role);
     let files = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {
         tracing::warn!(%error, "cannot raise the limit on open files");

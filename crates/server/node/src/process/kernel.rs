@@ -1,0 +1,41 @@
+//! What a node asks of Linux, so that a transaction seldom waits for the kernel.
+//!
+//! Neither request needs a privilege, and a node works without them. Threads inherit both, so they are made before any
+//! thread is started. The journal has the measurements.
+
+use std::time::Duration;
+
+use keelhaul_protocol::Role;
+
+/// About one turn of a busy event loop. The kernel's own slice is about 3 ms.
+const SHORT_SLICE: Duration = Duration::from_micros(300);
+
+pub fn tune_for(role: Role) {
+    // Only the state is large enough, and read randomly enough, to gain from huge pages. In a queue or a cache that is
+    // still filling, each new one stops the thread while 2 MiB are cleared, which on a virtual machine takes 4 to 8 ms.
+    if matches!(role, Role::Gateway | Role::Sequencer | Role::Archive) {
+        _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
+    // These work briefly and often, and every transaction waits for them several times.
+    if matches!(role, Role::Gateway | Role::Sequencer | Role::Resolver) {
+        ask_for_slice(SHORT_SLICE);
+    }
+}
+
+/// Since Linux 6.12, a thread that wakes takes the core from one with a longer slice, such as an executor's on the same
+/// machine, without waiting for that slice to end. It gets no more of the core in all. Older kernels ignore this.
+#[expect(unsafe_code, reason = "neither the standard library nor rustix has this system call")]
+fn ask_for_slice(slice: Duration) {
+    let size = size_of::<libc::sched_attr>() as u32;
+    // SAFETY: zero is valid for each field, and the kernel reads or writes no more than `size` bytes of them.
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        // An operator's choice of policy and of niceness is kept.
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) == 0
+            && attributes.sched_policy == libc::SCHED_OTHER as u32
+        {
+            attributes.sched_runtime = slice.as_nanos() as u64;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}
