@@ -5,7 +5,6 @@
 //! each gateway at once.
 
 use std::{
-    collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -64,8 +63,9 @@ impl<'a> DueTimes<'a> {
 struct Sender<'a> {
     trial: &'a Trial<'a>,
     log: Arc<Log>,
-    /// By broker. The venue submits for any that has no key.
-    sessions: BTreeMap<u16, BrokerSession>,
+    sessions: Vec<BrokerSession>,
+    /// For each broker, the place of its session. The venue submits for any that has no key.
+    session_places: Vec<u16>,
     /// Every request holds a clone, so the channel closes once all are answered.
     awaited: mpsc::Sender<()>,
 }
@@ -86,9 +86,14 @@ pub(crate) async fn run(trial: &Trial<'_>, lane: Lane, log: Arc<Log>) -> anyhow:
             due: Vec::new(),
         }
     };
-    let sessions = trial.manifest.keys.iter().map(|(&broker, key)| (broker, session(key))).collect();
+    let sessions = trial.manifest.keys.values().map(|key| session(key)).collect();
+    // The venue is the first of the brokers, and the set-up needed its key.
+    let mut session_places = vec![0; usize::from(u16::MAX) + 1];
+    for (&broker, place) in trial.manifest.keys.keys().zip(0..=u16::MAX) {
+        session_places[usize::from(broker)] = place;
+    }
     let (awaited, mut all_answered) = mpsc::channel(1);
-    let mut sender = Sender { trial, log, sessions, awaited };
+    let mut sender = Sender { trial, log, sessions, session_places, awaited };
     sender.offer(lane).await;
     drop(sender.awaited);
     all_answered.recv().await;
@@ -139,13 +144,12 @@ impl Sender<'_> {
     }
 
     fn session(&mut self, broker: BrokerId) -> &mut BrokerSession {
-        let broker = if self.sessions.contains_key(&broker.0) { broker } else { BrokerId::VENUE };
-        self.sessions.get_mut(&broker.0).expect("the set-up needed the venue's key")
+        &mut self.sessions[usize::from(self.session_places[usize::from(broker.0)])]
     }
 
     fn submit(&mut self, oldest_due: Option<Duration>) {
-        for session in self.sessions.values_mut().filter(|session| !session.due.is_empty()) {
-            let transactions = session.transactions.take();
+        for session in self.sessions.iter_mut().filter(|session| !session.due.is_empty()) {
+            let transactions = session.transactions.take_copy();
             let due: Vec<_> = session.due.drain(..).collect();
             let to_check = self.trial.keeps_receipts.then(|| transactions.clone());
             let (log, awaited) = (self.log.clone(), self.awaited.clone());

@@ -16,6 +16,7 @@ mod params;
 mod rules;
 mod setup;
 mod traffic;
+mod zipf;
 
 use std::sync::Arc;
 

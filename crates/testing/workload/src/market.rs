@@ -5,9 +5,8 @@
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Coupon, Date, Price, Security};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rand_distr::Zipf;
 
-use crate::{Name, Params};
+use crate::{Name, Params, zipf::Zipf};
 
 /// 2027-01-04.
 pub(crate) const TODAY: Date = Date(20_822);
@@ -31,14 +30,14 @@ pub(crate) struct Market {
     /// One for each run of accounts.
     pub portfolios: Vec<Portfolio>,
     clients: Shuffle,
-    activity: Zipf<f64>,
+    activity: Zipf,
 }
 
 impl Market {
     pub fn new(params: Params) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(params.seed);
         let clients = Shuffle::new(params.accounts - FIRST_CLIENT + 1, random);
-        let activity = zipf(clients.count, params.client_skew);
+        let activity = Zipf::new(clients.count, params.client_skew);
         let runs = params.accounts.div_ceil(params.run_accounts());
         let portfolios = (0..runs).map(|_| portfolio(&params, random)).collect();
         let mut market = Self { params, securities: Vec::new(), portfolios, clients, activity };
@@ -81,7 +80,7 @@ impl Market {
 
     /// A client, drawn by how active it is.
     pub fn client(&self, random: &mut impl Rng) -> AccountId {
-        self.client_of_rank((random.sample(self.activity) as u32).min(self.clients.count) - 1)
+        self.client_of_rank(random.sample(self.activity).min(self.clients.count) - 1)
     }
 
     fn client_of_rank(&self, rank: u32) -> AccountId {
@@ -89,13 +88,9 @@ impl Market {
     }
 }
 
-fn zipf(count: u32, exponent: f64) -> Zipf<f64> {
-    Zipf::new(count.into(), exponent).expect("the parameters were checked")
-}
-
 fn portfolio(params: &Params, random: &mut impl Rng) -> Portfolio {
     let mut draw = |first: u32, count: u32| {
-        AssetId(first + (random.sample(zipf(count, params.asset_skew)) as u32).min(count) - 1)
+        AssetId(first + random.sample(Zipf::new(count, params.asset_skew)).min(count) - 1)
     };
     let fund = draw(FIRST_SECURITY + params.bonds(), params.funds());
     let first = draw(FIRST_SECURITY, params.bonds());
