@@ -22,6 +22,9 @@ const SURGE_TRANSACTIONS_MIN: f64 = 16_384.0;
 /// It must stay so for this long. When another gateway fails, its brokers arrive with all that they had in doubt,
 /// and only the results of that burst show how much the cluster can do.
 const ONSET_DELAY: Duration = Duration::from_millis(30);
+/// This many may always be in flight. If so few wait long, the cause is lost messages or distance and not their number.
+/// Refusing some would lower the rate of results, and with it the limit, until almost nothing was let in.
+const IN_FLIGHT_MIN: u64 = 64;
 /// Shedding ends when nothing has been refused for this long.
 const SHEDDING_HOLD: Duration = Duration::from_millis(500);
 /// A gap in the results is a stall if it is this long, and four times the usual one. After a stall, the rate of
@@ -137,7 +140,7 @@ impl Overload {
     /// The most transactions that may be in flight now.
     pub fn limit(&self) -> u64 {
         if self.is_shedding() {
-            self.served_in(self.target()) as u64
+            (self.served_in(self.target()) as u64).max(IN_FLIGHT_MIN)
         } else {
             (self.served_in(STALL_LIMIT) as u64).max(STALL_LIMIT_MIN)
         }

@@ -2,7 +2,7 @@
 //! its figures.
 
 use keelhaul_gateway::Settings;
-use keelhaul_protocol::{Role, api::Code};
+use keelhaul_protocol::{Message, Role, api::Code, results::ResultMessage};
 use keelhaul_sim_world::Delivery;
 
 use crate::{
@@ -133,6 +133,18 @@ fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
     let [_, summary] = offer(&mut scene, [market(5_000), load], |_, _| {});
     println!("120 ms from the log: {summary:?}");
     assert!(summary.confirmed() >= 75_000 * (SECONDS - 1) * 9 / 10 && summary.unknown == 0, "{summary:?}");
+}
+
+/// Refusing would not shorten these waits, so the limit would fall further with each refusal.
+#[test]
+fn a_trickle_whose_results_are_slow_to_come_is_not_taken_for_overload() {
+    let mut scene = Scene::new(1, 80_000, Settings::default());
+    scene.world.set_filter(|_, _, message| match message {
+        Message::Results(ResultMessage::Results(_)) => Delivery::Delay(ms(250)),
+        _ => Delivery::Pass,
+    });
+    let [summary] = offer(&mut scene, [market(200)], |_, _| {});
+    assert_eq!((summary.refused, summary.unknown), (0, 0), "{summary:?}");
 }
 
 #[test]
