@@ -118,9 +118,9 @@ impl Venue {
             BodyEncoder::new(CodecSegment { after: watermarks.published, start: watermarks.cursor });
         stream.push(&header, transaction).unwrap();
         let payload = compose(&watermarks, &[header], &stream).unwrap().encode();
-        self.ledger
-            .ask(Request::Append(Append { height: tip.height.next(), parent: tip.hash, payload }))
-            .unwrap();
+        let append = Append { height: tip.height.next(), parent: tip.hash, payload };
+        let reply = self.ledger.ask(Request::Append(append)).unwrap().reply;
+        assert!(matches!(reply, Reply::Accepted(_)), "{reply:?}");
         until("the forgery is final", || self.ledger.head().unwrap().finalized.height > tip.height);
         header.number.0
     }
@@ -183,6 +183,31 @@ fn a_false_challenge_changes_nothing_and_an_upheld_one_halts_the_venue() {
     let audit = venue.json("audit", 1);
     assert_eq!(audit["wrong_batch"], forged);
     assert_eq!(audit["reason"], "re-execution gives another state root");
+    assert_eq!(venue.json(&format!("challenge --batch {forged}"), 0)["upheld"], true);
+    until("the venue halts", || {
+        venue.try_submit(&[traffic.next().unwrap()]).is_err_and(|failure| failure.code == Code::Halted)
+    });
+}
+
+#[test]
+fn an_upheld_challenge_halts_the_venue_after_the_halt_key_was_replaced() {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    let mut traffic = workload.traffic();
+    venue.submit(workload.setup());
+    for step in 1..=3 {
+        keelhaul_node::rotate(&venue.folder.path().join("venue"), false, None).unwrap();
+        let log = |id| std::fs::read_to_string(venue.cluster.log_path(id)).unwrap();
+        let has_taken = |id| log(id).matches("took new credentials").count() == step;
+        until("every node has taken its file", || venue.cluster.nodes().into_iter().all(has_taken));
+    }
+    let manifest = keelhaul_manifest::Manifest::read(&venue.cluster.manifest_path()).unwrap();
+    venue.ledger =
+        RemoteLedger::new(http::Client::new(&manifest.ledgers).with_token(&manifest.ledger_token)).unwrap();
+    // This referee has never seen the old key, and the sequencers began with it.
+    venue.cluster.restart(NodeId { role: Role::Referee, index: 0 }).unwrap();
+    venue.wait_until_final();
+
+    let forged = venue.forge_batch(traffic.next().unwrap());
     assert_eq!(venue.json(&format!("challenge --batch {forged}"), 0)["upheld"], true);
     until("the venue halts", || {
         venue.try_submit(&[traffic.next().unwrap()]).is_err_and(|failure| failure.code == Code::Halted)

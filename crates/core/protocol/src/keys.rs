@@ -4,7 +4,11 @@
 //! the key, and which goes with each request into the log. The second is its id, and is all that any configuration
 //! holds. So whoever steals a gateway's files can make no proof, and whoever reads a sequencer's log learns no key.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::{Arc, Mutex},
+};
 
 use keelhaul_clearing::BrokerId;
 use serde::{Deserialize, Serialize};
@@ -88,5 +92,38 @@ impl HaltKey {
 
     fn signature(&self, batch: BatchNumber) -> blake3::Hash {
         blake3::keyed_hash(&self.0, &batch.0.to_le_bytes())
+    }
+}
+
+/// A running node's halt key, and while that is being replaced, the next or the previous one. Clones share the keys,
+/// so that whoever follows the node's configuration can replace them.
+#[derive(Clone)]
+pub struct HaltKeys(Arc<Mutex<(HaltKey, Option<HaltKey>)>>);
+
+impl From<HaltKey> for HaltKeys {
+    fn from(key: HaltKey) -> Self {
+        Self(Arc::new(Mutex::new((key, None))))
+    }
+}
+
+impl HaltKeys {
+    /// From now on `key` signs, and both are accepted.
+    pub fn replace(&self, key: HaltKey, other: Option<HaltKey>) {
+        *self.0.lock().expect("nothing panics while it holds the keys") = (key, other);
+    }
+
+    /// Makes the order to halt because of this batch.
+    pub fn sign(&self, batch: BatchNumber) -> HaltOrder {
+        self.get().0.sign(batch)
+    }
+
+    /// Whether the order was made with either key.
+    pub fn has_signed(&self, order: &HaltOrder) -> bool {
+        let (key, other) = self.get();
+        key.has_signed(order) || other.is_some_and(|other| other.has_signed(order))
+    }
+
+    fn get(&self) -> (HaltKey, Option<HaltKey>) {
+        *self.0.lock().expect("nothing panics while it holds the keys")
     }
 }

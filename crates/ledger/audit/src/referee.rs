@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use keelhaul_ledger_format::{Notice, Verdict};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
-    keys::HaltKey,
+    keys::HaltKeys,
     ledger::{self, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response},
     settlement::BatchNumber,
     timing::CatchUp,
@@ -24,7 +24,7 @@ const TRANSACTIONS_PER_SLICE: usize = 128;
 
 /// Decides every challenge on the notice board by re-execution.
 pub struct Referee {
-    halt_key: HaltKey,
+    halt_keys: HaltKeys,
     ledger: ReplicaClient,
     ledger_contact: CatchUp<()>,
     head: Option<Head>,
@@ -46,9 +46,14 @@ pub struct Referee {
 
 impl Referee {
     /// A referee that has read nothing yet. Without a store, it starts from the first batch.
-    pub fn new(id: NodeId, topology: &Topology, halt_key: HaltKey, store: Option<SharedStore>) -> Self {
+    pub fn new(
+        id: NodeId,
+        topology: &Topology,
+        halt_keys: impl Into<HaltKeys>,
+        store: Option<SharedStore>,
+    ) -> Self {
         Self {
-            halt_key,
+            halt_keys: halt_keys.into(),
             ledger: ReplicaClient::new(id, Role::Ledger, topology),
             ledger_contact: CatchUp::default(),
             head: None,
@@ -216,7 +221,7 @@ impl Referee {
             batch,
             wrong: Some(invalid.batch),
             reason: invalid.to_string(),
-            halt: Some(self.halt_key.sign(invalid.batch)),
+            halt: Some(self.halt_keys.sign(invalid.batch)),
         })
     }
 

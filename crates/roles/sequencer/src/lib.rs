@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    keys::HaltKey,
+    keys::HaltKeys,
     log::{Command, LogIndex, LogMessage, Proposal, SequencerStatus},
     timing::LogLimiter,
     timing::{CatchUp, Periodic, SEQUENCER_STATUS_PERIOD},
@@ -29,7 +29,7 @@ pub struct Sequencer {
     id: NodeId,
     topology: Topology,
     replica: Replica,
-    halt_key: HaltKey,
+    halt_keys: HaltKeys,
     forged_halts: LogLimiter,
     /// Present while this node leads.
     leadership: Option<Leadership>,
@@ -53,14 +53,14 @@ impl Sequencer {
         id: NodeId,
         topology: &Topology,
         settings: Settings,
-        halt_key: HaltKey,
+        halt_keys: impl Into<HaltKeys>,
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
         Ok(Self {
             id,
             topology: topology.clone(),
             replica: Replica::open(id, topology, settings, disk)?,
-            halt_key,
+            halt_keys: halt_keys.into(),
             forged_halts: LogLimiter::default(),
             leadership: None,
             clocks: Clocks::new(id, topology),
@@ -79,7 +79,7 @@ impl Sequencer {
         self.track_leadership(io.now());
         match message {
             LogMessage::Propose(proposal) => self.on_proposal(from, proposal, io),
-            LogMessage::ProposeHalt(order) if !self.halt_key.has_signed(&order) => {
+            LogMessage::ProposeHalt(order) if !self.halt_keys.has_signed(&order) => {
                 if let Some(suppressed) = self.forged_halts.admit(io.now()) {
                     tracing::error!(%from, suppressed, "ignored an order to halt that the referee did not sign");
                 }

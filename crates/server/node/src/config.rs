@@ -64,6 +64,8 @@ pub struct Config {
     pub public_certificate: Option<PublicCertificate>,
     /// For a sequencer or the referee: the secret that an order to halt is signed with, in hexadecimal.
     pub halt_key: Option<String>,
+    /// For a sequencer, while that key is being replaced: the next or the previous one, which is accepted too.
+    pub other_halt_key: Option<String>,
     /// For a gateway or a resolver: the id of each API key that the cluster started with, and its broker. For a
     /// ledger: the BLAKE3 of the venue's token.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -246,8 +248,11 @@ impl Config {
             .collect()
     }
 
-    pub(crate) fn halt_key(&self) -> anyhow::Result<HaltKey> {
-        from_hex(self.halt_key.as_deref().unwrap_or_default()).map(HaltKey).context("halt_key")
+    /// The halt key, and the other one that is accepted.
+    pub(crate) fn halt_keys(&self) -> anyhow::Result<(HaltKey, Option<HaltKey>)> {
+        let key = from_hex(self.halt_key.as_deref().unwrap_or_default()).context("halt_key")?;
+        let other = self.other_halt_key.as_deref().map(from_hex).transpose().context("other_halt_key")?;
+        Ok((HaltKey(key), other.map(HaltKey)))
     }
 
     /// The role's settings. A key that the role does not know is an error, as it is probably misspelt.

@@ -89,7 +89,6 @@ pub struct Plan {
     secrets: Secrets,
     rotation: Option<Rotation>,
     public_certificate: Option<PublicCertificate>,
-    halt_key: String,
     members: BTreeMap<NodeId, Member>,
     #[serde(default)]
     sites: Vec<SiteMembers>,
@@ -123,7 +122,6 @@ impl Plan {
             secrets: Secrets::generate()?,
             rotation: None,
             public_certificate: None,
-            halt_key: hex::encode(rand::random::<[u8; 32]>()),
             members: BTreeMap::new(),
             sites: Vec::new(),
             keys: (0..=BROKERS_WITH_KEYS).map(key).collect(),
@@ -212,7 +210,11 @@ impl Plan {
                 certificate: credential.certificate.clone(),
                 key: credential.key.clone(),
             }),
-            halt_key: matches!(id.role, Role::Sequencer | Role::Referee).then(|| self.halt_key.clone()),
+            halt_key: matches!(id.role, Role::Sequencer | Role::Referee).then(|| self.secrets.halt_key()),
+            other_halt_key: self
+                .other_secrets()
+                .filter(|_| id.role == Role::Sequencer)
+                .map(Secrets::halt_key),
             key_hashes: self.key_hashes(id.role),
         }
     }

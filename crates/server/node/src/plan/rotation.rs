@@ -31,6 +31,11 @@ impl Secrets {
             ledger_token: hex::encode(rand::random::<[u8; 20]>()),
         })
     }
+
+    /// It comes from the authority's key, which no node holds, and so is replaced whenever that is.
+    pub fn halt_key(&self) -> String {
+        hex::encode(blake3::derive_key("keelhaul halt key", self.authority.key.as_bytes()))
+    }
 }
 
 /// A rotation that is under way, with the secrets that are accepted but not used.
@@ -55,7 +60,7 @@ pub enum RotationStep {
 }
 
 /// Takes the plan in a folder one step further in replacing its authority, all its certificates, the cluster's
-/// secret and the ledger's token. With `certificates_only`, it just renews the certificates.
+/// secret, the halt key and the ledger's token. With `certificates_only`, it just renews the certificates.
 pub fn rotate(dir: &Path, certificates_only: bool, days: Option<u32>) -> anyhow::Result<RotationStep> {
     ensure!(
         dir.join("plan.json").exists(),

@@ -183,3 +183,22 @@ fn a_plan_that_would_stop_with_one_site_is_refused() {
         assert!(!dir.path().join("plan.json").exists());
     }
 }
+
+#[test]
+fn a_sequencer_accepts_the_halt_key_of_a_referee_one_step_away_and_at_last_not_the_old_one() {
+    let dir = TempDir::new().unwrap();
+    let plan = try_init(&dir, &format!("{MACHINES}judge.example.com referee"), &[]).unwrap();
+    let mut steps = Vec::new();
+    for _ in 0..=3 {
+        let (signing, _) = read(&plan, "referee-0").halt_keys().unwrap();
+        let (key, other) = read(&plan, "sequencer-0").halt_keys().unwrap();
+        let accepted = keelhaul_protocol::keys::HaltKeys::from(key);
+        accepted.replace(key, other);
+        steps.push((signing.sign(Default::default()), accepted));
+        rotate(dir.path(), false, None).unwrap();
+    }
+    for [(earlier_order, earlier), (later_order, later)] in steps.array_windows() {
+        assert!(earlier.has_signed(later_order) && later.has_signed(earlier_order));
+    }
+    assert!(!steps[3].1.has_signed(&steps[0].0));
+}

@@ -7,8 +7,8 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::ensure;
-use keelhaul_protocol::{Hash, Role, timing::Periodic};
+use anyhow::{Context, ensure};
+use keelhaul_protocol::{Hash, Role, keys::HaltKeys, timing::Periodic};
 use keelhaul_runtime::{Handle, Identity};
 use tokio::sync::watch;
 
@@ -28,6 +28,7 @@ pub(super) struct ConfigWatcher {
     initial: Config,
     identity: watch::Sender<Identity>,
     key_hashes: watch::Sender<Vec<Hash>>,
+    halt_keys: Option<HaltKeys>,
 }
 
 /// What the node is running with.
@@ -38,7 +39,13 @@ struct Applied {
 
 impl ConfigWatcher {
     pub fn new(path: &Path, config: Config) -> anyhow::Result<Self> {
+        let mut halt_keys = None;
+        if config.halt_key.is_some() {
+            let (key, other) = config.halt_keys()?;
+            halt_keys.insert(HaltKeys::from(key)).replace(key, other);
+        }
         Ok(Self {
+            halt_keys,
             path: path.to_owned(),
             identity: watch::Sender::new(config.identity_on_own_machine()?),
             key_hashes: watch::Sender::new(config.keys()?.into_keys().collect()),
@@ -53,6 +60,11 @@ impl ConfigWatcher {
     /// For a ledger: the hashes of the tokens that the venue may show.
     pub fn token_hashes(&self) -> watch::Receiver<Vec<Hash>> {
         self.key_hashes.subscribe()
+    }
+
+    /// For a sequencer or the referee.
+    pub fn halt_keys(&self) -> anyhow::Result<HaltKeys> {
+        self.halt_keys.clone().context("this role needs a halt_key")
     }
 
     /// Runs for ever.
@@ -92,6 +104,11 @@ impl ConfigWatcher {
         let old = &applied.config;
         let new = merge(old, Config::read(&self.path)?)?;
         let public_certificate = public_certificate_versions(&new);
+        // This comes before the line in the log, which tells the operator that the next step is safe.
+        if let Some(halt_keys) = &self.halt_keys {
+            let (key, other) = new.halt_keys()?;
+            halt_keys.replace(key, other);
+        }
         let has_new_secrets =
             (&new.secret, &new.other_secret, &new.tls) != (&old.secret, &old.other_secret, &old.tls);
         if has_new_secrets || public_certificate != applied.public_certificate {
@@ -122,6 +139,8 @@ fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
         faults: written.faults.clone(),
         secret: written.secret.clone(),
         other_secret: written.other_secret.clone(),
+        halt_key: written.halt_key.clone(),
+        other_halt_key: written.other_halt_key.clone(),
         ..applied.clone()
     };
     // Its clients and peers could not follow a node that began or stopped speaking TLS.

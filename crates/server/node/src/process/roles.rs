@@ -27,8 +27,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Sequencer => {
             let (settings, disk) = (config.settings()?, data.disk()?);
-            let halt_key = config.halt_key()?;
-            process.host(move || Sequencer::new(id, &topology, settings, halt_key, disk), no_api)
+            let halt_keys = process.watcher.halt_keys()?;
+            process.host(move || Sequencer::new(id, &topology, settings, halt_keys, disk), no_api)
         }
         Role::Resolver => {
             let settings: keelhaul_resolver::Settings = config.settings()?;
@@ -59,8 +59,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),
         Role::Referee => {
-            let halt_key = config.halt_key()?;
-            process.host(move || Ok(Referee::new(id, &topology, halt_key, shared_store)), no_api)
+            let halt_keys = process.watcher.halt_keys()?;
+            process.host(move || Ok(Referee::new(id, &topology, halt_keys, shared_store)), no_api)
         }
     }
 }
