@@ -69,6 +69,7 @@ def encode_authority(broker, terms):
 class State:
     def __init__(self):
         self.date, self.date_limit, self.assets, self.rules = 0, 0, {}, {}
+        self.raised_level = b""
         self.accounts, self.frozen, self.authorities = {0: (0, 0)}, {}, defaultdict(dict)
         self.balances, self.supply = defaultdict(dict), Counter()
 
@@ -105,6 +106,8 @@ class State:
                 self.date = days(tx["date"])
             case "set_date_limit":
                 self.date_limit = number("days")
+            case "set_feature_level":
+                self.raised_level = pack("<H", number("level"))
 
     def due(self, trade):
         """What a member of a group paid, which the results do not say. Accrued interest is left unknown."""
@@ -133,7 +136,7 @@ class State:
             level = {n: digest(b"".join(level.get(4 * n + child, ZEROS) for child in range(4))) for n in parents}
         assets = {id: digest(encode_asset(asset, self.supply[id])) for id, asset in self.assets.items()}
         dates = pack("<IH", self.date, self.date_limit)
-        catalog = digest(dates + digest(encode_list(assets)) + digest(encode_list(self.rules)))
+        catalog = digest(dates + digest(encode_list(assets)) + digest(encode_list(self.rules)) + self.raised_level)
         return digest(level[0] + catalog)
 
 

@@ -33,9 +33,10 @@ pub struct Args {
     batch: Option<u64>,
     /// Start from snapshots in this store, or from this gateway
     ///
-    /// With --batch, only the batches since the last snapshot before it are checked. Without, the whole chain is
-    /// checked in ranges, side by side. A snapshot is believed only if it has a state root that is on the ledger.
-    #[arg(long, value_name = "URL", conflicts_with_all = ["follow", "state"])]
+    /// With --batch, only the batches since the last snapshot before it are checked, and with --follow, those
+    /// since the newest. With neither, the whole chain is checked in ranges, side by side. A snapshot is believed
+    /// only if it has a state root that is on the ledger.
+    #[arg(long, value_name = "URL", conflicts_with = "state")]
     snapshot: Option<String>,
     /// Check this many ranges at once; each holds a whole state in memory [default: one for each core]
     #[arg(long, value_name = "N", requires = "snapshot")]
@@ -59,6 +60,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
     let mut ledger = RemoteLedger::new(args.ledger.client()?)?;
     let snapshots = args.snapshot.as_deref().map(|url| args.ledger.snapshots(url)).transpose()?;
     let mut audit = match (&snapshots, args.batch, &args.state) {
+        (Some(snapshots), None, _) if args.follow => Audit::start_at_newest(&mut ledger, &**snapshots)?,
         (Some(snapshots), None, _) => return check_in_ranges(args, &**snapshots),
         (Some(snapshots), Some(batch), _) => {
             Audit::start_near(&mut ledger, &**snapshots, BatchNumber(batch))?
@@ -75,6 +77,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
                 show(&summary, Some(invalid), args.json);
                 return Ok(ExitCode::FAILURE);
             }
+            Err(error @ Error::TooOld(_)) => return Err(error.into()),
             Err(error) if args.follow => remark!("keelhaul: {error}; trying again"),
             Err(error) => return Err(error.into()),
             Ok(()) => {

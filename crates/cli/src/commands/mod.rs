@@ -1,5 +1,6 @@
 //! The commands. Each module has an `Args`, whose comment is the command's help, and a `run`.
 
+mod activate;
 mod attack;
 mod audit;
 mod balance;
@@ -63,6 +64,7 @@ pub enum Command {
     Init(init::Args),
     Recover(recover::Args),
     Rotate(rotate::Args),
+    Activate(activate::Args),
     Node(node::Args),
     Reap(reap::Args),
     OneCore(one_core::Args),
@@ -98,6 +100,7 @@ impl Command {
             Self::Init(args) => conclude(init::run(args)),
             Self::Rotate(args) => conclude(rotate::run(args)),
             Self::Recover(args) => conclude(recover::run(args)),
+            Self::Activate(args) => conclude(activate::run(args)),
             Self::Node(args) => conclude(node::run(args)),
             Self::Reap(args) => conclude(reap::run(args)),
             Self::OneCore(args) => conclude(one_core::run(args)),

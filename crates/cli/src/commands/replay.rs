@@ -3,7 +3,7 @@
 use std::{fs::File, io::BufReader, path::PathBuf};
 
 use anyhow::Context;
-use keelhaul_clearing::{Outcome, Seq, Transaction, files};
+use keelhaul_clearing::{Outcome, Seq, Transaction, View, files};
 use keelhaul_state::Serial;
 
 use crate::output::{BUFFER_BYTES, Output};
@@ -47,6 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Some(legs) => execute_with_legs(&mut serial, &chunk, Seq(numbers.start), legs)?,
             None => serial.execute_all(&chunk),
         };
+        serial.state().feature_level().ensure_supported()?;
         if let Some(results) = &mut results {
             let numbered = outcomes.into_iter().zip(numbers.clone().map(Seq));
             results.write_all(numbered, |out, (outcome, seq)| files::write_result(out, seq, outcome))?;

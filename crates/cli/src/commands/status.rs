@@ -25,7 +25,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if args.json {
             say!("{}", serde_json::to_string_pretty(&status)?);
         } else {
-            print_nodes(&status.nodes);
+            print_nodes(&status.nodes, status.feature_level);
             print_stages(&status);
         }
         if let Some(batch) = status.halted {
@@ -36,7 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// One line for each role, which names only the nodes that stand out.
-fn print_nodes(nodes: &[NodeStatus]) {
+fn print_nodes(nodes: &[NodeStatus], feature_level: u32) {
     let running: BTreeSet<_> =
         nodes.iter().filter(|node| node.up).map(|node| node.version.as_str()).collect();
     let is_mixed = running.len() > 1;
@@ -62,7 +62,7 @@ fn print_nodes(nodes: &[NodeStatus]) {
         }
         say!("{line}");
     }
-    say!("{:<10} {}\n", "version", Vec::from_iter(running).join(" and "));
+    say!("{:<10} {}, at feature level {feature_level}\n", "version", Vec::from_iter(running).join(" and "));
 }
 
 fn print_stages(status: &StatusReply) {

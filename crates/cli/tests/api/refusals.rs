@@ -18,6 +18,7 @@ async fn a_gateway_refuses_what_could_harm_others_and_says_why() {
     broker.get("/v1/log?from=3&limit=1").await.unwrap();
     a_costly_request_is_split(&venue, &broker).await;
     usage_is_shown_to_its_broker_and_the_venue(&venue).await;
+    a_feature_level_that_a_node_does_not_know_is_refused(&venue.broker(0, 0)).await;
 }
 
 async fn the_venues_operations_are_forbidden_to_brokers(venue: &Venue, broker: &Caller) {
@@ -31,6 +32,21 @@ async fn the_venues_operations_are_forbidden_to_brokers(venue: &Venue, broker: &
     assert_eq!(broker.get("/v1/streams/desk").await.unwrap()["next"], 1);
     let named = venue.broker(0, 0).submit("named", 1, json!([freeze])).await.unwrap();
     assert_eq!(named["results"][0]["status"], "not_permitted", "the venue's key may name any broker");
+}
+
+async fn a_feature_level_that_a_node_does_not_know_is_refused(operator: &Caller) {
+    let status = operator.get("/v1/status").await.unwrap();
+    assert_eq!(status["feature_level"], 1);
+    let level = status["nodes"][0]["feature_level_max"].as_u64().unwrap() + 1;
+    let raise =
+        json!({"stream": "upgrade", "first": 1, "txs": [{"op": "set_feature_level", "level": level}]});
+    until(async || {
+        let answer = operator.call_once(reqwest::Method::POST, "/v1/transactions", raise.to_string()).await;
+        let error = assert_refused(answer, 503, "unavailable");
+        error["message"].as_str().unwrap().contains("needs a later release on gateway-0").then_some(())
+    })
+    .await;
+    assert_eq!(operator.get("/v1/streams/upgrade").await.unwrap()["next"], 1);
 }
 
 fn bond_transfer(amount: u64) -> Value {

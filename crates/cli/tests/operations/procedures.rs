@@ -22,11 +22,12 @@ const DURABLE_ROLES: [Role; 3] = [Role::Sequencer, Role::Archive, Role::Ledger];
 type Procedure = fn(&mut Operator);
 
 /// By the words in the table's first column.
-const PROCEDURES: [(&str, Procedure); 10] = [
+const PROCEDURES: [(&str, Procedure); 11] = [
     ("add an executor", add_an_executor),
     ("remove an executor", remove_an_executor),
     ("replace a sequencer, archive or ledger", replace_every_node_with_a_disk),
     ("restart all nodes, as for an upgrade", restart_all_nodes),
+    ("switch new behaviour on", switch_new_behaviour_on),
     ("change a setting", change_a_setting),
     ("recover from a damaged disk", recover_from_damaged_disks),
     ("change `--shards` or `--slot-ms`", change_the_shards_and_the_slot),
@@ -79,6 +80,14 @@ fn replace_every_node_with_a_disk(operator: &mut Operator) {
 
 fn restart_all_nodes(operator: &mut Operator) {
     operator.machines.clone().iter().for_each(|(host, _)| operator.restart_and_await(host));
+}
+
+/// One release cannot show more than this. `tools/rolling-upgrade` does the rest with two.
+fn switch_new_behaviour_on(operator: &mut Operator) {
+    keelhaul(&operator.dir, "activate 1 --cluster venue/cluster.json");
+    let mut activate = std::process::Command::new(crate::PROGRAM);
+    activate.args(["activate", "999", "--cluster", "venue/cluster.json"]).current_dir(operator.dir.path());
+    assert!(failure(&mut activate).contains("needs a later release on "));
 }
 
 fn change_a_setting(operator: &mut Operator) {

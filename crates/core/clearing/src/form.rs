@@ -53,7 +53,9 @@ impl Transaction {
                 rate("band_bps", *band_bps)?;
                 between("limit", limit.unwrap_or_default().0, 0, Amount::MAX.0)
             }
-            Operation::SetFrozen { .. } | Operation::SetDateLimit { .. } => Ok(()),
+            Operation::SetFrozen { .. }
+            | Operation::SetDateLimit { .. }
+            | Operation::SetFeatureLevel { .. } => Ok(()),
             Operation::OpenAccounts { first, count, .. } => check_range(*first, *count),
             Operation::ListAsset { listing, .. } => check_listing(listing),
             Operation::Issue { first, count, amount, .. } => {

@@ -6,6 +6,7 @@
 
 mod calendar;
 mod execute;
+mod feature_level;
 pub mod files;
 mod form;
 pub mod json;
@@ -19,6 +20,7 @@ mod units;
 mod view;
 
 pub use execute::{answer, execute, execute_in_detail};
+pub use feature_level::{FeatureLevel, TooOld};
 pub use form::{GROUP_MOVEMENTS_MAX, Malformed, RANGE_ACCOUNTS_MAX};
 pub use legs::{Detail, LegKind, SettledLeg, Terms, charge_leg, for_each_leg};
 pub use packed::{Packed, Packer};

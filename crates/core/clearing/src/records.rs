@@ -171,4 +171,6 @@ pub enum Write {
     Date(Date),
     /// Sets how many days one `set_date` may move the date by, or 0 for any number.
     DateLimit(u16),
+    /// Raises the feature level.
+    FeatureLevel(crate::FeatureLevel),
 }

@@ -8,7 +8,7 @@
 use keelhaul_rules::{Module, limits::COST_MAX};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, AssetId, BrokerId, Date, Listing, Price, RuleId, WHOLE_BPS};
+use crate::{AccountId, Amount, AssetId, BrokerId, Date, FeatureLevel, Listing, Price, RuleId, WHOLE_BPS};
 
 /// An operation and the broker that submitted it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,7 @@ pub enum Operation {
     InstallRule { rule: RuleId, module: Box<Module> },
     SetRule { asset: AssetId, rule: RuleId, param: Amount, cost_max: u32, charge_max: Amount },
     SetDateLimit { days: u16 },
+    SetFeatureLevel { level: FeatureLevel },
 }
 
 /// The five operations that move assets.
@@ -156,6 +157,7 @@ impl Operation {
             Self::InstallRule { .. } => "install_rule",
             Self::SetRule { .. } => "set_rule",
             Self::SetDateLimit { .. } => "set_date_limit",
+            Self::SetFeatureLevel { .. } => "set_feature_level",
         }
     }
 }

@@ -6,7 +6,9 @@
 
 use keelhaul_rules::{Arguments, Module, Verdict};
 
-use crate::{Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, RuleId, Write};
+use crate::{
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, RuleId, Write,
+};
 
 /// A movement of one asset between two accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +37,8 @@ pub trait View {
     fn date(&self) -> Date;
     /// How many days one `set_date` may move the date by, or 0 for any number.
     fn date_limit(&self) -> u16;
+    /// Which behaviour is in force.
+    fn feature_level(&self) -> FeatureLevel;
     /// An asset's record, if it is listed.
     fn asset(&self, asset: AssetId) -> Option<&Asset>;
     /// A rule's module, if it is installed.
@@ -68,6 +72,10 @@ macro_rules! read_records_from {
 
         fn date_limit(&self) -> u16 {
             self.$field.date_limit()
+        }
+
+        fn feature_level(&self) -> $crate::FeatureLevel {
+            self.$field.feature_level()
         }
 
         #[inline]

@@ -7,8 +7,8 @@
 use std::{cell::RefCell, collections::VecDeque, ops::Range};
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Detail, Leg, Movement, Operation,
-    Outcome, RuleId, Seq, Status, Transaction, View, Write, execute_in_detail,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Detail, FeatureLevel, Leg,
+    Movement, Operation, Outcome, RuleId, Seq, Status, Transaction, View, Write, execute_in_detail,
 };
 use keelhaul_protocol::speculation::{Key, Trace};
 use keelhaul_rules::{HostCall, Module};
@@ -299,6 +299,10 @@ impl View for Planner<'_> {
 
     fn date_limit(&self) -> u16 {
         self.read(RecordId::DATE).catalog.date_limit()
+    }
+
+    fn feature_level(&self) -> FeatureLevel {
+        self.read(RecordId::FEATURE_LEVEL).catalog.feature_level()
     }
 
     #[inline]

@@ -5,8 +5,8 @@
 //! much of the serial pass. But what a `set_price` does depends on no balance, so it can be known in advance.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, Operation, RuleId,
-    Transaction, View, Write, execute,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, Operation,
+    RuleId, Transaction, View, Write, execute,
 };
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::Module;
@@ -56,6 +56,10 @@ impl View for DryRun<'_> {
 
     fn date_limit(&self) -> u16 {
         self.snapshot.catalog.date_limit()
+    }
+
+    fn feature_level(&self) -> FeatureLevel {
+        self.snapshot.catalog.feature_level()
     }
 
     fn asset(&self, asset: AssetId) -> Option<&Asset> {

@@ -16,6 +16,7 @@ pub(crate) struct RecordId(u16);
 impl RecordId {
     /// The business date, with its limit.
     pub const DATE: Self = Self(0);
+    pub const FEATURE_LEVEL: Self = Self(1);
 
     #[inline]
     pub fn asset(asset: AssetId) -> Self {
@@ -97,6 +98,7 @@ impl ChangedRecords {
             Write::Date(_) | Write::DateLimit(_) => self.insert(RecordId::DATE),
             // A module never changes, and a movement reaches it only through an asset that names it.
             Write::Rule { .. } => {}
+            Write::FeatureLevel(_) => self.insert(RecordId::FEATURE_LEVEL),
             // Plans are checked against the balances themselves.
             Write::Balance { .. } | Write::Credit { .. } => {}
         }

@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 
-use keelhaul_clearing::{Packed, Transaction};
+use keelhaul_clearing::{Operation, Packed, Transaction};
 use keelhaul_codec::{Decoder, Encoder};
 use keelhaul_protocol::{
     ledger::ENTRY_BYTES_MAX,
@@ -122,10 +122,13 @@ impl BodyEncoder {
         assert_eq!(header.number, self.done.next_batch(), "batches enter the stream in order");
         self.gathered_bytes +=
             postcard::experimental::serialized_size(&transaction).expect("measuring cannot fail");
+        // An older auditor must be able to read as far as a change of level, whatever follows it.
+        let changes_level = matches!(transaction.operation, Operation::SetFeatureLevel { .. });
         self.gathered.push(transaction);
         self.taken += 1;
         let ends_batch = self.done.seq.0 + self.taken == header.last.0;
         let ends_frame = ends_batch
+            || changes_level
             || self.gathered.len() == FRAME_TRANSACTIONS_MAX
             || self.gathered_bytes >= FRAME_BYTES_MAX;
         if ends_frame {

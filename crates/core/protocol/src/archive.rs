@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_clearing::{AccountId, AssetId, Outcome, Packed, Seq, Transaction, Write};
+use keelhaul_clearing::{AccountId, AssetId, Outcome, Packed, Seq, TooOld, Transaction, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash, Shard,
     history::{ExecutedBundle, Particulars, Statement, StatementQuery},
-    log::{Command, LogIndex, StreamId},
+    log::{Command, LogIndex, Request, StreamId},
     settlement::{BatchNumber, Header},
 };
 
@@ -29,6 +29,26 @@ pub struct Block {
     pub particulars: Particulars,
     /// What those changed, in all. A balance's values on the way are mostly left out, so apply the list whole.
     pub writes: Packed<Write>,
+}
+
+/// How the venue's `set_feature_level` begins when it is encoded: the broker, and then the operation's tag.
+const SET_FEATURE_LEVEL_PREFIX: [u8; 2] = [0, 13];
+
+impl Block {
+    /// Fails if it raises the feature level beyond what this release knows.
+    pub fn ensure_supported(&self) -> Result<(), TooOld> {
+        let Command::Bundle(bundle) = &self.command else { return Ok(()) };
+        // Decoding every write would be far too slow, and a search for two bytes rules out nearly all blocks.
+        let finder = memchr::memmem::Finder::new(&SET_FEATURE_LEVEL_PREFIX);
+        let may_raise = |request: &Request| matches!(request, Request::Submit { transactions, .. } if finder.find(transactions.bytes()).is_some());
+        if !bundle.requests.iter().any(may_raise) {
+            return Ok(());
+        }
+        self.writes.iter().try_for_each(|write| match write {
+            Write::FeatureLevel(level) => level.ensure_supported(),
+            _ => Ok(()),
+        })
+    }
 }
 
 /// A point in the log, in all three of its measures.

@@ -104,7 +104,7 @@ fn permits_results(message: &ResultMessage, link: Link) -> bool {
             link.is(&[Gateway], &[Resolver]) && channel.gateway == link.from
         }
         ResultMessage::Read { .. } => link.is(&[Gateway], &[Resolver]),
-        ResultMessage::Progress(_) => link.is(&[Resolver], &[Gateway, Poster]),
+        ResultMessage::Progress(_) => link.is(&[Resolver], &[Gateway, Archive, Poster]),
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::{borrow::Cow, time::Duration};
 
+use keelhaul_clearing::FeatureLevel;
 use serde::{Deserialize, Serialize};
 
 /// A node's health and metrics at one moment.
@@ -16,6 +17,8 @@ pub struct Report {
     pub leader: bool,
     /// The release of Keelhaul that it runs.
     pub version: Cow<'static, str>,
+    /// The highest feature level that this release knows.
+    pub feature_level_max: FeatureLevel,
     /// Its metrics. Several may have one name if their labels differ.
     pub metrics: Vec<Metric>,
 }
@@ -77,7 +80,11 @@ impl Quantity for Duration {
 /// What is known of a node that has not answered.
 impl Default for Report {
     fn default() -> Self {
-        Self { version: Cow::Borrowed(""), ..Self::healthy().not_ready_if(true, "it has not reported") }
+        Self {
+            version: Cow::Borrowed(""),
+            feature_level_max: FeatureLevel(0),
+            ..Self::healthy().not_ready_if(true, "it has not reported")
+        }
     }
 }
 
@@ -88,6 +95,7 @@ impl Report {
             not_ready: None,
             leader: false,
             version: env!("CARGO_PKG_VERSION").into(),
+            feature_level_max: FeatureLevel::SUPPORTED,
             metrics: Vec::new(),
         }
     }

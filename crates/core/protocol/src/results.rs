@@ -1,7 +1,7 @@
 //! Between resolvers and gateways: results and reads.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Outcome, Packed, Seq,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Outcome, Packed, Seq,
 };
 use serde::{Deserialize, Serialize};
 
@@ -159,6 +159,8 @@ pub struct Progress {
     pub cost_limits_digest: u64,
     /// The batch whose challenge was upheld.
     pub halted: Option<BatchNumber>,
+    /// The feature level after the last transaction that has its result.
+    pub feature_level: FeatureLevel,
     /// The accounts most named of late, with their share of transactions in basis points.
     pub hottest: Vec<(AccountId, u16)>,
 }
@@ -176,6 +178,7 @@ pub enum ResultMessage {
     Read { id: u64, reader: BrokerId, min_seq: Seq, min_index: LogIndex, read: Read },
     /// Accounts are as they stood after exactly `seq` transactions.
     ReadResult { id: u64, seq: Seq, found: ReadResult },
-    /// To every gateway, every 50 ms, from a resolver that has its state.
+    /// To every gateway, every 50 ms, from a resolver that has its state. Posters get it too once the venue is halted,
+    /// and both they and archives once the feature level has been raised.
     Progress(Progress),
 }

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{Asset, AssetId, Date, RuleId, Write};
+use keelhaul_clearing::{Asset, AssetId, Date, FeatureLevel, RuleId, Write};
 use keelhaul_rules::Module;
 use rustc_hash::FxHashMap;
 
-/// The date, the assets and the rules. Every shard holds all of it.
+/// The date, the feature level, the assets and the rules. Every shard holds all of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Catalog {
     date: Date,
     date_limit: u16,
+    feature_level: FeatureLevel,
     /// Only the venue chooses these keys, so an unkeyed hash cannot be flooded.
     assets: FxHashMap<AssetId, Asset>,
     rules: BTreeMap<RuleId, Module>,
@@ -27,6 +28,17 @@ impl Catalog {
     /// How many days one `set_date` may move the date by, or 0 for any number.
     pub fn date_limit(&self) -> u16 {
         self.date_limit
+    }
+
+    /// Which behaviour is in force.
+    #[inline]
+    pub fn feature_level(&self) -> FeatureLevel {
+        self.feature_level
+    }
+
+    /// The feature level, unless it is still the first. Roots and checkpoints leave that one out.
+    pub fn raised_feature_level(&self) -> Option<FeatureLevel> {
+        (self.feature_level != FeatureLevel::FIRST).then_some(self.feature_level)
     }
 
     /// An asset's record, if it is listed.
@@ -68,6 +80,7 @@ impl Catalog {
         match write {
             Write::Date(date) => self.date = *date,
             Write::DateLimit(days) => self.date_limit = *days,
+            Write::FeatureLevel(level) => self.feature_level = *level,
             Write::Asset { asset, record } => {
                 let before = self.assets.insert(*asset, Asset::clone(record));
                 self.cost_limits_digest ^= before.map_or(0, |before| cost_limit_digest(*asset, &before));

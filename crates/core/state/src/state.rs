@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, PARTITIONS, RuleId, Shard,
-    Transaction, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, PARTITIONS,
+    RuleId, Shard, Transaction, View, Write,
 };
 use keelhaul_rules::Module;
 
@@ -145,8 +145,11 @@ impl State {
             .catalog
             .assets()
             .map(|(asset, record)| Write::Asset { asset, record: Box::new(record.clone()) });
-        [Write::Date(self.catalog.date()), Write::DateLimit(self.catalog.date_limit())]
+        // The level comes first, so that a release which is too old learns it before it meets anything strange.
+        let level = self.catalog.raised_feature_level().map(Write::FeatureLevel);
+        level
             .into_iter()
+            .chain([Write::Date(self.catalog.date()), Write::DateLimit(self.catalog.date_limit())])
             .chain(rules)
             .chain(assets)
     }
@@ -234,6 +237,10 @@ impl View for State {
 
     fn date_limit(&self) -> u16 {
         self.catalog.date_limit()
+    }
+
+    fn feature_level(&self) -> FeatureLevel {
+        self.catalog.feature_level()
     }
 
     fn rule(&self, rule: RuleId) -> Option<&Module> {

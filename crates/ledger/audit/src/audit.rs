@@ -79,6 +79,16 @@ impl<'a> Audit<'a> {
         Self::start_range(source, snapshots, manifest.as_ref(), Some(batch))
     }
 
+    /// Starts from the newest snapshot whose batch is final, or from the first entry if there is none.
+    pub fn start_at_newest(
+        source: &'a mut dyn LedgerSource,
+        snapshots: &dyn SnapshotSource,
+    ) -> Result<Self, Error> {
+        let top = source.head()?.finalized.height;
+        let manifest = find_snapshot(snapshots, source.watermarks_at(top)?.published.batch)?;
+        Self::start_range(source, snapshots, manifest.as_ref(), None)
+    }
+
     /// Starts from a snapshot or from the first entry, to go no further than `last` if that is given.
     pub(crate) fn start_range(
         source: &'a mut dyn LedgerSource,
@@ -144,7 +154,7 @@ impl<'a> Audit<'a> {
     /// A transaction is vouched for only once one with `ends_batch` has come.
     pub fn step(&mut self) -> Result<Option<Executed>, Error> {
         loop {
-            if let Some(executed) = self.auditor.step() {
+            if let Some(executed) = self.auditor.step()? {
                 return Ok(Some(executed));
             }
             if self.auditor.reader.is_stopped() || self.auditor.reader.state.link.height >= self.goal {

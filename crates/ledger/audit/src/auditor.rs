@@ -1,6 +1,6 @@
 //! Re-execution, one transaction at a time.
 
-use keelhaul_clearing::{Outcome, Packer, Seq, Transaction};
+use keelhaul_clearing::{Outcome, Packer, Seq, TooOld, Transaction, View};
 use keelhaul_ledger_format::BatchEnd;
 use keelhaul_protocol::{
     Hash, ledger,
@@ -85,15 +85,22 @@ impl Auditor {
     }
 
     /// Executes a transaction. `None` if it takes another entry, or the reader has stopped.
-    pub fn step(&mut self) -> Option<Executed> {
-        let (header, seq, transaction) = self.next_transaction()?;
+    pub fn step(&mut self) -> Result<Option<Executed>, TooOld> {
+        self.ensure_supported()?;
+        let Some((header, seq, transaction)) = self.next_transaction() else { return Ok(None) };
         let checked = self.execute(&header, seq, transaction);
-        checked
+        // The root after a change of level may be made in a new way, so not even that is held against the venue.
+        self.ensure_supported()?;
+        Ok(checked
             .inspect_err(|&defect| {
                 self.open = None;
                 self.reader.state.reject(header.number, defect);
             })
-            .ok()
+            .ok())
+    }
+
+    fn ensure_supported(&self) -> Result<(), TooOld> {
+        self.serial.state().feature_level().ensure_supported()
     }
 
     fn next_transaction(&mut self) -> Option<(Header, Seq, Transaction)> {

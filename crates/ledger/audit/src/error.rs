@@ -1,6 +1,6 @@
 //! The ways in which a chain can be wrong, and in which a check can fail to happen.
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Seq, TooOld};
 use keelhaul_protocol::{ledger::Height, settlement::BatchNumber};
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,9 @@ pub enum Error {
     /// The ledger proves the venue wrong.
     #[error(transparent)]
     Wrong(#[from] InvalidBatch),
+    /// The chain holds up to a change of feature level, beyond which this release cannot follow it.
+    #[error("could not check: {0}")]
+    TooOld(#[from] TooOld),
     /// Nothing is proven either way.
     #[error("could not check: {0}")]
     Unchecked(String),

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use keelhaul_clearing::TooOld;
 use keelhaul_ledger_format::{Notice, Verdict};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
@@ -186,20 +187,20 @@ impl Referee {
     }
 
     /// Re-executes a slice, if a challenge calls for it. Says whether there is more at hand.
-    fn execute(&mut self) -> bool {
-        let Some(target) = self.target() else { return false };
+    fn execute(&mut self) -> Result<bool, TooOld> {
+        let Some(target) = self.target() else { return Ok(false) };
         for _ in 0..TRANSACTIONS_PER_SLICE {
             if self.has_verified(target) {
-                return false;
+                return Ok(false);
             }
-            if self.auditor.step().is_none() {
+            if self.auditor.step()?.is_none() {
                 let is_stopped = self.auditor.reader.is_stopped();
-                let Some(entry) = self.page.pop_front_if(|_| !is_stopped) else { return false };
+                let Some(entry) = self.page.pop_front_if(|_| !is_stopped) else { return Ok(false) };
                 self.auditor.reader.take(&entry);
                 break;
             }
         }
-        true
+        Ok(true)
     }
 
     /// The verdict on the first challenge that can be decided by now.
@@ -256,7 +257,7 @@ impl Node for Referee {
         let wake = self.position_auditor(io)?;
         let is_waiting = self.seeker.as_ref().is_some_and(|seeker| seeker.is_worth_waiting_for(io.now()));
         // A verdict on a bad header must wait for the bodies before it, so waiting counts as executing.
-        let is_executing = is_waiting || self.execute();
+        let is_executing = is_waiting || self.execute()?;
         if !is_executing && self.target().is_some() && !self.has_unread_entries() {
             self.yield_turn();
         }

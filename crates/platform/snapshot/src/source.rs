@@ -95,6 +95,7 @@ fn is_sound(write: &Write, state: &State) -> bool {
         }
         Write::Asset { record, .. } => u8::try_from(record.listing.symbol.0.len()).is_ok(),
         Write::Rule { .. } | Write::Date(_) | Write::DateLimit(_) => true,
+        Write::FeatureLevel(level) => *level > state.feature_level(),
         Write::Credit { .. } | Write::Authority { record: None, .. } => false,
     }
 }

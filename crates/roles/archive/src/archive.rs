@@ -6,8 +6,9 @@ use keelhaul_disk::Disk;
 use keelhaul_history::Destination;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    archive::{ArchiveMessage, ArchiveStatus, LookupResult},
+    archive::{ArchiveMessage, ArchiveStatus, Block, LookupResult},
     log::{LogIndex, LogMessage, SequencerStatus},
+    results::ResultMessage,
     settlement::SettlementProgress,
     timing::{
         ARCHIVE_HEARTBEAT_PERIOD, ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS, CatchUp, LogLimiter, Periodic,
@@ -154,6 +155,7 @@ impl Archive {
                     &self.peers,
                     io,
                 );
+                blocks.iter().try_for_each(Block::ensure_supported)?;
                 self.storage.append(&mut self.files, blocks, io.now())?;
             }
             ArchiveMessage::Roots(roots) => {
@@ -390,6 +392,10 @@ impl Archive {
 impl Node for Archive {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
+            // An archive that starts after the level was raised may never be sent the block that raised it.
+            Message::Results(ResultMessage::Progress(progress)) => {
+                Ok(progress.feature_level.ensure_supported()?)
+            }
             // The disk belongs to the refill's worker, and whoever sent this will send it again.
             _ if self.is_refilling() => Ok(()),
             Message::Archive(message) => self.handle_message(from, message, io),

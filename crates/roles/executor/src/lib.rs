@@ -207,8 +207,9 @@ impl Node for Executor {
         }
         // A job's view of the state is laid over one shard's catalog, and means nothing over another's. Every
         // change of shard passes through a time in which none is loaded.
-        if self.shard_follower.loaded().is_none() {
-            self.jobs.clear();
+        match self.shard_follower.loaded() {
+            None => self.jobs.clear(),
+            Some(held) => held.catalog().feature_level().ensure_supported()?,
         }
         Ok(())
     }

@@ -10,8 +10,8 @@
 use std::cell::RefCell;
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, RuleId, Rules, Seq, View,
-    Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RuleId, Rules,
+    Seq, View, Write,
 };
 use keelhaul_protocol::speculation::{Cell, Key, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
@@ -92,6 +92,10 @@ impl View for SpeculativeView<'_> {
 
     fn date_limit(&self) -> u16 {
         self.catalog.date_limit()
+    }
+
+    fn feature_level(&self) -> FeatureLevel {
+        self.catalog.feature_level()
     }
 
     fn rule(&self, rule: RuleId) -> Option<&Module> {

@@ -228,3 +228,14 @@ fn one_archive_that_lags_is_left_to_get_old_roots_from_its_peers() {
     assert_eq!(source_of_reload(&[0, 1, 2], &[(2, 0)]), None);
     assert_eq!(source_of_reload(&[1, 2], &[(2, 0)]), None);
 }
+
+#[test]
+fn an_executor_stops_when_its_shard_is_at_a_level_that_it_does_not_know() {
+    let level = keelhaul_clearing::FeatureLevel(u16::MAX);
+    let writes = [Write::FeatureLevel(level)].iter().collect();
+    let page =
+        CheckpointPage { position: Position::default(), page: 0, last: true, writes, registry: Vec::new() };
+    let message = ArchiveMessage::Checkpoint(Shard::WHOLE, page).into();
+    let failure = executor().receive(ARCHIVE, message, &mut TestIo::default()).unwrap_err();
+    assert!(failure.to_string().contains("feature level 65535"), "{failure}");
+}

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_clearing::{BrokerId, FeatureLevel, Seq};
 use keelhaul_protocol::{
     NodeId, Report, Role, Time, Topology,
+    api::{Code, Failure},
     archive::ArchiveStatus,
     log::{LogIndex, SequencerStatus},
     results::Progress,
@@ -24,6 +25,8 @@ const RELEASE_PERCENT: u64 = 90;
 pub struct Overview {
     /// Every node.
     pub nodes: Vec<NodeView>,
+    /// Whether the gateway has run for so long that every node which is up must have reported.
+    pub has_heard_all_reports: bool,
     /// Whether the gateway is in touch with a leader and a resolver.
     pub is_connected: bool,
     /// Why it is not, if that has lasted longer than a failover.
@@ -42,6 +45,27 @@ pub struct Overview {
     pub backlog_budget_bytes: u64,
     /// What each broker has lately used, at all gateways together.
     pub usage: Vec<(BrokerId, BrokerUsage)>,
+}
+
+impl Overview {
+    /// Refuses a feature level that would stop a node which is up. One that is down stops when it returns.
+    pub fn ensure_ready_for(&self, level: FeatureLevel) -> Result<(), Failure> {
+        // Such a request changes nothing, or is a repeat, which must get its first answer.
+        if level <= self.progress.feature_level {
+            return Ok(());
+        }
+        if !self.has_heard_all_reports {
+            return Err(Code::Unavailable
+                .because("this gateway has just started, and does not know yet which nodes are up"));
+        }
+        let too_old = self.nodes.iter().filter(|node| node.is_up && node.report.feature_level_max < level);
+        let names: Vec<_> = too_old.map(|node| node.id.to_string()).collect();
+        if names.is_empty() {
+            return Ok(());
+        }
+        let names = names.join(", ");
+        Err(Code::Unavailable.because(format_args!("feature level {level} needs a later release on {names}")))
+    }
 }
 
 /// One node, as a gateway sees it.
@@ -255,6 +279,7 @@ impl ClusterView {
         };
         Overview {
             nodes: self.topology.nodes.iter().map(view).collect(),
+            has_heard_all_reports: now > REPORT_TIMEOUT,
             is_connected: self.is_connected(now),
             outage: self.outage(now),
             progress: self.progress.clone(),

@@ -214,6 +214,7 @@ impl Node for Poster {
                 self.bodies.receive(id, &result);
             }
             Message::Results(ResultMessage::Progress(progress)) => {
+                progress.feature_level.ensure_supported()?;
                 self.is_halt_in_log |= progress.halted.is_some();
             }
             _ => {}

@@ -290,7 +290,7 @@ impl Node for Resolver {
                 io.now()
             }
             Readiness::Loading(loader) => loader.poll(io),
-            _ => self.turn(io),
+            _ => self.turn(io)?,
         })
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keelhaul_clearing::{FeatureLevel, TooOld, View};
 use keelhaul_protocol::{
     Io, Message, Role, Time,
     log::LogIndex,
@@ -42,7 +43,8 @@ impl Timers {
 }
 
 impl Resolver {
-    pub(crate) fn turn(&mut self, io: &mut dyn Io) -> Time {
+    pub(crate) fn turn(&mut self, io: &mut dyn Io) -> Result<Time, TooOld> {
+        self.pipeline.state.feature_level().ensure_supported()?;
         let now = io.now();
         // With a wave planned, this is done beside its serial pass. Revocations must not wait for one that is held up.
         let is_overlapping = self.validator.engine.has_plans() && !self.is_held_up;
@@ -63,7 +65,7 @@ impl Resolver {
             wake = self.dispatcher.poll(made_elsewhere, &mut self.pipeline, &mut self.validator, io);
             io.flush();
         }
-        self.is_held_up = !self.work(now + WORK_SLICE, io);
+        self.is_held_up = !self.work(now + WORK_SLICE, io)?;
         if !self.is_held_up || self.intake.last().is_some() {
             wake = now;
         } else if self.pipeline.executed() < self.pipeline.sequenced() {
@@ -79,7 +81,7 @@ impl Resolver {
         if self.timers.heartbeat.due(now) {
             self.on_heartbeat_timer(io);
         }
-        wake.min(self.timers.heartbeat.next())
+        Ok(wake.min(self.timers.heartbeat.next()))
     }
 
     /// Whether to ask the sequencers for more.
@@ -92,7 +94,7 @@ impl Resolver {
     }
 
     /// Executes and finishes entries until `deadline`. True if it got anything done.
-    fn work(&mut self, deadline: Time, io: &mut dyn Io) -> bool {
+    fn work(&mut self, deadline: Time, io: &mut dyn Io) -> Result<bool, TooOld> {
         let (mut worked, executors) = (false, self.dispatcher.executor_pool().usable());
         let mut has_done_wave = false;
         while !self.block_buffer.is_full() {
@@ -118,9 +120,11 @@ impl Resolver {
                 self.validator.usage.end_step(io.now() - began);
                 has_done_wave = self.validator.engine.is_in_waves();
             }
+            // A step may have gone past the change of level, but nothing that it made has left this node yet.
+            self.pipeline.state.feature_level().ensure_supported()?;
             worked = true;
         }
-        worked
+        Ok(worked)
     }
 
     /// Does all that need not be done in every turn, and tells the other nodes how far this one has come.
@@ -149,12 +153,18 @@ impl Resolver {
                 keys_version: self.pipeline.registry.keys_version(),
                 cost_limits_digest: self.pipeline.state.catalog().cost_limits_digest(),
                 halted: self.pipeline.registry.halted(),
+                feature_level: self.pipeline.state.feature_level(),
                 hottest: self.validator.hottest.accounts.clone(),
             };
-            let (halted, progress) = (progress.halted.is_some(), ResultMessage::Progress(progress).into());
+            let halted = progress.halted.is_some();
+            let is_raised = progress.feature_level > FeatureLevel::FIRST;
+            let progress = ResultMessage::Progress(progress).into();
             self.tell(Role::Gateway, &progress, io);
-            if halted {
+            if halted || is_raised {
                 self.tell(Role::Poster, &progress, io);
+            }
+            if is_raised {
+                self.tell(Role::Archive, &progress, io);
             }
         }
         if self.catch_up.review(now, |&committed| self.pipeline.finished() >= committed) {

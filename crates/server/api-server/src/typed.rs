@@ -43,6 +43,9 @@ pub fn transaction(transaction: &Transaction) -> rpc::Transaction {
         }
         Operation::SetDate { date } => Typed::SetDate(rpc::SetDate { date: date.to_string() }),
         Operation::SetDateLimit { days } => Typed::SetDateLimit(rpc::SetDateLimit { days: days.into() }),
+        Operation::SetFeatureLevel { level } => {
+            Typed::SetFeatureLevel(rpc::SetFeatureLevel { level: level.0.into() })
+        }
         Operation::SetFrozen { account, frozen } => {
             Typed::SetFrozen(rpc::SetFrozen { account: account.0, frozen })
         }

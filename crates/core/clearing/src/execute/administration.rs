@@ -35,6 +35,11 @@ pub(super) fn administer(operation: &Operation, by: BrokerId, view: &mut impl Vi
             Write::Date(date)
         }
         Operation::SetDateLimit { days } => Write::DateLimit(days),
+        Operation::SetFeatureLevel { level } => {
+            // Whether this release knows the level must not matter here, or two releases would give two results.
+            ensure(level > view.feature_level(), Status::AlreadyExists)?;
+            Write::FeatureLevel(level)
+        }
         Operation::SetFrozen { account, frozen } => {
             Write::Accounts { first: account, count: 1, record: Account { frozen, ..opened(view, account)? } }
         }

@@ -37,6 +37,7 @@ fields! {
     Cash "cash" Issuer "issuer" BandBps "band_bps" FeeBps "fee_bps" CouponBps "coupon_bps" Frequency "frequency"
     Maturity "maturity" Date "date" Frozen "frozen" Rule "rule" Wasm "wasm" Param "param" CostMax "cost_max"
     ChargeMax "charge_max" Limit "limit" Days "days" EndOfMonth "end_of_month" Dated "dated" DayCount "day_count"
+    Level "level"
 }
 
 impl Field {

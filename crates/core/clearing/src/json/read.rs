@@ -149,6 +149,9 @@ fn other_operation(op: &str, fields: &mut Fields<'_>) -> Result<Operation, Malfo
         }
         "set_date" => Operation::SetDate { date: fields.date(Field::Date)? },
         "set_date_limit" => Operation::SetDateLimit { days: fields.get(Field::Days)? },
+        "set_feature_level" => {
+            Operation::SetFeatureLevel { level: crate::FeatureLevel(fields.get(Field::Level)?) }
+        }
         "set_frozen" => {
             Operation::SetFrozen { account: fields.get(Field::Account)?, frozen: fields.flag(Field::Frozen)? }
         }

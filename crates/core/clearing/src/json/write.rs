@@ -76,6 +76,9 @@ impl Writer<'_> {
                 self.number(Field::CostMax, cost_max).amount(Field::ChargeMax, charge_max.0)
             }
             Operation::SetDateLimit { days } => self.open(operation.name(), stated).number(Field::Days, days),
+            Operation::SetFeatureLevel { level } => {
+                self.open(operation.name(), stated).number(Field::Level, level.0)
+            }
         }
         .raw("}");
     }

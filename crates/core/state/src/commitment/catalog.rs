@@ -27,7 +27,11 @@ impl CatalogTree {
         let assets = self.assets.update(|id| catalog.asset(AssetId(id)).map(hash_asset));
         let rules = self.rules.update(|id| catalog.rule(RuleId(id)).map(|module| hash(&module.0)));
         let (date, date_limit) = (catalog.date().0.to_le_bytes(), catalog.date_limit().to_le_bytes());
-        self.root = hash(&[&date[..], &date_limit, &assets, &rules].concat());
+        let mut bytes = [&date[..], &date_limit, &assets, &rules].concat();
+        if let Some(level) = catalog.raised_feature_level() {
+            bytes.extend(level.0.to_le_bytes());
+        }
+        self.root = hash(&bytes);
     }
 
     pub fn root(&self) -> Hash {

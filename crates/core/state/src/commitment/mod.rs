@@ -53,8 +53,8 @@ impl Commitment {
             Write::Authority { account, .. } => self.touch_account(account, None),
             Write::Asset { asset, .. } => self.catalog.touch_asset(asset),
             Write::Rule { rule, .. } => self.catalog.touch_rule(rule),
-            // The date and its limit are read anew at every update.
-            Write::Date(_) | Write::DateLimit(_) => {}
+            // These are read anew at every update.
+            Write::Date(_) | Write::DateLimit(_) | Write::FeatureLevel(_) => {}
         }
     }
 

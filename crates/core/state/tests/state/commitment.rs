@@ -205,6 +205,8 @@ fn every_kind_of_write_changes_the_root() {
         Write::Credit { first: account, count: 1, asset, amount: Amount(1) },
         Write::Date(Date(1)),
         Write::DateLimit(1),
+        Write::FeatureLevel(keelhaul_clearing::FeatureLevel(2)),
+        Write::FeatureLevel(keelhaul_clearing::FeatureLevel(3)),
         install(1, 0),
         install(1, 1),
     ];

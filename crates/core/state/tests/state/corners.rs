@@ -154,3 +154,19 @@ fn an_account_keeps_its_own_authorities_in_order_however_many_it_gives() {
     assert!(brokers(1).next().is_none() && brokers(3).eq([0_u16]));
     assert!(brokers(2).eq((0..=u16::MAX).filter(|&broker| broker != 7)));
 }
+
+#[test]
+fn only_the_venue_moves_the_feature_level_and_only_upwards() {
+    let mut serial = play(
+        r#"
+        already_exists 0 {"op":"set_feature_level","level":1}
+        not_permitted 0 {"op":"set_feature_level","by":1,"level":2}
+        ok 0 {"op":"set_feature_level","level":3}
+        already_exists 0 {"op":"set_feature_level","level":2}
+    "#,
+    );
+    let mut copy = keelhaul_state::State::genesis(keelhaul_clearing::Shard::WHOLE);
+    copy.apply_all(serial.state().writes());
+    assert_eq!(copy.catalog().feature_level().0, 3);
+    assert_eq!(Serial::resume(copy).root(), serial.root());
+}

@@ -5,7 +5,7 @@ use std::{cell::RefCell, iter::repeat, rc::Rc};
 use bytes::Bytes;
 use keelhaul_audit::{Defect, Error, InvalidBatch, LedgerSource, Referee, confirm_published};
 use keelhaul_base_ledger::Chain;
-use keelhaul_clearing::{AssetId, Operation, Packed, Price, Seq, Transaction};
+use keelhaul_clearing::{AssetId, BrokerId, FeatureLevel, Operation, Packed, Price, Seq, Transaction};
 use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Notice, Payload, Verdict, Watermarks, compose};
 use keelhaul_protocol::{
     Message, Role,
@@ -164,6 +164,30 @@ fn every_forgery_is_caught_at_its_batch_and_a_challenge_of_it_is_upheld() {
         let wrong = [4, 2, 3].map(|batch| challenge(&mut stage, batch).wrong);
         assert_eq!(wrong, [Some(invalid.batch), None, Some(invalid.batch)], "{case}");
     }
+}
+
+#[test]
+fn what_follows_a_level_that_this_release_does_not_know_is_neither_passed_nor_called_wrong() {
+    let level = FeatureLevel(FeatureLevel::SUPPORTED.0 + 1);
+    let raise = Transaction { by: BrokerId::VENUE, operation: Operation::SetFeatureLevel { level } };
+    // The root is not the one that this release would find, as if the new level had changed a result.
+    let mut entries = with_third_batch_restated(|body| body[9] = raise);
+    // Nor can this release decode anything after the frame that raises the level.
+    let (_, readable) = keelhaul_ledger_format::Frame::read(&entries[2].body).unwrap().unwrap();
+    let mut body = entries[2].body[..readable].to_vec();
+    assert!(body.len() < entries[2].body.len(), "a change of level ends its frame");
+    body.extend([0xff; 9]);
+    entries[2].watermarks.cursor = entries[1].watermarks.cursor.past(&body);
+    entries[2].body = body.into();
+
+    let mut chain = chain_of(entries[..3].iter().map(Payload::encode));
+    assert!(matches!(audit(&mut chain), Err(Error::TooOld(too_old)) if too_old.0 == level));
+    let mut stage = stage_with_referee(honest(), chain);
+    assert_eq!(challenge(&mut stage, 2).wrong, None);
+    stage.chain().post(Author::Public, Notice::Challenge(BatchNumber(3)).encode(), 0).unwrap();
+    stage.world.run_for(SLOT * 5);
+    assert_eq!(stage.world.take_failures().len(), 1);
+    assert_eq!(stage.chain().verdict(BatchNumber(3)).unwrap(), None);
 }
 
 #[test]

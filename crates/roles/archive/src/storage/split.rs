@@ -75,9 +75,11 @@ impl<'a> Splitter<'a> {
             Write::Accounts { first, count, record } => {
                 self.split_range(first, count, |first, count| Write::Accounts { first, count, record });
             }
-            Write::Asset { .. } | Write::Rule { .. } | Write::Date(_) | Write::DateLimit(_) => {
-                self.catalog.push(&write)
-            }
+            Write::Asset { .. }
+            | Write::Rule { .. }
+            | Write::Date(_)
+            | Write::DateLimit(_)
+            | Write::FeatureLevel(_) => self.catalog.push(&write),
         }
         Ok(rest)
     }

@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use keelhaul_archive::Settings;
-use keelhaul_clearing::{Seq, Shard};
+use keelhaul_clearing::{BrokerId, FeatureLevel, Operation, Seq, Shard, Transaction, Write};
 use keelhaul_disk::{Disk, DiskImage};
-use keelhaul_protocol::{Role, settlement::SettlementProgress};
+use keelhaul_protocol::{
+    Role,
+    log::{Command, Request},
+    settlement::SettlementProgress,
+};
 use keelhaul_sim_world::{Delivery, NetworkConditions, World};
 use rand::Rng;
 
@@ -280,4 +284,26 @@ fn random_faults_cost_time_but_never_an_answer() {
         ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
         assert!(rig.world.take_failures().is_empty());
     }
+}
+
+#[test]
+fn an_archive_stores_no_block_from_a_level_that_it_does_not_know() {
+    let level = FeatureLevel(FeatureLevel::SUPPORTED.0 + 1);
+    let raise = Transaction { by: BrokerId::VENUE, operation: Operation::SetFeatureLevel { level } };
+    let mut script = Script::new(1, 60, Default::default());
+    let place = script.blocks.iter().rposition(|block| !block.outcomes.is_empty()).unwrap();
+    let block = &mut script.blocks[place];
+    let Command::Bundle(bundle) = &mut block.command else { unreachable!() };
+    bundle.requests.push(Request::Submit { stream: None, transactions: [raise].iter().collect() });
+    block.writes = [Write::FeatureLevel(level)].iter().collect();
+
+    let mut rig = Rig::playing(1, script, Settings::small());
+    rig.play(place);
+    rig.settle();
+    assert!(rig.world.take_failures().is_empty());
+    rig.play(1);
+    rig.world.run_for(Duration::from_secs(2));
+    let failures = rig.world.take_failures();
+    assert_eq!(failures.len(), ARCHIVES.len());
+    assert!(failures.iter().all(|(_, failure)| failure.to_string().contains("run a later release")));
 }

@@ -381,6 +381,7 @@ impl<Ticket> Node for Gateway<Ticket> {
                 answers.iter().for_each(|answer| self.on_bundle_result(answer, io));
             }
             Message::Results(ResultMessage::Progress(progress)) => {
+                progress.feature_level.ensure_supported()?;
                 self.cluster.fork_guard.on_progress(from, progress.executed, now);
                 self.cluster.on_progress(progress, now);
             }

@@ -168,6 +168,7 @@ impl Model {
             keys_version: self.registry.keys_version(),
             cost_limits_digest: 1,
             halted: self.registry.halted(),
+            feature_level: Default::default(),
             hottest: Vec::new(),
         }
     }

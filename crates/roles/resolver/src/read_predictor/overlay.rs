@@ -3,7 +3,8 @@
 //! It follows legs, prices and the date. Any other change is rare, and at worst makes a prediction wrong.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, RuleId, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RuleId, View,
+    Write,
 };
 use keelhaul_protocol::speculation::Key;
 use keelhaul_rules::Module;
@@ -48,6 +49,10 @@ impl View for Overlay<'_> {
 
     fn date_limit(&self) -> u16 {
         self.exact.date_limit()
+    }
+
+    fn feature_level(&self) -> FeatureLevel {
+        self.exact.feature_level()
     }
 
     fn rule(&self, rule: RuleId) -> Option<&Module> {

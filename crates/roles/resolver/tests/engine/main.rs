@@ -4,6 +4,7 @@ mod cross_check;
 mod decoys;
 mod early_dispatch;
 mod failover;
+mod feature_levels;
 mod health;
 mod lying_executor;
 mod reruns;

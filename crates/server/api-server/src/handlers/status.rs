@@ -71,6 +71,7 @@ pub async fn status(
         outage: overview.outage,
         broker: broker.0.into(),
         rewrites: settled.rewrites,
+        feature_level: progress.feature_level.0.into(),
         halted: progress.halted.map(|batch| batch.0),
         batch: header.flatten().map(|header| describe(&header, settled)),
         usage: overview
@@ -153,6 +154,7 @@ fn describe_node(NodeView { id, is_up, report, .. }: NodeView) -> rpc::NodeStatu
         ready: report.is_ready(),
         metrics: crate::metrics::by_series_name(&report).into_iter().collect(),
         not_ready: report.not_ready,
+        feature_level_max: report.feature_level_max.0.into(),
         version: report.version.into_owned(),
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelhaul_api_types::{
     self as rpc, PackedResults, RequestTiming, SubmitReply, SubmitRequest, TransactionResult,
 };
-use keelhaul_clearing::{BrokerId, Malformed, Operation, Packer, Transaction, json::Draft};
+use keelhaul_clearing::{BrokerId, FeatureLevel, Malformed, Operation, Packer, Transaction, json::Draft};
 use keelhaul_gateway::{Call, Reply, Results, Submission, Timing};
 use keelhaul_protocol::api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
 
@@ -23,6 +23,8 @@ const QUICK_PACKED_BYTES_MAX: usize = 256 << 10;
 pub struct CheckedRequest {
     submission: Submission,
     installations: Vec<(usize, Transaction)>,
+    /// The highest feature level that it would set.
+    level: FeatureLevel,
 }
 
 fn malformed(index: usize, fault: &Malformed) -> Failure {
@@ -46,10 +48,12 @@ pub fn pack(
         return Err(too_large());
     }
     let (mut packer, mut installations) = (Packer::default(), Vec::new());
+    let mut level = FeatureLevel::FIRST;
     for (index, transaction) in transactions.enumerate() {
         let transaction = transaction.map_err(|fault| malformed(index, &fault))?;
         match transaction.operation {
             Operation::InstallRule { .. } => installations.push((index, transaction.clone())),
+            Operation::SetFeatureLevel { level: wanted } => level = level.max(wanted),
             _ => transaction.check().map_err(|fault| malformed(index, &fault))?,
         }
         if transaction.by != broker && broker != BrokerId::VENUE {
@@ -71,6 +75,7 @@ pub fn pack(
     Ok(CheckedRequest {
         submission: Submission { broker, key, stream, transactions, wants_legs: false },
         installations,
+        level,
     })
 }
 
@@ -157,10 +162,13 @@ pub fn timing_headers(timing: Timing) -> [(&'static str, String); 2] {
 /// Checks what [`pack`] left over.
 pub async fn check(
     service: &Service,
-    CheckedRequest { submission, installations }: CheckedRequest,
+    CheckedRequest { submission, installations, level }: CheckedRequest,
 ) -> Result<Submission, Failure> {
     if !installations.is_empty() {
         service.quota(submission.broker).compute(move || validate(&installations)).await?;
+    }
+    if level > FeatureLevel::FIRST {
+        service.overview().await?.ensure_ready_for(level)?;
     }
     Ok(submission)
 }
