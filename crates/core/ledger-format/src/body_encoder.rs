@@ -4,20 +4,19 @@
 //! and may continue in the middle of another's frame. The codec's model spans a *segment*. A longer one
 //! compresses better, and takes a restarted poster longer to make again.
 //!
-//! Every frame is decoded as soon as it is made, and a batch's bytes are held back until what was decoded
-//! has the hash in its header. Only frames that are final on the ledger already are not decoded, which halves the
-//! time that a restarted poster takes to catch up.
+//! Every frame is decoded again, and a batch's bytes are held back until what was decoded has the hash in its
+//! header. Only frames that are final on the ledger already are not decoded.
 
 use std::collections::VecDeque;
 
 use keelhaul_clearing::{Operation, Packed, Transaction};
-use keelhaul_codec::{Decoder, Encoder};
+use keelhaul_codec::Encoder;
 use keelhaul_protocol::{
     ledger::ENTRY_BYTES_MAX,
     settlement::{BatchNumber, Header},
 };
 
-use crate::{BatchEnd, CodecSegment, Cursor, Frame};
+use crate::{BatchEnd, CodecSegment, Cursor, Frame, frame_checker::FrameChecker};
 
 /// A frame is some milliseconds of work, and its few bytes of overhead vanish.
 const FRAME_TRANSACTIONS_MAX: usize = 1024;
@@ -57,7 +56,7 @@ pub(crate) struct BodyEnd {
 pub struct BodyEncoder {
     encoder: Encoder,
     /// It is made from the encoder when the first frame of a segment is to be checked.
-    checker: Option<Decoder>,
+    checker: Option<FrameChecker>,
     /// The offset before which nothing will be posted again.
     released: u64,
     segment: CodecSegment,
@@ -132,7 +131,7 @@ impl BodyEncoder {
             || self.gathered.len() == FRAME_TRANSACTIONS_MAX
             || self.gathered_bytes >= FRAME_BYTES_MAX;
         if ends_frame {
-            self.end_frame(header.number)?;
+            self.end_frame(header.number, ends_batch)?;
         }
         if ends_batch {
             self.end_batch(header)?;
@@ -140,17 +139,12 @@ impl BodyEncoder {
         Ok(ends_frame)
     }
 
-    fn end_frame(&mut self, batch: BatchNumber) -> Result<(), BodyMismatch> {
+    fn end_frame(&mut self, batch: BatchNumber, ends_batch: bool) -> Result<(), BodyMismatch> {
         // How long the frame will be is not known yet, so this leaves room for the longest.
         if self.end.offset + 2 * FRAME_BYTES_MAX as u64 > self.released {
-            self.checker.get_or_insert_with(|| self.encoder.to_decoder());
+            self.checker.get_or_insert_with(|| FrameChecker::new(self.encoder.to_decoder()));
         }
         let block = self.encoder.encode(&self.gathered);
-        if let Some(checker) = &mut self.checker
-            && checker.decode(&block).ok().as_ref() != Some(&self.gathered)
-        {
-            return Err(BodyMismatch::Codec(batch));
-        }
         self.hasher.update(self.gathered.iter().collect::<Packed<Transaction>>().bytes());
         let written = self.bytes.len();
         Frame { opens_segment: self.end == self.segment.start, block: &block }.write(&mut self.bytes);
@@ -162,7 +156,15 @@ impl BodyEncoder {
         self.recent_frame_bytes += (self.bytes.len() - written) as u64;
         self.recent_canonical_bytes += self.gathered_bytes as u64;
         self.segment_bytes += std::mem::take(&mut self.gathered_bytes) as u64;
-        self.gathered.clear();
+        let transactions = std::mem::take(&mut self.gathered);
+        let may_be_posted = ends_batch || self.ready() == self.end.offset;
+        match &mut self.checker {
+            Some(checker) if !may_be_posted => checker.check_later(block, transactions),
+            Some(checker) => {
+                return checker.check(&block, &transactions).then_some(()).ok_or(BodyMismatch::Codec(batch));
+            }
+            None => {}
+        }
         Ok(())
     }
 

@@ -10,6 +10,7 @@
 mod body_encoder;
 mod compose;
 mod frame;
+mod frame_checker;
 mod notice;
 mod payload;
 
