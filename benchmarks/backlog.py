@@ -3,12 +3,14 @@
 
     cargo build --release --package keelhaul && benchmarks/backlog.py --transactions 400000000
 
-The whole cluster runs on this machine, in a folder under TMPDIR that needs about 160 bytes for each transaction.
+The whole cluster runs on this machine, in a folder that needs about 250 bytes for each transaction. With
+`--replicas 1` it needs 130. With `--dir` the venue is kept, so that `--steps` can be taken in several runs.
 """
 
 import argparse
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -18,9 +20,10 @@ import urllib.request
 from pathlib import Path
 
 # The ledger's slot while the backlog drains. It is short enough for the posters' compression to set the pace.
-DRAINING_SLOT_MS = 120
+DRAINING_SLOT_MS = 60
 # The backlog is built by runs of the load of at most this length, each of which keeps its record in memory.
 RUN_SECONDS_MAX = 60
+STARTED = time.monotonic()
 
 
 class Venue:
@@ -45,6 +48,9 @@ class Venue:
         began = time.monotonic()
         self.cluster_file.unlink(missing_ok=True)
         command = self.command("up", "--dir", self.folder, "--executors", self.arguments.executors, *options)
+        for role in "sequencers", "archives", "ledgers":
+            command += [f"--{role}", str(self.arguments.replicas)]
+        command += ["--base-port", str(self.arguments.base_port)]
         self.up = subprocess.Popen(command, stdout=subprocess.DEVNULL)
         wait_until(lambda: self.cluster_file.exists() or self.up.poll() is not None)
         serving = time.monotonic() - began
@@ -57,6 +63,7 @@ class Venue:
             self.up.terminate()
             self.up.wait()
         for process in self.restarted:
+            process.terminate()
             process.wait()
 
     def status(self):
@@ -74,6 +81,7 @@ class Venue:
         wait_until(lambda: not is_healthy(node))
         began = time.monotonic()
         self.restarted.append(subprocess.Popen(node["command"]))
+        node["pid"] = self.restarted[-1].pid
         wait_until(lambda: is_healthy(node))
         return time.monotonic() - began
 
@@ -97,7 +105,7 @@ def wait_until(condition, seconds_max=600):
 
 
 def say(text):
-    print(text, flush=True)
+    print(f"[{time.monotonic() - STARTED:.0f}] {text}", flush=True)
 
 
 def figures(load):
@@ -120,24 +128,35 @@ def build_backlog(venue):
     say(f"refused {refused:,}, of which {braked:.0f} for the backlog")
     folders = ["data/sequencer-0", "data/archive-0", "store/backup", "store/snapshots", "store"]
     say("GB: " + ", ".join(f"{folder} {venue.size(folder) / 1e9:.1f}" for folder in folders))
+    say_peak_memory(venue)
 
 
 def backlog(status):
     return int(status["executed"]) - int(status["published"])
 
 
+def offer_the_close(venue):
+    say("close at 40,000 and 80,000: " + figures(venue.load("close", "40000,80000", 60)))
+
+
 def restart_each_role(venue):
-    say("close at 40,000 and 80,000: " + figures(venue.load("close", "40000,80000", 10)))
     load = venue.load("close", 40000, 600)
     try:
         roles = dict.fromkeys(node["role"] for node in venue.nodes.values())
         say("healthy after, in s: " + ", ".join(f"{role} {venue.restart(f'{role}-0'):.1f}" for role in roles))
     finally:
         load.kill()
+    say_peak_memory(venue)
+
+
+def say_peak_memory(venue):
+    """Says the most that a running node of each role has held since it started."""
     memory = {}
-    for node in venue.status()["nodes"]:
-        memory[node["role"]] = max(memory.get(node["role"], 0), node["metrics"].get("memory_resident_bytes", 0))
-    say("MiB: " + ", ".join(f"{role} {size / 2**20:.0f}" for role, size in memory.items()))
+    for node in venue.nodes.values():
+        status = Path(f"/proc/{node['pid']}/status")
+        if status.exists() and (peak := re.search(r"VmHWM:\s*(\d+) kB", status.read_text())):
+            memory[node["role"]] = max(memory.get(node["role"], 0), int(peak[1]))
+    say("peak MiB: " + ", ".join(f"{role} {size / 1024:.0f}" for role, size in memory.items()))
 
 
 def lose_every_disk(venue):
@@ -163,12 +182,28 @@ def drain(venue):
     first, began = venue.status(), time.monotonic()
     deadline = began + venue.arguments.drain_seconds
     while (status := venue.status())["final"] != status["executed"] and time.monotonic() < deadline:
-        time.sleep(1)
+        say(f"final {int(status['final']):,}, stored {int(status['stored']):,}")
+        time.sleep(30)
     drained, seconds = int(status["final"]) - int(first["final"]), time.monotonic() - began
     say(f"drained {drained:,} in {seconds:.0f} s; {backlog(status):,} are left")
+    say_peak_memory(venue)
+
+
+def audit(venue):
     began = time.monotonic()
-    audit = venue.run("audit", "--json", "--cluster", venue.cluster_file, "--snapshot", f"file://{venue.folder}/store")
-    say(f"audit passed in {time.monotonic() - began:.0f} s: {json.loads(audit)['transactions']} transactions")
+    options = ["--snapshot", f"file://{venue.folder}/store", "--threads", venue.arguments.audit_threads]
+    report = venue.run("audit", "--json", "--cluster", venue.cluster_file, *options)
+    say(f"audit passed in {time.monotonic() - began:.0f} s: {report.strip()}")
+
+
+STEPS = {
+    "build": build_backlog,
+    "close": offer_the_close,
+    "restart": restart_each_role,
+    "lose": lose_every_disk,
+    "drain": drain,
+    "audit": audit,
+}
 
 
 def main():
@@ -179,13 +214,18 @@ def main():
     parser.add_argument("--executors", type=int, default=8)
     parser.add_argument("--rate", type=int, default=1_500_000, help="at which the backlog is built")
     parser.add_argument("--drain-seconds", type=int, default=7200, help="after which the audit checks what is final")
+    parser.add_argument("--audit-threads", type=int, default=8)
+    parser.add_argument("--replicas", type=int, default=3, help="of the sequencer, the archive and the ledger")
+    parser.add_argument("--base-port", type=int, default=27_600)
+    parser.add_argument("--dir", type=Path, help="the venue's folder, which is kept")
+    parser.add_argument("--steps", nargs="+", choices=STEPS, default=list(STEPS))
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
-        venue = Venue(arguments, Path(folder))
+        venue = Venue(arguments, arguments.dir or Path(folder))
         try:
-            venue.start()
-            for step in build_backlog, restart_each_role, lose_every_disk, drain:
-                step(venue)
+            say("started: " + venue.start())
+            for step in arguments.steps:
+                STEPS[step](venue)
         finally:
             venue.stop()
 
