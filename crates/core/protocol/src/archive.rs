@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_clearing::{AccountId, AssetId, Outcome, Packed, Seq, TooOld, Transaction, Write};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, TooOld, Transaction, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -122,6 +122,8 @@ pub enum Lookup {
     Statement(StatementQuery),
     /// The transaction that has this number in a stream, however old, once the archive has reached `min_seq`.
     Reference { stream: StreamId, number: u64, min_seq: Seq },
+    /// How far a broker other than the venue may move on from `from` without passing an entry that it would see.
+    Skip { broker: BrokerId, from: Seq },
 }
 
 /// Transactions with consecutive sequence numbers, and their results.
@@ -149,6 +151,7 @@ pub enum LookupResult {
     Reference(Option<Seq>),
     /// It was pruned. History is kept from this sequence number on.
     Pruned(Seq),
+    Skip(Seq),
 }
 
 /// How far an archive has come.

@@ -48,6 +48,7 @@ impl Query {
                 Lookup::History { .. }
                 | Lookup::Entries { .. }
                 | Lookup::Statement(_)
+                | Lookup::Skip { .. }
                 | Lookup::Reference { .. },
             )
             | Self::Proof(..) => HEDGE_PAGE,

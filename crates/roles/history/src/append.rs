@@ -16,6 +16,7 @@ use crate::{
     agreement::agree_on_end,
     index::{
         Manifest, Span,
+        brokers::{self, Brokers, Gatherer},
         catalog::{Catalog, commit},
         lines::{Lines, UnsortedLines},
         references::{self, References},
@@ -34,6 +35,7 @@ struct Draft {
     legs: Bytes,
     lines: UnsortedLines,
     references: Vec<references::Row>,
+    brokers: Vec<brokers::Row>,
 }
 
 /// Whether the next range has its file of transactions already.
@@ -92,6 +94,7 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
     let (mut transactions, mut legs) = (transactions::Writer::new(), legs::Writer::new());
     let mut lines = UnsortedLines::default();
     let (mut references, mut listed, mut dates) = (Vec::new(), Vec::new(), Vec::new());
+    let mut brokers = Gatherer::new(&snapshot.catalog.carriers);
     let mut last = snapshot.catalog.stored();
     for entry in snapshot.unstored(|_| true) {
         assert_eq!(entry.seq.0, last.0 + 1, "the tail follows the store without a gap");
@@ -107,10 +110,12 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
             date = entry.date;
             dates.push((entry.seq, date));
         }
+        brokers.note_entry(&entry);
         let mut place = 0;
         let take = |leg| {
             legs.push(&entry, place, &leg);
             place += 1;
+            brokers.note_leg(&entry, &leg);
             lines.push(&entry, leg);
         };
         entry.for_each_leg(|asset| terms.get(&asset).copied(), take);
@@ -125,13 +130,24 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
     }
     assert!(first <= last && (sizes.is_some() || last == limit), "the tail holds what is to be stored");
     let (span, files) = (Span { first, last }, vec![first]);
-    let run = Manifest { span, level: 0, files, listed, dates, lines: Vec::new(), references: Vec::new() };
-    Draft { run, transactions: transactions.finish(), legs: legs.finish(), lines, references }
+    let (brokers, opened) = brokers.finish();
+    let run = Manifest {
+        span,
+        level: 0,
+        files,
+        listed,
+        dates,
+        opened,
+        lines: Vec::new(),
+        references: Vec::new(),
+        brokers: Vec::new(),
+    };
+    Draft { run, transactions: transactions.finish(), legs: legs.finish(), lines, references, brokers }
 }
 
 /// Stores all that follows from a range's file of transactions.
 fn complete(snapshot: &Snapshot, draft: Draft, sizes: Sizes) -> io::Result<Manifest> {
-    let Draft { mut run, legs, lines, mut references, .. } = draft;
+    let Draft { mut run, legs, lines, mut references, brokers, .. } = draft;
     let files = &snapshot.files;
     files.store.create(&legs::key(run.span.first), legs)?;
     run.lines =
@@ -139,6 +155,7 @@ fn complete(snapshot: &Snapshot, draft: Draft, sizes: Sizes) -> io::Result<Manif
     references.sort_unstable();
     run.references =
         SortedWriter::<References, _>::new(files, run.span, sizes.layout()).write_all(references)?;
+    run.brokers = SortedWriter::<Brokers, _>::new(files, run.span, sizes.layout()).write_all(brokers)?;
     commit(&*files.store, &run)?;
     Ok(run)
 }

@@ -8,7 +8,7 @@
 //! | `tail` | holds what is executed and not yet stored |
 //! | `writer`, `agreement`, `append` | decide when to store the next range and where it ends, and store it |
 //! | `tables` | the files that SQL engines read |
-//! | `index`, `merger` | the same history sorted by account and by reference, and its upkeep |
+//! | `index`, `merger` | the same history sorted by account, by reference and by broker, and its upkeep |
 //! | `readers`, `snapshot`, `statement` | answer questions from the store and the tail together |
 //!
 //! The historian has no state but what is in the store, and all slow work is done by its workers.

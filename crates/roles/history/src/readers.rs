@@ -37,6 +37,7 @@ pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
         Lookup::Entries { from, .. } => Some(from),
         Lookup::Statement(query) => Some(query.to),
         Lookup::Reference { min_seq, .. } => Some(min_seq),
+        Lookup::Skip { .. } => Some(Seq(0)),
         _ => None,
     }
 }
@@ -57,6 +58,7 @@ fn answer(snapshot: &Snapshot, lookup: &Lookup) -> io::Result<LookupResult> {
                 number,
             })?)
         }
+        Lookup::Skip { broker, from } => LookupResult::Skip(snapshot.skip(broker, from)?),
         _ => unreachable!("only a question with a reach is taken in"),
     })
 }

@@ -2,12 +2,12 @@
 
 use std::{io, sync::Arc, thread};
 
-use keelhaul_clearing::{AssetId, Seq, Terms};
+use keelhaul_clearing::{AssetId, BrokerId, Seq, Terms};
 use keelhaul_protocol::history::{Entry, ExecutedBundle, Reference};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    index::{Manifest, catalog::Catalog, references},
+    index::{Manifest, brokers, catalog::Catalog, references},
     parquet_file::{Files, damaged},
     tables::transactions,
     tail::Unstored,
@@ -81,6 +81,16 @@ impl Snapshot {
             self.check_file_is_whole(floor)?;
         }
         Ok(found)
+    }
+
+    /// A transaction from `from` on, before which a broker other than the venue has no entry. It is at most the first
+    /// that is not stored, unless `from` is later still.
+    pub fn skip(&self, broker: BrokerId, from: Seq) -> io::Result<Seq> {
+        let runs = &self.catalog.runs;
+        let runs = &runs[runs.partition_point(|run| run.span.last < from)..];
+        let blocks = self.read_each(runs, |run| brokers::next_block(&self.files, run, broker, from))?;
+        let before = blocks.into_iter().flatten().next().map(|last| last.0 - brokers::BLOCK_LENGTH);
+        Ok(from.max(Seq(before.unwrap_or(self.catalog.stored().0) + 1)))
     }
 
     /// Fails unless the file of a stored transaction has all the rows that the index was made from.

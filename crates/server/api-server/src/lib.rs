@@ -25,6 +25,7 @@ mod metered_body;
 mod metrics;
 mod service;
 mod session;
+mod skipper;
 mod turns;
 mod typed;
 

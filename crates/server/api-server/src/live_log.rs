@@ -27,6 +27,7 @@ use crate::{
     broker_quota::Work,
     entries::{STRETCH_ENTRIES_MAX, Stretch, bundles, entries_from},
     service::Service,
+    skipper::Skipper,
 };
 
 /// How many of the newest entries are kept: about a second's at the close, in 20 MB.
@@ -169,6 +170,7 @@ pub struct Follower {
     service: Service,
     broker: BrokerId,
     news: watch::Receiver<Result<(), Failure>>,
+    skipper: Skipper,
 }
 
 impl Follower {
@@ -180,23 +182,26 @@ impl Follower {
             tokio::spawn(run(service.clone()));
         }
         log.has_followers.notify_one();
-        Self { service: service.clone(), broker, news }
+        Self { service: service.clone(), broker, news, skipper: Skipper::new(broker) }
     }
 
-    /// A stretch that holds a transaction, once that is executed.
+    /// A stretch that holds a transaction, once that is executed. Or else a later stretch, if the broker has no entry
+    /// in between.
     pub async fn stretch_with(&mut self, seq: Seq) -> Result<Arc<Stretch>, Failure> {
         let log = self.service.live_log();
         while seq >= log.shared().next {
             self.news.changed().await.expect("the service keeps the sender");
             self.news.borrow_and_update().clone()?;
         }
-        match log.find(seq) {
-            Some(stretch) => Ok(stretch),
-            None => self.fetch(seq).await,
-        }
+        let stretch = match log.find(seq) {
+            Some(stretch) => stretch,
+            None => self.fetch(seq).await?,
+        };
+        self.skipper.note(&stretch);
+        Ok(stretch)
     }
 
-    async fn fetch(&self, from: Seq) -> Result<Arc<Stretch>, Failure> {
+    async fn fetch(&mut self, from: Seq) -> Result<Arc<Stretch>, Failure> {
         // A broker's followers queue behind each other before they queue behind other brokers'.
         let service = loop {
             match self.service.with_permit(self.broker, Work::Lookup).await {
@@ -205,6 +210,8 @@ impl Follower {
             }
         };
         let log = service.live_log();
+        let executed = Seq(log.shared().next.0 - 1);
+        let from = self.skipper.skip(&service, from, executed).await;
         let behind = log.shared().next.0 - from.0;
         let _turn = log.turns[usize::from(behind > NEAR_ENTRIES)].acquire().await;
         // Those ahead in the queue have often just fetched it.

@@ -172,6 +172,16 @@ fn dishonest() -> History {
 }
 
 #[test]
+fn an_audit_can_join_the_chain_at_the_newest_snapshot() {
+    let stage = settle(History::new(traffic(13, 800), repeat(100)), 9000);
+    let (store, mut chain) = (store_of(&stage.history, [2, 5]), stage.chain().clone());
+    let mut joined = Audit::start_at_newest(&mut chain, &store).unwrap();
+    while joined.step().unwrap().is_some() {}
+    let summary = joined.summary();
+    assert_eq!((summary.first_batch, summary.batches), (6, stage.history.headers.len() as u64));
+}
+
+#[test]
 fn a_wrong_batch_is_found_from_a_snapshot_and_in_ranges() {
     let stage = settle(dishonest(), 9000);
     let store = store_of(&stage.history, [10, 20, 30]);

@@ -213,6 +213,8 @@ impl<'a> Responder<'a> {
             }
             Lookup::Roots(batch) => self.roots(batch, io),
             Lookup::Reference { ref stream, number, min_seq } => self.reference(stream, number, min_seq)?,
+            // The historian cannot reach its index just now, so nothing can be passed over.
+            Lookup::Skip { from, .. } => Some(LookupResult::Skip(from)),
             Lookup::Entries { .. } | Lookup::Statement(_) => None,
         })
     }

@@ -9,7 +9,7 @@ use keelhaul_clearing::{AssetId, Date, Seq, Terms};
 use keelhaul_store::Store;
 use rustc_hash::FxHashMap;
 
-use super::{FOLDER, MANIFESTS, Manifest, Span};
+use super::{FOLDER, MANIFESTS, Manifest, Span, brokers::Carriers};
 use crate::parquet_file::{seal, unseal};
 
 #[derive(Clone, Debug, Default)]
@@ -18,6 +18,8 @@ pub(crate) struct Catalog {
     pub runs: Vec<Arc<Manifest>>,
     /// Every bond and fund that was listed in them.
     pub terms: Arc<FxHashMap<AssetId, Terms>>,
+    /// Every account that was opened in them.
+    pub carriers: Arc<Carriers>,
 }
 
 impl Catalog {
@@ -56,6 +58,13 @@ impl Catalog {
         let listed = fresh.runs.iter().flat_map(|run| &run.listed);
         let is_same = listed.clone().count() == self.terms.len();
         fresh.terms = if is_same { self.terms.clone() } else { Arc::new(listed.copied().collect()) };
+        // So are accounts.
+        let opened = fresh.runs.iter().flat_map(|run| &run.opened);
+        if opened.clone().count() == self.carriers.opening_count() {
+            fresh.carriers = self.carriers.clone();
+        } else {
+            Arc::make_mut(&mut fresh.carriers).extend(opened.copied());
+        }
         Ok(fresh)
     }
 
@@ -65,6 +74,9 @@ impl Catalog {
         assert_eq!(run.span.first.0, self.stored().0 + 1, "runs leave no gap");
         if !run.listed.is_empty() {
             Arc::make_mut(&mut self.terms).extend(run.listed.iter().copied());
+        }
+        if !run.opened.is_empty() {
+            Arc::make_mut(&mut self.carriers).extend(run.opened.iter().copied());
         }
         self.runs.push(Arc::new(run));
     }

@@ -7,6 +7,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, io, sync::Arc};
 
 use super::{
     Manifest, Span,
+    brokers::{self, Brokers},
     catalog::{Catalog, commit},
     lines::{self, Lines},
     references::{self, References},
@@ -32,6 +33,7 @@ pub(crate) struct Merge {
     inputs: Vec<Arc<Manifest>>,
     lines: TableMerge<Lines, { lines::WIDTH }>,
     references: TableMerge<References, { references::WIDTH }>,
+    brokers: TableMerge<Brokers, { brokers::WIDTH }>,
 }
 
 impl Merge {
@@ -41,6 +43,7 @@ impl Merge {
             inputs: inputs.to_vec(),
             lines: TableMerge::begin(files, inputs, layout)?,
             references: TableMerge::begin(files, inputs, layout)?,
+            brokers: TableMerge::begin(files, inputs, layout)?,
         })
     }
 
@@ -50,7 +53,7 @@ impl Merge {
 
     /// Moves about this many rows, and gives the merge back unless it is finished and committed.
     pub fn step(mut self, rows: usize) -> io::Result<Option<Self>> {
-        if !self.lines.step(rows)? || !self.references.step(rows)? {
+        if !self.lines.step(rows)? || !self.references.step(rows)? || !self.brokers.step(rows)? {
             return Ok(Some(self));
         }
         let inputs = self.inputs.iter();
@@ -59,9 +62,11 @@ impl Merge {
             level: self.inputs[0].level + 1,
             files: inputs.clone().flat_map(|run| &run.files).copied().collect(),
             listed: inputs.clone().flat_map(|run| &run.listed).copied().collect(),
+            opened: inputs.clone().flat_map(|run| &run.opened).copied().collect(),
             dates: inputs.flat_map(|run| &run.dates).copied().collect(),
             lines: self.lines.output.finish()?,
             references: self.references.output.finish()?,
+            brokers: self.brokers.output.finish()?,
         };
         commit(&*self.files.store, &merged)?;
         Ok(None)

@@ -1,12 +1,13 @@
-//! The index: all history sorted by account, for statements, and by reference, for lookups.
+//! The index: all history sorted by account, for statements; by reference, for lookups; and by broker, for feeds.
 //!
 //! It is a log-structured merge tree in the store. Each range that is stored adds one *sorted run*, and whenever
 //! enough runs of one level have gathered they are merged into one of the next. So the number of runs grows with
 //! the logarithm of the history's length, and a question reads about one row group in each.
 //!
-//! A run's `lines` and `references` are `sorted` tables of one or more files, its *parts*. Its [`Manifest`] is
+//! A run's `lines`, `references` and `brokers` are `sorted` tables of one or more files, its *parts*. Its [`Manifest`] is
 //! written last, and makes it count. The `catalog` is the set of runs that covers all that is stored.
 
+pub(crate) mod brokers;
 pub(crate) mod catalog;
 pub(crate) mod lines;
 pub(crate) mod merge;
@@ -68,8 +69,12 @@ pub(crate) struct Manifest {
     pub listed: Vec<(AssetId, Terms)>,
     /// Each transaction in its span that moved the business date, with the new date.
     pub dates: Vec<(Seq, Date)>,
+    /// The accounts that were opened in its span.
+    pub opened: Vec<brokers::Opening>,
     /// The first key of each part of its lines.
     pub lines: Vec<Key>,
     /// The same for its references.
     pub references: Vec<Key>,
+    /// The same for its brokers.
+    pub brokers: Vec<Key>,
 }

@@ -6,7 +6,7 @@ mod rig;
 use std::{sync::Arc, time::Duration};
 
 use book::Book;
-use keelhaul_clearing::{AccountId, BrokerId, Date, Operation, Seq, Transaction};
+use keelhaul_clearing::{AccountId, BrokerId, Date, Operation, Seq, Transaction, json};
 use keelhaul_history::{Destination, Historian};
 use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
@@ -153,6 +153,84 @@ fn every_entry_comes_back_from_the_store_as_it_went_in() {
         let (read, written) =
             (read.iter().flat_map(|it| it.entries()), rig.book.bundles.iter().flat_map(|it| it.entries()));
         read.zip(written).for_each(|(read, written)| assert_eq!(read, written));
+    }
+}
+
+#[test]
+fn a_broker_skips_every_block_in_which_it_has_nothing_and_never_an_entry() {
+    const BLOCK: usize = 4_096;
+    let parse = |text: &str| json::parse(text.as_bytes(), Some(BrokerId::VENUE)).unwrap();
+    let mut transactions = vec![parse(r#"{"op":"set_date_limit","days":1}"#); 7 * BLOCK];
+    let script = [
+        (0, r#"{"op":"open_accounts","first":10,"count":2,"broker":1}"#),
+        (1, r#"{"op":"open_accounts","first":12,"broker":2}"#),
+        (2, r#"{"op":"list_asset","asset":1,"symbol":"C","kind":"cash"}"#),
+        (
+            3,
+            r#"{"op":"list_asset","asset":2,"symbol":"F","kind":"fund","cash":1,"issuer":11,"price":1000000}"#,
+        ),
+        (4, r#"{"op":"issue","asset":1,"first":12,"amount":50}"#),
+        (5, r#"{"op":"issue","asset":2,"first":11,"amount":50}"#),
+        // Broker 1 is concerned by a leg alone, by a name alone, and as the submitter alone.
+        (2 * BLOCK - 1, r#"{"op":"subscribe","by":2,"account":12,"asset":2,"cash_amount":5}"#),
+        (3 * BLOCK, r#"{"op":"transfer","by":2,"from":12,"to":10,"asset":1,"amount":999}"#),
+        (5 * BLOCK + 9, r#"{"op":"transfer","by":1,"from":77,"to":78,"asset":1,"amount":1}"#),
+    ];
+    script.into_iter().for_each(|(place, text)| transactions[place] = parse(text));
+    let mut rig = Rig::new(Book::new(transactions, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    // A historian that starts halfway must learn from the store who carries each account.
+    for count in [BLOCK as u64, u32::MAX.into()] {
+        rig.historians[0] = rig.start(0);
+        rig.execute(count);
+        rig.run_for(10 * SLOT);
+    }
+    assert!(rig.historians[0].stored() == rig.book.end() && rig.metric(0, "history_merges_total") > 0);
+
+    let (first, second) =
+        ([0, 3, 5, 2 * BLOCK - 1, 3 * BLOCK, 5 * BLOCK + 9], [1, 4, 2 * BLOCK - 1, 3 * BLOCK]);
+    for (broker, places) in [(1, &first[..]), (2, &second), (3, &[])] {
+        for place in (0..7).flat_map(|block| [block * BLOCK, block * BLOCK + 7, (block + 1) * BLOCK - 1]) {
+            let first_from = |from| places.iter().copied().find(|&it| it >= from).unwrap_or(7 * BLOCK);
+            let (block, entry) = (first_from(place / BLOCK * BLOCK) / BLOCK, first_from(place));
+            let lookup = Lookup::Skip { broker: BrokerId(broker), from: Seq(place as u64 + 1) };
+            let Some(LookupResult::Skip(next)) = rig.ask(0, &lookup) else {
+                panic!("no answer to {lookup:?}")
+            };
+            assert!(
+                (place.max(block * BLOCK)..=entry).contains(&(next.0 as usize - 1)),
+                "{lookup:?} gives {next}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_hour_without_the_store_leaves_no_gap_or_repeat_and_takes_bounded_memory() {
+    for condition in [Condition::Away, Condition::Full] {
+        let mut rig = Rig::new(book(1, 16_000, &mut ChaCha8Rng::seed_from_u64(1)), 3);
+        rig.execute(1_000);
+        rig.run_for(5 * SLOT);
+        let stored = rig.historians[0].stored();
+        rig.store.set_condition(condition);
+        for second in 0..3_600 {
+            if second % 10 == 0 {
+                rig.execute(20);
+            }
+            // Each attempt to store encodes a whole file, so there is time for only a few.
+            rig.now += Duration::from_secs(1);
+            if second % 100 == 0 {
+                rig.run_for(SLOT / 4);
+            }
+        }
+        assert_eq!(rig.historians[0].stored(), stored);
+        assert!(
+            rig.historians[0].wanted().is_none(),
+            "the tail is full, and the rest waits in the archive's files"
+        );
+        rig.store.set_condition(Condition::Healthy);
+        rig.execute(u32::MAX.into());
+        rig.run_for(20 * SLOT);
+        assert_tables_are_whole(&rig);
     }
 }
 

@@ -15,6 +15,7 @@ use crate::{
     caller::{Caller, Form},
     entries::{self, STRETCH_ENTRIES_MAX, Stretch},
     service::{Service, stream_id, wrong_reply_kind},
+    skipper::Skipper,
 };
 
 const LIMIT_DEFAULT: u64 = 1_000;
@@ -62,7 +63,9 @@ pub async fn log(
     let mut page = Page { reply, limit, size_bytes: 0, is_full: limit == 0 };
     // A page that does not move says that the log ends here, so the first stretch is read however late it is.
     let has_time = |next| next == start || began.elapsed() < SEARCH_TIME_MAX;
+    let mut skipper = Skipper::new(broker);
     while page.reply.next <= end.0 && !page.is_full && has_time(page.reply.next) {
+        page.reply.next = skipper.skip(service, Seq(page.reply.next), end).await.0;
         // Only the venue sees everything, and so knows how far to read. Others' strides double.
         let (from, missing) = (Seq(page.reply.next), (limit - page.reply.entries.len()) as u64);
         let stride = (from.0 - start).max(LIMIT_DEFAULT);
@@ -77,6 +80,7 @@ pub async fn log(
             continue;
         }
         let stretch = Stretch::fetch(service, from, count).await?;
+        skipper.note(&stretch);
         let known = service.directory().known();
         while !page.is_full {
             match stretch.next_visible(broker, Seq(page.reply.next)) {
