@@ -22,11 +22,6 @@ pub fn run(Args { level, cluster }: Args) -> anyhow::Result<()> {
             say!("The venue is at feature level {} already.", status.feature_level);
             return Ok(());
         }
-        // The gateway would refuse too, but the client would take that for a passing fault, and try for minutes.
-        let too_old = status.nodes.iter().filter(|node| node.up && node.feature_level_max < level.into());
-        let names: Vec<_> = too_old.map(|node| node.name.as_str()).collect();
-        ensure!(names.is_empty(), "feature level {level} needs a later release on {}", names.join(", "));
-
         let operation = Operation::SetFeatureLevel { level: FeatureLevel(level) };
         let transaction = Transaction { by: BrokerId::VENUE, operation };
         for (seq, outcome) in client.new_stream().submit([transaction].into_iter().collect()).await? {

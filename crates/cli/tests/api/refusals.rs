@@ -42,7 +42,7 @@ async fn a_feature_level_that_a_node_does_not_know_is_refused(operator: &Caller)
         json!({"stream": "upgrade", "first": 1, "txs": [{"op": "set_feature_level", "level": level}]});
     until(async || {
         let answer = operator.call_once(reqwest::Method::POST, "/v1/transactions", raise.to_string()).await;
-        let error = assert_refused(answer, 503, "unavailable");
+        let error = assert_refused(answer, 403, "forbidden");
         error["message"].as_str().unwrap().contains("needs a later release on gateway-0").then_some(())
     })
     .await;

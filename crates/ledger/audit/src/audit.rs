@@ -154,7 +154,7 @@ impl<'a> Audit<'a> {
     /// A transaction is vouched for only once one with `ends_batch` has come.
     pub fn step(&mut self) -> Result<Option<Executed>, Error> {
         loop {
-            if let Some(executed) = self.auditor.step()? {
+            if let Some(executed) = self.auditor.step().map_err(Error::TooOld)? {
                 return Ok(Some(executed));
             }
             if self.auditor.reader.is_stopped() || self.auditor.reader.state.link.height >= self.goal {

@@ -12,7 +12,7 @@ pub enum Error {
     Wrong(#[from] InvalidBatch),
     /// The chain holds up to a change of feature level, beyond which this release cannot follow it.
     #[error("could not check: {0}")]
-    TooOld(#[from] TooOld),
+    TooOld(TooOld),
     /// Nothing is proven either way.
     #[error("could not check: {0}")]
     Unchecked(String),

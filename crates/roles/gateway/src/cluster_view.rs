@@ -54,17 +54,20 @@ impl Overview {
         if level <= self.progress.feature_level {
             return Ok(());
         }
-        if !self.has_heard_all_reports {
-            return Err(Code::Unavailable
-                .because("this gateway has just started, and does not know yet which nodes are up"));
+        let is_too_old = |node: &&NodeView| {
+            // A sequencer that leads is known to be up before it has reported.
+            node.is_up && !node.report.version.is_empty() && node.report.feature_level_max < level
+        };
+        let names: Vec<_> = self.nodes.iter().filter(is_too_old).map(|node| node.id.to_string()).collect();
+        if !names.is_empty() || level > FeatureLevel::SUPPORTED {
+            let names = if names.is_empty() { "this gateway".to_owned() } else { names.join(", ") };
+            return Err(Code::Forbidden
+                .because(format_args!("feature level {level} needs a later release on {names}")));
         }
-        let too_old = self.nodes.iter().filter(|node| node.is_up && node.report.feature_level_max < level);
-        let names: Vec<_> = too_old.map(|node| node.id.to_string()).collect();
-        if names.is_empty() {
-            return Ok(());
+        if !self.has_heard_all_reports || !self.is_connected {
+            return Err(Code::Unavailable.because("this gateway does not know just now which nodes are up"));
         }
-        let names = names.join(", ");
-        Err(Code::Unavailable.because(format_args!("feature level {level} needs a later release on {names}")))
+        Ok(())
     }
 }
 
