@@ -13,13 +13,17 @@ use keelhaul_protocol::{
 
 use crate::peers::{self, Peers, send};
 
-/// How long a source of blocks may bring nothing before the next is asked.
-const BLOCKS_TIMEOUT: Duration = Duration::from_millis(150);
+/// A source of blocks may bring nothing for this many times as long as its last blocks took, before the next is asked.
+const TIMEOUT_FACTOR: u32 = 4;
+/// Brokers that lose a gateway wait for the archives to tell them their results, and a resolver may be lost with it.
+const TIMEOUT_MIN: Duration = Duration::from_millis(30);
+const TIMEOUT_MAX: Duration = Duration::from_millis(150);
 
 pub(crate) struct BlockFetcher {
     resolvers: Vec<NodeId>,
-    /// Picks the resolver. It moves on only when one fails to deliver.
+    /// Picks the resolver that last delivered. It moves on when that one fails to.
     resolver_turn: usize,
+    delivered_at: Time,
     retry_at: Time,
 }
 
@@ -29,6 +33,7 @@ impl BlockFetcher {
         Self {
             resolvers: topology.of(Role::Resolver).collect(),
             resolver_turn: id.index.into(),
+            delivered_at: Time::ZERO,
             retry_at: Time::ZERO,
         }
     }
@@ -52,7 +57,11 @@ impl BlockFetcher {
             (Some(first), Some(last)) if first.index == stored.next() => last.index,
             _ => return Vec::new(),
         };
-        self.retry_at = io.now() + BLOCKS_TIMEOUT;
+        let took = io.now() - std::mem::replace(&mut self.delivered_at, io.now());
+        self.retry_at = io.now() + (took * TIMEOUT_FACTOR).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
+        if let Some(turn) = self.resolvers.iter().position(|&resolver| resolver == from) {
+            self.resolver_turn = turn;
+        }
         if from.role == Role::Resolver || peers.matching(|peer| peer.stored.index > after).contains(&from) {
             send(io, from, ArchiveMessage::GetBlocks { after });
         } else {
@@ -65,7 +74,7 @@ impl BlockFetcher {
     /// Turns to other sources if none has delivered, and says when to look again.
     pub fn advance(&mut self, stored: LogIndex, peers: &Peers, io: &mut dyn Io) -> Time {
         if io.now() >= self.retry_at {
-            self.retry_at = io.now() + BLOCKS_TIMEOUT;
+            self.retry_at = io.now() + TIMEOUT_MAX;
             self.resolver_turn += 1;
             self.ask_resolver(stored, io);
             ask_peer(stored, peers, io);

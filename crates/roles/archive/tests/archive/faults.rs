@@ -41,6 +41,21 @@ fn a_restart_reads_only_what_follows_the_checkpoint() {
     rig.examine(0).unwrap();
 }
 
+/// The results of repeated requests come from the archives, and a site takes a gateway and a resolver with it.
+#[test]
+fn archives_turn_to_the_other_resolver_sooner_than_a_leader_is_replaced() {
+    for (lost, idle_ms) in [(0, 100), (1, 100), (0, 250), (1, 250)] {
+        let mut rig = Rig::new(1, 40, Settings::small());
+        rig.world.run_for(Duration::from_millis(idle_ms));
+        rig.play(20);
+        rig.world.kill(node(Role::Resolver, lost));
+        rig.play(12);
+        for index in ARCHIVES {
+            assert!(rig.metric(index, "stored_index") > 24, "archive {index} without resolver {lost}");
+        }
+    }
+}
+
 fn emptied_archive() -> Rig {
     let mut rig = Rig::new(2, 800, Settings::small());
     rig.play_out();
