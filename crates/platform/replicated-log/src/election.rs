@@ -17,6 +17,7 @@ use raft::{
 };
 
 use crate::{
+    log::Position,
     member::{Member, peer_of},
     wire::{Incarnation, Peer, PeerMessage},
 };
@@ -56,6 +57,8 @@ pub struct Election {
     campaign_at: Duration,
     heartbeat: Periodic,
     followers: BTreeMap<Peer, Follower>,
+    /// The term in which each peer last voted for this replica, and where its log ended then.
+    voters: BTreeMap<Peer, (u64, Position)>,
     handover_delay: Backoff,
     leader_heard_at: Duration,
     /// The furthest that a leader has said the log is committed.
@@ -74,6 +77,7 @@ impl Election {
             campaign_at: Duration::ZERO,
             heartbeat: Periodic::new(member.timers.heartbeat),
             followers: BTreeMap::new(),
+            voters: BTreeMap::new(),
             handover_delay: Backoff::new(HANDOVER_DELAY_MIN, HANDOVER_DELAY_MAX),
             leader_heard_at: Duration::ZERO,
             leader_committed: 0,
@@ -83,7 +87,7 @@ impl Election {
 
     /// Hands a peer's message to Raft, and sets the timers by what it did.
     pub fn step(&mut self, member: &mut Member, message: Message, incarnation: Incarnation) {
-        let Message { msg_type: kind, from, term, commit, .. } = message;
+        let Message { msg_type: kind, from, term, commit, reject, log_term, index, .. } = message;
         let context = message.context.clone();
         let is_ignored = match kind {
             MessageType::MsgRequestPreVote => {
@@ -98,12 +102,17 @@ impl Election {
         if is_ignored || member.raft.step(message).is_err() {
             return;
         }
+        let last =
+            Position { term: member.raft.raft_log.last_term(), index: member.raft.raft_log.last_index() };
         let answer = member.raft.msgs.get_mut(queued_before);
         let is_granted = answer.as_ref().is_some_and(|answer| !answer.reject);
         match kind {
             MessageType::MsgRequestVote => {
-                // The answer names the incarnation that asked.
-                answer.into_iter().for_each(|answer| answer.context = context.clone());
+                // The answer names the incarnation that asked, and says where this log ends.
+                if let Some(answer) = answer {
+                    answer.context = context;
+                    (answer.log_term, answer.index) = (last.term, last.index);
+                }
                 if is_granted {
                     self.campaign_after(member, member.timers.timeout());
                 }
@@ -111,6 +120,9 @@ impl Election {
             MessageType::MsgRequestPreVote if is_granted => self.yield_to(member, from),
             // Stragglers from a term that is over must not put off the next election.
             _ if term != member.raft.term || term == self.resigned_term => {}
+            MessageType::MsgRequestVoteResponse if !reject && state_before == StateRole::Candidate => {
+                self.voters.insert(from, (term, Position { term: log_term, index }));
+            }
             MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot => {
                 self.leader_committed = self.leader_committed.max(commit);
                 self.on_leader_heard(member, from);
@@ -201,13 +213,18 @@ impl Election {
         self.campaign_at = self.campaign_at.max(planned);
     }
 
-    fn on_state_change(&mut self, member: &Member, before: StateRole) {
+    fn on_state_change(&mut self, member: &mut Member, before: StateRole) {
         if member.is_leader() {
             tracing::info!(term = member.raft.term, "elected leader");
             // Every follower gets a full timeout in which to answer.
             let fresh = Follower { heard_at: member.now(), steady_since: member.now() };
             self.followers = member.peers.iter().map(|&peer| (peer, fresh)).collect();
             self.last_leader = member.raft.id;
+            for (&voter, &(term, last)) in &self.voters {
+                if term == member.raft.term {
+                    member.replicate_after(voter, last);
+                }
+            }
             return;
         }
         if before == StateRole::Leader {

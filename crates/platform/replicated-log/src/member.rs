@@ -7,10 +7,13 @@ use std::{
 
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{Fatal, Io, NodeId, Topology};
-use raft::{INVALID_ID, ProgressState, Raft, StateRole, eraftpb::Message};
+use raft::{
+    INVALID_ID, ProgressState, Raft, StateRole,
+    eraftpb::{Message, MessageType},
+};
 
 use crate::{
-    log::{Log, weight},
+    log::{Log, Position, weight},
     raft_storage::RaftStorage,
     settings::Settings,
     timers::Timers,
@@ -89,6 +92,19 @@ impl Member {
     pub fn step_down(&mut self, term: u64) {
         assert!(term >= self.raft.term, "terms only grow");
         self.raft.become_follower(term, INVALID_ID);
+    }
+
+    /// Spares a new leader the round trip in which it would probe where a follower's log ends, if that end is in its
+    /// own log. This is only a guess at what to send: the follower checks it, and counts once it has answered.
+    pub fn replicate_after(&mut self, follower: Peer, last: Position) {
+        if !self.raft.raft_log.match_term(last.index, last.term) {
+            return;
+        }
+        let progress = self.raft.mut_prs().get_mut(follower).expect("only members vote");
+        progress.become_replicate();
+        progress.next_idx = last.index + 1;
+        self.raft.msgs.retain(|probe| (probe.to, probe.msg_type) != (follower, MessageType::MsgAppend));
+        self.raft.send_append(follower);
     }
 
     /// Bounds what an append, and those after it, put on the link to a follower that is behind.

@@ -12,12 +12,16 @@ use keelhaul_protocol::{Fatal, Histogram, Io};
 use raft::eraftpb::{Message, MessageType};
 
 use crate::{
-    log::Entry,
+    log::{Entry, weight},
     member::Member,
     raft_storage,
     settings::Settings,
     wire::{Incarnation, PeerMessage, RaftMessage},
 };
+
+/// A follower can acknowledge only whole messages, and a link that was idle, as a new leader's are, carries little in its
+/// first round trips. In pieces of about this size, the oldest entries do not wait for the youngest to cross it.
+const PIECE_BYTES: usize = 16 << 10;
 
 /// Proof that all which this replica may promise in this turn is on the disk: its term, its vote, and unless it leads,
 /// every entry.
@@ -102,11 +106,10 @@ impl Persistence {
                 MessageType::MsgAppend => {
                     member.pace(&mut message);
                     let identity = (message.term, message.index, message.entries.len(), message.commit);
-                    let encode = || PeerMessage::Raft(RaftMessage::pack(&message)).encode();
-                    io.send(
-                        member.node_of(message.to),
-                        encoded.entry(identity).or_insert_with(encode).clone(),
-                    );
+                    let to = member.node_of(message.to);
+                    for piece in encoded.entry(identity).or_insert_with(|| encode_in_pieces(message)).iter() {
+                        io.send(to, piece.clone());
+                    }
                 }
                 MessageType::MsgHeartbeat => send(member, &message, io),
                 MessageType::MsgSnapshot => {
@@ -173,6 +176,23 @@ fn save(member: &mut Member) -> Result<(), Fatal> {
         member.raft.raft_log.stable_entries(last.index, last.term);
     }
     Ok(())
+}
+
+/// Encodes an append as several that follow each other.
+fn encode_in_pieces(mut append: Message) -> Vec<keelhaul_protocol::Message> {
+    let mut entries = std::mem::take(&mut append.entries).into_iter().peekable();
+    let mut pieces = Vec::new();
+    loop {
+        let mut bytes = 0;
+        while let Some(entry) = entries.next_if(|_| bytes < PIECE_BYTES) {
+            bytes += weight(&entry.data);
+            append.entries.push(entry);
+        }
+        pieces.push(PeerMessage::Raft(RaftMessage::pack(&append)).encode());
+        let (Some(last), Some(_)) = (append.entries.pop(), entries.peek()) else { return pieces };
+        (append.log_term, append.index) = (last.term, last.index);
+        append.entries.clear();
+    }
 }
 
 fn send(member: &Member, message: &Message, io: &mut dyn Io) {

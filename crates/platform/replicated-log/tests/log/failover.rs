@@ -176,6 +176,44 @@ fn followers_that_come_back_or_lose_track_of_time_disturb_nobody() {
     assert_eq!(cluster.elections(), 1);
 }
 
+/// With sites far apart, each round trip is a large part of a failover.
+#[test]
+fn a_new_leader_commits_a_proposal_in_one_round_trip() {
+    let mut cluster = Cluster::new(3, 0);
+    let delay = Duration::from_millis(10);
+    cluster.world.set_network_conditions(NetworkConditions { delay, ..NetworkConditions::RELIABLE });
+    cluster.load_for(100);
+    let [leader, next] = cluster.ranks();
+    cluster.world.kill(node(leader));
+    cluster.until("the next in turn is elected", |cluster| {
+        cluster.host(next).unwrap().replica.leader() == Some(node(next))
+    });
+    let index = cluster.world.call(node(next), |host: &mut Host, _| host.replica.propose("first".into()));
+    cluster.world.run_for(3 * delay);
+    assert!(cluster.committed() >= index.flatten().unwrap());
+}
+
+/// A link that was idle carries only so much in a round trip, so the first entries must not wait for the last.
+#[test]
+fn a_large_batch_crosses_to_the_followers_in_small_pieces() {
+    let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+    let [leader] = cluster.ranks();
+    let largest = Rc::new(Cell::new(0));
+    let seen = largest.clone();
+    cluster.world.set_filter(move |_, _, message| {
+        if let Message::Consensus(bytes) = message {
+            seen.set(seen.get().max(bytes.len()));
+        }
+        Delivery::Pass
+    });
+    let propose =
+        |host: &mut Host| (0..100).filter_map(|_| host.replica.propose(vec![1; 2_000].into())).last();
+    let last = cluster.world.call(node(leader), |host: &mut Host, _| propose(host));
+    cluster.world.run_for(Duration::from_millis(10));
+    assert!(cluster.committed() >= last.flatten().unwrap());
+    assert!(largest.get() < 20_000, "{} bytes", largest.get());
+}
+
 /// A flood of copies once stalled each leader in turn for as long as it takes to be replaced.
 #[test]
 fn a_follower_that_wakes_is_sent_what_it_missed_about_once() {
