@@ -24,6 +24,10 @@ const FIRST_LATENESS: Duration = Duration::from_millis(4);
 /// No chunk is given longer than this beyond its work, however late chunks have been.
 const LATENESS_MAX: Duration = Duration::from_millis(150);
 
+/// While this site has executors, one in another gets work only if it was heard this lately. A lost site must not be
+/// given the pile that its loss has caused. One that is well qualifies with each heartbeat, and then with each result.
+const REMOTE_SILENCE_MAX: Duration = timing::EXECUTOR_HEARTBEAT_PERIOD.checked_div(2).unwrap();
+
 /// One chunk in so many goes to the executor that has been idle longest, so that each is measured again now and
 /// then, and has the rules compiled before the load rises.
 const PROBE_PERIOD: u64 = 16;
@@ -190,7 +194,11 @@ impl ExecutorPool {
     ) -> Option<NodeId> {
         let chunks_max = CHUNKS_PER_EXECUTOR + u32::from(urgency == Urgency::Urgent);
         let fit = self.copies.iter().flatten().map(|id| (*id, &self.members[id]));
+        let has_local = fit.clone().any(|(_, member)| !member.is_remote && !member.is_suspended);
+        let may_be_lost =
+            |member: &Member| has_local && member.is_remote && now > member.heard_at + REMOTE_SILENCE_MAX;
         let with_room = fit
+            .filter(|(_, member)| !may_be_lost(member))
             .filter(|&(id, member)| member.chunks < chunks_max && !member.is_suspended && !is_excluded(id));
         let rank = |member: &Member| match (member.chunks, urgency) {
             (0, Urgency::Ordinary) if self.bookings.is_multiple_of(PROBE_PERIOD) => member.free_at,

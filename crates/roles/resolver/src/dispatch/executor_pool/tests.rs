@@ -83,6 +83,17 @@ fn work_leaves_the_site_only_when_it_has_no_room() {
 }
 
 #[test]
+fn work_waits_for_room_here_rather_than_go_to_a_site_that_has_been_silent_through_an_election() {
+    let (mut pool, now) = (pool(Site(1)), Time::from_millis(70));
+    for _ in 0..CHUNKS_PER_EXECUTOR {
+        pool.book(executor(0), COST, true, now);
+    }
+    assert_eq!(pool.pick(COST, Urgency::Ordinary, |_| false, now), None);
+    pool.hear(executor(1), now);
+    assert_eq!(pool.pick(COST, Urgency::Ordinary, |_| false, now), Some(executor(1)));
+}
+
+#[test]
 fn an_executor_that_was_late_gets_nothing_until_it_is_heard() {
     let mut pool = pool(Site(1));
     let (attempt, usual) = pool.book(executor(0), COST, true, Time::ZERO).unwrap();
