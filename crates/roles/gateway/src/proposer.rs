@@ -33,9 +33,9 @@ const COMMIT_TIME_WEIGHT: f64 = 1.0 / 16.0;
 const COMMIT_TIME_SAMPLE_MAX: Duration = Duration::from_millis(100);
 /// A relay that was the quicker way is used for this long more.
 const RELAY_LEASE: Duration = Duration::from_millis(500);
-/// A pile of fewer than this holds up nobody, and goes in one message. Of many small messages, a bad network would lose
-/// or swap one nearly every time, and the leader takes none after a gap.
-const REPLAY_TRANSACTIONS_MIN: usize = 512;
+/// A hedge for bundles older than this is not paced. Of many small messages, a bad network loses or swaps one nearly
+/// every time, and the leader takes none after a gap.
+const PACED_HEDGE_AGE_MAX: Duration = Duration::from_millis(100);
 /// A replay runs this many times as fast as the original, so it catches up in a third of the time that was lost.
 const REPLAY_SPEED: u32 = 4;
 /// It begins with this much of the original at once, which is about what is in flight when all is well.
@@ -214,11 +214,17 @@ impl<Ticket> Proposer<Ticket> {
 
     /// A route that begins with the first bundle that is not known to be committed.
     fn replay_to(&self, sequencer: NodeId, now: Time) -> Route {
-        let jobs = self.uncommitted_from(0).flat_map(|sent| &sent.jobs);
-        let is_large = jobs.map(|job| job.task.size().0).sum::<usize>() >= REPLAY_TRANSACTIONS_MIN;
-        let first = if is_large { self.uncommitted_from(0).next() } else { None };
-        let replay = first.map(|first| (now, first.replay_offset));
+        let replay = self.uncommitted_from(0).next().map(|first| (now, first.replay_offset));
         Route { sequencer, next: self.first_uncommitted, replay }
+    }
+
+    /// As [`Self::replay_to`], after a timeout.
+    fn hedge_to(&self, sequencer: NodeId, now: Time) -> Route {
+        let mut route = self.replay_to(sequencer, now);
+        if self.uncommitted_from(0).next().is_some_and(|first| now > first.sent_at + PACED_HEDGE_AGE_MAX) {
+            route.replay = None;
+        }
+        route
     }
 
     /// Sends on each route what is due, and says when more will be.
@@ -332,10 +338,10 @@ impl<Ticket> Proposer<Ticket> {
         if self.commit_timer.fires(now) {
             // The relay has until the next timeout to prove itself.
             let relay = cluster.sequencers.relay(self.hedge_attempts, now);
-            self.relay = relay.map(|relay| (self.replay_to(relay, now), self.commit_timer.due));
+            self.relay = relay.map(|relay| (self.hedge_to(relay, now), self.commit_timer.due));
             // Most commits are only late, and a replay to the leader would hold up the new bundles behind it.
             if relay.is_none() || self.hedge_attempts > 0 {
-                self.direct = Some(self.replay_to(leader, now));
+                self.direct = Some(self.hedge_to(leader, now));
             }
             self.hedge_attempts += 1;
         }

@@ -147,3 +147,12 @@ fn a_gateway_that_was_cut_off_serves_at_full_speed_as_soon_as_it_says_that_it_is
         assert!(scene.world.now() < asked_at + ms(50), "after a cut of {cut_ms} ms");
     }
 }
+
+#[test]
+fn a_heavy_load_gets_through_a_network_that_swaps_messages() {
+    let mut scene = Scene::new(0, 200_000, Settings::default());
+    scene.world.set_network_conditions(NetworkConditions { jitter: ms(5), ..NetworkConditions::RELIABLE });
+    let [summary] = offer(&mut scene, [Load { during_ms: 0..2_000, ..market(40_000) }], |_, _| {});
+    assert_eq!(summary.confirmed(), 80_000, "{summary:?}");
+    assert!(summary.wait_max_ms < 400, "{summary:?}");
+}
