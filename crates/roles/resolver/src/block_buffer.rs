@@ -7,7 +7,7 @@ use std::{
 };
 
 use keelhaul_protocol::{
-    Io, NodeId, Time,
+    Io, NodeId, Role, Time,
     archive::{ArchiveMessage, Block},
     log::{Command, LogIndex, Request},
     timing::LogLimiter,
@@ -15,8 +15,10 @@ use keelhaul_protocol::{
 
 /// With this much that no archive has safe, the resolver stops and gateways come to refuse.
 const FULL_BYTES: usize = 256 << 20;
-/// A reader has one reply on its way at a time, so this must cover some 50 ms at the highest rate.
+/// About 15 ms of blocks at the highest rate.
 const REPLY_BYTES_MAX: usize = 3 << 20;
+/// Sending a full reply and storing it take longer than that, so an archive may have this many on their way.
+const REPLIES_IN_FLIGHT_MAX: usize = 4;
 /// Readers are in no hurry, and fewer messages leave more time for executing.
 const REPLY_GAP: Duration = Duration::from_millis(8);
 const BLOCK_OVERHEAD_BYTES: usize = 400;
@@ -24,7 +26,12 @@ const REQUEST_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Default)]
 struct Reader {
-    wants_after: Option<LogIndex>,
+    /// The last block that it was sent, or that it said it has.
+    sent: LogIndex,
+    /// Where each reply ends that it has not yet asked to go on from.
+    in_flight: VecDeque<LogIndex>,
+    /// Whether it was told that the blocks are gone, and has not asked since.
+    is_turned_away: bool,
     not_before: Time,
 }
 
@@ -96,8 +103,13 @@ impl BlockBuffer {
         spent
     }
 
+    /// Takes a request. One that goes on from a reply acknowledges it, and any other starts afresh.
     pub fn want(&mut self, reader: NodeId, after: LogIndex) {
-        self.readers.entry(reader).or_default().wants_after = Some(after);
+        let reader = self.readers.entry(reader).or_default();
+        match reader.in_flight.iter().position(|&end| end == after) {
+            Some(place) => drop(reader.in_flight.drain(..=place)),
+            None => *reader = Reader { sent: after, not_before: reader.not_before, ..Reader::default() },
+        }
     }
 
     /// Serves the readers whose turn has come, and says when the next one's will.
@@ -105,23 +117,92 @@ impl BlockBuffer {
         let (now, end) = (io.now(), LogIndex(self.after.0 + self.blocks.len() as u64));
         let mut next = Time::MAX;
         for (&node, reader) in &mut self.readers {
-            let Some(after) = reader.wants_after.filter(|&after| after < end) else { continue };
-            if now < reader.not_before {
-                next = next.min(reader.not_before);
+            // The other resolver asks only when it has room, so it gets nothing unasked.
+            let window = if node.role == Role::Archive { REPLIES_IN_FLIGHT_MAX } else { 1 };
+            if reader.sent >= end || reader.in_flight.len() >= window || reader.is_turned_away {
                 continue;
             }
-            let start = after.0.checked_sub(self.after.0).map_or(self.blocks.len(), |start| start as usize);
-            let mut bytes = 0;
-            let fitting = self.blocks.range(start..).take_while(|(_, size)| {
-                bytes += size;
-                bytes - size < REPLY_BYTES_MAX
-            });
-            io.send(node, ArchiveMessage::Blocks(fitting.map(|(block, _)| block.clone()).collect()).into());
-            *reader = Reader {
-                wants_after: None,
-                not_before: if bytes < REPLY_BYTES_MAX { now + REPLY_GAP } else { now },
-            };
+            let is_asking = reader.in_flight.is_empty();
+            if now < reader.not_before {
+                next = if is_asking { next.min(reader.not_before) } else { next };
+                continue;
+            }
+            let start =
+                reader.sent.0.checked_sub(self.after.0).map_or(self.blocks.len(), |start| start as usize);
+            let (mut count, mut bytes) = (0, 0);
+            for (_, size) in self.blocks.range(start..) {
+                (count, bytes) = (count + 1, bytes + size);
+                if bytes >= REPLY_BYTES_MAX {
+                    break;
+                }
+            }
+            let is_full = bytes >= REPLY_BYTES_MAX;
+            if !is_asking && !is_full {
+                continue;
+            }
+            let blocks = self.blocks.range(start..start + count).map(|(block, _)| block.clone());
+            io.send(node, ArchiveMessage::Blocks(blocks.collect()).into());
+            reader.sent.0 += count as u64;
+            reader.is_turned_away = count == 0;
+            reader.in_flight.extend((count > 0).then_some(reader.sent));
+            reader.not_before = if is_full { now } else { now + REPLY_GAP };
+            if is_full {
+                next = now;
+            }
         }
         next
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_clearing::Packed;
+    use keelhaul_protocol::Message;
+
+    use super::*;
+
+    /// The first and last block of each reply.
+    #[derive(Default)]
+    struct Replies(Vec<(u64, u64)>, Time);
+
+    impl Io for Replies {
+        fn now(&self) -> Time {
+            self.1
+        }
+
+        fn send(&mut self, _: NodeId, message: Message) {
+            let Message::Archive(ArchiveMessage::Blocks(blocks)) = message else { panic!("{message:?}") };
+            self.0.push((blocks[0].index.0, blocks[blocks.len() - 1].index.0));
+        }
+
+        fn random(&mut self) -> u64 {
+            0
+        }
+    }
+
+    #[test]
+    fn an_archive_that_is_behind_has_several_full_replies_on_their_way() {
+        let (mut buffer, mut io) = (BlockBuffer::new(LogIndex(0)), Replies::default());
+        let writes = Packed::from_parts(0, vec![0; REPLY_BYTES_MAX / 2].into());
+        for index in (1..=11).map(LogIndex) {
+            let (outcomes, particulars) = Default::default();
+            buffer.push(
+                Block { index, command: Command::Seal, outcomes, particulars, writes: writes.clone() },
+                Time::ZERO,
+            );
+        }
+        let mut ask = |role, after| {
+            buffer.want(NodeId { role, index: 0 }, LogIndex(after));
+            io.1 += REPLY_GAP;
+            while buffer.serve(&mut io) <= io.1 {}
+            std::mem::take(&mut io.0)
+        };
+        assert_eq!(ask(Role::Archive, 0), [(1, 2), (3, 4), (5, 6), (7, 8)]);
+        assert_eq!(ask(Role::Archive, 2), [(9, 10)]);
+        // The second reply was lost, so the archive asks for it again.
+        assert_eq!(ask(Role::Archive, 2), [(3, 4), (5, 6), (7, 8), (9, 10)]);
+        assert_eq!(ask(Role::Archive, 8), [], "a reply that is not full waits to be asked for");
+        assert_eq!(ask(Role::Archive, 10), [(11, 11)]);
+        assert_eq!(ask(Role::Resolver, 0), [(1, 2)]);
     }
 }
