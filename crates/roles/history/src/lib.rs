@@ -16,6 +16,7 @@
 
 mod agreement;
 mod append;
+mod background;
 mod index;
 mod merger;
 mod parquet_file;
@@ -47,9 +48,6 @@ use crate::{
 const READER_POLL_PERIOD: Duration = Duration::from_millis(1);
 /// How soon the end of other work is noticed.
 const WORKER_POLL_PERIOD: Duration = Duration::from_millis(5);
-/// Storing may lag and catch up, so it yields the processor to the work that brokers wait for. At this
-/// niceness it still gets a quarter of a core that it must share, which is about what the close needs.
-const BACKGROUND_NICENESS: i32 = 5;
 
 /// The last transaction that an SQL engine would find in a store. A recovery must not end before it.
 pub fn last_in_tables(store: SharedStore) -> io::Result<Seq> {
@@ -229,14 +227,5 @@ impl Historian {
                 "Questions answered by the historian.",
                 self.readers.answer_count,
             )
-    }
-}
-
-/// Lowers the priority of the calling thread, unless that is the simulation's own.
-fn background(is_simulated: bool) {
-    #[cfg(target_os = "linux")]
-    if !is_simulated {
-        // If this is refused, the work is merely done at the usual priority.
-        _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICENESS);
     }
 }

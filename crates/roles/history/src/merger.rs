@@ -115,13 +115,15 @@ impl Merger {
                 .start_job(is_simulated, move || old.sweep(&*files.store).map(|()| Done::Swept));
         }
         let is_open = |inputs: &&[_]| !matches!(self.merges.get(&span_of(inputs)), Some(None));
-        let Some(inputs) = wanted.into_iter().filter(is_open).min_by_key(|inputs| inputs[0].level) else {
+        let Some(inputs) = wanted.iter().copied().filter(is_open).min_by_key(|inputs| inputs[0].level) else {
             return Ok(());
         };
+        // Another merge of the same size has come due before this one is done.
+        let is_behind = wanted.iter().filter(|other| other[0].level == inputs[0].level).count() > 1;
         let (span, inputs) = (span_of(inputs), inputs.to_vec());
         let begun = self.merges.remove(&span).flatten();
         self.worker.start_job(is_simulated, move || {
-            background(is_simulated);
+            background::begin(is_simulated, is_behind);
             let merge = match begun {
                 Some(merge) => *merge,
                 None => {

@@ -154,10 +154,11 @@ impl Writer {
         let (files, sizes, known) = (self.files.clone(), self.sizes, self.catalog.clone());
         // After a failure the store may be another, such as an empty disk that was mounted in its place.
         let venue = (known.is_none() || self.failure.is_some()).then(|| self.venue.clone());
+        let is_behind = tail.size_bytes() >= sizes.tail_bytes / 2;
         let tail = limit.map(|limit| tail.through(limit)).unwrap_or_default();
         let (is_simulated, was_begun) = (files.store.is_simulated(), self.begun_since.is_some());
         self.worker.start_job(is_simulated, move || {
-            background(is_simulated);
+            background::begin(is_simulated, is_behind);
             if let Some(venue) = venue {
                 claim(&*files.store, &venue)?;
             }

@@ -123,6 +123,7 @@ impl FileWriter {
                 _ => unreachable!("the schema has no other type"),
             };
             column.close()?;
+            crate::background::rest();
         }
         group.close()?;
         Ok(self.writer.flush()?)
