@@ -204,7 +204,7 @@ func (c *checker) checkAnswers() {
 			expected = "ok"
 		case chunk.Kind == "read-only" && attempt.Code == "unauthenticated":
 			expected = attempt.Code // docs/api.md: a gateway that is cut off learns of a new key when it is back
-		case chunk.Kind == "read-only":
+		case chunk.Kind == "read-only" || chunk.Kind == "too-early":
 			expected = "forbidden"
 		}
 		if place := c.place[attempt.Chunks[len(attempt.Chunks)-1]]; place > 0 && place <= c.acknowledgedBefore(attempt.Start) && !c.noResolver(attempt.Span) {
@@ -234,6 +234,9 @@ func (c *checker) checkAnswers() {
 	for _, lookup := range c.Lookups {
 		c.counts["lookup: "+lookup.Code]++
 		c.checkAnswer("a lookup by reference", &lookup.Call, "ok")
+	}
+	for _, look := range c.Looks {
+		c.checkAnswer("a record", &look.Call, "ok")
 	}
 	for _, position := range c.Positions {
 		c.checkAnswer("a stream's position", &position.Call, "ok")

@@ -54,6 +54,7 @@ type run struct {
 	follower      *exec.Cmd
 	authorities   atomic.Pointer[x509.CertPool]
 	acknowledged  atomic.Uint64 // the highest sequence number so far
+	featureLevel  atomic.Uint32 // what the venue sets in each surge
 	stopping      atomic.Bool
 	abandoned     atomic.Bool    // the writers give up even the requests whose outcome they do not know
 	lingering     sync.WaitGroup // what collect has left running

@@ -203,6 +203,7 @@ func (o *operator) forgetBeyond(kept uint64, struck time.Duration) {
 	r.Peaks["acknowledgements lost to a disaster, ms"] = max(r.Peaks["acknowledgements lost to a disaster, ms"], int(loss.Milliseconds()))
 	o.acknowledged.Store(kept)
 	r.Queries = slices.DeleteFunc(r.Queries, func(q Query) bool { return q.Seq > kept })
+	r.Looks = slices.DeleteFunc(r.Looks, func(l Look) bool { return l.Seq > kept })
 	r.Pages = slices.DeleteFunc(r.Pages, func(p Page) bool { return p.Next > kept+1 })
 	r.Statements = slices.DeleteFunc(r.Statements, func(s Statement) bool { return s.To > kept })
 	r.Lookups = slices.DeleteFunc(r.Lookups, func(l Lookup) bool { return l.Entry.Seq > kept })

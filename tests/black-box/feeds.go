@@ -31,7 +31,7 @@ func (r *run) listen() (finish func(last uint64)) {
 	var group sync.WaitGroup
 	var target atomic.Uint64
 	var abandoned atomic.Bool
-	for broker := uint32(1); broker <= modestBroker; broker++ {
+	begin := func(broker uint32) {
 		group.Go(func() {
 			l := listener{Feed{Broker: broker, Next: 1, Balances: map[Book]int64{}}, r, map[uint64]bool{}}
 			done := func() bool { return abandoned.Load() || target.Load() > 0 && l.Next > target.Load() }
@@ -41,9 +41,13 @@ func (r *run) listen() (finish func(last uint64)) {
 			keep(r, &r.record.Feeds, l.Feed)
 		})
 	}
+	for broker := uint32(1); broker <= rareBroker; broker++ {
+		begin(broker)
+	}
 	return func(last uint64) {
 		target.Store(last)
 		abandoned.Store(last == 0)
+		begin(rareBroker) // once more, through all of the past
 		watchdog := time.AfterFunc(settlementLimit, func() {
 			r.fail("some feeds have not reached %d after %v", last, settlementLimit)
 			abandoned.Store(true)

@@ -50,6 +50,9 @@ func (r *run) startHostility(calls *sync.WaitGroup, rate float64) {
 	calls.Go(func() {
 		r.repeat(waveGap, func() { calls.Go(func() { r.submit(r.anyGateway(), r.newChunk(Chunk{Kind: "urgent", Count: 1})) }) })
 	})
+	calls.Go(func() { // an operator who cannot wait for the upgrade
+		r.repeat(writeGap, func() { calls.Go(func() { r.submit(r.anyGateway(), r.newChunk(Chunk{Kind: "too-early", Count: 2})) }) })
+	})
 	calls.Go(func() { r.repeat(time.Second, r.abuseKeys) })
 	calls.Go(func() { r.repeat(time.Second, r.neverReadFeeds) })
 }

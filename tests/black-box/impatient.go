@@ -35,8 +35,32 @@ func upgrade() (bool, error) {
 				o.expectService("upgrade: service and settlement go on", build)
 			})
 		}
+		if *activate > 0 {
+			plays = append(plays, o.activate)
+		}
 		return plays
 	})
+}
+
+// activate raises the feature level in the midst of a surge, so that the resolvers meet it while they execute in parallel.
+func (o *operator) activate() {
+	const claim = "upgrade: a new feature level comes into force, and the old program's audit says that it cannot check"
+	o.amidSurges(func() {
+		o.featureLevel.Store(uint32(*activate))
+		sleepBetween(50, 200)
+		o.crash("kill", o.role("resolver")[:1], nil)
+	})
+	o.observe(claim, eventually(serviceLimit, func() bool {
+		var status struct {
+			Level uint `json:"feature_level"`
+		}
+		o.surge()
+		o.ask(o.anyGateway(), 0, "/v1/status", nil, &status)
+		return status.Level == *activate
+	}), "the status has another")
+	o.expectService("upgrade: service and settlement go on", "at the new level")
+	o.command(claim, 2, "level", "audit", "--cluster", o.path)
+	o.program = *successor
 }
 
 // inTurn stops each node, does something to its disk, starts it, and waits for nothing but its own /health.

@@ -16,7 +16,7 @@ import (
 
 const usage = `usage: independent-check local --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check remote --cluster FILE --seconds S --quiet S [--keelhaul PROGRAM]
-       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters|surges|bucket --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
+       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters|surges|bucket|archives|halt --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
        independent-check surface|limits|false-root --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check recheck --record FILE
        independent-check tamper --record FILE
@@ -25,6 +25,7 @@ It exits with 0 if all was kept, 1 if not, and 2 if it could not check.`
 var (
 	program    = flag.String("keelhaul", "", "the program; remote needs it only for the audit")
 	successor  = flag.String("successor", "", "upgrade: the program that takes its place")
+	activate   = flag.Uint("activate", 0, "upgrade: the feature level to which it is raised at the end")
 	folder     = flag.String("dir", "", "local: where to put the cluster")
 	rounds     = flag.Int("rounds", 20, "rounds of faults; for local, 20 play every kind once")
 	cluster    = flag.String("cluster", "cluster.json", "remote: the file of a new cluster")
@@ -47,7 +48,7 @@ var (
 func main() {
 	modes := map[string]func() (bool, error){"local": local, "remote": remote, "recheck": recheck, "surface": surface, "limits": limits, "false-root": falseRoot,
 		"operations": operations, "endurance": endurance, "cuts": cuts, "sites": sites, "impatient": impatient, "upgrade": upgrade, "disasters": disasters,
-		"surges": surging, "bucket": failingBucket, "tamper": func() (bool, error) { return tamper(*recordPath), nil }}
+		"archives": archives, "halt": haltAmidRotation, "surges": surging, "bucket": failingBucket, "tamper": func() (bool, error) { return tamper(*recordPath), nil }}
 	if len(os.Args) < 2 || modes[os.Args[1]] == nil {
 		fmt.Println(usage)
 		flag.PrintDefaults()

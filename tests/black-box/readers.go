@@ -158,6 +158,8 @@ func (r *run) startReaders(calls *sync.WaitGroup) {
 	every(200*time.Millisecond, func() { r.readStatus() })
 	every(200*time.Millisecond, r.readProof)
 	every(200*time.Millisecond, r.lookUp)
+	every(100*time.Millisecond, r.readAccount)
+	every(500*time.Millisecond, r.readAssets)
 	every(250*time.Millisecond, r.sampleStatement)
 	if r.store != "" {
 		calls.Go(func() { r.repeat(5*time.Second, r.countStored) })

@@ -45,13 +45,16 @@ func (c *Call) refused() bool {
 }
 
 // A Chunk is some transactions that are always sent together. Kind is "set-up", "traffic", "urgent" for a freeze,
-// "file" if it went by `keelhaul submit`, "read-only" if it went with such a key, or the code with which it must be refused.
+// "file" if it went by `keelhaul submit`, "read-only" if it went with such a key, "too-early" if it sets a feature level that no node knows,
+// or the code with which it must be refused.
 type Chunk struct {
 	Kind, Stream string
 	Broker       uint32
 	First        uint64
 	Count        int
-	Cheap        bool // its transactions call no costly rule, so thousands may be in flight
+	Cheap        bool   // its transactions call no costly rule, so thousands may be in flight
+	Level        uint32 // the feature level that the venue sets in the midst of cheap ones
+	Rare         bool   // it concerns the rare broker
 	Piece        Piece
 }
 
@@ -143,6 +146,14 @@ type Query struct {
 	Trespasses bool   // it names another broker's account
 	Seq        uint64
 	Holdings   map[uint32][]model.Holding
+}
+
+// A Look is one GET /v1/accounts/A, or with no Account one GET /v1/assets, in the words that the model has for it.
+type Look struct {
+	Call
+	Account uint32
+	Seq     uint64
+	Text    string
 }
 
 // A Page is one GET /v1/log.
@@ -240,6 +251,7 @@ type Record struct {
 	Pieces      map[int][]int // the chunks that have taken the place of each one that was split
 	Attempts    []Attempt
 	Queries     []Query
+	Looks       []Look
 	Pages       []Page
 	Positions   []Position
 	Statuses    []Status

@@ -53,3 +53,27 @@ func (o *operator) replaceSecrets() {
 		victim.writeConfig(victim.config)
 	})
 }
+
+// haltAmidRotation has a challenge upheld after some steps of replacing the secrets, and replaces them wholly once more.
+// Then the archives lose their disks, so that the halt is read from the log by nodes that never had the key which signed it.
+func haltAmidRotation() (bool, error) {
+	o, err := newOperator(firstMachines, func(*process) {})
+	if err != nil {
+		return false, err
+	}
+	rotate := func(steps int) {
+		for range steps {
+			o.rotate()
+		}
+		rotated, err := newRun(o.path)
+		must(err)
+		o.LedgerToken = rotated.LedgerToken
+	}
+	o.awaitHealth()
+	rotate(*rounds)
+	o.repeatsAcross(o.falseBody, func() {
+		rotate(6 - *rounds%3)
+		o.crash("lost-every-archive", o.role("archive"), (*process).emptyDisk)
+	})
+	return observed(o.record).report(), nil
+}

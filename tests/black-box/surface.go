@@ -31,7 +31,8 @@ func surface() (bool, error) {
 	r.revocationMissed()
 	r.proofs()
 	r.auditFlags()
-	r.repeatsAcross(r.falseBody)
+	s := newSaboteur(r)
+	s.repeatsAcross(s.falseBody, func() {})
 	r.pendingEntries()
 	r.noticeBoard()
 	return observed(r.record).report(), nil
@@ -44,7 +45,7 @@ func falseRoot() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	r.postFalsehood("a false root fails the audit, and is upheld when challenged", func(entry LedgerEntry, p posting) ([]byte, uint64) {
+	newSaboteur(r).postFalsehood("a false root fails the audit, and is upheld when challenged", func(entry LedgerEntry, p posting) ([]byte, uint64) {
 		honest := p.headers[len(p.headers)-1]
 		forged := honest
 		forged.root[0]++
@@ -64,7 +65,7 @@ func (r *run) atTheDoor() {
 	const claim = "at the door: a broker's key may submit none of the venue's operations, and an unknown parameter is malformed"
 	before, tried := r.readStatus().Executed, map[string]bool{"set_authority": true}
 	d := r.dealer()
-	operations := r.record.setUp()
+	operations := append(r.record.setUp(), tx{Op: "set_feature_level", Level: 1})
 	for range 1000 {
 		operations = append(operations, d.administration(0))
 	}
@@ -226,12 +227,12 @@ func (r *run) newestEntry() (newest LedgerEntry) {
 }
 
 // falseBody leaves the headers as the venue made them, so that only the audit can tell that something is wrong.
-func (r *run) falseBody() {
+func (s *saboteur) falseBody() {
 	const claim = "a false body fails the audit, is upheld when challenged, and halts the venue, whose reads go on"
-	r.postFalsehood(claim, func(entry LedgerEntry, p posting) ([]byte, uint64) {
+	s.postFalsehood(claim, func(entry LedgerEntry, p posting) ([]byte, uint64) {
 		var stream []byte
 		for height := uint64(1); height < entry.Height; height++ {
-			_, entries := r.readLedger(height)
+			_, entries := s.readLedger(height)
 			earlier, _ := parsePosting(entries[0].Payload)
 			stream = append(stream, earlier.body...)
 		}
@@ -248,25 +249,25 @@ func (r *run) falseBody() {
 		checksum := crc32.ChecksumIEEE(append(stream, body...))
 		return slices.Concat(head, binary.AppendUvarint(nil, uint64(checksum)), body), p.mark.published.batch
 	})
-	eventually(time.Minute, func() bool { return r.post(1, payment).Code == "halted" })
-	r.expect(claim, "halted", r.post(1, payment))
-	r.expect(claim, "ok", r.ask(0, 1, "/v1/query", []byte(`{"accounts":[1000]}`), nil))
+	eventually(time.Minute, func() bool { return s.post(1, payment).Code == "halted" })
+	s.expect(claim, "halted", s.post(1, payment))
+	s.expect(claim, "ok", s.ask(0, 1, "/v1/query", []byte(`{"accounts":[1000]}`), nil))
 }
 
 // postFalsehood plays a dishonest venue: it takes back the newest entry, and posts a forgery of it, in which one batch is wrong.
-func (r *run) postFalsehood(claim string, forge func(LedgerEntry, posting) (payload []byte, batch uint64)) {
-	entry, posters := r.newestEntry(), newSaboteur(r).role("poster")
+func (s *saboteur) postFalsehood(claim string, forge func(LedgerEntry, posting) (payload []byte, batch uint64)) {
+	entry, posters := s.newestEntry(), s.role("poster")
 	p, err := parsePosting(entry.Payload)
 	must(err)
 	kill(posters...)
 	payload, batch := forge(entry, p)
 	body, _ := json.Marshal(map[string]any{"height": entry.Height, "parent": entry.Parent, "payload": payload})
-	r.expect(claim, "ok", r.exchange(r.Ledgers[0]+"/v1/rewrite", r.LedgerToken, []byte(`{"depth":1,"replace":false}`), nil))
-	r.expect(claim, "ok", r.exchange(r.Ledgers[0]+"/v1/append", r.LedgerToken, body, nil))
-	r.expect("the ledger rejects a repeated append", "stale", r.exchange(r.Ledgers[0]+"/v1/append", r.LedgerToken, body, nil))
+	s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/rewrite", s.LedgerToken, []byte(`{"depth":1,"replace":false}`), nil))
+	s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
+	s.expect("the ledger rejects a repeated append", "stale", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
 	start(posters...)
-	r.command(claim, 0, "Upheld", "challenge", "--cluster", r.path, "--batch", fmt.Sprint(batch))
-	r.command(claim, 1, fmt.Sprintf(`"wrong_batch":%d`, batch), "audit", "--cluster", r.path, "--json")
+	s.command(claim, 0, "Upheld", "challenge", "--cluster", s.path, "--batch", fmt.Sprint(batch))
+	s.command(claim, 1, fmt.Sprintf(`"wrong_batch":%d`, batch), "audit", "--cluster", s.path, "--json")
 }
 
 // auditFlags needs a first batch that is final.
@@ -283,15 +284,15 @@ func (r *run) auditFlags() {
 }
 
 // repeatsAcross holds a stream's request from before a halt against its repeats after it.
-func (r *run) repeatsAcross(halt func()) {
+func (s *saboteur) repeatsAcross(halt, beforeRestart func()) {
 	const claim = "during a halt a repeat gets its results, unless it is partly new, and the halt outlives a restart"
 	request := func(txs string) []byte { return []byte(`{"stream":"halt","first":1,"txs":[` + txs + `]}`) }
 	var original struct{ Results []Result }
-	r.expect(claim, "ok", r.ask(0, 1, "/v1/transactions", request(payment), &original))
+	s.expect(claim, "ok", s.ask(0, 1, "/v1/transactions", request(payment), &original))
 	halt()
-	s := newSaboteur(r)
 	for _, restart := range []bool{false, true} {
 		if restart {
+			beforeRestart()
 			s.crash("kill-everything", s.all, nil)
 			// The ledger holds a body that the posters did not make, so they must not call themselves healthy.
 			posters := s.role("poster")
@@ -299,19 +300,19 @@ func (r *run) repeatsAcross(halt func()) {
 			s.awaitHealth()
 			for _, p := range posters {
 				diverged := eventually(serviceLimit, func() bool {
-					return p.metric("stream_diverged") == 1 && r.exchange(p.URL+"/health", "", nil, nil).HTTP == 503
+					return p.metric("stream_diverged") == 1 && s.exchange(p.URL+"/health", "", nil, nil).HTTP == 503
 				})
-				r.observe("a poster whose stream is not the ledger's fails /health", diverged, "%s", p.Name)
+				s.observe("a poster whose stream is not the ledger's fails /health", diverged, "%s", p.Name)
 			}
 		}
-		for gateway := range r.Gateways {
+		for gateway := range s.Gateways {
 			var again struct{ Results []Result }
-			call := r.ask(gateway, 1, "/v1/transactions", request(payment), &again)
-			r.observe(claim, call.Code == "ok" && slices.Equal(again.Results, original.Results), "%v %s", again, call.describe())
-			r.expect(claim, "halted", r.ask(gateway, 1, "/v1/transactions", request(payment+","+payment), nil))
+			call := s.ask(gateway, 1, "/v1/transactions", request(payment), &again)
+			s.observe(claim, call.Code == "ok" && slices.Equal(again.Results, original.Results), "%v %s", again, call.describe())
+			s.expect(claim, "halted", s.ask(gateway, 1, "/v1/transactions", request(payment+","+payment), nil))
 		}
 	}
-	r.observe(claim, len(r.record.Failures) == 0, "%q", r.record.Failures)
+	s.observe(claim, len(s.record.Failures) == 0, "%q", s.record.Failures)
 }
 
 func (r *run) resumption() {

@@ -28,8 +28,9 @@ func (d dealer) cheapDealing(broker uint32) tx {
 
 func (r *run) surge() {
 	var requests sync.WaitGroup
-	for range surgeRequests {
-		chunk := r.newChunk(Chunk{Kind: "traffic", Broker: rand.Uint32N(brokers + 1), Count: surgeRequest, Cheap: true})
+	for i := range uint32(surgeRequests) {
+		broker := min(i, 1) * (1 + rand.Uint32N(brokers)) // the first is the venue's
+		chunk := r.newChunk(Chunk{Kind: "traffic", Broker: broker, Count: surgeRequest, Cheap: true, Level: r.featureLevel.Load()})
 		requests.Go(func() { r.submitPacked(r.anyGateway(), false, chunk) })
 	}
 	requests.Wait()

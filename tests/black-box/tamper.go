@@ -140,6 +140,10 @@ var forgeries = []struct {
 		middle(r.Attempts, func(a *Attempt) bool { return r.Chunks[a.Chunks[0]].Kind == "urgent" && a.Code == "ok" }).HTTP = 429
 	}},
 	{"blame the modest broker", "never over one", func(r *Record) { modestAttempt(r).Share = "ledger" }},
+	{"show a freeze that is not there", "the record of an account", func(r *Record) {
+		look := middle(r.Looks, func(l *Look) bool { return l.Code == "ok" && strings.Contains(l.Text, "false") })
+		look.Text = strings.Replace(look.Text, "false", "true", 1)
+	}},
 	{"forget results too soon", "the right one", func(r *Record) { a := looseAck(r); a.Code, a.HTTP = "already_applied", 409 }},
 	{"call a small request too large", "only for a costly request", func(r *Record) {
 		a := modestAttempt(r)

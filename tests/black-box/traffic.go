@@ -67,7 +67,7 @@ func (w World) setUp() []tx {
 			}
 		}
 	}
-	return txs
+	return append(txs, rareSetUp()...)
 }
 
 func listing(id uint32) tx {
@@ -143,6 +143,9 @@ func (w World) transactions(id int, c *Chunk) []tx {
 		var t tx
 		by := c.Broker
 		switch draw := d.IntN(1000); {
+		case c.Rare:
+			t = d.rarity()
+			by = t.By
 		case c.Broker == 0 && draw < 30:
 			t = d.administration(id)
 		case c.Broker == 0 && draw >= 992:
@@ -152,6 +155,8 @@ func (w World) transactions(id int, c *Chunk) []tx {
 			t = d.hostility(id)
 		case c.Broker == modestBroker:
 			t = d.modesty()
+		case c.Cheap && c.Broker == 0 && draw == 30:
+			t = tx{Op: "set_feature_level", Level: c.Level}
 		case c.Cheap:
 			t = d.cheapDealing(cmp.Or(c.Broker, d.broker()))
 		case c.Broker == 0:

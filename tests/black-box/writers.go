@@ -74,6 +74,8 @@ func offence(s submission) []tx {
 	switch {
 	case s.Kind == "malformed":
 		return []tx{{Op: "transfer", By: s.Broker, From: 7, To: 7, Asset: cash, Amount: 1}}
+	case s.Kind == "too-early":
+		return []tx{{Op: "set_feature_level", Level: 1000}} // which no release knows, so that it would stop every node for good
 	case s.Kind == "forbidden" && s.id%2 == 0:
 		return []tx{marker(0, 0)}
 	case s.Kind == "forbidden":
@@ -313,6 +315,7 @@ func (r *run) startWriters(calls *sync.WaitGroup, rate float64) {
 		calls.Go(func() { r.repeat(0, r.surgeByTheClock) })
 	}
 	r.startHostility(calls, rate)
+	r.startRarities(calls)
 	calls.Go(func() {
 		for !eventually(burstGap, r.stopping.Load) {
 			r.burst(calls, rate)

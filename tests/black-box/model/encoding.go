@@ -11,7 +11,7 @@ import (
 var (
 	movements  = []string{"transfer", "sweep", "trade", "subscribe", "redeem"}
 	operations = []string{"", "atomic", "set_authority", "open_accounts", "list_asset", "issue", "retire",
-		"set_price", "set_date", "set_frozen", "install_rule", "set_rule", "set_date_limit"}
+		"set_price", "set_date", "set_frozen", "install_rule", "set_rule", "set_date_limit", "set_feature_level"}
 	statuses = []string{"ok", "not_permitted", "already_exists", "unknown_asset", "unknown_account", "unknown_rule", "wrong_kind", "overflow",
 		"insufficient_funds", "date_in_past", "frozen", "matured", "off_market", "too_small", "rule_denied", "rule_failed",
 		"date_too_far", "over_limit"}
@@ -100,6 +100,8 @@ func (t *Tx) AppendCanonical(out []byte) []byte {
 		return numbers(numbers(out, t.Asset, t.Rule), t.Param, t.costMax(), t.chargeMax())
 	case "set_date_limit":
 		return numbers(out, t.Days)
+	case "set_feature_level":
+		return numbers(out, t.Level)
 	}
 	return t.appendMovement(out)
 }

@@ -121,6 +121,9 @@ func (s *State) Root() Hash {
 	catalog := little.AppendUint16(little.AppendUint32(nil, uint32(s.date)), uint16(s.dateLimit))
 	catalog = appendHash(catalog, appendList(nil, slices.Sorted(maps.Keys(s.assets)), s.appendAsset))
 	catalog = appendHash(catalog, appendList(nil, slices.Sorted(maps.Keys(s.rules)), s.appendRule))
+	if s.level > 1 {
+		catalog = little.AppendUint16(catalog, uint16(s.level))
+	}
 	top := s.accountsTop()
 	return blake3.Sum256(appendHash(top[:], catalog))
 }

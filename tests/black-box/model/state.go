@@ -62,6 +62,7 @@ type oldBalance struct {
 type State struct {
 	date      int64
 	dateLimit uint32
+	level     uint32
 	accounts  accounts
 	assets    map[uint32]*asset
 	rules     map[uint32]string // the module, in base64
@@ -77,7 +78,7 @@ type State struct {
 
 // Genesis is the state before any transaction.
 func Genesis() *State {
-	s := &State{accounts: accounts{[]*account{{}}, map[uint32]*account{}}, assets: map[uint32]*asset{},
+	s := &State{level: 1, accounts: accounts{[]*account{{}}, map[uint32]*account{}}, assets: map[uint32]*asset{},
 		rules: map[uint32]string{}, losses: map[lossKey]uint64{}}
 	for level := range s.tree {
 		s.tree[level] = map[uint32]Hash{}
@@ -89,7 +90,7 @@ func Genesis() *State {
 // Clone gives a state that shares nothing which changes. Its first root is hashed from nothing.
 func (s *State) Clone() *State {
 	clone := Genesis()
-	clone.date, clone.dateLimit, clone.rules, clone.dirty = s.date, s.dateLimit, maps.Clone(s.rules), nil
+	clone.date, clone.dateLimit, clone.level, clone.rules, clone.dirty = s.date, s.dateLimit, s.level, maps.Clone(s.rules), nil
 	for id, a := range s.accounts.inOrder() {
 		clone.accounts.put(id, &account{a.broker, a.class, a.frozen, false, slices.Clone(a.authorities), slices.Clone(a.holdings)})
 		clone.touch(id)
@@ -246,6 +247,11 @@ func (s *State) administer(t *Tx) string {
 		s.date = t.Date
 	case "set_date_limit":
 		s.dateLimit = t.Days
+	case "set_feature_level":
+		if t.Level <= s.level {
+			return "already_exists"
+		}
+		s.level = t.Level
 	case "set_frozen":
 		if s.accounts.get(t.Account) == nil {
 			return "unknown_account"

@@ -17,6 +17,7 @@ type Tx struct {
 	Amount, Keep, Quantity, CashAmount, Units, Price uint64
 	Param                                            uint64
 	Date, Maturity                                   int64 // days since 1970-01-01
+	Level                                            uint32
 	Days                                             uint32
 	CostMax, ChargeMax, Limit                        *uint64 // nil if left out
 	Dated                                            *int64  // nil if left out
@@ -111,6 +112,8 @@ func (t *Tx) AppendJSON(out []byte, withBy bool) []byte {
 		}
 	case "set_date_limit":
 		put(`"days":%d`, t.Days)
+	case "set_feature_level":
+		put(`"level":%d`, t.Level)
 	case "install_rule":
 		put(`"rule":%d,"wasm":%q`, t.Rule, t.Wasm)
 	case "set_rule":

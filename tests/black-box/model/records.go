@@ -1,0 +1,33 @@
+package model
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// DescribeAccount gives an open account's broker, class, freeze, balances and authorities.
+func (s *State) DescribeAccount(id uint32) string {
+	a := s.accounts.get(id)
+	if a == nil {
+		return "not open"
+	}
+	text := fmt.Sprint(a.broker, a.class, a.frozen, a.holdings)
+	for _, each := range a.authorities {
+		limit := "none"
+		if each.limit != nil {
+			limit = fmt.Sprint(*each.limit)
+		}
+		text += fmt.Sprintf("; %d %d %s %d", each.broker, each.bandBps, limit, each.usedAt(s.date))
+	}
+	return text
+}
+
+// DescribeAssets gives each asset's symbol, and the parts of it that change.
+func (s *State) DescribeAssets() (text string) {
+	for _, id := range slices.Sorted(maps.Keys(s.assets)) {
+		a := s.assets[id]
+		text += fmt.Sprintf("%d %s %d %d %d %d; ", id, a.Symbol, a.supply, a.Price, a.Rule, a.Param)
+	}
+	return text
+}
