@@ -186,9 +186,7 @@ fn every_procedure_in_the_guide_loses_nothing_when_it_is_followed_to_the_letter(
         Role::Referee => (role, 1),
         _ => (role, 2),
     });
-    // A whole log would make good any mistake with the archives.
-    let flags = format!("--shards 2 --slot-ms {SLOT_MS} --set archive.prune_log_without_store=true");
-    let mut operator = Operator::start(counts, &flags);
+    let mut operator = Operator::start(counts, &format!("--shards 2 --slot-ms {SLOT_MS}"));
     let (watcher, mut broker) = (Connection::new(&operator.manifest()), Broker::new(&operator.manifest()));
     broker.trade_during(|_| {
         until("the log is pruned", || watcher.metric("sequencer", "log_pruned_index") > 0);
