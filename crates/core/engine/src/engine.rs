@@ -10,7 +10,7 @@ use keelhaul_state::State;
 use crate::{
     exact::Exact,
     journal::{Executed, Journal, Packers, Packing, PackingTask},
-    lookahead,
+    lookahead::{self, Call, Walk},
     plan::{Plans, Wave},
     prices::NewPrices,
     records::RecordChanges,
@@ -32,9 +32,9 @@ const SLICES_PER_WORKER: usize = 4;
 /// What one thread may spend on rules and other slow work in one step, in a rule's instructions: about a
 /// millisecond. The transaction that passes it is finished first.
 const BUDGET: u64 = 4_000_000;
-/// What the walk of a round of looking ahead may spend. The workers wait while it runs the calls that others depend
-/// on, and then it waits for the slowest of theirs, so a round should hold several of each.
-const LOOKAHEAD_BUDGET: u64 = 3 * BUDGET;
+/// What a round of looking ahead may spend on the chain. It is more than a worker's budget, so that the chain seldom
+/// waits for the calls beside it.
+const CHAIN_BUDGET: u64 = 2 * BUDGET;
 
 /// Running totals of what the engine has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -322,24 +322,20 @@ impl Engine {
     fn look_ahead(&mut self, state: &State, first: Seq, transactions: &[Transaction]) {
         // An abandoned call still costs something, so a round tries only twice what it may hope to finish.
         let calls_max = 2 * self.last_round_runs.max(2 * self.workers.count());
-        let Local { runner, calls, .. } = &mut self.locals[0];
-        let verdicts = Verdicts::new(&self.traces, &self.costs, runner, calls, Runs::Cheap);
-        let (versions, mut calls) = lookahead::find_calls(
-            state,
-            first,
-            transactions,
-            verdicts,
-            &self.contended,
-            calls_max,
-            LOOKAHEAD_BUDGET,
-        );
+        let walk = Walk { state, transactions, first, contended: &self.contended, calls_max };
+        let (traces, costs) = (&self.traces, &self.costs);
+        let (versions, mut calls) =
+            walk.find_calls(self.locals[0].verdicts(traces, costs, Runs::Cheap), BUDGET);
         self.locals.iter_mut().for_each(|local| local.spent = 0);
-        let unbegun = calls.iter_mut().filter(|call| !call.is_begun());
-        self.workers.for_each_with(&mut self.locals, unbegun, |local, call| {
+        let run = |local: &mut Local, call: &mut Call| {
             if local.spent < BUDGET {
                 local.spent += call.run(state, &versions, &mut local.runner);
             }
-        });
+        };
+        let run_chain =
+            |local: &mut Local| walk.run_chain(local.verdicts(traces, costs, Runs::Cheap), CHAIN_BUDGET);
+        let chain = self.workers.beside(&mut self.locals, calls.iter_mut(), run, run_chain);
+        calls.extend(chain);
         self.contended = lookahead::contended(&calls);
         let traces = Vec::from_iter(calls.into_iter().filter_map(|call| call.trace));
         self.last_round_runs = traces.len();
@@ -350,6 +346,10 @@ impl Engine {
 }
 
 impl Local {
+    fn verdicts<'a>(&'a mut self, traces: &'a Traces, costs: &'a LatestCosts, runs: Runs) -> Verdicts<'a> {
+        Verdicts::new(traces, costs, &mut self.runner, &mut self.calls, runs)
+    }
+
     fn plan(
         &mut self,
         plans: &mut Plans,
@@ -358,10 +358,9 @@ impl Local {
         traces: &Traces,
         costs: &LatestCosts,
     ) {
-        let earlier_calls = self.calls.len();
-        let mut verdicts =
-            Verdicts::new(traces, costs, &mut self.runner, &mut self.calls, Runs::CheapAndUntraced);
-        verdicts.spent = self.spent;
+        let (earlier_calls, spent) = (self.calls.len(), self.spent);
+        let mut verdicts = self.verdicts(traces, costs, Runs::CheapAndUntraced);
+        verdicts.spent = spent;
         plans.make(wave, slice, &mut verdicts, BUDGET);
         self.spent = verdicts.spent;
         plans.validated.extend(self.calls.extract_if(earlier_calls.., |it| it.source == Source::Validated));
@@ -375,7 +374,7 @@ impl Local {
         costs: &'a LatestCosts,
         [runs, later_runs]: [Runs; 2],
     ) -> SerialPass<'a> {
-        let verdicts = Verdicts::new(traces, costs, &mut self.runner, &mut self.calls, runs);
+        let verdicts = self.verdicts(traces, costs, runs);
         SerialPass { exact, verdicts, later_runs, budget: BUDGET, first, passed: Passed::default() }
     }
 }

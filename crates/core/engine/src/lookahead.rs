@@ -6,8 +6,9 @@
 //! charge changes are marked as *estimates*. The workers then run the rules, each on the versions from before its
 //! own transaction, and a rule that reads an estimate is abandoned at once.
 //!
-//! A balance that most rules read is *contended*, and an estimate of it would have them all abandoned. So the walk
-//! itself runs each call whose charge changes such a balance. Only those calls are then one at a time.
+//! A balance that most rules read is *contended*, and an estimate of it would have them all abandoned. The calls whose
+//! charges change such a balance form a *chain*. So one thread runs the next links of the chain, one after another,
+//! while the workers run the calls between its earlier links.
 //!
 //! The outcome is only traces. The serial pass validates them like any others, so a wrong guess costs only time.
 
@@ -52,33 +53,59 @@ pub(crate) struct Call {
     pub trace: Option<Trace>,
 }
 
-/// Walks ahead from the transaction numbered `first`, until it has found `calls_max` calls or spent `budget`.
-pub(crate) fn find_calls(
-    state: &State,
-    first: Seq,
-    transactions: &[Transaction],
-    verdicts: Verdicts<'_>,
-    contended: &[Key],
-    calls_max: usize,
-    budget: u64,
-) -> (Versions, Vec<Call>) {
-    let mut view = Expected::new(state, Cow::Owned(Versions::default()), usize::MAX);
-    let mut guesser = Guesser { verdicts, seq: first, calls: Vec::new(), runs_now: false };
-    for transaction in transactions {
-        guesser.verdicts.begin(guesser.seq);
-        let calls_before = guesser.calls.len();
-        let charged = transaction.movements().iter().filter_map(|it| charged_balances(state, it)).flatten();
-        guesser.runs_now = charged.clone().any(|key| contended.contains(&key));
-        execute(transaction, &mut view, &mut guesser);
-        if guesser.calls[calls_before..].iter().any(|call| call.trace.is_none()) {
-            charged.for_each(|key| view.push(key, Version { is_estimate: true, ..view.version(key) }));
-        }
-        if guesser.calls.len() >= calls_max || guesser.verdicts.spent > budget {
-            break;
-        }
-        guesser.seq.0 += 1;
+/// A walk ahead of the serial pass.
+pub(crate) struct Walk<'a> {
+    pub state: &'a State,
+    /// The transactions from the first that is not executed, and that one's number.
+    pub transactions: &'a [Transaction],
+    pub first: Seq,
+    pub contended: &'a [Key],
+    /// It ends when it has found this many calls.
+    pub calls_max: usize,
+}
+
+impl Walk<'_> {
+    /// Finds the calls that can run side by side, which are those before the next link of the chain.
+    pub fn find_calls(&self, verdicts: Verdicts<'_>, budget: u64) -> (Versions, Vec<Call>) {
+        self.go(verdicts, budget, false)
     }
-    (view.versions.into_owned(), guesser.calls)
+
+    /// Runs the next links of the chain, until it has spent `budget`.
+    pub fn run_chain(&self, verdicts: Verdicts<'_>, budget: u64) -> Vec<Call> {
+        if self.contended.is_empty() {
+            return Vec::new();
+        }
+        // It passes the calls that are being run meanwhile, and goes as far again.
+        let (_, mut calls) = Self { calls_max: 2 * self.calls_max, ..*self }.go(verdicts, budget, true);
+        calls.retain(|call| call.exact_reads.is_some());
+        calls
+    }
+
+    fn go(&self, verdicts: Verdicts<'_>, budget: u64, runs_chain: bool) -> (Versions, Vec<Call>) {
+        let mut view = Expected::new(self.state, Cow::Owned(Versions::default()), usize::MAX);
+        let mut guesser = Guesser { verdicts, seq: self.first, calls: Vec::new(), runs_now: false };
+        for transaction in self.transactions {
+            let movements = transaction.movements().iter();
+            let charged = movements.filter_map(|movement| charged_balances(self.state, movement)).flatten();
+            let is_link = charged.clone().any(|key| self.contended.contains(&key));
+            let calls_before = guesser.calls.len();
+            guesser.runs_now = is_link && runs_chain;
+            guesser.verdicts.begin(guesser.seq);
+            execute(transaction, &mut view, &mut guesser);
+            if guesser.calls[calls_before..].iter().any(|call| call.trace.is_none()) {
+                if is_link && !runs_chain {
+                    guesser.calls.truncate(calls_before);
+                    break;
+                }
+                charged.for_each(|key| view.push(key, Version { is_estimate: true, ..view.version(key) }));
+            }
+            if guesser.calls.len() >= self.calls_max || guesser.verdicts.spent > budget {
+                break;
+            }
+            guesser.seq.0 += 1;
+        }
+        (view.versions.into_owned(), guesser.calls)
+    }
 }
 
 /// The balances that more than half of the calls which were begun have read exactly.
@@ -100,10 +127,6 @@ fn charged_balances(state: &State, movement: &Movement) -> Option<[Key; 2]> {
 }
 
 impl Call {
-    pub fn is_begun(&self) -> bool {
-        self.exact_reads.is_some()
-    }
-
     /// Runs the rule on what the state is expected to be at its turn, and returns what that cost.
     pub fn run(&mut self, state: &State, versions: &Versions, runner: &mut Runner) -> u64 {
         let view = Expected::new(state, Cow::Borrowed(versions), self.versions);
