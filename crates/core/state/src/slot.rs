@@ -105,3 +105,42 @@ impl Slot {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_slot_holds_what_a_map_would(
+            changes in prop::collection::vec((0..60u32, 0..3u64), 0..600),
+            id_step in prop::sample::select(vec![1, 1 << 16, u32::MAX / 60]),
+        ) {
+            let (mut slot, mut map, mut listed) = (Slot::default(), BTreeMap::new(), Vec::new());
+            for (number, amount) in changes {
+                let asset = AssetId(number * id_step);
+                let before = map.insert(asset, Amount(amount)).unwrap_or_default();
+                prop_assert_eq!(slot.balance(asset), before);
+                prop_assert_eq!(slot.update(asset, |old| (old == before.0).then_some(amount)), Some(Amount(amount)));
+            }
+            slot.list_balances(&mut listed);
+            prop_assert_eq!(listed, Vec::from_iter(map.into_iter().filter(|(_, amount)| amount.0 > 0)));
+        }
+    }
+
+    /// A broker gets back its share of the state for each balance that it empties, so the memory must come back too.
+    #[test]
+    fn a_spill_shrinks_as_it_is_emptied() {
+        let mut slot = Slot::default();
+        (0..3000).for_each(|asset| _ = slot.update(AssetId(asset), |_| Some(1)));
+        for asset in (0..3000).rev() {
+            slot.update(AssetId(asset), |_| Some(0));
+            let spilled = (asset as usize).saturating_sub(INLINE_BALANCES);
+            assert!(slot.spill.places() <= 3 * spilled + usize::from(spilled > 0), "{spilled}");
+        }
+    }
+}

@@ -62,6 +62,11 @@ impl Spill {
         self.0[index] = Place { asset, amount };
     }
 
+    #[cfg(test)]
+    pub fn places(&self) -> usize {
+        self.0.len()
+    }
+
     /// Starts loading its size, which lies just before the places.
     #[inline]
     pub fn prefetch_size(&self) {
