@@ -62,6 +62,8 @@ impl Connection {
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(ACK_TIMEOUT))?;
         #[cfg(target_os = "linux")]
         options.set_tcp_user_timeout(Some(ACK_TIMEOUT))?;
+        #[cfg(target_os = "linux")]
+        shorten_retransmission_timeout(&socket);
         let mut outbox = Frames::default();
         Ok(Self {
             socket,
@@ -161,6 +163,28 @@ impl Connection {
             None => self.socket.write(self.outbox.bytes()).inspect(|&count| self.outbox.consume(count)),
         }
     }
+}
+
+/// Linux waits at least 200 ms before it repeats a lost packet that no later one has shown to be lost, which is all the
+/// time that a transaction has. Since 6.15 a socket may ask for less. Older kernels refuse, and keep their own.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "neither socket2 nor rustix has this option")]
+fn shorten_retransmission_timeout(socket: &TcpStream) {
+    use std::os::fd::AsRawFd;
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    /// The kernel adds the round trip to it.
+    const TIMEOUT_MIN_US: libc::c_int = 20_000;
+    let (value, size) = (TIMEOUT_MIN_US, size_of::<libc::c_int>() as libc::socklen_t);
+    // SAFETY: the socket is open, and the kernel reads `size` bytes of `value`, which outlives the call.
+    unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            TCP_RTO_MIN_US,
+            (&raw const value).cast(),
+            size,
+        )
+    };
 }
 
 /// Left to read the socket itself, rustls would make a system call for every 4 KiB.
