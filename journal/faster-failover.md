@@ -1,5 +1,7 @@
 # Faster failover
 
+The sections up to [the reference cluster](#on-the-reference-cluster) are the first attempt, which missed. [The second](#tracing-a-failover) replaced several of its mechanisms.
+
 ## The problem
 
 The promise is 200 ms for each transaction. In the first version, losing the leader cost 224 to 268 ms, losing a site 293 to 418, and its return 475 to 586.
@@ -93,3 +95,59 @@ The full cluster could be had only at the very end, and [there](../docs/performa
 The logs showed two things that made it worse. In two of five failovers, the new leader resigned within 0.4 s because its followers found it slow, and its successor resigned too. And the refusals were all
 of the venue's own trades, for its share of execution. Now a follower excuses a new leader's first second, and the venue's window is ten times as wide. The same faults then cost 118 to 207 ms in four
 cases, and about 370 ms with 420 refusals in the fifth. That is one run before and one after, with both changes together, so it is weak evidence, and neither change has a test of its own.
+
+## Tracing a failover
+
+The second attempt began with what the first had skipped: all nodes' logs round a fault, merged on one time line. It had eight virtual machines of 8 cores, 2 ms apart. Three ran a gateway,
+a sequencer, an archive and a ledger on one disk, two a resolver, two a sequencer and six executors, and one the load, which was `close` at 80,000 a second.
+One of the first three was much noisier than the rest. Unless it says otherwise, each figure is from one run, with brokers' windows set wide, because those were being redesigned at the same time.
+
+A leader's loss cost 114 to 228 ms in ten faults, and 5,751 refusals in an eleventh. The election was over at 68 to 73 ms. But the oldest bundles were committed only at 130 to 157, and were then executed within 50 more.
+So the guess had been right, that the time goes to the pile, but its size was not the cause: 6,000 transactions are little work. **The pile travelled as one lump.** Each gateway sent all of its part at once,
+the leader made one batch of it all, and so the oldest transaction waited for the youngest on every link, in every fsync and on the executors.
+
+| option | |
+|---|---|
+| A shorter timeout. | It would save 20 ms at most. The machines stall for 60 ms now and then as it is. Not tried. |
+| The likely successor keeps the copies that it is asked to relay, and appends them when elected. | It saves one round trip, and the lump is still a lump. Not built. |
+| The leader sorts what arrives by age. | It must wait for every gateway's pile first, and compare their clocks. Not built. |
+| **Each gateway replays its pile with the original spacing, four times as fast.** | All gateways learn of the leader at the same moment, so their bundles interleave by age with no coordination. |
+
+With the replay, and with huge pages off, which had stalled the sequencers too, eight faults cost 90 to 124 ms. It also replaced the estimate of how long a resend takes on the wire. It had three faults of its own, and each now has a test.
+
+- It replayed pauses too. A gateway that had been cut off for a second made new clients wait 360 ms behind its old pile. A cap on the replay's length broke the order in a long outage, which an old test saw. Now long pauses are cut out.
+- That gateway also sat out a timeout that had grown to 640 ms, while telling clients that it was connected. It now sends nothing while it has no way to a leader, and starts afresh when it has.
+- On a network that swaps messages, only the first piece of each replay got through, since the leader takes no bundle after a gap. In the gateway's model, 73,204 of 80,000 ended unknown. So a hedge for bundles older than 100 ms goes in one piece.
+
+## The leader's disk, again
+
+That run had a needless election: the noisy machine's fsyncs took 5 to 10 ms, and its followers found it slow. In another, all three shared disks stalled for 148 ms.
+[The first try](#syncing-beside-the-leaders-thread) at a second thread had moved only the fsync there, and changed the gap between batches with it. Now *every* change to the leader's files is queued: writes, new files, pruning
+and metadata. The queue is a `Disk`, so the log's code and its argument about torn writes are as they were. A slow disk then needs no detector.
+
+Each of the five sequencers led for 5 s, and was then paused. `write_behind_bytes_max = 0` is the old way.
+
+| | p50 of the run | p99 of the median quiet second | the five faults |
+|---|---|---|---|
+| on the thread | 16.0 ms | 30 ms | 97, 115, 106, 103, 170 ms |
+| **behind it** | 14.0 | 23 | 106, 94, 90, 94, 97 |
+
+The first attempt had excused a new leader's first second from the followers' complaints. With the replay there is no such second, but under overload any leader was still found slow, two or three times in 5 s.
+So the excuse is gone, and followers take off the leader's round trip the time that its appends would need at 40 MB a second. **That has a cost:** at 80,000 a second it is about 8 ms, and so a leader on the noisy machine
+is now left in place. In one run of 25 s that meant a median of 22 ms.
+
+## Losing a gateway, and a site
+
+A paused gateway cost 147 and 155 ms, of which 50 to 60 were spent in the broker's window at the next gateway. With the windows wide it cost 96. The client now leaves after 25 ms of silence, where it was 40.
+A false alarm costs a resend, and some lookups of repeats.
+
+With sites 20 ms apart, losing the leader's cost 754 ms and 2,650 refusals. With all of the above it cost 324 and 352. The time line showed three more causes.
+
+| what was seen | why | now |
+|---|---|---|
+| The first commit came 111 ms after the election. | One round trip went to probing where the followers' logs end. The rest, by our reading, went to one large append crossing a TCP connection that had been idle. | A vote says where its log ends, and appends go in pieces of 16 KiB. The first commit comes after 27 to 46 ms. |
+| The first results came 135 ms after that commit. | The pile overflowed to the lost site's executors, which count as alive for 380 ms. We infer this from the code and the cure. | Another site's executor gets work only if it was heard in the last 50 ms. The first results take about 65. |
+| With sites 2 ms apart, a few waited 223 ms, and the rest 131. | Those were repeats, whose results come from an archive. It waited 150 ms for the lost resolver's blocks. | It waits four times as long as its last blocks took, and at least 30 ms. |
+
+That left 285 and 305 ms. Of those, 45 are the ordinary wait of what was in flight, and 115 the election, with its timeout and two round trips. Most of the rest is six executors working off 20,000 transactions.
+Asking for pre-votes before the timeout ends would save one round trip more, and was not tried.

@@ -22,8 +22,8 @@ We built only the third, and set the others aside by argument.
 Every sequencer [relays](../crates/roles/sequencer/src/lib.rs) proposals to the leader and acknowledgements back, and feeds the log to
 whoever subscribes.
 
-- A [gateway](../crates/roles/gateway/src/proposer.rs) whose commit is 20 ms later than usual sends what is uncommitted again, to the
-  leader and through a follower. The acknowledgement says which copy arrived first. While that is the relayed one, new bundles go both
+- A [gateway](../crates/roles/gateway/src/proposer.rs) whose commit is 20 ms later than usual sends what is uncommitted again, through
+  a follower, and the next time to the leader too. The acknowledgement says which copy arrived first. While that is the relayed one, new bundles go both
   ways. When the direct link heals it wins again, being shorter, and the relay lapses. Nothing ever decides that a link is down or up.
 - A [resolver](../crates/roles/resolver/src/subscription.rs) does the same with a second subscription, when any sequencer has said that
   it holds entries which have not come.
@@ -42,7 +42,7 @@ new leader cannot know what the last one appended.
 | the gateway's search for bundles committed out of turn | The same. | The same: one number acknowledges all before it. |
 | gateways comparing their distances with each other | A gateway with slow links had to send its clients away. | It tells them its round trip to the leader, and the client adds that to the round trips that it [compared already](a-gateway-that-lags.md). |
 | the resolver's rotation through the sequencers, with its detour and two timeouts | The leader might not reach it. | The second subscription. |
-| the leader comparing its fsyncs with its followers' | A slow disk held up every commit. | A pong waits for its turn's fsync, so the one [detector of a slow leader](../crates/platform/replicated-log/src/slow_leader.rs) sees it. |
+| the leader comparing its fsyncs with its followers' | A slow disk held up every commit. | At first, the one [detector of a slow leader](../crates/platform/replicated-log/src/slow_leader.rs). Now [the leader does not wait for its disk](faster-failover.md#the-leaders-disk-again). |
 
 Two detectors of slowness stay, each with tests that fail without it: the followers' of a slow leader, and the client's of a slow
 gateway. Doing the work twice does not replace either. Two leaders would be another protocol. A client that sent every late request to

@@ -240,6 +240,11 @@ impl Replica {
             .leading(self.leading().is_some())
             .gauge("term", "The Raft term, which grows with each election.", self.term())
             .gauge("log_last_index", "The last entry in this replica's log.", log.last().index)
+            .gauge(
+                "log_durable_index",
+                "The last entry that is synced to this replica's disk.",
+                self.member.raft.raft_log.persisted,
+            )
             .gauge("log_committed_index", "The last entry known to be committed.", self.committed().0)
             .gauge("log_pruned_index", "The last entry that was pruned.", log.pruned().index)
             .gauge("log_segments", "Files that hold the log.", log.segment_count())
