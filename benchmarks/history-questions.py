@@ -109,7 +109,8 @@ def main():
     for query in [*queries, count]:
         began = time.monotonic()
         rows = duckdb.sql(query).fetchall()
-        print(f"DuckDB on 4 threads, {time.monotonic() - began:.1f} s: {len(rows)} rows, the first {rows[:1]}", flush=True)
+        seconds = time.monotonic() - began
+        print(f"DuckDB on 4 threads, {seconds:.1f} s: {len(rows)} rows, the first {rows[:1]}", flush=True)
 
 
 if __name__ == "__main__":

@@ -27,7 +27,8 @@ SLOW_BYTES_PER_SECOND = 100_000
 FULL = b"HTTP/1.1 507 Insufficient Storage\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
 TABLES = {
     "results": "SELECT seq, status, amount FROM 'STORE/transactions/**/*.parquet' ORDER BY seq",
-    "legs": "SELECT seq, kind, from_account, to_account, asset, amount FROM 'STORE/legs/**/*.parquet' ORDER BY seq, leg",
+    "legs": "SELECT seq, kind, from_account, to_account, asset, amount "
+    "FROM 'STORE/legs/**/*.parquet' ORDER BY seq, leg",
 }
 
 

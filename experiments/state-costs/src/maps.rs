@@ -1,7 +1,8 @@
 //! The layout that lost: one hash map of accounts, and one of balances.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, Leg, RuleId, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RuleId, View,
+    Write,
 };
 use keelhaul_rules::Module;
 use keelhaul_state::Catalog;
@@ -28,6 +29,10 @@ impl View for Maps {
 
     fn date_limit(&self) -> u16 {
         self.catalog.date_limit()
+    }
+
+    fn feature_level(&self) -> FeatureLevel {
+        self.catalog.feature_level()
     }
 
     fn asset(&self, asset: AssetId) -> Option<&Asset> {
