@@ -16,7 +16,10 @@ use keelhaul_timing::LogLimiter;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use crate::groups::Groups;
+use crate::{
+    groups::Groups,
+    pace::{Pace, Paces},
+};
 
 /// Whose key a connection has shown: a broker's number, which is 0 for the venue.
 pub type Owner = u16;
@@ -54,6 +57,8 @@ struct Record {
     number: u64,
     address: SocketAddr,
     owner: OnceLock<Owner>,
+    strangers_pace: Arc<Pace>,
+    owners_pace: OnceLock<Arc<Pace>>,
     held_bytes: AtomicUsize,
     is_evicted: AtomicBool,
     evicted: Notify,
@@ -67,6 +72,19 @@ impl Connection {
             && let Some(table) = self.0.table.upgrade()
         {
             table.promote(self, owner);
+        }
+    }
+
+    /// Has its traffic count towards a pace from when it is identified. Again the first counts.
+    pub fn set_pace(&self, pace: &Arc<Pace>) {
+        self.0.owners_pace.get_or_init(|| pace.clone());
+    }
+
+    pub(crate) fn pace(&self) -> Option<&Pace> {
+        if self.is_strangers() {
+            Some(&self.0.strangers_pace)
+        } else {
+            self.0.owners_pace.get().map(Arc::as_ref)
         }
     }
 
@@ -102,6 +120,7 @@ pub(crate) struct Connections {
     budgets: Budgets,
     /// How much has been held since the budgets of memory were last enforced, whether released since or not.
     growth_bytes: AtomicUsize,
+    strangers_paces: Arc<Paces>,
     open: Mutex<Open>,
 }
 
@@ -127,7 +146,12 @@ impl Connections {
             started: Instant::now(),
             eviction_log: LogLimiter::default(),
         };
-        Arc::new(Self { budgets, growth_bytes: AtomicUsize::new(0), open: Mutex::new(open) })
+        Arc::new(Self {
+            budgets,
+            growth_bytes: AtomicUsize::new(0),
+            strangers_paces: Paces::strict(),
+            open: Mutex::new(open),
+        })
     }
 
     /// Takes in a newcomer, who pushes out another stranger if there are too many.
@@ -144,6 +168,8 @@ impl Connections {
             number,
             address,
             owner: OnceLock::new(),
+            strangers_pace: self.strangers_paces.add(false),
+            owners_pace: OnceLock::new(),
             held_bytes: AtomicUsize::new(0),
             is_evicted: AtomicBool::new(false),
             evicted: Notify::new(),

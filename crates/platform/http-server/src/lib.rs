@@ -5,6 +5,9 @@
 //! Whoever passes a budget loses a connection, so nobody can be pushed out by what another does, and a request is never
 //! refused for want of room that a stranger holds.
 //!
+//! Processor time and bandwidth are shared by a [`Pace`]. Each stranger's connection has its own, and an owner's has
+//! whichever the route gives it.
+//!
 //! A page that needs no key must cost little however often it is asked for. [`Coalesced`] makes it so.
 
 mod coalesced;
@@ -12,7 +15,9 @@ mod connections;
 mod groups;
 mod listener;
 mod metered;
+mod pace;
 
 pub use coalesced::Coalesced;
 pub use connections::{Budgets, Connection, Owner};
 pub use listener::serve;
+pub use pace::{Pace, Paces};

@@ -37,6 +37,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
 const UNSENT_IN_KERNEL_BYTES_MAX: u32 = 128 << 10;
 /// Finds connections whose client is gone.
 const KEEPALIVE: Duration = Duration::from_secs(30);
+/// About what a request takes that needs no key, or shows a wrong one.
+const STRANGERS_REQUEST_TIME: Duration = Duration::from_micros(100);
 /// When accepting fails the process is probably out of files, and trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -95,7 +97,7 @@ async fn serve_requests(
     connection: Connection,
 ) -> Result<(), BoxError> {
     let (routes, meter) = (TowerToHyperService::new(routes), Meter::new(connection.clone()));
-    let socket = MeteredSocket { socket, meter: meter.clone() };
+    let socket = MeteredSocket::new(socket, meter.clone());
     let service = service_fn(move |mut request: Request<Incoming>| {
         let open_request = OpenRequest::new(&meter);
         request.extensions_mut().insert(connection.clone());
@@ -106,6 +108,9 @@ async fn serve_requests(
                 return Err(io::Error::from(io::ErrorKind::ConnectionAborted));
             }
             let Ok(response) = response.await;
+            if let (true, Some(pace)) = (connection.is_strangers(), connection.pace()) {
+                pace.charge(STRANGERS_REQUEST_TIME);
+            }
             Ok(response.map(|body| open_request.answer(body)))
         }
     });

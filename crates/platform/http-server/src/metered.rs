@@ -16,9 +16,12 @@ use std::{
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::{Sleep, sleep_until},
+};
 
-use crate::Connection;
+use crate::{Connection, Pace};
 
 /// About what a request's task and stream take, besides its headers and body.
 const REQUEST_BYTES: usize = 8 << 10;
@@ -128,10 +131,33 @@ impl Drop for UnsentPiece {
     }
 }
 
-/// A socket, above any TLS, that tells the meter what is read and when all is written.
+/// A socket, above any TLS, that tells the meter what is read and when all is written. It stands still while
+/// its client is ahead of its pace.
 pub(crate) struct MeteredSocket<S> {
-    pub socket: S,
-    pub meter: Arc<Meter>,
+    socket: S,
+    meter: Arc<Meter>,
+    /// One task both reads and writes, so one timer wakes it for either.
+    pause: Option<Pin<Box<Sleep>>>,
+}
+
+impl<S> MeteredSocket<S> {
+    pub fn new(socket: S, meter: Arc<Meter>) -> Self {
+        Self { socket, meter, pause: None }
+    }
+
+    fn poll_pace(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        while let Some(until) = self.meter.connection.pace().and_then(Pace::held_until) {
+            let pause = self.pause.get_or_insert_with(|| Box::pin(sleep_until(until)));
+            ready!(pause.as_mut().poll(context));
+            self.pause = None;
+        }
+        Poll::Ready(())
+    }
+
+    fn charge(&self, bytes: usize) -> usize {
+        self.meter.connection.pace().inspect(|pace| pace.charge_bytes(bytes));
+        bytes
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
@@ -140,10 +166,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        ready!(self.poll_pace(context));
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        let bytes = self.charge(buffer.filled().len() - before);
         if self.meter.connection.is_strangers() {
-            self.meter.hold_in(&self.meter.received_bytes, buffer.filled().len() - before);
+            self.meter.hold_in(&self.meter.received_bytes, bytes);
         }
         Poll::Ready(Ok(()))
     }
@@ -155,7 +183,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        ready!(self.poll_pace(context));
+        Pin::new(&mut self.socket).poll_write(context, bytes).map_ok(|written| self.charge(written))
     }
 
     fn poll_write_vectored(
@@ -163,7 +192,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        ready!(self.poll_pace(context));
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices).map_ok(|written| self.charge(written))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -46,13 +46,15 @@ async fn identify(
     service.await_keys().await;
     let grant = service.authenticate(&key)?;
     let broker = grant.broker;
+    let quota = service.quota(broker);
     if let Some(connection) = connection {
+        connection.set_pace(&quota.turns.pace);
         connection.identify(broker.0);
     }
     if body_bytes > MESSAGE_BYTES_MAX {
         return Err(body_too_large());
     }
-    let reservation = Arc::new(service.quota(broker).reserve(CALL_BYTES + body_bytes));
+    let reservation = Arc::new(quota.reserve(CALL_BYTES + body_bytes));
     reservation.quota.ensure_space().map(|()| Caller { broker, key, grant, form, reservation })
 }
 

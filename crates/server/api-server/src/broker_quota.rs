@@ -10,7 +10,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use keelhaul_clearing::BrokerId;
@@ -135,8 +135,14 @@ impl BrokerQuota {
         work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
         let permit = self.permit(Work::Computing).await?;
-        let (result, _permit) = spawn_blocking(|| (work(), permit)).await.expect("bad input never panics");
-        result
+        let pace = self.turns.pace.clone();
+        let timed = move || {
+            let (began, result) = (Instant::now(), work());
+            pace.charge(began.elapsed());
+            drop(permit);
+            result
+        };
+        spawn_blocking(timed).await.expect("bad input never panics")
     }
 }
 

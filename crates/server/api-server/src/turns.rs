@@ -4,6 +4,8 @@
 //! queue everybody's steps would wait behind them, so they wait here for a turn. One broker has turns on a quarter of
 //! the threads, and all brokers that have lately used much time share half. A call holds no turn while it waits for
 //! anything else.
+//!
+//! Long steps also count towards the broker's pace, with the bytes of its connections, and no turn comes while it is ahead.
 
 use std::{
     future::poll_fn,
@@ -14,6 +16,7 @@ use std::{
 };
 
 use keelhaul_clearing::BrokerId;
+use keelhaul_http_server::{Pace, Paces};
 use tokio::{
     runtime::Handle,
     sync::{Semaphore, SemaphorePermit},
@@ -23,20 +26,31 @@ use tokio::{
 const HEAVY_TIME_DIVISOR: u32 = 8;
 /// by as much as it would earn in this time. It is no longer heavy after being quiet for at most twice as long.
 const BURST: Duration = Duration::from_millis(100);
+/// A step this short is what any request takes. Charging it would hold back a broker with many small ones.
+const FREE_STEP_TIME: Duration = Duration::from_micros(200);
 
 /// The turns that the heavy brokers share. They are counted at first use, which is on the runtime.
-#[derive(Default)]
-pub struct SharedThreads(OnceLock<Arc<Semaphore>>);
+pub struct SharedThreads {
+    heavy: OnceLock<Arc<Semaphore>>,
+    paces: Arc<Paces>,
+}
+
+impl Default for SharedThreads {
+    fn default() -> Self {
+        Self { heavy: OnceLock::new(), paces: Paces::lending() }
+    }
+}
 
 impl SharedThreads {
     pub fn turns_of(&self, broker: BrokerId) -> Turns {
         let threads = Handle::try_current().map_or(1, |runtime| runtime.metrics().num_workers());
-        let heavy = self.0.get_or_init(|| Arc::new(Semaphore::new(threads.div_ceil(2))));
+        let heavy = self.heavy.get_or_init(|| Arc::new(Semaphore::new(threads.div_ceil(2))));
         let (own, heavy) = match broker {
             BrokerId::VENUE => (threads, None),
             _ => (threads.div_ceil(4), Some(heavy.clone())),
         };
-        Turns { own: Semaphore::new(own), heavy, paid_up_at: Mutex::new(Instant::now()) }
+        let pace = self.paces.add(broker == BrokerId::VENUE);
+        Turns { own: Semaphore::new(own), heavy, pace, paid_up_at: Mutex::new(Instant::now()) }
     }
 }
 
@@ -45,6 +59,7 @@ pub struct Turns {
     own: Semaphore,
     /// The venue never waits for these, so that it can always stop an abuse.
     heavy: Option<Arc<Semaphore>>,
+    pub pace: Arc<Pace>,
     /// When it will have earned the time that its steps have taken.
     paid_up_at: Mutex<Instant>,
 }
@@ -60,6 +75,9 @@ impl Turns {
             let step = call.as_mut().poll(context);
             let (now, mut paid_up_at) = (Instant::now(), self.paid_up_at());
             *paid_up_at = (now.max(*paid_up_at) + (now - began) * HEAVY_TIME_DIVISOR).min(now + 3 * BURST);
+            if now - began > FREE_STEP_TIME {
+                self.pace.charge(now - began);
+            }
             step
         })
         .await
@@ -67,6 +85,7 @@ impl Turns {
 
     async fn turn(&self) -> [Option<SemaphorePermit<'_>>; 2] {
         let own = self.own.acquire().await.ok();
+        self.pace.ready().await;
         let is_heavy = *self.paid_up_at() > Instant::now() + BURST;
         match &self.heavy {
             Some(heavy) if is_heavy => [own, heavy.acquire().await.ok()],
@@ -119,6 +138,7 @@ mod tests {
             assert!(*turns.paid_up_at() >= began + 2 * BURST);
             // On a busy machine that time might be earned again before it is looked at.
             *turns.paid_up_at() += Duration::from_secs(3_600);
+            turns.pace.ready().await;
         }
         let taken: Vec<_> = heavy.iter().filter_map(|turns| turns.turn().now_or_never()).collect();
         assert_eq!(taken.len(), 4);

@@ -1,0 +1,165 @@
+//! Shares out a port's processor time and bandwidth, by making whoever takes too much wait.
+//!
+//! A refusal cannot do that: by then the request has been received and decoded, and the next is on its way. Not
+//! reading from a socket does, since the client's own system then holds it back.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use tokio::time::{Instant, sleep_until};
+
+/// All who are heavy share one thread's time. A byte in either direction counts as this much, which makes 32 MB a
+/// second. That is twice what a broker needs for half the peak in JSON, with each transaction in a request of its own.
+const BYTE_TIME: Duration = Duration::from_nanos(31);
+/// A client may be this far ahead of its share. Beyond half of that it is heavy.
+const BURST: Duration = Duration::from_millis(100);
+/// No client waits longer than this at once, so that its calls can still be answered in time.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+/// Clients are counted over one to two such periods.
+const PERIOD: Duration = Duration::from_millis(500);
+
+/// The clients that share a thread's time.
+pub struct Paces {
+    /// Whether the heavy ones go as fast as they like while no light one is there.
+    lends: bool,
+    began: Instant,
+    /// The number of a period, with its count and that of the one before.
+    counts: Mutex<(u64, [Count; 2])>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Count {
+    all: u32,
+    heavy: u32,
+}
+
+impl Paces {
+    /// Clients that are held back only for the sake of a light one among them.
+    pub fn lending() -> Arc<Self> {
+        Arc::new(Self { lends: true, began: Instant::now(), counts: Mutex::default() })
+    }
+
+    /// Clients that are always held back, for the sake of others who are not among them.
+    pub fn strict() -> Arc<Self> {
+        Arc::new(Self { lends: false, began: Instant::now(), counts: Mutex::default() })
+    }
+
+    /// The pace of one more client. One that `is_trusted` always counts as light.
+    pub fn add(self: &Arc<Self>, is_trusted: bool) -> Arc<Pace> {
+        let account =
+            Account { paid_up_at: self.began, seen_in: None, heavy_in: None, sharers: 1, is_held: true };
+        Arc::new(Pace { paces: self.clone(), is_trusted, account: Mutex::new(account) })
+    }
+
+    /// Adds to a period's count. Returns how many are heavy, and whether they are held back.
+    fn count(&self, period: u64, more: Count) -> (u32, bool) {
+        let (current, counts) = &mut *self.counts.lock().expect("nothing panics under this lock");
+        if period > *current {
+            *counts = [Count::default(), if period == *current + 1 { counts[0] } else { Count::default() }];
+            *current = period;
+        }
+        counts[0].all += more.all;
+        counts[0].heavy += more.heavy;
+        let has_light = counts.iter().any(|count| count.all > count.heavy);
+        (counts[0].heavy.max(counts[1].heavy).max(1), has_light || !self.lends)
+    }
+}
+
+/// What one client has taken.
+pub struct Pace {
+    paces: Arc<Paces>,
+    is_trusted: bool,
+    account: Mutex<Account>,
+}
+
+struct Account {
+    /// When it will have earned all that it has taken.
+    paid_up_at: Instant,
+    /// The last periods in which it was counted at all, and as heavy.
+    seen_in: Option<u64>,
+    heavy_in: Option<u64>,
+    /// What the counts last said.
+    sharers: u32,
+    is_held: bool,
+}
+
+impl Pace {
+    /// Counts the time that a thread has spent on this client.
+    pub fn charge(&self, time: Duration) {
+        let (now, mut account) = (Instant::now(), self.account());
+        let period = ((now - self.paces.began).as_millis() / PERIOD.as_millis()) as u64;
+        let debt = account.paid_up_at.saturating_duration_since(now) + time * account.sharers;
+        let is_heavy = !self.is_trusted && debt > BURST / 2;
+        let is_new = account.seen_in.replace(period) != Some(period);
+        // A light client takes the lock that all share only once in a period.
+        if is_new || is_heavy {
+            let is_newly_heavy = is_heavy && account.heavy_in.replace(period) != Some(period);
+            let more = Count { all: is_new.into(), heavy: is_newly_heavy.into() };
+            (account.sharers, account.is_held) = self.paces.count(period, more);
+        }
+        let wait_max = if account.is_held && !self.is_trusted { WAIT_MAX } else { Duration::ZERO };
+        account.paid_up_at = now + debt.min(BURST + wait_max);
+    }
+
+    pub(crate) fn charge_bytes(&self, bytes: usize) {
+        self.charge(BYTE_TIME * bytes as u32);
+    }
+
+    /// Until when the client must wait, if it must.
+    pub(crate) fn held_until(&self) -> Option<Instant> {
+        let paid_up_at = self.account().paid_up_at;
+        (paid_up_at > Instant::now() + BURST).then(|| paid_up_at - BURST)
+    }
+
+    /// Waits until the client is within its share.
+    pub async fn ready(&self) {
+        while let Some(until) = self.held_until() {
+            sleep_until(until).await;
+        }
+    }
+
+    fn account(&self) -> MutexGuard<'_, Account> {
+        self.account.lock().expect("nothing panics under this lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{task::JoinSet, time::sleep};
+
+    use super::*;
+
+    /// The seconds that some heavy clients need for two seconds of work each.
+    async fn seconds_taken(paces: Arc<Paces>, heavy: usize, has_light: bool) -> u64 {
+        let (began, mut clients) = (Instant::now(), JoinSet::new());
+        for pace in std::iter::repeat_with(|| paces.add(false)).take(heavy) {
+            clients.spawn(async move {
+                for _ in 0..200 {
+                    pace.ready().await;
+                    pace.charge(Duration::from_millis(10));
+                    sleep(Duration::from_millis(1)).await;
+                }
+            });
+        }
+        let light = paces.add(false);
+        while !clients.is_empty() {
+            if has_light {
+                light.charge(Duration::from_micros(100));
+                assert_eq!(light.held_until(), None);
+            }
+            sleep(Duration::from_millis(10)).await;
+            clients.try_join_next();
+        }
+        began.elapsed().as_secs_f64().round() as u64
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn heavy_clients_share_one_thread_unless_nobody_else_needs_it() {
+        assert_eq!(seconds_taken(Paces::lending(), 1, true).await, 2);
+        assert_eq!(seconds_taken(Paces::lending(), 5, true).await, 10);
+        assert_eq!(seconds_taken(Paces::lending(), 5, false).await, 0);
+        assert_eq!(seconds_taken(Paces::strict(), 5, false).await, 10);
+    }
+}
