@@ -19,6 +19,7 @@ const OWN_ACCOUNTS: u32 = 1_000;
 /// The largest body that a gateway parses on the spot, and the most parts that it takes in a gRPC message.
 const QUICK_BODY_BYTES: usize = 256 << 10;
 const MESSAGE_PARTS_MAX: usize = 160_000;
+const BALANCE_IMPORT: &str = r#"(import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))"#;
 
 /// One way to make the other brokers wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -36,12 +37,14 @@ pub enum Attack {
     Decoy,
     /// A rule that is cheap until the quantity is 13, and then loops until its cost runs out.
     TwoFaced,
-    /// The same, after the attacker has earned the widest window with cheap calls.
+    /// The same, after the attacker has behaved for two seconds with cheap calls.
     Turncoat,
     /// Groups of 16 calls to a rule that uses up nearly all of its cost. A group cannot be split.
     CostlyGroups,
     /// As two-faced, with the slowest loop known for its cost: chasing pointers through its memory.
     SlowestRule,
+    /// The slowest rule again, set off by a balance that the attacker changes in the same request. No trial sees that.
+    Sleeper,
     /// A rule that does nothing, but starts with 16 pages and a full table.
     LargeInstance,
     /// Modules of 64 KiB, which a broker may not install, to fill the backlog.
@@ -162,7 +165,7 @@ impl Attack {
             Self::NotPermitted | Self::LastLeg => rule("", &format!("{work} (i64.const 0)")),
             Self::CostlyGroups => rule("", &format!("{utmost} (i64.const 0)")),
             Self::Decoy => rule(
-                r#"(import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))"#,
+                BALANCE_IMPORT,
                 &format!(
                     "{work} (i64.rem_u (call $balance (local.get $from) (i64.sub (local.get $asset) (i64.const 1))) (i64.const 7))"
                 ),
@@ -171,13 +174,18 @@ impl Attack {
                 "",
                 &when_triggered("(loop (local.set $i (i32.add (local.get $i) (i32.const 1))) (br 0))"),
             ),
-            Self::SlowestRule => {
+            Self::SlowestRule | Self::Sleeper => {
                 // It links every cache line into one cycle, in an order that cannot be prefetched, and follows that.
                 let link = "(loop (i32.store (local.get $i) (local.tee $i (i32.and (i32.const 0xfffc0)
                     (i32.add (i32.mul (local.get $i) (i32.const 1664525)) (i32.const 64))))) (br_if 0 (local.get $i)))";
                 let chase =
                     format!("(loop (local.set $i (local.get $i) {}) (br 0))", "(i32.load)".repeat(200));
-                rule("(memory 16)", &when_triggered(&format!("{link} {chase}")))
+                if self == Self::SlowestRule {
+                    return Some(rule("(memory 16)", &when_triggered(&format!("{link} {chase}"))));
+                }
+                let alarm = "(call $balance (i64.add (local.get $from) (i64.const 2)) (i64.sub (local.get $asset) (i64.const 1)))";
+                let body = format!("(if (i64.ne {alarm} (i64.const 0)) (then {link} {chase})) (i64.const 0)");
+                rule(&format!("{BALANCE_IMPORT} (memory 16)"), &body)
             }
             Self::LargeInstance => {
                 rule("(memory 16) (table 65536 funcref) (elem $e func 0)", "(elem.drop $e) (i64.const 0)")
@@ -265,6 +273,14 @@ impl Attack {
             Self::TwoFaced | Self::SlowestRule => full(transfer(one, other, arena.fund(), TRIGGER)),
             // A single call is never too large, so these fill the window at once.
             Self::Turncoat => Request::Submit(vec![transfer(one, other, arena.fund(), TRIGGER)]),
+            Self::Sleeper => {
+                let (alarm, call) = (arena.account(attacker, 2), transfer(one, other, arena.fund(), 1));
+                Request::Submit(vec![
+                    transfer(one, alarm, arena.cash(), 1),
+                    call,
+                    transfer(alarm, one, arena.cash(), 1),
+                ])
+            }
             Self::LargeInstance => full(transfer(one, other, arena.fund(), 1)),
             Self::Modules => {
                 let noise: String = (0..60_000).map(|_| format!("\\{:02x}", random.random::<u8>())).collect();
@@ -347,7 +363,7 @@ impl Attack {
     /// By how much it multiplies the number of requests that an attacker has open.
     pub(crate) fn connections_factor(self) -> usize {
         match self {
-            // A turncoat needs many to earn a window, and to fill it.
+            // A turncoat needs many to fill its window.
             Self::Turncoat | Self::Replay | Self::EmptySubmissions => 4,
             Self::EmptyParts => 16,
             Self::SmallBodies | Self::Snapshots => 64,
