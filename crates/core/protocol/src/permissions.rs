@@ -125,6 +125,12 @@ fn permits_speculation(message: &SpeculationMessage, link: Link) -> bool {
             link.is(&[Executor, Resolver], &[Executor]) && cells.decodes_all(|_| true)
         }
         SpeculationMessage::Heartbeat(_) => link.is(&[Resolver], &[Resolver]),
+        SpeculationMessage::Trial { resolver, transactions, .. } => {
+            link.is(&[Gateway], &[Executor])
+                && resolver.role == Resolver
+                && transactions.decodes_all(|transaction| !transaction.movements().is_empty())
+        }
+        SpeculationMessage::Tried { .. } => link.is(&[Executor], &[Gateway]),
     }
 }
 

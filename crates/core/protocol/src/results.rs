@@ -1,7 +1,8 @@
 //! Between resolvers and gateways: results and reads.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Outcome, Packed, Seq,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Outcome, Packed,
+    RuleId, Seq,
 };
 use serde::{Deserialize, Serialize};
 
@@ -80,8 +81,8 @@ pub enum Read {
     Stream(StreamId),
     /// Every change made to the keys that the cluster started with.
     Keys,
-    /// The `cost_max` of every asset that has a rule.
-    CostLimits,
+    /// The longest that a call can take, for every asset that has a rule.
+    CallTimes,
     /// The broker of each account in these ranges, each given as its first account and a count.
     Brokers(Vec<(AccountId, u32)>),
     /// All about one account.
@@ -134,8 +135,8 @@ pub enum ReadResult {
     Account(Option<Box<AccountDetails>>),
     /// Those that are listed.
     Assets(Vec<(AssetId, Asset)>),
-    /// Their digest, and the limits.
-    CostLimits(u64, Vec<(AssetId, u32)>),
+    /// The digest of the rules that they hold for, and each asset with its rule and the microseconds.
+    CallTimes(u64, Vec<(AssetId, RuleId, u32)>),
     /// The reader does not carry this one of the accounts that it asked for, so none was read.
     NotCarried(AccountId),
     /// The accounts that were asked for hold more balances than one answer may.
@@ -155,8 +156,8 @@ pub struct Progress {
     pub index: LogIndex,
     /// Grows with every change to the keys.
     pub keys_version: u64,
-    /// Changes whenever the answer to [`Read::CostLimits`] does. It is 0 while no asset has a rule.
-    pub cost_limits_digest: u64,
+    /// Changes whenever the answer to [`Read::CallTimes`] does. It is 0 while no asset has a rule.
+    pub rules_digest: u64,
     /// The batch whose challenge was upheld.
     pub halted: Option<BatchNumber>,
     /// The feature level after the last transaction that has its result.

@@ -3,8 +3,10 @@
 //! Nothing here can make a result wrong. A [`Trace`] is a fact about a rule, true whatever state it was
 //! found on, and the resolver uses it only where the exact state gives the same answers.
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut, Bytes};
-use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, RuleId, Seq, Transaction};
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, BrokerId, Packed, RuleId, Seq, Transaction};
 use keelhaul_rules::{Arguments, HostCall, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -211,7 +213,19 @@ pub struct Heartbeat {
     pub buffered_after: LogIndex,
 }
 
-/// Between resolvers and executors.
+/// A transaction whose rules take longer than this fails its trial.
+pub const TRIAL_TRANSACTION_TIME_MAX: Duration = Duration::from_millis(20);
+
+/// What came of running a broker's transactions before they are sequenced, only to see how long they take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrialResult {
+    /// How long they took.
+    pub busy_us: u32,
+    /// If they failed: for how long all trials of this broker will fail. Otherwise 0.
+    pub barred_ms: u32,
+}
+
+/// To and from executors, and between resolvers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
 pub enum SpeculationMessage {
@@ -231,4 +245,8 @@ pub enum SpeculationMessage {
     Adopt(Shard),
     /// Between resolvers.
     Heartbeat(Heartbeat),
+    /// From a gateway: asks for a trial, with balances from this resolver.
+    Trial { id: u64, resolver: NodeId, broker: BrokerId, transactions: Packed<Transaction> },
+    /// What came of it.
+    Tried { id: u64, result: TrialResult },
 }

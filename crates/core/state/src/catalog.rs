@@ -15,7 +15,7 @@ pub struct Catalog {
     /// Only the venue chooses these keys, so an unkeyed hash cannot be flooded.
     assets: FxHashMap<AssetId, Asset>,
     rules: BTreeMap<RuleId, Module>,
-    cost_limits_digest: u64,
+    rules_digest: u64,
 }
 
 impl Catalog {
@@ -64,15 +64,9 @@ impl Catalog {
         self.rules.iter().map(|(&rule, module)| (rule, module))
     }
 
-    /// The `cost_max` of every asset that has a rule, in order of id.
-    pub fn cost_limits(&self) -> Vec<(AssetId, u32)> {
-        let ruled = self.assets().filter(|(_, record)| record.rule != RuleId(0));
-        ruled.map(|(asset, record)| (asset, record.cost_max)).collect()
-    }
-
-    /// A digest of [`Self::cost_limits`], which does not depend on the order in which they were set.
-    pub fn cost_limits_digest(&self) -> u64 {
-        self.cost_limits_digest
+    /// A digest of every asset's rule and `cost_max`, which does not depend on the order in which they were set.
+    pub fn rules_digest(&self) -> u64 {
+        self.rules_digest
     }
 
     /// Makes a change, unless it is one to accounts.
@@ -83,8 +77,8 @@ impl Catalog {
             Write::FeatureLevel(level) => self.feature_level = *level,
             Write::Asset { asset, record } => {
                 let before = self.assets.insert(*asset, Asset::clone(record));
-                self.cost_limits_digest ^= before.map_or(0, |before| cost_limit_digest(*asset, &before));
-                self.cost_limits_digest ^= cost_limit_digest(*asset, record);
+                self.rules_digest ^= before.map_or(0, |before| rule_digest(*asset, &before));
+                self.rules_digest ^= rule_digest(*asset, record);
             }
             Write::Rule { rule, module } => drop(self.rules.insert(*rule, Module::clone(module))),
             Write::Balance { .. }
@@ -95,10 +89,10 @@ impl Catalog {
     }
 }
 
-fn cost_limit_digest(asset: AssetId, record: &Asset) -> u64 {
+fn rule_digest(asset: AssetId, record: &Asset) -> u64 {
     if record.rule == RuleId(0) {
         return 0;
     }
-    let hash = blake3::hash([asset.0.to_le_bytes(), record.cost_max.to_le_bytes()].as_flattened());
+    let hash = blake3::hash([asset.0, record.rule.0, record.cost_max].map(u32::to_le_bytes).as_flattened());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     archive::{ArchiveStatus, CheckpointPage, Delta, Position},
     log::LogIndex,
     settlement::BatchNumber,
-    speculation::{Chunk, ChunkHeader},
+    speculation::{Chunk, ChunkHeader, TRIAL_TRANSACTION_TIME_MAX, TrialResult},
 };
 use keelhaul_state::{Recording, State, WriteCoalescer};
 use keelhaul_workload::{Params, Workload};
@@ -32,6 +32,7 @@ struct TestIo {
     chunks_done: Vec<Seq>,
     /// The archives that were asked for a checkpoint.
     asked_for_checkpoint: Vec<NodeId>,
+    tried: Vec<TrialResult>,
 }
 
 impl Io for TestIo {
@@ -45,6 +46,9 @@ impl Io for TestIo {
         }
         if let Message::Archive(ArchiveMessage::GetCheckpoint { .. }) = message {
             self.asked_for_checkpoint.push(to);
+        }
+        if let Message::Speculation(SpeculationMessage::Tried { result, .. }) = message {
+            self.tried.push(result);
         }
         if let Message::Speculation(SpeculationMessage::Traces(_))
         | Message::Archive(ArchiveMessage::Roots(_)) = message
@@ -238,4 +242,44 @@ fn an_executor_stops_when_its_shard_is_at_a_level_that_it_does_not_know() {
     let message = ArchiveMessage::Checkpoint(Shard::WHOLE, page).into();
     let failure = executor().receive(ARCHIVE, message, &mut TestIo::default()).unwrap_err();
     assert!(failure.to_string().contains("feature level 65535"), "{failure}");
+}
+
+#[test]
+fn a_slow_trial_bars_its_broker_unless_the_cost_shows_that_the_machine_paused() {
+    const GATEWAY: NodeId = NodeId { role: Role::Gateway, index: 0 };
+    let (mut executor, mut io) = (executor(), TestIo::default());
+    let with_most_scenarios = |mut write| {
+        if let Write::Asset { record, .. } = &mut write {
+            record.rule = RuleId(1);
+            record.param = Amount(1_000_000);
+            record.cost_max = 3_000_000;
+        }
+        write
+    };
+    load(&mut executor, Shard::WHOLE, venue().iter().map(with_most_scenarios).collect(), &mut io);
+    let (one, other) = (AccountId(1), AccountId(2));
+    let catalog = executor.shard_follower.loaded().unwrap().catalog();
+    let price = catalog.asset(BOND).unwrap().listing.security.unwrap().price;
+    let cheap = Movement::Transfer { from: one, to: other, asset: BOND, amount: Amount(1) };
+    let costly = Movement::Trade { buyer: one, seller: other, asset: BOND, quantity: Amount(100_000), price };
+    let slow = 2 * TRIAL_TRANSACTION_TIME_MAX;
+    for (broker, movement, step) in [
+        (1, cheap, slow),
+        (1, costly, Duration::ZERO),
+        (1, costly, slow),
+        (1, cheap, Duration::ZERO),
+        (2, cheap, Duration::ZERO),
+    ] {
+        let transaction = Transaction { by: BrokerId::VENUE, operation: Operation::Move(movement) };
+        let (broker, transactions) = (BrokerId(broker), [transaction].iter().collect());
+        io.step = step;
+        let trial = SpeculationMessage::Trial { id: 1, resolver: RESOLVER, broker, transactions };
+        executor.receive(GATEWAY, trial.into(), &mut io).unwrap();
+        executor.advance(&mut io).unwrap();
+    }
+    assert!(
+        io.tried.iter().map(|result| result.barred_ms > 0).eq([false, false, true, true, false]),
+        "{:?}",
+        io.tried
+    );
 }

@@ -8,12 +8,13 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Io, Message, NodeId, Role, Shard, Time, Topology,
     archive::{ArchiveMessage, Lookup},
     log::LogIndex,
     results::{Read, ResultMessage},
+    speculation::SpeculationMessage,
 };
 
 use crate::state_export::StateCursor;
@@ -27,10 +28,23 @@ const TIMER_RESOLUTION: Duration = Duration::from_millis(4);
 const PENDING_MAX: usize = 65_536;
 
 pub(crate) enum Query {
-    Read { reader: BrokerId, read: Read, min_seq: Seq, min_index: LogIndex },
+    Read {
+        reader: BrokerId,
+        read: Read,
+        min_seq: Seq,
+        min_index: LogIndex,
+    },
     Lookup(Lookup),
     Proof(AccountId, AssetId),
     State(Option<StateCursor>),
+    /// It goes to `executor` first, which reads what it lacks from `resolver`.
+    Trial {
+        executor: NodeId,
+        resolver: NodeId,
+        broker: BrokerId,
+        transactions: Packed<Transaction>,
+        hedge: Duration,
+    },
 }
 
 impl Query {
@@ -38,7 +52,7 @@ impl Query {
         match self {
             Self::Read { .. } => Role::Resolver,
             Self::Lookup(_) | Self::State(_) => Role::Archive,
-            Self::Proof(..) => Role::Executor,
+            Self::Proof(..) | Self::Trial { .. } => Role::Executor,
         }
     }
 
@@ -55,6 +69,7 @@ impl Query {
             // Another archive may have another checkpoint, and then the reading starts over.
             Self::State(_) => 4 * HEDGE_PAGE,
             Self::Read { .. } | Self::Lookup(_) => HEDGE,
+            Self::Trial { hedge, .. } => *hedge,
         }
     }
 
@@ -69,6 +84,15 @@ impl Query {
                     min_index,
                     read: read.clone(),
                 });
+            }
+            Self::Trial { resolver, broker, ref transactions, .. } => {
+                return SpeculationMessage::Trial {
+                    id,
+                    resolver,
+                    broker,
+                    transactions: transactions.clone(),
+                }
+                .into();
             }
             Self::Lookup(ref lookup) => ArchiveMessage::Lookup { id, lookup: lookup.clone() },
             Self::Proof(account, asset) => ArchiveMessage::GetProof { id, account, asset },
@@ -112,7 +136,7 @@ impl<Continuation> Pending<Continuation> {
         let nodes = topology.of(self.query.role());
         let count = nodes.clone().count().max(1);
         // Which executors hold an account is their own affair, so all are asked.
-        let at_once = if self.query.role() == Role::Executor { count } else { 1 };
+        let at_once = if matches!(self.query, Query::Proof(..)) { count } else { 1 };
         for node in nodes.cycle().skip((usize::from(self.start) + self.tries) % count).take(at_once) {
             io.send(node, self.query.message(id));
         }
@@ -136,13 +160,23 @@ impl<Continuation> HedgedRequests<Continuation> {
     ) {
         let id = self.last_id.unwrap_or_else(|| io.random()).wrapping_add(1);
         self.last_id = Some(id);
-        let start = *self.answered_last.entry(query.role()).or_insert(id as u16);
+        let start = match query {
+            Query::Trial { executor, .. } => {
+                topology.of(Role::Executor).take_while(|&it| it != executor).count() as u16
+            }
+            _ => *self.answered_last.entry(query.role()).or_insert(id as u16),
+        };
         let lacking = BTreeSet::new();
         let mut pending =
             Pending { query, continuation, deadline, again_at: Time::ZERO, start, tries: 0, lacking };
         pending.send(id, topology, io);
         self.due = self.due.min(pending.again_at).min(deadline);
         self.open.insert(id, pending);
+    }
+
+    /// The node of a role that answered last, once one has been asked.
+    pub fn answered_last(&self, role: Role) -> Option<NodeId> {
+        self.answered_last.get(&role).map(|&index| NodeId { role, index })
     }
 
     /// Closes a query that `from` has answered.
@@ -175,7 +209,7 @@ impl<Continuation> HedgedRequests<Continuation> {
         self.open.iter().filter_map(cursor).collect()
     }
 
-    /// HedgedRequests again where that is due. Gives back what has run out of time, and says when to be called next.
+    /// Asks again where that is due. Gives back what has run out of time, and says when to be called next.
     pub fn advance(&mut self, topology: &Topology, io: &mut dyn Io) -> (Vec<Continuation>, Time) {
         let now = io.now();
         if now < self.due {

@@ -11,12 +11,10 @@ pub struct Settings {
     pub backlog_budget_bytes: u64,
     /// Under overload, the queue is held to about this wait.
     pub queue_delay_ms: u64,
-    /// One broker may have in flight what is expected to take this long to execute,
+    /// One broker may have in flight what can take this long to execute at worst, by its rules and their `cost_max`.
     pub broker_window_ms: u64,
-    /// as long as it cannot cost more than this, by the `cost_max` of the assets that it names.
-    pub broker_cost_max: u64,
-    /// A broker's request whose rules cannot cost more than this is never too large.
-    pub request_cost_max: u64,
+    /// Heavy brokers together may take this part of the time that the others leave idle.
+    pub broker_idle_percent: u64,
     /// A broker may add this many balances and authorities to the state. Half of them are forgotten each hour.
     pub broker_new_entries_max: u64,
     /// A busy gateway proposes one bundle in this time.
@@ -30,9 +28,8 @@ impl Default for Settings {
         Self {
             backlog_budget_bytes: 10 << 30,
             queue_delay_ms: 70,
-            broker_window_ms: 10,
-            broker_cost_max: 250_000_000,
-            request_cost_max: 8_000_000,
+            broker_window_ms: 150,
+            broker_idle_percent: 60,
             broker_new_entries_max: 1_000_000,
             bundle_period_us: 500,
             slow_request_ms: 20,

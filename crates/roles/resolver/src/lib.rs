@@ -24,6 +24,7 @@
 mod archive_watch;
 mod block_buffer;
 mod block_fetcher;
+mod call_times;
 mod dispatch;
 mod entry_timer;
 mod gateway_service;

@@ -15,7 +15,7 @@ use keelhaul_protocol::{
     timing,
 };
 
-use super::pipeline::Pipeline;
+use super::{call_times::CallTimes, pipeline::Pipeline};
 
 /// A broker's reads take at most one part in so many of the time, and the venue's one in so many.
 const BROKER_TIME_DIVISOR: u32 = 16;
@@ -50,6 +50,7 @@ struct Reader {
 #[derive(Default)]
 pub(crate) struct ReadService {
     readers: BTreeMap<BrokerId, Reader>,
+    call_times: CallTimes,
 }
 
 impl ReadService {
@@ -65,7 +66,7 @@ impl ReadService {
     pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
         let (now, mut wake) = (io.now(), Time::MAX);
         self.readers.retain(|&broker, reader| {
-            wake = wake.min(reader.serve(broker, pipeline, now, io));
+            wake = wake.min(reader.serve(broker, pipeline, &mut self.call_times, now, io));
             !reader.pending.is_empty() || reader.paid_up_at > now
         });
         wake
@@ -73,7 +74,14 @@ impl ReadService {
 }
 
 impl Reader {
-    fn serve(&mut self, broker: BrokerId, pipeline: &Pipeline, now: Time, io: &mut dyn Io) -> Time {
+    fn serve(
+        &mut self,
+        broker: BrokerId,
+        pipeline: &Pipeline,
+        call_times: &mut CallTimes,
+        now: Time,
+        io: &mut dyn Io,
+    ) -> Time {
         let (seq, index) = (pipeline.executed(), pipeline.finished());
         if self.pending.is_empty() || self.looked_at == Some((seq, index)) {
             return Time::MAX;
@@ -88,7 +96,7 @@ impl Reader {
                 return Time::MAX;
             };
             if !is_expired(&pending) {
-                let found = find(broker, &pending.read, pipeline);
+                let found = find(broker, &pending.read, pipeline, call_times);
                 self.paid_up_at = self.paid_up_at.max(now) + time_taken(&pending.read, &found) * divisor;
                 io.send(gateway, ResultMessage::ReadResult { id, seq, found }.into());
             }
@@ -136,14 +144,11 @@ fn find_accounts(reader: BrokerId, accounts: &[AccountId], pipeline: &Pipeline) 
     ReadResult::Accounts(found)
 }
 
-fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline) -> ReadResult {
+fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, call_times: &mut CallTimes) -> ReadResult {
     match read {
         Read::Accounts(accounts) => find_accounts(reader, accounts, pipeline),
         Read::Stream(stream) => ReadResult::Stream(pipeline.registry.stream_next(stream)),
-        Read::CostLimits => {
-            let catalog = pipeline.state.catalog();
-            ReadResult::CostLimits(catalog.cost_limits_digest(), catalog.cost_limits())
-        }
+        Read::CallTimes => call_times.read(pipeline.state.catalog()),
         Read::Keys => ReadResult::Keys(pipeline.registry.keys_version(), pipeline.registry.keys()),
         Read::Brokers(ranges) => {
             let accounts = ranges.iter().flat_map(|&(first, count)| first.range(count));

@@ -151,7 +151,7 @@ impl Resolver {
                 executed: self.pipeline.executed(),
                 index: self.pipeline.finished(),
                 keys_version: self.pipeline.registry.keys_version(),
-                cost_limits_digest: self.pipeline.state.catalog().cost_limits_digest(),
+                rules_digest: self.pipeline.state.catalog().rules_digest(),
                 halted: self.pipeline.registry.halted(),
                 feature_level: self.pipeline.state.feature_level(),
                 hottest: self.validator.hottest.accounts.clone(),

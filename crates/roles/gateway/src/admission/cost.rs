@@ -1,99 +1,144 @@
-//! The most that a request can cost to execute, as far as can be known before it is sequenced.
-//!
-//! Costs are in the units of an asset's `cost_max`, which bounds every call to its rule as a gas limit does.
+//! The most that a request can take to execute, as far as can be known before it is sequenced.
 
-use keelhaul_clearing::{AssetId, BrokerId, Operation, Packed, Transaction};
-use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
-use keelhaul_rules::limits::COST_MAX;
+use std::time::Duration;
+
+use keelhaul_clearing::{AssetId, BrokerId, Operation, Packed, RuleId, Transaction};
+use keelhaul_protocol::Time;
 use rustc_hash::FxHashMap;
 
 use crate::call::Submission;
 
-/// The checks and legs of one movement, or the bookkeeping for one request, take about as long as this much of a rule.
-const MOVEMENT_COST: u64 = 1_000;
+/// What is set aside for the checks and legs of one movement, with its way through the log and onto the disks.
+const MOVEMENT_TIME: Duration = Duration::from_micros(2);
+/// A broker's request may hold so many movements, which keep a resolver busy for about 10 ms.
+const REQUEST_MOVEMENTS_MAX: u32 = 20_000;
+/// A rule is the market's once so many brokers have called it at this gateway, in this time.
+const MARKET_CALLERS: usize = 12;
+const MARKET_MEMORY: Duration = Duration::from_secs(10);
 /// An urgent request of the venue's holds no more transactions than this, so that it cannot be a flood itself.
 const URGENT_TRANSACTIONS_MAX: usize = 256;
 
-/// The most that some transactions can cost.
+/// The most that some transactions can take.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Cost {
-    /// Their checks and legs, which always take about the same time.
-    pub fixed: u64,
-    /// The sum of `cost_max` over the calls that they can make. The calls may well cost far less.
-    pub rules: u64,
-    calls: usize,
+    /// A transaction that moves nothing counts as one, and so does the request itself.
+    movements: u32,
+    pub calls: usize,
+    /// The longest that those calls to rules can take, one after another. They usually take far less.
+    pub rules: Duration,
+    /// The same, for the one transaction that can take longest.
+    pub longest: Duration,
+    /// Whether one of the calls is to a rule that few brokers use.
+    pub calls_niche_rule: bool,
 }
 
 impl Cost {
-    pub fn total(self) -> u64 {
-        self.fixed + self.rules
-    }
-
-    fn is_within(self, limit: RequestLimit) -> bool {
-        (self.rules <= limit.rule_cost || self.calls <= limit.calls) && self.fixed <= limit.fixed_cost
+    /// The time of the checks and legs, which is always about the same.
+    pub fn fixed(self) -> Duration {
+        MOVEMENT_TIME * self.movements
     }
 }
 
-/// The most that one request may cost.
+/// The most that one request may take.
 #[derive(Clone, Copy)]
 pub(crate) struct RequestLimit {
-    pub rule_cost: u64,
-    /// So many calls are taken whatever they may cost.
-    pub calls: usize,
-    pub fixed_cost: u64,
+    pub rules: Duration,
+    /// As many calls as one group can make may take this long.
+    pub few_calls: Duration,
 }
 
 impl RequestLimit {
-    /// The venue may put a call to the costliest rule in every transaction of a request.
-    pub const VENUE: Self =
-        Self { rule_cost: REQUEST_TRANSACTIONS_MAX as u64 * COST_MAX as u64, calls: 0, fixed_cost: u64::MAX };
-
-    /// A broker's checks and legs may take about 10 ms.
-    pub fn of_broker(rule_cost: u64) -> Self {
-        Self { rule_cost, calls: 0, fixed_cost: 20_000 * MOVEMENT_COST }
+    fn allows(self, cost: Cost) -> bool {
+        const GROUP_CALLS_MAX: usize = 16;
+        let limit = if cost.calls <= GROUP_CALLS_MAX { self.few_calls } else { self.rules };
+        cost.rules <= limit && cost.movements <= REQUEST_MOVEMENTS_MAX
     }
 }
 
-/// The `cost_max` of every asset that has a rule.
+/// The longest that a call can take, for every asset that has a rule. A resolver works that out from the rule's code
+/// and the asset's `cost_max`.
 #[derive(Default)]
-pub(crate) struct CostLimits {
-    /// A resolver announces this digest of the limits, so that a gateway asks for them only when they change.
+pub(crate) struct CallTimes {
+    /// A resolver announces this digest of the assets' rules, so that a gateway asks for the times only when they change.
     pub digest: u64,
     pub is_asking: bool,
-    /// Only the venue chooses these keys, so an unkeyed hash cannot be flooded.
-    limits: FxHashMap<AssetId, u32>,
+    /// The microseconds, and the rule's place in `callers`. Only the venue chooses the keys, so an unkeyed hash
+    /// cannot be flooded.
+    assets: FxHashMap<AssetId, (u32, usize)>,
+    callers: Vec<Callers>,
+    counted_since: Time,
 }
 
-impl CostLimits {
-    pub fn learn(&mut self, digest: u64, limits: &[(AssetId, u32)]) {
+/// Who has lately called a rule.
+#[derive(Default)]
+struct Callers {
+    brokers: Vec<BrokerId>,
+    were_many: bool,
+}
+
+impl Callers {
+    /// Notes a caller, and says whether the rule is the market's.
+    fn add(&mut self, broker: BrokerId) -> bool {
+        if self.brokers.len() < MARKET_CALLERS && !self.brokers.contains(&broker) {
+            self.brokers.push(broker);
+        }
+        self.were_many || self.brokers.len() == MARKET_CALLERS
+    }
+}
+
+impl CallTimes {
+    pub fn learn(&mut self, digest: u64, times: &[(AssetId, RuleId, u32)]) {
+        let mut places = FxHashMap::default();
+        let mut place_of = |rule| {
+            let next = places.len();
+            *places.entry(rule).or_insert(next)
+        };
         self.digest = digest;
-        self.limits = limits.iter().copied().collect();
+        self.assets = times.iter().map(|&(asset, rule, micros)| (asset, (micros, place_of(rule)))).collect();
+        self.callers = places.iter().map(|_| Callers::default()).collect();
     }
 
-    /// The cost of a request, or `None` if it is above `limit`. A single transaction cannot be split, and so is
-    /// never too costly. The work of finding out is bounded by the limit too.
-    pub fn cost_within(&self, transactions: &Packed<Transaction>, limit: RequestLimit) -> Option<Cost> {
-        let mut costs = self.running_costs(transactions);
-        let first = costs.next()?;
-        costs.try_fold(first, |_, cost| cost.is_within(limit).then_some(cost))
-    }
-
-    /// How many of a request's first transactions are within `limit`.
-    pub fn fits(&self, transactions: &Packed<Transaction>, limit: RequestLimit) -> u32 {
-        self.running_costs(transactions).take_while(|cost| cost.is_within(limit)).count().max(1) as u32
-    }
-
-    fn running_costs(&self, transactions: &Packed<Transaction>) -> impl Iterator<Item = Cost> {
-        let mut cost = Cost { fixed: MOVEMENT_COST, ..Cost::default() };
-        transactions.iter().map(move |transaction| {
-            let movements = transaction.movements();
-            cost.fixed += MOVEMENT_COST * movements.len().max(1) as u64;
-            for &limit in movements.iter().filter_map(|movement| self.limits.get(&movement.asset())) {
-                cost.rules += u64::from(limit);
-                cost.calls += 1;
+    pub fn advance(&mut self, now: Time) {
+        if now >= self.counted_since + MARKET_MEMORY {
+            self.counted_since = now;
+            for callers in &mut self.callers {
+                callers.were_many = std::mem::take(&mut callers.brokers).len() == MARKET_CALLERS;
             }
-            cost
-        })
+        }
+    }
+
+    /// The cost of a request, or else how many of its first transactions are within `limit`. The work of finding out
+    /// is bounded by the limit too.
+    pub fn cost_within(
+        &mut self,
+        Submission { broker, transactions, .. }: &Submission,
+        limit: RequestLimit,
+    ) -> Result<Cost, u32> {
+        let mut cost = Cost { movements: 1, ..Cost::default() };
+        for (place, transaction) in (0..).zip(transactions.iter()) {
+            let (movements, mut micros) = (transaction.movements(), 0);
+            cost.movements += movements.len().max(1) as u32;
+            for &(call, rule) in movements.iter().filter_map(|movement| self.assets.get(&movement.asset())) {
+                micros += u64::from(call);
+                cost.calls += 1;
+                cost.calls_niche_rule |= !self.callers[rule].add(*broker);
+            }
+            cost.rules += Duration::from_micros(micros);
+            cost.longest = cost.longest.max(Duration::from_micros(micros));
+            if !limit.allows(cost) {
+                return Err(place);
+            }
+        }
+        Ok(cost)
+    }
+
+    /// The cost of a request of the venue's, whose rules are trusted to be worth their time.
+    pub fn cost_to_venue(transactions: &Packed<Transaction>) -> Cost {
+        Cost { movements: 1 + transactions.len() as u32, ..Cost::default() }
+    }
+
+    pub fn calls_rule(&self, transaction: &Transaction) -> bool {
+        transaction.movements().iter().any(|movement| self.assets.contains_key(&movement.asset()))
     }
 }
 

@@ -3,30 +3,33 @@
 //!
 //! | a request | is |
 //! |---|---|
-//! | whose worst-case `cost` is more than a broker may ever have in flight | refused, with how much of it would fit |
+//! | whose worst-case `cost` is more than others may ever have to wait | refused, with how much of it would fit |
 //! | of a broker whose `usage` of execution, the ledger or the state is over its share | refused, with which and until when |
 //! | that finds the whole cluster in `overload` | refused at once, unless its broker asks for little |
-//! | that does not fit in its broker's `window`, whose size comes from `lending` | queued behind that broker's own requests |
+//! | that is ahead of its broker's `pace`, or does not fit in its `window` | queued behind that broker's own requests |
+//! | with a transaction that could take long | given a `trial` on an executor first, and refused if it does |
 //! | with which the venue stops an abuse | always sent on at once |
 //!
-//! The venue is trusted, so it has no shares, and its window serves only to keep its bulk work from delaying brokers.
+//! The venue is trusted, so it has no shares. Its pace and window only keep its bulk work from delaying brokers.
 
 mod cost;
-mod lending;
 mod overload;
+mod pace;
+mod trial;
 mod usage;
 mod window;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use keelhaul_protocol::{
     NodeId, Report, Time,
     api::{Code, Failure, Share},
     log::StreamId,
+    speculation::TrialResult,
     timing::{FAILOVER_MAX, LogLimiter},
     usage::{BrokerUsage, RequestUsage},
 };
@@ -34,18 +37,25 @@ use tracing::warn;
 
 pub(crate) use self::{cost::is_urgent, usage::Backlog};
 use self::{
-    cost::{Cost, CostLimits, RequestLimit},
-    lending::{Lending, WINDOW_TRANSACTIONS_MIN},
+    cost::{CallTimes, Cost, RequestLimit},
     overload::Overload,
-    usage::{FRACTION_OF_OTHERS, Shares, UsageRecord},
-    window::{Slot, Window, Work},
+    pace::Pace,
+    trial::Trial,
+    usage::{Shares, UsageRecord},
+    window::{Windows, Work},
 };
 use crate::{call::Submission, settings::Settings};
 
-/// On a quiet venue a request may make as many calls as one group can, whatever their `cost_max`.
-const QUIET_REQUEST_CALLS: usize = 16;
+/// A broker may be this far ahead of its pace, at all gateways together. The venue may be ten times as far at each.
+const BURST: Duration = Duration::from_millis(10);
+/// What a broker has in flight may take this long before that counts as an overrun.
+const OVERRUN_TOLERANCE: Duration = Duration::from_millis(20);
+/// How often the queues that could not move are looked at again.
+const QUEUE_POLL: Duration = Duration::from_millis(1);
 /// A broker's new requests are refused while its oldest has been queued for this long, stalls aside.
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(250);
+/// After a stall, a broker has this long to work off its queue.
+const CATCH_UP_TIME: Duration = Duration::from_millis(750);
 /// What is still queued after this long is refused, so that whatever is sent has time to get its result.
 pub(crate) const QUEUE_TIMEOUT: Duration = FAILOVER_MAX.saturating_add(QUEUE_DELAY_MAX);
 /// The memory that requests may take while they are in one broker's queue, and while they are in flight.
@@ -66,33 +76,44 @@ pub(crate) struct Reservation {
     cost: Cost,
     /// The venue is stopping an abuse.
     is_urgent: bool,
-    /// Its place in the window, once it has left its broker's queue. Urgent requests need none.
-    slot: Option<Slot>,
-    /// It holds this gateway's turn for a heavy broker's request that is larger than the broker's whole window.
+    /// What its broker's pace was charged for it.
+    charged: Duration,
+    /// It holds this gateway's turn for a request that is larger than a whole burst.
     is_oversize: bool,
-    /// It counts towards the ordinary traffic, of which every broker may have a fraction in flight.
-    is_ordinary: bool,
+    /// The totals of its broker's and the ordinary brokers' rule time, when it was sent on.
+    rule_times: [Duration; 2],
+}
+
+impl Reservation {
+    fn work(&self) -> Work {
+        Work { rules: self.cost.rules, transactions: self.count }
+    }
 }
 
 struct Queued<Job> {
     job: Job,
     reservation: Reservation,
     since: Time,
+    trial: Trial,
 }
 
 struct Broker<Job> {
     queue: VecDeque<Queued<Job>>,
     queued_bytes: u64,
-    /// Its transactions that were sent on and have no result yet.
-    in_flight: u64,
-    window: Window,
+    /// What was sent on and has no result yet.
+    in_flight: Work,
+    pace: Pace,
+    /// It has one trial at a time.
+    is_on_trial: bool,
+    /// The time that its rules have ever taken here.
+    rule_time: Duration,
     usage: UsageRecord,
 }
 
 impl<Job> Default for Broker<Job> {
     fn default() -> Self {
-        let (queue, window, usage) = Default::default();
-        Self { queue, queued_bytes: 0, in_flight: 0, window, usage }
+        let (queue, in_flight, pace, rule_time, usage) = Default::default();
+        Self { queue, queued_bytes: 0, in_flight, pace, is_on_trial: false, rule_time, usage }
     }
 }
 
@@ -101,25 +122,28 @@ pub(crate) enum Dequeued<Job> {
     /// It is to be proposed, and its reservation to be given to [`Admission::finish`] in the end.
     Send(Job, Reservation),
     Refuse(Job, Failure),
+    /// These are to be tried on an executor, where they can take this long. [`Admission::on_tried`] must follow.
+    Try(BrokerId, Packed<Transaction>, Duration),
 }
 
 pub(crate) struct Admission<Job> {
-    pub cost_limits: CostLimits,
+    pub call_times: CallTimes,
     overload: Overload,
     shares: Shares,
-    lending: Lending,
+    windows: Windows,
     brokers: BTreeMap<BrokerId, Broker<Job>>,
     /// The brokers whose queues may be able to move.
     ready: VecDeque<BrokerId>,
-    /// Heavy brokers take turns at requests that are larger than their windows.
+    /// Those whose queues could not, and when they are next looked at.
+    waiting: BTreeSet<BrokerId>,
+    poll_at: Time,
+    /// Brokers take turns at requests that are larger than a whole burst, so that five such do not land together.
     is_oversize_in_flight: bool,
-    oversize_waiting: VecDeque<BrokerId>,
+    /// The time that the rules of brokers who are not heavy have ever taken here.
+    ordinary_rule_time: Duration,
     /// How many brokers have anything in flight.
     busy_brokers: u64,
     in_flight_bytes: u64,
-    /// How many brokers have anything queued.
-    queueing_brokers: usize,
-    request_cost_max: u64,
     /// Where each stream's run of refused requests ends, and when it was last refused.
     refused: BTreeMap<StreamId, (u64, Time)>,
     reviewed_at: Time,
@@ -131,18 +155,18 @@ pub(crate) struct Admission<Job> {
 impl<Job> Admission<Job> {
     pub fn new(settings: &Settings, gateways: usize) -> Self {
         Self {
-            cost_limits: CostLimits::default(),
+            call_times: CallTimes::default(),
             overload: Overload::new(Duration::from_millis(settings.queue_delay_ms)),
             shares: Shares::new(settings),
-            lending: Lending::new(settings, gateways),
+            windows: Windows::new(Duration::from_millis(settings.broker_window_ms), gateways),
             brokers: BTreeMap::new(),
             ready: VecDeque::new(),
+            waiting: BTreeSet::new(),
+            poll_at: Time::ZERO,
             is_oversize_in_flight: false,
-            oversize_waiting: VecDeque::new(),
+            ordinary_rule_time: Duration::ZERO,
             busy_brokers: 0,
             in_flight_bytes: 0,
-            queueing_brokers: 0,
-            request_cost_max: settings.request_cost_max,
             refused: BTreeMap::new(),
             reviewed_at: Time::ZERO,
             shed: 0,
@@ -180,9 +204,9 @@ impl<Job> Admission<Job> {
             bytes,
             cost,
             is_urgent: false,
-            slot: None,
+            charged: Duration::ZERO,
             is_oversize: false,
-            is_ordinary: false,
+            rule_times: Default::default(),
         };
         self.brokers.entry(*id).or_default();
         let refused_up_to = stream.as_ref().and_then(|(stream, _)| self.refused.remove(stream));
@@ -191,11 +215,13 @@ impl<Job> Admission<Job> {
         }
         let broker = &self.brokers[id];
         if !self.has_room(broker, count) {
+            self.overload.on_refused(now);
             return Err(overloaded());
         }
-        let cost = self.cost_of(submission, broker)?;
+        let cost = self.cost_of(submission)?;
+        let broker = &self.brokers[id];
         if *id != BrokerId::VENUE {
-            self.shares.check(&broker.usage, cost.rules > 0)?;
+            self.shares.check(&broker.usage, cost.calls > 0)?;
         }
         self.check_queue(broker, now)?;
         // The log would refuse it as out of order, but only after the whole wait of the queue.
@@ -209,50 +235,46 @@ impl<Job> Admission<Job> {
         let (in_flight, limit) = (self.overload.in_flight, self.overload.limit());
         // A broker with less than half of an equal share is not the cause, and all such add about half the limit at most.
         let is_modest =
-            (broker.in_flight + count) * 2 * self.busy_brokers.max(self.shares.active as u64) <= limit;
+            (broker.in_flight.transactions + count) * 2 * self.busy_brokers.max(self.shares.active as u64)
+                <= limit;
         let fits = in_flight + count / 2 < limit || is_modest;
         in_flight == 0 || (fits && self.in_flight_bytes < IN_FLIGHT_BYTES_MAX)
     }
 
-    fn cost_of(&self, submission: &Submission, broker: &Broker<Job>) -> Result<Cost, Failure> {
-        let (mut always_taken, mut limit) = (RequestLimit::VENUE, RequestLimit::VENUE);
-        if submission.broker != BrokerId::VENUE {
-            always_taken = RequestLimit::of_broker(self.request_cost_max);
-            // A broker that has earned a wide window may as well fill it with one request.
-            let earned = broker.window.capacity(self.window_size(submission.broker, broker));
-            limit = RequestLimit::of_broker(earned.max(self.request_cost_max));
-            limit.calls = if self.shares.is_quiet(&broker.usage) { QUIET_REQUEST_CALLS } else { 0 };
+    fn cost_of(&mut self, submission: &Submission) -> Result<Cost, Failure> {
+        let Submission { broker: id, transactions, .. } = submission;
+        if *id == BrokerId::VENUE {
+            return Ok(CallTimes::cost_to_venue(transactions));
         }
-        self.cost_limits.cost_within(&submission.transactions, limit).ok_or_else(|| {
-            let fits = self.cost_limits.fits(&submission.transactions, always_taken);
-            let message = format!(
-                "this request could keep others waiting too long, by the `cost_max` of the assets that it names: \
-                 send its first {fits} transactions alone"
-            );
-            Code::TooLarge.because(message).with_fits(fits)
+        // A group cannot be split, so a few calls may take more than a window, and any time if nobody would notice.
+        let window = self.windows.time;
+        let few_calls =
+            if self.shares.is_quiet(&self.brokers[id].usage) { Duration::MAX } else { window * 4 / 3 };
+        let limit = RequestLimit { rules: window * 2 / 3, few_calls };
+        self.call_times.cost_within(submission, limit).map_err(|fits| match fits {
+            0 => too_risky(),
+            _ => too_large(fits),
         })
     }
 
     fn check_queue(&self, broker: &Broker<Job>, now: Time) -> Result<(), Failure> {
         // During a stall and just after it, a long queue is no fault of the broker's.
-        let waited = |oldest: &Queued<Job>| now - oldest.since.max(self.overload.resumed_at);
-        let is_slow = broker.queue.front().is_some_and(|oldest| waited(oldest) > QUEUE_DELAY_MAX);
+        let is_excused = self.overload.is_stalled(now) || now < self.overload.resumed_at + CATCH_UP_TIME;
+        let is_slow = broker.queue.front().is_some_and(|oldest| now - oldest.since > QUEUE_DELAY_MAX);
         // Under overload the log's own queue already takes up all the time that a request has.
-        let is_late = self.overload.is_shedding() && !broker.queue.is_empty();
-        if is_late || broker.queued_bytes > QUEUE_BYTES_MAX || (is_slow && !self.overload.is_stalled(now)) {
+        if self.overload.is_shedding() && !broker.queue.is_empty() {
+            return Err(overloaded());
+        }
+        if broker.queued_bytes > QUEUE_BYTES_MAX || (is_slow && !is_excused) {
             return Err(queue_too_long());
         }
         Ok(())
     }
 
-    fn window_size(&self, id: BrokerId, broker: &Broker<Job>) -> Work {
-        self.lending.window_size(id, &broker.window, &broker.usage, &self.shares, &self.overload)
-    }
-
     fn note_refusal(&mut self, broker: BrokerId, count: u64, failure: &Failure, now: Time) {
         let Some(share) = failure.share else {
             self.shed += count;
-            return self.overload.on_refused(now);
+            return;
         };
         *self.over_share.entry(share).or_default() += count;
         self.broker(broker).usage.here.refusals += count as f64;
@@ -270,6 +292,7 @@ impl<Job> Admission<Job> {
         &mut self,
         job: Job,
         reservation: Reservation,
+        transactions: Packed<Transaction>,
         must_follow: fn(&Job, &Job) -> bool,
         now: Time,
     ) {
@@ -285,89 +308,139 @@ impl<Job> Admission<Job> {
         } else {
             broker.queue.len()
         };
-        broker.queue.insert(place, Queued { job, reservation, since: now });
-        let is_first = broker.queue.len() == 1;
-        self.queueing_brokers += usize::from(is_first);
-        if self.lending.on_queueing(self.queueing_brokers, now) {
-            self.ready.extend(
-                self.brokers.iter().filter(|(_, broker)| !broker.queue.is_empty()).map(|(&id, _)| id),
-            );
-        }
+        let trial = Trial::of(reservation.cost, transactions);
+        broker.queue.insert(place, Queued { job, reservation, since: now, trial });
         self.ready.push_back(reservation.broker);
     }
 
     /// A job that has come to the end of its wait, if there is any.
     pub fn next(&mut self, now: Time) -> Option<Dequeued<Job>> {
+        if now >= self.poll_at {
+            self.poll_at = now + QUEUE_POLL;
+            self.ready.extend(std::mem::take(&mut self.waiting));
+        }
         while let Some(&id) = self.ready.front() {
             if let Some(dequeued) = self.next_of(id, now) {
                 return Some(dequeued);
             }
             self.ready.pop_front();
+            if self.brokers.get(&id).is_some_and(|broker| !broker.queue.is_empty()) {
+                self.waiting.insert(id);
+            }
         }
         None
     }
 
+    /// When [`Self::next`] may have more, if nothing else happens.
+    pub fn due(&self) -> Time {
+        if self.waiting.is_empty() { Time::MAX } else { self.poll_at }
+    }
+
     fn next_of(&mut self, id: BrokerId, now: Time) -> Option<Dequeued<Job>> {
         let broker = self.brokers.get(&id)?;
-        let Queued { mut reservation, since, .. } = *broker.queue.front()?;
-        let refusal = match id {
+        let &Queued { mut reservation, since, ref trial, .. } = broker.queue.front()?;
+        let refusal = match (id, trial) {
             _ if reservation.is_urgent => None,
             _ if now > since + QUEUE_TIMEOUT => Some(queue_too_long()),
-            BrokerId::VENUE => None,
+            (BrokerId::VENUE, _) => None,
+            (_, &Trial::Failed(wait)) => Some(trial::too_slow(wait)),
             // The broker may have gone over a share since this was queued.
-            _ => self.shares.check(&broker.usage, reservation.cost.rules > 0).err(),
+            _ => self.shares.check(&broker.usage, reservation.cost.calls > 0).err(),
         };
         if refusal.is_none() && !reservation.is_urgent {
+            if !self.is_in_step(id, now) {
+                return None;
+            }
+            if self.awaits_trial(id) {
+                return self.begin_trial(id);
+            }
             reservation = self.enter_window(reservation)?;
         }
         let broker = self.brokers.get_mut(&id)?;
         let Queued { job, .. } = broker.queue.pop_front()?;
-        self.queueing_brokers -= usize::from(broker.queue.is_empty());
         broker.queued_bytes -= REQUEST_BYTES + reservation.bytes;
         if let Some(failure) = refusal {
             self.note_refusal(id, reservation.count, &failure, now);
             return Some(Dequeued::Refuse(job, failure));
         }
-        let was_idle = broker.in_flight == 0;
-        broker.in_flight += reservation.count;
+        self.busy_brokers += u64::from(broker.in_flight.transactions == 0);
+        let in_flight = broker.in_flight + reservation.work();
+        self.windows.set(&mut broker.in_flight, in_flight);
         broker.usage.here.backlog_bytes += reservation.bytes as f64;
-        self.busy_brokers += u64::from(was_idle);
         self.in_flight_bytes += REQUEST_BYTES + reservation.bytes;
         self.overload.on_sent(reservation.count, now);
         Some(Dequeued::Send(job, reservation))
     }
 
+    /// Whether a broker's pace lets it send more.
+    fn is_in_step(&mut self, id: BrokerId, now: Time) -> bool {
+        let Broker { pace, usage, .. } = self.brokers.get_mut(&id).expect("it has a request queued");
+        let portion = usage.portion(self.windows.gateways);
+        pace.repay(self.shares.execution_share(id, usage) * portion, now);
+        let burst = BURST.mul_f64(if id == BrokerId::VENUE { 10.0 } else { portion });
+        let is_ahead = pace.debt >= burst && self.shares.has_lighter_company(usage, pace.debt);
+        // Its results would show that too, but only after the queue that it is building.
+        if is_ahead && id != BrokerId::VENUE {
+            self.shares.mark_heavy(usage);
+        }
+        !is_ahead
+    }
+
     /// Gives a request its place in its broker's window, if there is room.
     fn enter_window(&mut self, reservation: Reservation) -> Option<Reservation> {
-        let (id, broker) = (reservation.broker, &self.brokers[&reservation.broker]);
-        let (work, size) =
-            (broker.window.measure(reservation.count, reservation.cost), self.window_size(id, broker));
-        if !broker.window.has_room(work, size) {
+        let id = reservation.broker;
+        let Broker { in_flight, pace, rule_time, usage, .. } = self.brokers.get_mut(&id)?;
+        if !self.windows.has_room(
+            (id, *in_flight, usage),
+            (reservation.work(), reservation.cost),
+            &self.shares,
+            &self.overload,
+        ) {
             return None;
         }
-        let is_oversize = id != BrokerId::VENUE && broker.usage.is_heavy && !work.fits(size);
-        if is_oversize && self.is_oversize_in_flight {
-            if !self.oversize_waiting.contains(&id) {
-                self.oversize_waiting.push_back(id);
-            }
+        let charged = pace.expected(reservation.cost, usage.is_active());
+        let is_oversize =
+            id != BrokerId::VENUE && charged > BURST && self.shares.has_lighter_company(usage, charged);
+        if is_oversize && std::mem::replace(&mut self.is_oversize_in_flight, true) {
             return None;
         }
-        self.is_oversize_in_flight |= is_oversize;
-        let allowed = self.lending.own_time(id, &broker.usage, &self.shares);
-        let broker = self.brokers.get_mut(&id).expect("it was just looked at");
-        let slot = Some(broker.window.open(work, allowed));
-        let held = broker.window.in_flight.transactions as f64;
-        if id != BrokerId::VENUE
-            && held > WINDOW_TRANSACTIONS_MIN
-            && held > self.overload.in_flight as f64 * FRACTION_OF_OTHERS
-        {
-            self.shares.mark_heavy(&mut broker.usage);
+        pace.charge(charged);
+        Some(Reservation {
+            charged,
+            is_oversize,
+            rule_times: [*rule_time, self.ordinary_rule_time],
+            ..reservation
+        })
+    }
+
+    /// Whether the request at the front of a broker's queue must be tried before it is sent on.
+    fn awaits_trial(&self, id: BrokerId) -> bool {
+        let Broker { queue, usage, .. } = &self.brokers[&id];
+        match queue[0].trial {
+            Trial::Needed(_) => !self.shares.is_quiet(usage),
+            Trial::Running => true,
+            Trial::Passed | Trial::Failed(_) => false,
         }
-        let is_ordinary = id != BrokerId::VENUE && !broker.usage.is_heavy;
-        if is_ordinary {
-            self.lending.ordinary += work;
+    }
+
+    /// One trial covers as many of a broker's requests as its window holds.
+    fn begin_trial(&mut self, id: BrokerId) -> Option<Dequeued<Job>> {
+        let broker = self.brokers.get_mut(&id)?;
+        if std::mem::replace(&mut broker.is_on_trial, true) {
+            return None;
         }
-        Some(Reservation { slot, is_oversize, is_ordinary, ..reservation })
+        let requests = broker.queue.iter_mut().map(|queued| (&mut queued.trial, queued.reservation.cost));
+        let (transactions, time) = trial::begin(requests, self.windows.time, &self.call_times);
+        Some(Dequeued::Try(id, transactions, time))
+    }
+
+    /// Ends a broker's trial. If no executor has answered, its window alone has to bound the harm.
+    pub fn on_tried(&mut self, id: BrokerId, result: Option<TrialResult>) {
+        let (broker, result) = (self.broker(id), result.unwrap_or_default());
+        broker.is_on_trial = false;
+        broker.pace.charge(Duration::from_micros(result.busy_us.into()));
+        broker.queue.iter_mut().for_each(|queued| queued.trial.end(result));
+        self.ready.push_back(id);
     }
 
     pub fn on_commit(&mut self, delay: Duration) {
@@ -381,37 +454,35 @@ impl<Job> Admission<Job> {
 
     /// Ends a reservation. `usage` is what the request took, or `None` if it is not known to be sequenced.
     pub fn finish(&mut self, reservation: Reservation, usage: Option<RequestUsage>) {
-        let Reservation { broker: id, count, bytes, cost, slot, is_oversize, is_ordinary, .. } = reservation;
-        let work = slot.unwrap_or_default().work;
+        let Reservation { broker: id, count, bytes, cost, charged, is_oversize, rule_times, .. } =
+            reservation;
         self.overload.in_flight -= count;
         self.in_flight_bytes -= REQUEST_BYTES + bytes;
-        if is_ordinary {
-            self.lending.ordinary -= work;
-        }
-        if is_oversize {
-            self.is_oversize_in_flight = false;
-            // The brokers that waited for the turn come before the one that has just had it.
-            self.ready.append(&mut self.oversize_waiting);
-        }
+        self.is_oversize_in_flight &= !is_oversize;
         let broker = self.brokers.get_mut(&id).expect("a broker is remembered while it has requests here");
-        broker.in_flight -= count;
-        broker.window.in_flight -= work;
+        let in_flight = broker.in_flight - reservation.work();
+        self.windows.set(&mut broker.in_flight, in_flight);
         if let Some(RequestUsage { rule_time, new_entries }) = usage {
-            let overrun = slot.map(|slot| broker.window.observe(slot, cost, rule_time));
-            let overrun = if id == BrokerId::VENUE { Duration::ZERO } else { overrun.unwrap_or_default() };
-            broker.usage.add(
-                count,
-                window::fixed_seconds(cost) + rule_time.as_secs_f64(),
-                overrun,
-                new_entries,
-            );
+            let mut overrun = Duration::ZERO;
+            if id != BrokerId::VENUE {
+                broker.pace.settle(cost, charged, rule_time);
+                // All that it had in flight before the request counts, so many small ones overrun as one large one
+                // does. While everybody's rules are slow, as they are until they are compiled, it is not to blame.
+                broker.rule_time += rule_time;
+                let of_others = (self.ordinary_rule_time - rule_times[1]) * self.windows.gateways as u32;
+                let own = broker.rule_time - rule_times[0];
+                overrun = own.saturating_sub(OVERRUN_TOLERANCE + of_others).min(rule_time);
+            }
+            broker.usage.add(count, (cost.fixed() + rule_time).as_secs_f64(), overrun, new_entries);
             if id != BrokerId::VENUE && broker.usage.here.execution > self.shares.heavy_from() {
                 self.shares.mark_heavy(&mut broker.usage);
+            } else if id != BrokerId::VENUE && !broker.usage.is_heavy {
+                self.ordinary_rule_time += rule_time;
             }
         } else {
             broker.usage.add_unsequenced(bytes);
         }
-        let (is_idle, has_queue) = (broker.in_flight == 0, !broker.queue.is_empty());
+        let (is_idle, has_queue) = (in_flight.transactions == 0, !broker.queue.is_empty());
         self.busy_brokers -= u64::from(is_idle);
         if has_queue {
             self.ready.push_back(id);
@@ -427,27 +498,20 @@ impl<Job> Admission<Job> {
     pub fn review(&mut self, backlog: Backlog, now: Time) -> Vec<(BrokerId, BrokerUsage)> {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.overload.advance(now);
-        self.lending.advance(now);
+        self.call_times.advance(now);
         self.refused.retain(|_, (_, refused_at)| now < *refused_at + REFUSAL_MEMORY);
         for id in self.shares.reported() {
             self.brokers.entry(id).or_default();
         }
         let records = self.brokers.iter_mut().map(|(&id, broker)| (id, &mut broker.usage));
-        if self.shares.review(records, elapsed, backlog) > 2 * self.lending.window_time {
+        if self.shares.review(records, elapsed, backlog) > OVERRUN_TOLERANCE {
             // The queue is one broker's doing, and that broker is being stopped. Refusing others would not help.
             self.overload.excuse_all(now);
         }
-        let is_stalled = self.overload.is_stalled(now);
-        self.brokers.retain(|&id, broker| {
-            // What a broker has earned is not lost in a stall, after which it is needed most.
-            if !is_stalled {
-                broker.window.fade(elapsed);
-            }
-            // Windows grow with the others' traffic, and queued requests time out, without any result of their own.
-            if !broker.queue.is_empty() {
-                self.ready.push_back(id);
-            }
-            broker.in_flight > 0 || !broker.queue.is_empty() || !broker.usage.is_blank()
+        self.brokers.retain(|_, broker| {
+            broker.pace.fade(elapsed);
+            let is_busy = broker.in_flight.transactions > 0 || !broker.queue.is_empty() || broker.is_on_trial;
+            is_busy || !broker.usage.is_blank()
         });
         let own = self.brokers.iter().map(|(&id, broker)| (id, broker.usage.here));
         own.filter(|(_, usage)| *usage != BrokerUsage::default()).collect()
@@ -467,7 +531,7 @@ impl<Job> Admission<Job> {
                 "Transactions admitted and not yet answered.",
                 self.overload.in_flight,
             )
-            .gauge("requests_queued", "Requests that wait for room in their broker's window.", queued)
+            .gauge("requests_queued", "Requests that wait for their broker's pace, window or trial.", queued)
             .gauge("shedding", "Whether the cluster is taken to be overloaded.", self.overload.is_shedding())
             .counter("transactions_shed_total", "Transactions refused for overload.", self.shed);
         for (share, &count) in &self.over_share {
@@ -481,6 +545,20 @@ impl<Job> Admission<Job> {
 
 fn overloaded() -> Failure {
     Code::Overloaded.because("more is offered than the cluster can take")
+}
+
+fn too_large(fits: u32) -> Failure {
+    let message = format!(
+        "this request could keep others waiting too long, by the rules and `cost_max` of the assets that it names: \
+         send its first {fits} transactions alone"
+    );
+    Code::TooLarge.because(message).with_fits(fits)
+}
+
+fn too_risky() -> Failure {
+    let message = "this request's first transaction could keep others waiting too long, so it is taken only while the \
+                   venue is quiet: make fewer calls in one group, or have the venue lower its assets' `cost_max`";
+    Code::Overloaded.because(message).over_share(Share::Execution, None)
 }
 
 fn queue_too_long() -> Failure {

@@ -113,6 +113,10 @@ impl Overload {
         }
     }
 
+    pub fn commit_floor(&self) -> Duration {
+        self.commit_floor
+    }
+
     fn target(&self) -> Duration {
         self.queue_delay + 2 * self.commit_floor
     }

@@ -18,9 +18,9 @@ use crate::settings::Settings;
 const RATE_MEMORY: Duration = Duration::from_secs(1);
 /// But a broker must be seen to be heavy sooner than that.
 const EXECUTION_MEMORY: Duration = Duration::from_millis(250);
-/// A broker may have kept others waiting for this long beyond its window, of which half is forgiven in each
-/// half-life. So it can keep them waiting for 0.7% of the time at most, which leaves their p99 alone.
-const OVERRUN_SECONDS_MAX: f64 = 0.15;
+/// A broker may have kept others waiting for this long beyond its share, of which half is forgiven in each
+/// half-life. So it can keep them waiting for under 1% of the time, which leaves their p99 alone.
+const OVERRUN_SECONDS_MAX: f64 = 0.08;
 const OVERRUN_HALF_LIFE: Duration = Duration::from_secs(15);
 const NEW_ENTRIES_HALF_LIFE: Duration = Duration::from_secs(3_600);
 /// By default this allows a broker 256 MB, which is far more than it resends in any failover.
@@ -28,7 +28,6 @@ const UNSEQUENCED_BYTES_PER_ENTRY: f64 = 256.0;
 /// A broker may fill the backlog by this fraction of what is still free, as a switch shares its buffer among its ports.
 /// One broker so gets a third of the budget and five get 71%, and there is always room for the rest.
 const BACKLOG_FRACTION_OF_FREE: f64 = 0.5;
-const BACKLOG_EQUAL_PARTS: f64 = 200.0;
 /// Any broker may use this fraction of what all the others do, so that no share binds when everybody is busy.
 /// Up to eight brokers that act together gain little by it.
 pub(super) const FRACTION_OF_OTHERS: f64 = 1.0 / 8.0;
@@ -36,9 +35,15 @@ pub(super) const FRACTION_OF_OTHERS: f64 = 1.0 / 8.0;
 const HEAVY_EXECUTION: f64 = 0.06;
 /// More heavy brokers than this are the market, and no longer a few against the rest.
 const HEAVY_SHARERS_MAX: usize = 8;
+/// However busy the others are, heavy brokers together may take this fraction of the cluster's time.
+const EXECUTION_SHARE_MIN: f64 = 0.1;
+/// A broker is held to its pace only for the sake of one that takes so many times less. Equals can share by queueing.
+const LIGHTER_RATIO: f64 = 4.0;
 /// One transaction keeps a broker's throughput above this for three seconds.
 const ACTIVE_THROUGHPUT_MIN: f64 = 0.05;
 const QUIET_THROUGHPUT_MAX: f64 = 300.0;
+/// A gateway reports ten times a second, so by now it has missed one.
+const SILENCE_MAX: Duration = Duration::from_millis(250);
 /// The metrics name this many of the brokers that use most of each resource.
 const REPORTED_BROKERS: usize = 3;
 
@@ -63,15 +68,11 @@ impl UsageRecord {
     /// The part of the broker's work that comes through this gateway, which is the part of its window that it gets here.
     pub fn portion(&self, gateways: usize) -> f64 {
         // Counting execution time instead would widen the window just when the broker's calls turn slow.
-        ((self.here.throughput + 1.0) / (self.total().throughput + 1.0)).max(1.0 / gateways as f64)
+        ((self.here.throughput + 1.0) / (self.total().throughput + gateways as f64))
+            .max(1.0 / gateways as f64)
     }
 
-    /// Whether it has lately kept others waiting by more than a pause of a machine could make it seem.
-    pub fn has_overrun(&self) -> bool {
-        self.total().overrun_seconds > OVERRUN_SECONDS_MAX / 10.0
-    }
-
-    fn is_active(&self) -> bool {
+    pub fn is_active(&self) -> bool {
         self.reviewed_throughput > ACTIVE_THROUGHPUT_MIN
     }
 
@@ -106,13 +107,19 @@ fn is_blank(usage: &BrokerUsage) -> bool {
 pub(crate) struct Shares {
     backlog_budget_bytes: f64,
     new_entries_max: f64,
-    reports: BTreeMap<NodeId, Vec<(BrokerId, BrokerUsage)>>,
+    /// The fraction of the idle time that is lent.
+    idle_fraction: f64,
+    /// Each with its age.
+    reports: BTreeMap<NodeId, (Vec<(BrokerId, BrokerUsage)>, Duration)>,
     /// The usage of all brokers, as of the last review.
     everybody: BrokerUsage,
     /// How many of them were sending.
     pub active: usize,
     /// How many were heavy.
     heavy: usize,
+    /// The fraction of the cluster's time that the others took together, and the least that one who was sending did.
+    ordinary_execution: f64,
+    least_execution: f64,
     backlog_bytes: f64,
     published: Seq,
 }
@@ -130,22 +137,25 @@ impl Shares {
         Self {
             backlog_budget_bytes: settings.backlog_budget_bytes as f64,
             new_entries_max: settings.broker_new_entries_max as f64,
+            idle_fraction: settings.broker_idle_percent as f64 / 100.0,
             reports: BTreeMap::new(),
             everybody: BrokerUsage::default(),
             active: 0,
             heavy: 0,
+            ordinary_execution: 0.0,
+            least_execution: f64::INFINITY,
             backlog_bytes: 0.0,
             published: Seq(0),
         }
     }
 
     pub fn on_report(&mut self, gateway: NodeId, brokers: Vec<(BrokerId, BrokerUsage)>) {
-        self.reports.insert(gateway, brokers);
+        self.reports.insert(gateway, (brokers, Duration::ZERO));
     }
 
     /// The brokers that other gateways have told of.
     pub fn reported(&self) -> impl Iterator<Item = BrokerId> {
-        self.reports.values().flatten().map(|&(broker, _)| broker)
+        self.reports.values().flat_map(|(brokers, _)| brokers).map(|&(broker, _)| broker)
     }
 
     /// Lets all usage fade, and adds up what the gateways have reported. Returns by how much overruns have grown.
@@ -158,10 +168,15 @@ impl Shares {
         let overruns_before = self.everybody.overrun_seconds * kept(elapsed, OVERRUN_HALF_LIFE);
         let unpublished = self.unpublished_fraction(backlog);
         let mut elsewhere = BTreeMap::<BrokerId, BrokerUsage>::new();
-        for report in self.reports.values_mut() {
-            // A gateway that has gone silent has its last report fade like everything else.
+        for (report, age) in self.reports.values_mut() {
+            *age += elapsed;
+            // A gateway that has gone silent has its last report fade like everything else. But its brokers have
+            // probably moved, and need their whole windows where they are now.
             report.retain_mut(|(broker, usage)| {
                 fade(usage, elapsed, unpublished);
+                if *age > SILENCE_MAX {
+                    usage.throughput = 0.0;
+                }
                 *elsewhere.entry(*broker).or_default() += *usage;
                 !is_blank(usage)
             });
@@ -170,6 +185,8 @@ impl Shares {
         self.everybody = BrokerUsage::default();
         self.active = 0;
         self.heavy = 0;
+        self.ordinary_execution = 0.0;
+        self.least_execution = f64::INFINITY;
         for (broker, record) in records {
             fade(&mut record.here, elapsed, unpublished);
             record.elsewhere = elsewhere.get(&broker).copied().unwrap_or_default();
@@ -179,6 +196,10 @@ impl Shares {
             let threshold = if record.is_heavy { heavy_from / 2.0 } else { heavy_from };
             record.is_heavy = broker != BrokerId::VENUE && record.total().execution > threshold;
             self.heavy += usize::from(record.is_heavy);
+            if broker != BrokerId::VENUE && record.is_active() {
+                self.least_execution = self.least_execution.min(record.total().execution);
+                self.ordinary_execution += if record.is_heavy { 0.0 } else { record.total().execution };
+            }
         }
         // The archives' figure comes late, and the gateways' own leaves out what was sent before they started.
         self.backlog_bytes = self.everybody.backlog_bytes.max(backlog.bytes as f64);
@@ -218,19 +239,35 @@ impl Shares {
         record.is_heavy = true;
     }
 
-    /// The part of a whole window that a broker gets. Heavy brokers share one, so that five cannot hold up the rest
-    /// five times as long as one can.
-    pub fn part_of_window(&self, record: &UsageRecord) -> f64 {
+    /// Whether some broker takes far less time than this one, which has just run up this `debt`.
+    pub fn has_lighter_company(&self, record: &UsageRecord, debt: Duration) -> bool {
+        let execution = record.total().execution + debt.div_duration_f64(EXECUTION_MEMORY);
+        self.has_company(record) && self.least_execution * LIGHTER_RATIO < execution
+    }
+
+    /// The fraction of the cluster's time that a broker may take: most of what is idle, and a part of what is not.
+    pub fn execution_share(&self, id: BrokerId, record: &UsageRecord) -> f64 {
+        let lent = self.ordinary_execution * FRACTION_OF_OTHERS;
+        if id == BrokerId::VENUE {
+            return 1.0 + 2.0 * lent;
+        }
+        let idle = self.idle_fraction * (1.0 - self.ordinary_execution);
+        idle.max(EXECUTION_SHARE_MIN) * self.part(record) + lent
+    }
+
+    /// The part of what is idle that a broker gets. Heavy brokers share it, so that five cannot hold up the rest five
+    /// times as long as one can.
+    pub fn part(&self, record: &UsageRecord) -> f64 {
         if record.is_heavy { 1.0 / self.heavy.min(HEAVY_SHARERS_MAX) as f64 } else { 1.0 }
     }
 
     /// Refuses a request if its broker is over a share that the request would draw on.
     pub fn check(&self, record: &UsageRecord, calls_rules: bool) -> Result<(), Failure> {
         let usage = record.total();
-        // A broker with no more than an equal part is refused only when the whole backlog is full, like everybody.
+        // A broker that holds a small part of the backlog is refused only when the whole is full, like everybody.
         let free = (self.backlog_budget_bytes - self.backlog_bytes).max(0.0);
-        let backlog_max =
-            (free * BACKLOG_FRACTION_OF_FREE).max(self.backlog_budget_bytes / BACKLOG_EQUAL_PARTS);
+        let of_others = (self.backlog_bytes - usage.backlog_bytes) * FRACTION_OF_OTHERS;
+        let backlog_max = (free * BACKLOG_FRACTION_OF_FREE).max(of_others);
         if usage.backlog_bytes > backlog_max {
             let message = format!(
                 "this broker is over its share of the ledger: {:.0} bytes of its transactions wait to be published, \

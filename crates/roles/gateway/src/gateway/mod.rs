@@ -17,6 +17,7 @@ use keelhaul_protocol::{
     keys::Keyring,
     log::{KeyChange, LogIndex, LogMessage, StreamId},
     results::{Read, ReadResult, ResultMessage},
+    speculation::SpeculationMessage,
     timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT, Periodic},
     usage::GatewayUsage,
 };
@@ -57,8 +58,10 @@ enum Continuation<Ticket> {
     Keys,
     /// That it is answered is all that matters.
     Probe,
-    /// The assets' limits on cost have changed.
-    CostLimits,
+    /// The assets' rules, or their limits on cost, have changed.
+    CallTimes,
+    /// This broker's queue waits for it.
+    Trial(BrokerId),
 }
 
 /// A gateway whose callers mark their calls with a `Ticket`.
@@ -181,19 +184,19 @@ impl<Ticket> Gateway<Ticket> {
         self.replies.push((ticket, Err(failure)));
     }
 
-    /// Tells the other gateways what brokers have used here, and asks for the limits on cost if they have changed.
+    /// Tells the other gateways what brokers have used here, and asks for the times of calls if they have changed.
     fn share_usage(&mut self, io: &mut dyn Io) {
         let (now, progress) = (io.now(), &self.cluster.progress);
-        let limits = &mut self.admission.cost_limits;
-        if limits.digest != progress.cost_limits_digest && !limits.is_asking {
-            limits.is_asking = true;
+        let times = &mut self.admission.call_times;
+        if times.digest != progress.rules_digest && !times.is_asking {
+            times.is_asking = true;
             let query = Query::Read {
                 reader: BrokerId::VENUE,
-                read: Read::CostLimits,
+                read: Read::CallTimes,
                 min_seq: Seq(0),
                 min_index: progress.index,
             };
-            self.request(query, Continuation::CostLimits, now + GATEWAY_CALL_TIMEOUT / 8, io);
+            self.request(query, Continuation::CallTimes, now + GATEWAY_CALL_TIMEOUT / 8, io);
         }
         if self.usage_timer.due(now) {
             let brokers = self.admission.review(self.cluster.backlog(), now);
@@ -281,7 +284,8 @@ impl<Ticket> Gateway<Ticket> {
             }
             Continuation::Keys => self.keys.is_asking = false,
             Continuation::Probe => {}
-            Continuation::CostLimits => self.admission.cost_limits.is_asking = false,
+            Continuation::Trial(broker) => self.admission.on_tried(broker, None),
+            Continuation::CallTimes => self.admission.call_times.is_asking = false,
         }
     }
 
@@ -290,7 +294,7 @@ impl<Ticket> Gateway<Ticket> {
         self.read_answered_at = io.now();
         match &found {
             ReadResult::Keys(version, changes) => self.keys.learn(*version, changes),
-            ReadResult::CostLimits(digest, limits) => self.admission.cost_limits.learn(*digest, limits),
+            ReadResult::CallTimes(digest, times) => self.admission.call_times.learn(*digest, times),
             _ => {}
         }
         match (continuation, found) {
@@ -388,6 +392,12 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Results(ResultMessage::ReadResult { id, seq, found }) => {
                 self.on_read_result(from, id, seq, found, io)
             }
+            Message::Speculation(SpeculationMessage::Tried { id, result }) => {
+                match self.requests.close(id, from) {
+                    Some(Continuation::Trial(broker)) => self.admission.on_tried(broker, Some(result)),
+                    other => other.into_iter().for_each(|continuation| self.give_up(continuation)),
+                }
+            }
             Message::Archive(ArchiveMessage::Status(holding)) => {
                 self.cluster.on_archive_status(from, holding, now)
             }
@@ -415,7 +425,7 @@ impl<Ticket> Node for Gateway<Ticket> {
         self.advance_admission(io);
         let ping_due = self.cluster.sequencers.ping(io);
         let proposer_due = self.advance_proposer(io);
-        Ok(proposer_due.min(ping_due).min(self.advance_requests(io)))
+        Ok(proposer_due.min(ping_due).min(self.admission.due()).min(self.advance_requests(io)))
     }
 
     fn reconfigure(&mut self, topology: &Topology) {

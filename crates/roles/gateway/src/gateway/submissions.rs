@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{Outcome, Seq};
+use keelhaul_clearing::{BrokerId, Outcome, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Io, Time,
+    Io, Role, Time,
     api::{Code, Failure},
     results::{BundleResult, Disposition},
     timing::GATEWAY_CALL_TIMEOUT,
@@ -22,6 +22,8 @@ use crate::{
 
 /// In an outage the channel is given up this much sooner, so that duplicates in it can still get their results.
 const DUPLICATE_LOOKUP_TIME: Duration = Duration::from_millis(600);
+/// A second executor is asked when a trial has taken this much longer than its rules can.
+const TRIAL_SLACK: Duration = Duration::from_millis(30);
 /// How often the clock is looked at while jobs wait.
 const TICK: Duration = Duration::from_millis(50);
 /// Admission bounds the submissions. This bounds the reads that wait for a barrier.
@@ -62,7 +64,8 @@ impl<Ticket> Gateway<Ticket> {
         };
         match self.admission.reserve(submission, now) {
             Ok(reservation) => {
-                self.admission.enqueue(job, reservation, Job::shares_stream_with, now);
+                let transactions = submission.transactions.clone();
+                self.admission.enqueue(job, reservation, transactions, Job::shares_stream_with, now);
                 self.advance_admission(io);
             }
             Err(failure) => self.refuse_unadmitted(job, failure, io),
@@ -82,8 +85,31 @@ impl<Ticket> Gateway<Ticket> {
                     self.refuse_unless_duplicate(job, Code::Unavailable.because(outage), io);
                 }
                 (Dequeued::Refuse(job, failure), None) => self.refuse_unadmitted(job, failure, io),
+                (Dequeued::Try(broker, transactions, time), _) => {
+                    self.begin_trial(broker, transactions, time, io)
+                }
             }
         }
+    }
+
+    fn begin_trial(
+        &mut self,
+        broker: BrokerId,
+        transactions: Packed<Transaction>,
+        time: Duration,
+        io: &mut dyn Io,
+    ) {
+        let now = io.now();
+        // All gateways choose the same executor for a broker, so that its slow calls hold up only that one.
+        let executors = self.cluster.ready(Role::Executor, now);
+        let executor = executors.get(usize::from(broker.0) % executors.len().max(1));
+        let (Some(&executor), Some(resolver)) = (executor, self.requests.answered_last(Role::Resolver))
+        else {
+            return self.admission.on_tried(broker, None);
+        };
+        let hedge = time + TRIAL_SLACK;
+        let query = Query::Trial { executor, resolver, broker, transactions, hedge };
+        self.request(query, Continuation::Trial(broker), now + 2 * hedge, io);
     }
 
     fn send(&mut self, job: Job<Ticket>) {

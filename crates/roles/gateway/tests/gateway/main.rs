@@ -53,8 +53,13 @@ struct Scene {
 impl Scene {
     /// Ready gateways, in front of a cluster that serves `rate` transactions a second.
     fn new(seed: u64, rate: u64, settings: Settings) -> Self {
-        let counts =
-            [(Role::Gateway, GATEWAYS), (Role::Sequencer, 3), (Role::Resolver, 1), (Role::Archive, 3)];
+        let counts = [
+            (Role::Gateway, GATEWAYS),
+            (Role::Sequencer, 3),
+            (Role::Resolver, 1),
+            (Role::Executor, 2),
+            (Role::Archive, 3),
+        ];
         let nodes =
             counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }));
         let topology =

@@ -9,21 +9,30 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{Amount, AssetId, Movement, Operation, Outcome, Seq, Status, Transaction};
+use keelhaul_clearing::{Amount, AssetId, Movement, Operation, Outcome, RuleId, Seq, Status, Transaction};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, ArchiveStatus, Lookup, LookupResult, TransactionRange},
     history::ExecutedBundle,
     log::{Command, Committed, LogIndex, LogMessage, Proposal, Request, SequencerStatus, StreamId},
     results::{BundleResult, Disposition, Progress, Read, ReadResult, ResultMessage},
+    speculation::{SpeculationMessage, TRIAL_TRANSACTION_TIME_MAX, TrialResult},
     usage::RequestUsage,
 };
 use keelhaul_sequencing::{Admitted, Registry};
 
-/// An asset whose issuer has declared what its rule costs, and one that is left at the default.
+/// Assets whose issuers have declared a `cost_max` of 400,000, and ones that are left at the default. Of each, one has
+/// a rule like the stress charge, and the other a rule that can be as slow as any.
 pub const TIGHT: AssetId = AssetId(2);
+pub const TIGHT_SLOWEST: AssetId = AssetId(4);
 pub const LOOSE: AssetId = AssetId(3);
-const COST_LIMITS: [(AssetId, u32); 2] = [(TIGHT, 400_000), (LOOSE, 10_000_000)];
+pub const LOOSE_SLOWEST: AssetId = AssetId(5);
+const CALL_TIMES: [(AssetId, RuleId, u32); 4] = [
+    (TIGHT, RuleId(1), 480),
+    (TIGHT_SLOWEST, RuleId(2), 4_850),
+    (LOOSE, RuleId(3), 10_500),
+    (LOOSE_SLOWEST, RuleId(4), 120_050),
+];
 
 #[derive(Default)]
 pub struct Model {
@@ -39,6 +48,8 @@ pub struct Model {
     pub forgetful: Vec<u16>,
     /// Whether they can read it from the store all the same.
     pub has_store: bool,
+    /// Whether rules take no time in a trial, whatever they take in their turn.
+    pub fools_trials: bool,
     pub registry: Registry,
     /// Each transaction's mark, in sequence order.
     pub marks: Vec<u64>,
@@ -166,7 +177,7 @@ impl Model {
             executed: self.answered.last().map_or(Seq(0), |answer| answer.seq),
             index: self.queue.front().map_or(position.index, |(_, answer)| LogIndex(answer.index.0 - 1)),
             keys_version: self.registry.keys_version(),
-            cost_limits_digest: 1,
+            rules_digest: 1,
             halted: self.registry.halted(),
             feature_level: Default::default(),
             hottest: Vec::new(),
@@ -176,7 +187,7 @@ impl Model {
     fn find(&self, read: &Read) -> ReadResult {
         match read {
             Read::Stream(stream) => ReadResult::Stream(self.registry.stream_next(stream)),
-            Read::CostLimits => ReadResult::CostLimits(1, COST_LIMITS.to_vec()),
+            Read::CallTimes => ReadResult::CallTimes(1, CALL_TIMES.to_vec()),
             _ => ReadResult::Keys(self.registry.keys_version(), self.registry.keys()),
         }
     }
@@ -244,6 +255,12 @@ impl Node for Part {
             Message::Archive(ArchiveMessage::Lookup { id, lookup }) if model.has_store => {
                 Message::Archive(ArchiveMessage::LookupResult { id, result: model.read_store(&lookup) })
             }
+            Message::Speculation(SpeculationMessage::Trial { id, transactions, .. }) => {
+                let times = || transactions.iter().filter(|_| !model.fools_trials).map(|it| rule_time(&it));
+                let barred_ms = if times().any(|time| time > TRIAL_TRANSACTION_TIME_MAX) { 1_000 } else { 0 };
+                let result = TrialResult { busy_us: times().sum::<Duration>().as_micros() as u32, barred_ms };
+                SpeculationMessage::Tried { id, result }.into()
+            }
             _ => return Ok(()),
         };
         io.send(from, reply);
@@ -264,6 +281,7 @@ impl Node for Part {
         }
         let (message, period_ms) = match self.id.role {
             Role::Resolver => (Message::Results(ResultMessage::Progress(model.progress())), 50),
+            Role::Executor => (Message::Report(Report::healthy()), 100),
             Role::Archive => {
                 let status = ArchiveStatus { backlog_bytes: model.backlog_bytes, ..ArchiveStatus::default() };
                 (Message::Archive(ArchiveMessage::Status(status)), 100)

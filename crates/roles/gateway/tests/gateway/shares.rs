@@ -11,9 +11,9 @@ use keelhaul_protocol::{
 use keelhaul_sim_world::Delivery;
 
 use crate::{
-    Scene,
-    load::{CASH, Load, SECONDS, market, offer, submit, transfers},
-    model::{LOOSE, TIGHT},
+    GATEWAYS, Scene,
+    load::{CASH, Load, LoadSummary, SECONDS, market, offer, submit, transfers},
+    model::{LOOSE, LOOSE_SLOWEST, TIGHT, TIGHT_SLOWEST},
     ms, submission,
 };
 
@@ -44,7 +44,7 @@ fn floods_of_ordinary_calls_keep_nobody_else_waiting() {
 
 #[test]
 fn floods_of_calls_that_are_slow_for_their_cost_keep_nobody_else_waiting() {
-    flood(TIGHT, 2_400, 1);
+    flood(TIGHT_SLOWEST, 2_400, 1);
 }
 
 #[test]
@@ -69,17 +69,16 @@ fn flood(asset: AssetId, rule_us: u64, size: u64) {
 }
 
 #[test]
-fn without_windows_one_broker_keeps_all_waiting() {
-    let settings =
-        Settings { broker_window_ms: 60_000, broker_cost_max: u64::MAX / 4, ..Settings::default() };
-    let flood = Load { asset: TIGHT, rule_us: 40, size: 20, rate: 100_000, ..attackers(1) };
+fn without_a_pace_five_brokers_keep_all_waiting() {
+    let settings = Settings { broker_idle_percent: 100_000, ..Settings::default() };
+    let flood = Load { asset: TIGHT, rule_us: 40, size: 20, rate: 100_000, ..attackers(5) };
     let [_, others] = offer(&mut Scene::new(1, CAPACITY, settings), [flood, honest(2_000)], |_, _| {});
-    println!("without windows: {others:?}");
+    println!("without a pace: {others:?}");
     assert!(others.within_50_ms < others.confirmed() / 2, "{others:?}");
 }
 
 #[test]
-fn a_broker_that_earns_a_wide_window_and_then_abuses_it_does_so_only_once() {
+fn a_broker_that_behaves_and_then_abuses_its_window_does_so_only_once() {
     let polite = Load { asset: LOOSE, rate: 4_000, size: 1, during_ms: 0..3_000, ..attackers(1) };
     let abuse = Load { rule_us: 5_000, during_ms: 3_000..SECONDS * 1_000, ..polite.clone() };
     let [polite, abuse, others] = offer(&mut scene(), [polite, abuse, honest(2_000)], |_, _| {});
@@ -92,7 +91,7 @@ fn a_broker_that_earns_a_wide_window_and_then_abuses_it_does_so_only_once() {
 fn a_broker_that_overran_at_one_gateway_is_told_at_all_when_it_may_call_rules_again() {
     let mut scene = scene();
     scene.ask(0, submit(2, transfers(CASH, 1, 1))).unwrap();
-    scene.ask(0, submit(1, transfers(LOOSE, 60_000, 4))).unwrap();
+    scene.ask(0, submit(1, transfers(LOOSE_SLOWEST, 60_000, 4))).unwrap();
     scene.world.run_for(ms(250));
     let refusal = scene.ask(1, submit(1, transfers(TIGHT, 1, 1))).unwrap_err();
     assert_eq!((refusal.code, refusal.share), (Code::Overloaded, Some(Share::Execution)));
@@ -150,7 +149,7 @@ fn a_repeat_that_cannot_be_looked_up_is_not_called_too_large() {
 #[test]
 fn a_request_that_is_too_costly_is_told_how_much_of_it_fits() {
     let mut scene = scene();
-    for (asset, fits) in [(TIGHT, 20), (LOOSE, 1)] {
+    for (asset, fits) in [(TIGHT, 208), (TIGHT_SLOWEST, 20), (LOOSE, 16), (LOOSE_SLOWEST, 16)] {
         let refusal = scene.ask(0, submit(1, transfers(asset, 1, 8_000))).unwrap_err();
         assert_eq!((refusal.code, refusal.fits), (Code::TooLarge, Some(fits)));
         scene.ask(0, submit(1, transfers(asset, 1, fits.into()))).unwrap();
@@ -158,15 +157,72 @@ fn a_request_that_is_too_costly_is_told_how_much_of_it_fits() {
     }
     let mut scene = self::scene();
     scene
-        .ask(0, submit(1, transfers(LOOSE, 1, 16)))
+        .ask(0, submit(1, transfers(LOOSE_SLOWEST, 1, 16)))
         .expect("a quiet venue takes as many calls as a group makes");
     scene.ask(0, submit(2, transfers(CASH, 1, 1_000))).unwrap();
     scene.world.run_for(ms(150));
-    assert_eq!(scene.ask(0, submit(3, transfers(LOOSE, 1, 16))).unwrap_err().fits, Some(1));
+    assert_eq!(scene.ask(0, submit(3, transfers(LOOSE_SLOWEST, 1, 16))).unwrap_err().fits, Some(1));
     let movements = transfers(LOOSE, 1, 16).iter().map(|transaction| transaction.movements()[0]).collect();
     let group = Transaction { by: BrokerId(1), operation: Operation::Atomic(movements) };
     assert_eq!(scene.ask(0, submit(4, [&group; 2].into_iter().collect())).unwrap_err().fits, Some(1));
     scene.ask(0, submit(4, [&group].into_iter().collect())).expect("one transaction cannot be split");
+}
+
+#[test]
+fn a_group_that_could_stall_everybody_is_taken_only_while_the_venue_is_quiet() {
+    let movements = transfers(LOOSE_SLOWEST, 1, 2).iter().map(|it| it.movements()[0]).collect();
+    let group = Transaction { by: BrokerId(1), operation: Operation::Atomic(movements) };
+    let (mut scene, request) = (scene(), submit(1, [group].iter().collect()));
+    scene.ask(0, request.clone()).unwrap();
+    scene.ask(0, submit(2, transfers(CASH, 1, 1_000))).unwrap();
+    scene.world.run_for(ms(150));
+    assert_eq!(scene.ask(0, request).unwrap_err().share, Some(Share::Execution));
+}
+
+/// Some brokers behave for two seconds, and then each of their calls takes as long as any can.
+fn turn_slow(scene: &mut Scene, count: u16) -> [LoadSummary; 3] {
+    let polite =
+        Load { asset: LOOSE_SLOWEST, rate: 500, size: 1, during_ms: 1_000..3_000, ..attackers(count) };
+    let abuse = Load { rule_us: 120_000, during_ms: 3_000..SECONDS * 1_000, ..polite.clone() };
+    offer(scene, [polite, abuse, honest(2_000)], |_, _| {})
+}
+
+#[test]
+fn calls_that_are_slow_in_their_trial_never_reach_the_log() {
+    let [polite, abuse, others] = turn_slow(&mut scene(), 5);
+    assert_eq!((polite.refused, abuse.confirmed()), (0, 0), "{polite:?} {abuse:?}");
+    assert!(others.refused == 0 && others.wait_max_ms < 10, "{others:?}");
+}
+
+#[test]
+fn a_rule_that_is_slow_only_in_its_turn_gets_one_call_through_each_gateway() {
+    let mut scene = scene();
+    scene.model.borrow_mut().fools_trials = true;
+    let [_, abuse, others] = turn_slow(&mut scene, 1);
+    assert!(abuse.confirmed() <= GATEWAYS.into() && others.refused == 0, "{abuse:?} {others:?}");
+}
+
+#[test]
+fn requests_go_on_untried_while_no_executor_answers() {
+    let mut scene = scene();
+    scene
+        .world
+        .set_filter(|_, to, _| if to.role == Role::Executor { Delivery::Drop } else { Delivery::Pass });
+    let untried = Load { asset: LOOSE, rate: 20, size: 1, ..attackers(1) };
+    let [untried, _] = offer(&mut scene, [untried, honest(2_000)], |_, _| {});
+    assert_eq!((untried.refused, untried.late), (0, 0), "{untried:?}");
+}
+
+#[test]
+fn a_small_broker_is_not_blamed_for_a_backlog_that_the_market_has_all_but_filled() {
+    const BUDGET: u64 = 1 << 20;
+    let mut scene = Scene::new(1, CAPACITY, Settings { backlog_budget_bytes: BUDGET, ..Settings::default() });
+    while scene.model.borrow().backlog_bytes < BUDGET / 20 {
+        scene.ask(0, submit(1, transfers(CASH, 1, 100))).unwrap();
+    }
+    scene.model.borrow_mut().backlog_bytes = BUDGET * 99 / 100;
+    scene.world.run_for(ms(300));
+    scene.ask(0, submit(1, transfers(CASH, 1, 1))).unwrap();
 }
 
 #[test]
@@ -222,7 +278,7 @@ fn the_venue_can_freeze_and_revoke_when_all_else_is_refused() {
 }
 
 #[test]
-fn a_large_broker_earns_its_window_within_a_few_round_trips_and_keeps_it_through_a_stall() {
+fn a_large_broker_is_held_back_neither_when_it_begins_nor_after_a_stall() {
     let mut scene = scene();
     scene.world.set_filter(
         |_, to, _| if to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass },
