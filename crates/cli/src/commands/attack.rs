@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 /// The honest load needs this long to find that it is set up, and to connect.
-const LEAD_IN_SECONDS: u64 = 4;
+const LEAD_IN_SECONDS: u64 = 3;
 /// It runs alone for this long, before the attack begins.
 const HEAD_START: Duration = Duration::from_secs(1);
 
