@@ -252,7 +252,8 @@ impl Attack {
     pub(crate) fn request(self, arena: &Arena, attacker: u16, number: u32) -> Option<Request> {
         let (one, other) = (arena.account(attacker, 0), arena.account(attacker, 1));
         let full = |transaction: Value| Request::Submit(vec![transaction; REQUEST_MAX]);
-        let group = |txs: Vec<Value>| full(json!({"op": "atomic", "txs": txs}));
+        // Few such groups fit in a request, and a gateway would take seconds to receive 8,000.
+        let group = |txs: Vec<Value>| Request::Submit(vec![json!({"op": "atomic", "txs": txs}); 100]);
         let get = |path: String| Request::Raw(Method::GET, path, Vec::new());
         let mut random = rand::rng();
         Some(match self {
