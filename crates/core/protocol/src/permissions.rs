@@ -125,10 +125,11 @@ fn permits_speculation(message: &SpeculationMessage, link: Link) -> bool {
             link.is(&[Executor, Resolver], &[Executor]) && cells.decodes_all(|_| true)
         }
         SpeculationMessage::Heartbeat(_) => link.is(&[Resolver], &[Resolver]),
-        SpeculationMessage::Trial { resolver, transactions, .. } => {
+        SpeculationMessage::Trial { resolver, request, .. } => {
             link.is(&[Gateway], &[Executor])
                 && resolver.role == Resolver
-                && transactions.decodes_all(|transaction| !transaction.movements().is_empty())
+                && request.hold.as_secs() < 60
+                && request.transactions.decodes_all(|transaction| !transaction.movements().is_empty())
         }
         SpeculationMessage::Tried { .. } => link.is(&[Executor], &[Gateway]),
     }

@@ -216,7 +216,19 @@ pub struct Heartbeat {
 /// A transaction whose rules take longer than this fails its trial.
 pub const TRIAL_TRANSACTION_TIME_MAX: Duration = Duration::from_millis(20);
 
-/// What came of running a broker's transactions before they are sequenced, only to see how long they take.
+/// A broker's transactions, to be run before they are sequenced, only to see how long they take.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrialRequest {
+    /// Whose they are.
+    pub broker: BrokerId,
+    /// Those that call rules.
+    pub transactions: Packed<Transaction>,
+    /// For this long after they have passed, the broker's trials from other gateways must wait. By then those
+    /// gateways will have heard if the transactions were slow in their turn.
+    pub hold: Duration,
+}
+
+/// What came of a [`TrialRequest`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrialResult {
     /// How long they took.
@@ -246,7 +258,7 @@ pub enum SpeculationMessage {
     /// Between resolvers.
     Heartbeat(Heartbeat),
     /// From a gateway: asks for a trial, with balances from this resolver.
-    Trial { id: u64, resolver: NodeId, broker: BrokerId, transactions: Packed<Transaction> },
+    Trial { id: u64, resolver: NodeId, request: TrialRequest },
     /// What came of it.
     Tried { id: u64, result: TrialResult },
 }

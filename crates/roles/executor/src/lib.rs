@@ -105,9 +105,9 @@ impl Executor {
                 }
                 self.jobs.push_back(Job::start(chunk, audience, held, &mut self.context, io));
             }
-            (SpeculationMessage::Trial { id, resolver, broker, transactions }, Some(held)) => {
-                let asker = Asker { gateway: from, id, broker };
-                self.trials.start(asker, (resolver, transactions), held, &mut self.context, io);
+            (SpeculationMessage::Trial { id, resolver, request }, Some(held)) => {
+                let asker = Asker { gateway: from, id, broker: request.broker, hold: request.hold };
+                self.trials.start(asker, (resolver, request.transactions), held, &mut self.context, io);
             }
             (SpeculationMessage::Fetch { id, before, keys }, Some(held)) => {
                 let cells = keys.iter().map(|key| held.read(key, before)).collect();

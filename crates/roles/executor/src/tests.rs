@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     archive::{ArchiveStatus, CheckpointPage, Delta, Position},
     log::LogIndex,
     settlement::BatchNumber,
-    speculation::{Chunk, ChunkHeader, TRIAL_TRANSACTION_TIME_MAX, TrialResult},
+    speculation::{Chunk, ChunkHeader, TRIAL_TRANSACTION_TIME_MAX, TrialRequest, TrialResult},
 };
 use keelhaul_state::{Recording, State, WriteCoalescer};
 use keelhaul_workload::{Params, Workload};
@@ -32,7 +32,7 @@ struct TestIo {
     chunks_done: Vec<Seq>,
     /// The archives that were asked for a checkpoint.
     asked_for_checkpoint: Vec<NodeId>,
-    tried: Vec<TrialResult>,
+    tried: Vec<(NodeId, TrialResult)>,
 }
 
 impl Io for TestIo {
@@ -48,7 +48,7 @@ impl Io for TestIo {
             self.asked_for_checkpoint.push(to);
         }
         if let Message::Speculation(SpeculationMessage::Tried { result, .. }) = message {
-            self.tried.push(result);
+            self.tried.push((to, result));
         }
         if let Message::Speculation(SpeculationMessage::Traces(_))
         | Message::Archive(ArchiveMessage::Roots(_)) = message
@@ -272,14 +272,32 @@ fn a_slow_trial_bars_its_broker_unless_the_cost_shows_that_the_machine_paused() 
     ] {
         let transaction = Transaction { by: BrokerId::VENUE, operation: Operation::Move(movement) };
         let (broker, transactions) = (BrokerId(broker), [transaction].iter().collect());
+        let request = TrialRequest { broker, transactions, hold: Duration::ZERO };
         io.step = step;
-        let trial = SpeculationMessage::Trial { id: 1, resolver: RESOLVER, broker, transactions };
+        let trial = SpeculationMessage::Trial { id: 1, resolver: RESOLVER, request };
         executor.receive(GATEWAY, trial.into(), &mut io).unwrap();
         executor.advance(&mut io).unwrap();
     }
     assert!(
-        io.tried.iter().map(|result| result.barred_ms > 0).eq([false, false, true, true, false]),
+        io.tried.iter().map(|(_, result)| result.barred_ms > 0).eq([false, false, true, true, false]),
         "{:?}",
         io.tried
     );
+}
+
+#[test]
+fn gateways_take_turns_at_a_brokers_riskiest_requests() {
+    const HOLD: Duration = Duration::from_millis(150);
+    let (mut executor, mut io) = (executor(), TestIo::default());
+    load(&mut executor, Shard::WHOLE, Packed::default(), &mut io);
+    for (index, broker) in [(0, 1), (0, 1), (1, 1), (0, 1), (2, 2)] {
+        let request = TrialRequest { broker: BrokerId(broker), transactions: Packed::default(), hold: HOLD };
+        let trial = SpeculationMessage::Trial { id: 1, resolver: RESOLVER, request };
+        executor.receive(NodeId { role: Role::Gateway, index }, trial.into(), &mut io).unwrap();
+    }
+    for (turn, expected) in (0..).zip([&[0, 0, 2][..], &[1], &[0]]) {
+        io.now.set(HOLD * turn);
+        while executor.advance(&mut io).unwrap() <= io.now.get() {}
+        assert_eq!(Vec::from_iter(io.tried.drain(..).map(|(gateway, _)| gateway.index)), expected);
+    }
 }

@@ -2,9 +2,11 @@
 //!
 //! A call cannot be interrupted, so a slow one keeps this executor from its chunks, which the resolvers then send
 //! elsewhere. Its broker's trials fail unseen for a while after that, so that this stays rare.
+//!
+//! All of a broker's trials come to one executor, which therefore also lets gateways take turns at its riskiest requests.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -30,12 +32,15 @@ pub(crate) struct Asker {
     pub gateway: NodeId,
     pub id: u64,
     pub broker: BrokerId,
+    pub hold: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct Trials {
     pub open: VecDeque<(Asker, Job)>,
     barred_until: BTreeMap<BrokerId, Time>,
+    /// The gateway whose turn it is to send a broker's riskiest requests, and until when.
+    turns: BTreeMap<BrokerId, (NodeId, Time)>,
     pub failed: u64,
 }
 
@@ -77,10 +82,18 @@ impl Trials {
     ) -> Time {
         let now = io.now();
         self.open.retain(|(_, job)| !job.is_expired(now));
-        let place = self.open.iter().position(|(_, job)| job.is_runnable());
-        let Some((asker, mut job)) = place.and_then(|place| self.open.remove(place)) else {
-            return Time::MAX;
+        self.turns.retain(|_, (_, until)| *until > now);
+        // A gateway keeps its turn only while no other has asked before it.
+        let mut waiting = BTreeSet::new();
+        let place = self.open.iter().position(|(asker, job)| {
+            let is_taken = self.turns.get(&asker.broker).is_some_and(|&(holder, _)| holder != asker.gateway);
+            let must_wait = !asker.hold.is_zero() && (!waiting.insert(asker.broker) || is_taken);
+            job.is_runnable() && !must_wait
+        });
+        let Some(place) = place else {
+            return self.turns.values().map(|&(_, until)| until).min().unwrap_or(Time::MAX);
         };
+        let (asker, mut job) = self.open.remove(place).expect("it was just found");
         self.barred_until.retain(|_, until| *until > now);
         if !self.barred_until.contains_key(&asker.broker) {
             io.flush();
@@ -90,8 +103,10 @@ impl Trials {
                 self.barred_until.insert(asker.broker, now + job.longest * BAR_FACTOR);
                 self.failed += 1;
             } else if !is_done {
-                self.open.push_back((asker, job));
+                self.open.insert(place, (asker, job));
                 return now;
+            } else if !asker.hold.is_zero() {
+                self.turns.insert(asker.broker, (asker.gateway, io.now() + asker.hold));
             }
         }
         let barred_ms =

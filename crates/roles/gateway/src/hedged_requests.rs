@@ -8,13 +8,13 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Packed, Seq, Transaction};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
 use keelhaul_protocol::{
     Io, Message, NodeId, Role, Shard, Time, Topology,
     archive::{ArchiveMessage, Lookup},
     log::LogIndex,
     results::{Read, ResultMessage},
-    speculation::SpeculationMessage,
+    speculation::{SpeculationMessage, TrialRequest},
 };
 
 use crate::state_export::StateCursor;
@@ -41,8 +41,7 @@ pub(crate) enum Query {
     Trial {
         executor: NodeId,
         resolver: NodeId,
-        broker: BrokerId,
-        transactions: Packed<Transaction>,
+        request: TrialRequest,
         hedge: Duration,
     },
 }
@@ -85,14 +84,8 @@ impl Query {
                     read: read.clone(),
                 });
             }
-            Self::Trial { resolver, broker, ref transactions, .. } => {
-                return SpeculationMessage::Trial {
-                    id,
-                    resolver,
-                    broker,
-                    transactions: transactions.clone(),
-                }
-                .into();
+            Self::Trial { resolver, ref request, .. } => {
+                return SpeculationMessage::Trial { id, resolver, request: request.clone() }.into();
             }
             Self::Lookup(ref lookup) => ArchiveMessage::Lookup { id, lookup: lookup.clone() },
             Self::Proof(account, asset) => ArchiveMessage::GetProof { id, account, asset },

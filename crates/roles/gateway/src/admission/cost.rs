@@ -12,6 +12,9 @@ use crate::call::Submission;
 const MOVEMENT_TIME: Duration = Duration::from_micros(2);
 /// A broker's request may hold so many movements, which keep a resolver busy for about 10 ms.
 const REQUEST_MOVEMENTS_MAX: u32 = 20_000;
+/// A request is tried if one of its transactions can take this long, as any rule with a loop can at the default
+/// `cost_max`. Trying quicker ones would double the executors' work on an ordinary day.
+const TRIED_FROM: Duration = Duration::from_millis(10);
 /// A rule is the market's once so many brokers have called it at this gateway, in this time.
 const MARKET_CALLERS: usize = 12;
 const MARKET_MEMORY: Duration = Duration::from_secs(10);
@@ -37,20 +40,30 @@ impl Cost {
     pub fn fixed(self) -> Duration {
         MOVEMENT_TIME * self.movements
     }
+
+    pub fn needs_trial(self) -> bool {
+        self.longest >= TRIED_FROM
+    }
 }
 
 /// The most that one request may take.
 #[derive(Clone, Copy)]
 pub(crate) struct RequestLimit {
     pub rules: Duration,
-    /// As many calls as one group can make may take this long.
-    pub few_calls: Duration,
+    /// The same, if all its calls are in one transaction.
+    pub single: Duration,
+    /// On a quiet venue a request may make as many calls as one group can, whatever they may take.
+    pub is_quiet: bool,
 }
 
 impl RequestLimit {
     fn allows(self, cost: Cost) -> bool {
         const GROUP_CALLS_MAX: usize = 16;
-        let limit = if cost.calls <= GROUP_CALLS_MAX { self.few_calls } else { self.rules };
+        let limit = match cost {
+            _ if self.is_quiet && cost.calls <= GROUP_CALLS_MAX => Duration::MAX,
+            _ if cost.rules == cost.longest => self.single,
+            _ => self.rules,
+        };
         cost.rules <= limit && cost.movements <= REQUEST_MOVEMENTS_MAX
     }
 }

@@ -29,7 +29,7 @@ use keelhaul_protocol::{
     NodeId, Report, Time,
     api::{Code, Failure, Share},
     log::StreamId,
-    speculation::TrialResult,
+    speculation::{TrialRequest, TrialResult},
     timing::{FAILOVER_MAX, LogLimiter},
     usage::{BrokerUsage, RequestUsage},
 };
@@ -78,8 +78,8 @@ pub(crate) struct Reservation {
     is_urgent: bool,
     /// What its broker's pace was charged for it.
     charged: Duration,
-    /// It holds this gateway's turn for a request that is larger than a whole burst.
-    is_oversize: bool,
+    /// Its broker was heavy when it was sent on.
+    is_heavy: bool,
     /// The totals of its broker's and the ordinary brokers' rule time, when it was sent on.
     rule_times: [Duration; 2],
 }
@@ -122,12 +122,14 @@ pub(crate) enum Dequeued<Job> {
     /// It is to be proposed, and its reservation to be given to [`Admission::finish`] in the end.
     Send(Job, Reservation),
     Refuse(Job, Failure),
-    /// These are to be tried on an executor, where they can take this long. [`Admission::on_tried`] must follow.
-    Try(BrokerId, Packed<Transaction>, Duration),
+    /// It is to be sent to an executor, and can take this long there. [`Admission::on_tried`] must follow.
+    Try(TrialRequest, Duration),
 }
 
 pub(crate) struct Admission<Job> {
     pub call_times: CallTimes,
+    /// A broker has overrun, and the other gateways should hear of that at once.
+    pub has_news: bool,
     overload: Overload,
     shares: Shares,
     windows: Windows,
@@ -137,8 +139,8 @@ pub(crate) struct Admission<Job> {
     /// Those whose queues could not, and when they are next looked at.
     waiting: BTreeSet<BrokerId>,
     poll_at: Time,
-    /// Brokers take turns at requests that are larger than a whole burst, so that five such do not land together.
-    is_oversize_in_flight: bool,
+    /// What the heavy brokers' requests in flight are expected to take.
+    heavy_in_flight: Duration,
     /// The time that the rules of brokers who are not heavy have ever taken here.
     ordinary_rule_time: Duration,
     /// How many brokers have anything in flight.
@@ -148,6 +150,7 @@ pub(crate) struct Admission<Job> {
     refused: BTreeMap<StreamId, (u64, Time)>,
     reviewed_at: Time,
     shed: u64,
+    trials_unanswered: u64,
     over_share: BTreeMap<Share, u64>,
     refusal_log: LogLimiter,
 }
@@ -156,6 +159,7 @@ impl<Job> Admission<Job> {
     pub fn new(settings: &Settings, gateways: usize) -> Self {
         Self {
             call_times: CallTimes::default(),
+            has_news: false,
             overload: Overload::new(Duration::from_millis(settings.queue_delay_ms)),
             shares: Shares::new(settings),
             windows: Windows::new(Duration::from_millis(settings.broker_window_ms), gateways),
@@ -163,13 +167,14 @@ impl<Job> Admission<Job> {
             ready: VecDeque::new(),
             waiting: BTreeSet::new(),
             poll_at: Time::ZERO,
-            is_oversize_in_flight: false,
+            heavy_in_flight: Duration::ZERO,
             ordinary_rule_time: Duration::ZERO,
             busy_brokers: 0,
             in_flight_bytes: 0,
             refused: BTreeMap::new(),
             reviewed_at: Time::ZERO,
             shed: 0,
+            trials_unanswered: 0,
             over_share: Share::ALL.map(|share| (share, 0)).into(),
             refusal_log: LogLimiter::default(),
         }
@@ -205,7 +210,7 @@ impl<Job> Admission<Job> {
             cost,
             is_urgent: false,
             charged: Duration::ZERO,
-            is_oversize: false,
+            is_heavy: false,
             rule_times: Default::default(),
         };
         self.brokers.entry(*id).or_default();
@@ -246,11 +251,9 @@ impl<Job> Admission<Job> {
         if *id == BrokerId::VENUE {
             return Ok(CallTimes::cost_to_venue(transactions));
         }
-        // A group cannot be split, so a few calls may take more than a window, and any time if nobody would notice.
-        let window = self.windows.time;
-        let few_calls =
-            if self.shares.is_quiet(&self.brokers[id].usage) { Duration::MAX } else { window * 4 / 3 };
-        let limit = RequestLimit { rules: window * 2 / 3, few_calls };
+        // A group cannot be split, so it may take more than a window, and any time if nobody would notice.
+        let (window, is_quiet) = (self.windows.time, self.shares.is_quiet(&self.brokers[id].usage));
+        let limit = RequestLimit { rules: window * 2 / 3, single: window * 4 / 3, is_quiet };
         self.call_times.cost_within(submission, limit).map_err(|fits| match fits {
             0 => too_risky(),
             _ => too_large(fits),
@@ -315,6 +318,7 @@ impl<Job> Admission<Job> {
 
     /// A job that has come to the end of its wait, if there is any.
     pub fn next(&mut self, now: Time) -> Option<Dequeued<Job>> {
+        self.windows.advance(now);
         if now >= self.poll_at {
             self.poll_at = now + QUEUE_POLL;
             self.ready.extend(std::mem::take(&mut self.waiting));
@@ -375,9 +379,8 @@ impl<Job> Admission<Job> {
     /// Whether a broker's pace lets it send more.
     fn is_in_step(&mut self, id: BrokerId, now: Time) -> bool {
         let Broker { pace, usage, .. } = self.brokers.get_mut(&id).expect("it has a request queued");
-        let portion = usage.portion(self.windows.gateways);
-        pace.repay(self.shares.execution_share(id, usage) * portion, now);
-        let burst = BURST.mul_f64(if id == BrokerId::VENUE { 10.0 } else { portion });
+        pace.repay(self.shares.execution_share(id, usage) * usage.portion(self.windows.gateways), now);
+        let burst = if id == BrokerId::VENUE { 10 * BURST } else { BURST / self.windows.gateways as u32 };
         let is_ahead = pace.debt >= burst && self.shares.has_lighter_company(usage, pace.debt);
         // Its results would show that too, but only after the queue that it is building.
         if is_ahead && id != BrokerId::VENUE {
@@ -399,15 +402,18 @@ impl<Job> Admission<Job> {
             return None;
         }
         let charged = pace.expected(reservation.cost, usage.is_active());
-        let is_oversize =
-            id != BrokerId::VENUE && charged > BURST && self.shares.has_lighter_company(usage, charged);
-        if is_oversize && std::mem::replace(&mut self.is_oversize_in_flight, true) {
+        // Heavy brokers share one more window, so that their bursts do not land together, and a queue in the log stops them.
+        let is_heavy = usage.is_heavy && self.shares.has_lighter_company(usage, pace.debt + charged);
+        let is_full =
+            self.heavy_in_flight >= BURST + self.overload.commit_floor() && !self.windows.is_log_stalled;
+        if is_heavy && is_full {
             return None;
         }
+        self.heavy_in_flight += if is_heavy { charged } else { Duration::ZERO };
         pace.charge(charged);
         Some(Reservation {
             charged,
-            is_oversize,
+            is_heavy,
             rule_times: [*rule_time, self.ordinary_rule_time],
             ..reservation
         })
@@ -430,12 +436,13 @@ impl<Job> Admission<Job> {
             return None;
         }
         let requests = broker.queue.iter_mut().map(|queued| (&mut queued.trial, queued.reservation.cost));
-        let (transactions, time) = trial::begin(requests, self.windows.time, &self.call_times);
-        Some(Dequeued::Try(id, transactions, time))
+        let (request, time) = trial::begin(id, requests, &self.windows, &self.call_times);
+        Some(Dequeued::Try(request, time))
     }
 
     /// Ends a broker's trial. If no executor has answered, its window alone has to bound the harm.
     pub fn on_tried(&mut self, id: BrokerId, result: Option<TrialResult>) {
+        self.trials_unanswered += u64::from(result.is_none());
         let (broker, result) = (self.broker(id), result.unwrap_or_default());
         broker.is_on_trial = false;
         broker.pace.charge(Duration::from_micros(result.busy_us.into()));
@@ -443,7 +450,8 @@ impl<Job> Admission<Job> {
         self.ready.push_back(id);
     }
 
-    pub fn on_commit(&mut self, delay: Duration) {
+    pub fn on_commit(&mut self, delay: Duration, now: Time) {
+        self.windows.committed_at = now;
         self.overload.on_commit(delay);
     }
 
@@ -454,11 +462,10 @@ impl<Job> Admission<Job> {
 
     /// Ends a reservation. `usage` is what the request took, or `None` if it is not known to be sequenced.
     pub fn finish(&mut self, reservation: Reservation, usage: Option<RequestUsage>) {
-        let Reservation { broker: id, count, bytes, cost, charged, is_oversize, rule_times, .. } =
-            reservation;
+        let Reservation { broker: id, count, bytes, cost, charged, is_heavy, rule_times, .. } = reservation;
         self.overload.in_flight -= count;
         self.in_flight_bytes -= REQUEST_BYTES + bytes;
-        self.is_oversize_in_flight &= !is_oversize;
+        self.heavy_in_flight -= if is_heavy { charged } else { Duration::ZERO };
         let broker = self.brokers.get_mut(&id).expect("a broker is remembered while it has requests here");
         let in_flight = broker.in_flight - reservation.work();
         self.windows.set(&mut broker.in_flight, in_flight);
@@ -473,6 +480,7 @@ impl<Job> Admission<Job> {
                 let own = broker.rule_time - rule_times[0];
                 overrun = own.saturating_sub(OVERRUN_TOLERANCE + of_others).min(rule_time);
             }
+            self.has_news |= overrun > OVERRUN_TOLERANCE;
             broker.usage.add(count, (cost.fixed() + rule_time).as_secs_f64(), overrun, new_entries);
             if id != BrokerId::VENUE && broker.usage.here.execution > self.shares.heavy_from() {
                 self.shares.mark_heavy(&mut broker.usage);
@@ -533,6 +541,11 @@ impl<Job> Admission<Job> {
             )
             .gauge("requests_queued", "Requests that wait for their broker's pace, window or trial.", queued)
             .gauge("shedding", "Whether the cluster is taken to be overloaded.", self.overload.is_shedding())
+            .counter(
+                "trials_unanswered_total",
+                "Trials that no executor answered in time.",
+                self.trials_unanswered,
+            )
             .counter("transactions_shed_total", "Transactions refused for overload.", self.shed);
         for (share, &count) in &self.over_share {
             let help = "Transactions refused because their broker was over a share.";

@@ -5,17 +5,19 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{Packed, Packer, Transaction};
+use keelhaul_clearing::{BrokerId, Packed, Packer, Transaction};
 use keelhaul_protocol::{
     api::{Code, Failure, Share},
-    speculation::{TRIAL_TRANSACTION_TIME_MAX, TrialResult},
+    speculation::{TRIAL_TRANSACTION_TIME_MAX, TrialRequest, TrialResult},
 };
 
-use super::cost::{CallTimes, Cost};
+use super::{
+    cost::{CallTimes, Cost},
+    window::Windows,
+};
 
-/// A request is tried if one of its transactions can take this long, as any rule with a loop can at the default
-/// `cost_max`. Trying quicker ones would double the executors' work on an ordinary day.
-const TRIED_FROM: Duration = Duration::from_millis(10);
+/// The way to an executor and back, or through the log, seldom takes this long.
+const SLACK: Duration = Duration::from_millis(30);
 
 /// Where a queued request stands.
 pub(super) enum Trial {
@@ -28,7 +30,7 @@ pub(super) enum Trial {
 
 impl Trial {
     pub fn of(cost: Cost, transactions: Packed<Transaction>) -> Self {
-        if cost.longest >= TRIED_FROM { Self::Needed(transactions) } else { Self::Passed }
+        if cost.needs_trial() { Self::Needed(transactions) } else { Self::Passed }
     }
 
     pub fn end(&mut self, result: TrialResult) {
@@ -41,24 +43,31 @@ impl Trial {
     }
 }
 
-/// Gathers the first requests that need a trial, as long as they cannot take more than `time_max` together. Returns
-/// their transactions that call rules, and how long those can take.
+/// Gathers the first requests that need a trial, as many as a window holds. Returns their transactions that call
+/// rules, and the time by which the executor should have answered.
 pub(super) fn begin<'a>(
+    broker: BrokerId,
     requests: impl Iterator<Item = (&'a mut Trial, Cost)>,
-    time_max: Duration,
+    windows: &Windows,
     call_times: &CallTimes,
-) -> (Packed<Transaction>, Duration) {
-    let (mut packer, mut time) = (Packer::default(), Duration::ZERO);
+) -> (TrialRequest, Duration) {
+    let (mut packer, mut time, mut largest) = (Packer::default(), Duration::ZERO, Duration::ZERO);
     for (trial, cost) in requests {
         let Trial::Needed(transactions) = trial else { continue };
-        if !time.is_zero() && time + cost.rules > time_max {
+        if !time.is_zero() && time + cost.rules > windows.time {
             break;
         }
         transactions.iter().filter(|it| call_times.calls_rule(it)).for_each(|it| packer.push(&it));
         time += cost.rules;
+        largest = largest.max(cost.rules);
         *trial = Trial::Running;
     }
-    (packer.take(), time)
+    // An empty window takes any one request, and the broker must not get one such through each gateway at once.
+    let (hold, turns) = match windows.exceeds_part(largest) {
+        true => (time + SLACK, windows.gateways as u32),
+        false => (Duration::ZERO, 1),
+    };
+    (TrialRequest { broker, transactions: packer.take(), hold }, (time + SLACK) * turns)
 }
 
 pub(super) fn too_slow(wait: Duration) -> Failure {

@@ -251,6 +251,10 @@ impl Shares {
         if id == BrokerId::VENUE {
             return 1.0 + 2.0 * lent;
         }
+        // Whoever runs ahead of this is soon found to be heavy, so five cannot each take all that is idle meanwhile.
+        if !record.is_heavy {
+            return HEAVY_EXECUTION + lent;
+        }
         let idle = self.idle_fraction * (1.0 - self.ordinary_execution);
         idle.max(EXECUTION_SHARE_MIN) * self.part(record) + lent
     }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use keelhaul_clearing::BrokerId;
+use keelhaul_protocol::Time;
 
 use super::{
     cost::Cost,
@@ -22,7 +23,9 @@ const TRANSACTIONS_TIME: Duration = Duration::from_millis(20);
 /// peak *can* take about seven seconds each second, and each call is in flight for about two commits' time.
 const COMMITS: u32 = 16;
 /// Each broker counts towards what is lent with at most this part of a window, so that few cannot lend each other much.
-const LENDING_PART: u32 = 4;
+const LENDING_PART: u32 = 2;
+/// A slow rule does not stop commits, so this long without one is no broker's doing.
+const LOG_STALL_MIN: Duration = Duration::from_millis(50);
 
 /// An amount of work in flight.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,11 +58,27 @@ pub(super) struct Windows {
     pub gateways: usize,
     /// What all brokers have in flight here, as far as it counts towards lending.
     market: Work,
+    /// When the log last committed anything of this gateway's, and whether that is as long ago as in a failover.
+    pub committed_at: Time,
+    pub is_log_stalled: bool,
 }
 
 impl Windows {
     pub fn new(time: Duration, gateways: usize) -> Self {
-        Self { time, gateways: gateways.max(1), market: Work::default() }
+        Self {
+            time,
+            gateways: gateways.max(1),
+            market: Work::default(),
+            committed_at: Time::ZERO,
+            is_log_stalled: false,
+        }
+    }
+
+    pub fn advance(&mut self, now: Time) {
+        if self.market == Work::default() {
+            self.committed_at = now;
+        }
+        self.is_log_stalled = now > self.committed_at + LOG_STALL_MIN;
     }
 
     fn counted(&self, in_flight: Work) -> Work {
@@ -67,6 +86,11 @@ impl Windows {
             rules: in_flight.rules.min(self.time / LENDING_PART),
             transactions: in_flight.transactions.min(TRANSACTIONS_MIN as u64 / u64::from(LENDING_PART)),
         }
+    }
+
+    /// Whether a request with this much at stake is too much for one gateway's part of a window.
+    pub fn exceeds_part(&self, rules: Duration) -> bool {
+        rules > self.time / self.gateways as u32
     }
 
     /// Changes what a broker has in flight.
@@ -106,9 +130,10 @@ impl Windows {
         let own_count = (overload.in_flight_at(TRANSACTIONS_TIME) * shares.part(usage)).max(TRANSACTIONS_MIN);
         // The venue submits the trades between brokers, which are more than an eighth of all transactions.
         let lent_count = if id == BrokerId::VENUE { 4 * lent.transactions } else { lent.transactions };
-        // Time is lent only for the market's own rules, which could stall the venue without this broker's help. For
-        // any other, a broker could feed on the queue that it causes itself.
-        let lent_time = if cost.calls_niche_rule { Duration::ZERO } else { lent.rules };
+        // Time is lent for the market's own rules, which could stall the venue without this broker's help. With any
+        // other, a broker could feed on the queue that it causes itself, so it borrows only while the log is the cause.
+        let lent_time =
+            if cost.calls_niche_rule && !self.is_log_stalled { Duration::ZERO } else { lent.rules };
         after.rules <= own_time + lent_time && after.transactions <= own_count as u64 + lent_count
     }
 }

@@ -198,7 +198,7 @@ impl<Ticket> Gateway<Ticket> {
             };
             self.request(query, Continuation::CallTimes, now + GATEWAY_CALL_TIMEOUT / 8, io);
         }
-        if self.usage_timer.due(now) {
+        if self.usage_timer.due(now) | std::mem::take(&mut self.admission.has_news) {
             let brokers = self.admission.review(self.cluster.backlog(), now);
             let usage = GatewayUsage { keys_version: self.keys.version(), brokers };
             self.cluster.on_keys_version(self.id, usage.keys_version);
@@ -312,7 +312,7 @@ impl<Ticket> Gateway<Ticket> {
             LogMessage::Committed(news) => {
                 let is_from_leader = self.cluster.sequencers.leader.is_some_and(|leader| leader.id == from);
                 if let Some(delay) = self.proposer.on_committed(news, is_from_leader, now) {
-                    self.admission.on_commit(delay);
+                    self.admission.on_commit(delay, now);
                     self.commits.observe(1, delay);
                     self.stages.on_committed(news.through, now);
                 }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{BrokerId, Outcome, Packed, Seq, Transaction};
+use keelhaul_clearing::{Outcome, Seq};
 use keelhaul_protocol::{
     Io, Role, Time,
     api::{Code, Failure},
     results::{BundleResult, Disposition},
+    speculation::TrialRequest,
     timing::GATEWAY_CALL_TIMEOUT,
     usage::RequestUsage,
 };
@@ -22,8 +23,6 @@ use crate::{
 
 /// In an outage the channel is given up this much sooner, so that duplicates in it can still get their results.
 const DUPLICATE_LOOKUP_TIME: Duration = Duration::from_millis(600);
-/// A second executor is asked when a trial has taken this much longer than its rules can.
-const TRIAL_SLACK: Duration = Duration::from_millis(30);
 /// How often the clock is looked at while jobs wait.
 const TICK: Duration = Duration::from_millis(50);
 /// Admission bounds the submissions. This bounds the reads that wait for a barrier.
@@ -85,21 +84,13 @@ impl<Ticket> Gateway<Ticket> {
                     self.refuse_unless_duplicate(job, Code::Unavailable.because(outage), io);
                 }
                 (Dequeued::Refuse(job, failure), None) => self.refuse_unadmitted(job, failure, io),
-                (Dequeued::Try(broker, transactions, time), _) => {
-                    self.begin_trial(broker, transactions, time, io)
-                }
+                (Dequeued::Try(request, hedge), _) => self.begin_trial(request, hedge, io),
             }
         }
     }
 
-    fn begin_trial(
-        &mut self,
-        broker: BrokerId,
-        transactions: Packed<Transaction>,
-        time: Duration,
-        io: &mut dyn Io,
-    ) {
-        let now = io.now();
+    fn begin_trial(&mut self, request: TrialRequest, hedge: Duration, io: &mut dyn Io) {
+        let (now, broker) = (io.now(), request.broker);
         // All gateways choose the same executor for a broker, so that its slow calls hold up only that one.
         let executors = self.cluster.ready(Role::Executor, now);
         let executor = executors.get(usize::from(broker.0) % executors.len().max(1));
@@ -107,8 +98,7 @@ impl<Ticket> Gateway<Ticket> {
         else {
             return self.admission.on_tried(broker, None);
         };
-        let hedge = time + TRIAL_SLACK;
-        let query = Query::Trial { executor, resolver, broker, transactions, hedge };
+        let query = Query::Trial { executor, resolver, request, hedge };
         self.request(query, Continuation::Trial(broker), now + 2 * hedge, io);
     }
 

@@ -255,7 +255,8 @@ impl Node for Part {
             Message::Archive(ArchiveMessage::Lookup { id, lookup }) if model.has_store => {
                 Message::Archive(ArchiveMessage::LookupResult { id, result: model.read_store(&lookup) })
             }
-            Message::Speculation(SpeculationMessage::Trial { id, transactions, .. }) => {
+            Message::Speculation(SpeculationMessage::Trial { id, request, .. }) => {
+                let transactions = request.transactions;
                 let times = || transactions.iter().filter(|_| !model.fools_trials).map(|it| rule_time(&it));
                 let barred_ms = if times().any(|time| time > TRIAL_TRANSACTION_TIME_MAX) { 1_000 } else { 0 };
                 let result = TrialResult { busy_us: times().sum::<Duration>().as_micros() as u32, barred_ms };

@@ -69,12 +69,11 @@ fn flood(asset: AssetId, rule_us: u64, size: u64) {
 }
 
 #[test]
-fn without_a_pace_five_brokers_keep_all_waiting() {
-    let settings = Settings { broker_idle_percent: 100_000, ..Settings::default() };
-    let flood = Load { asset: TIGHT, rule_us: 40, size: 20, rate: 100_000, ..attackers(5) };
-    let [_, others] = offer(&mut Scene::new(1, CAPACITY, settings), [flood, honest(2_000)], |_, _| {});
-    println!("without a pace: {others:?}");
-    assert!(others.within_50_ms < others.confirmed() / 2, "{others:?}");
+fn without_a_window_a_rule_that_is_slow_only_in_its_turn_keeps_all_waiting() {
+    let mut scene = Scene::new(1, CAPACITY, Settings { broker_window_ms: 60_000, ..Settings::default() });
+    scene.model.borrow_mut().fools_trials = true;
+    let [_, abuse, others] = turn_slow(&mut scene, 1);
+    assert!(abuse.confirmed() + abuse.unknown > 10 && others.wait_max_ms > 1_000, "{abuse:?} {others:?}");
 }
 
 #[test]
@@ -195,7 +194,7 @@ fn calls_that_are_slow_in_their_trial_never_reach_the_log() {
 }
 
 #[test]
-fn a_rule_that_is_slow_only_in_its_turn_gets_one_call_through_each_gateway() {
+fn a_rule_that_is_slow_only_in_its_turn_gets_at_most_one_call_through_each_gateway() {
     let mut scene = scene();
     scene.model.borrow_mut().fools_trials = true;
     let [_, abuse, others] = turn_slow(&mut scene, 1);

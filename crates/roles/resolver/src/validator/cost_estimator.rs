@@ -68,7 +68,7 @@ impl CostEstimator {
 
     /// Whether no asset has a rule, or is about to be given one.
     pub fn expects_no_rules(&self, state: &State) -> bool {
-        self.coming.is_empty() && state.catalog().cost_limits_digest() == 0
+        self.coming.is_empty() && state.catalog().rules_digest() == 0
     }
 
     /// The expected cost in instructions, or `None` if no rule will run.
