@@ -6,7 +6,7 @@ import sys
 from keelhaul import Client, OutcomeUnknown, Refused
 
 path, broker, name, account = sys.argv[1], int(sys.argv[2]), sys.argv[3], int(sys.argv[4])
-client = Client.from_cluster_file(path, broker=broker, patience=1, retry_refusals=False)
+client = Client.from_cluster_file(path, broker=broker, timeout=1, retry_refusals=False)
 stream = client.stream(name, next=int(sys.argv[5]))
 
 

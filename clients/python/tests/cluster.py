@@ -48,7 +48,7 @@ class ClusterTest(unittest.TestCase):
         cls.path = Path(folder.name, "cluster.json")
         until(lambda: cls.path.exists() or process.poll() is not None)
         cls.manifest = json.loads(cls.path.read_bytes())
-        with Client.from_cluster_file(cls.path, patience=TIMEOUT_SECONDS) as venue:
+        with Client.from_cluster_file(cls.path, timeout=TIMEOUT_SECONDS) as venue:
             venue.stream().submit(
                 [
                     {"op": "open_accounts", "first": 10, "count": 20, "broker": 1},
@@ -58,7 +58,7 @@ class ClusterTest(unittest.TestCase):
             )
 
     def client(self, broker: int = 1) -> Client:
-        client = Client.from_cluster_file(self.path, broker=broker, patience=TIMEOUT_SECONDS)
+        client = Client.from_cluster_file(self.path, broker=broker, timeout=TIMEOUT_SECONDS)
         self.addCleanup(client.close)
         return client
 
@@ -69,7 +69,8 @@ class ClusterTest(unittest.TestCase):
 class Relay(ThreadingHTTPServer):
     """Passes requests on to a gateway, once it has met the next ones with the fates in `script`.
 
-    A fate is `lose_answer`, `hold` (no answer, and the request waits in `held`), or an error code to refuse with.
+    A fate is `lose_answer`, `hold` (no answer, and the request waits in `held`), `pass`, or an error code to
+    refuse with. `too_large` says that two transactions fit.
     """
 
     def __init__(self, gateway: str, key: str) -> None:
@@ -99,14 +100,15 @@ class RelayHandler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         body = self.server.last_body = self.rfile.read(int(self.headers["Content-Length"]))
         fate = self.server.script.pop(0) if self.server.script else None
-        if fate is None:
+        if fate in (None, "pass"):
             self.answer(*self.server.deliver(body, self.path))
         elif fate == "lose_answer":
             self.server.deliver(body, self.path)
         elif fate == "hold":
             self.server.held.append(body)
         else:
-            self.answer(400, json.dumps({"error": {"code": fate, "message": "scripted"}}).encode())
+            error = {"code": fate, "message": "scripted", **({"fits": 2} if fate == "too_large" else {})}
+            self.answer(400, json.dumps({"error": error}).encode())
 
     def answer(self, status: int, body: bytes) -> None:
         self.send_response_only(status)

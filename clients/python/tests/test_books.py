@@ -48,7 +48,7 @@ class WithAsyncio(ClusterTest):
     def connect(self) -> AsyncClient:
         # It begins at the gateway that is killed, and goes on to the one that is frozen.
         with patch("random.randrange", return_value=0):
-            return AsyncClient.from_cluster_file(self.path, broker=1, patience=TIMEOUT_SECONDS)
+            return AsyncClient.from_cluster_file(self.path, broker=1, timeout=TIMEOUT_SECONDS)
 
     def test_a_cancelled_submission_is_in_doubt_and_is_applied_once(self) -> None:
         async def run() -> None:

@@ -9,6 +9,9 @@ from unittest.mock import patch
 from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest, Relay, until
 from keelhaul import Client, OutcomeUnknown, Refused, Result, Stream, tx
 
+# (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (loop (br_if 0 (i32.const 0))) (i64.const 0))
+LOOPING_RULE = "AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoNAQsAA0BBAA0AC0IACw=="
+
 
 class Calls(ClusterTest):
     def relayed(self, *script: str, retry_refusals: bool = True) -> tuple[Client, Relay]:
@@ -21,7 +24,7 @@ class Calls(ClusterTest):
         patient = patch("keelhaul.gateways.SILENCE_SECONDS_MIN", TIMEOUT_SECONDS)
         patient.start()
         self.addCleanup(patient.stop)
-        return Client([relay.url], key, patience=TIMEOUT_SECONDS, retry_refusals=retry_refusals), relay
+        return Client([relay.url], key, timeout=TIMEOUT_SECONDS, retry_refusals=retry_refusals), relay
 
     def test_results_come_in_order_and_show_in_balances_the_log_and_the_stages(self) -> None:
         client = self.client()
@@ -84,6 +87,41 @@ class Calls(ClusterTest):
         stream.submit([tx.transfer(18, 19, asset=1, amount=10)])
         self.assertEqual(client.query([19])[19, 1], FUNDS + 11)
 
+    def test_a_request_that_the_venue_finds_too_costly_goes_in_pieces(self) -> None:
+        fund = {"asset": 2, "symbol": "F", "kind": "fund", "cash": 1, "issuer": 10, "price": 1}
+        set_up = [
+            {"op": "list_asset", **fund},
+            {"op": "issue", "asset": 2, "first": 20, "amount": FUNDS},
+            {"op": "install_rule", "rule": 1, "wasm": LOOPING_RULE},
+            {"op": "set_rule", "asset": 2, "rule": 1},
+        ]
+        self.assertTrue(all(result.ok for result in self.client(broker=0).stream().submit(set_up)))
+        client, relay = self.relayed()
+        txs = [tx.transfer(20, 21, asset=2, amount=amount) for amount in range(1, 41)]
+        # The gateway hears of the rule a moment after it is set.
+        until(lambda: relay.deliver(json.dumps({"txs": txs}, default=dict).encode())[0] == 413)
+        stream = client.stream()
+        self.assertEqual([result.amount for result in stream.submit(txs)], list(range(1, 41)))
+        self.assertEqual(stream.next, 41)
+        self.assertLess(len(json.loads(relay.last_body)["txs"]), 40)
+
+    def test_a_failure_after_the_first_piece_leaves_the_rest_to_be_sent_again(self) -> None:
+        client, _ = self.relayed("too_large", "pass", "overloaded", retry_refusals=False)
+        stream = client.stream()
+        txs = [tx.transfer(22, 23, asset=1, amount=amount) for amount in range(1, 6)]
+        self.assertRaises(OutcomeUnknown, stream.submit, txs)
+        self.assertEqual((stream.in_doubt, client.query([23])[23, 1]), (True, FUNDS + 3))
+        self.assertEqual([result.amount for result in stream.resend()], [1, 2, 3, 4, 5])
+        self.assertEqual((stream.next, client.query([23])[23, 1]), (6, FUNDS + 15))
+
+    def test_pieces_get_the_results_of_a_whole_request_that_lands_late(self) -> None:
+        client, relay = self.relayed("hold", "too_large", "unauthenticated")
+        stream = client.stream()
+        self.assertRaises(OutcomeUnknown, stream.submit, [tx.transfer(24, 25, asset=1, amount=1)] * 5)
+        late = json.loads(relay.deliver(relay.held.pop())[1])["results"]
+        self.assertEqual([result.seq for result in stream.resend()], [int(result["seq"]) for result in late])
+        self.assertEqual(client.query([25])[25, 1], FUNDS + 5)
+
     def test_a_broker_cannot_read_what_another_carries(self) -> None:
         self.assertRaisesRegex(Refused, "forbidden", self.client(broker=2).query, [10])
 
@@ -92,7 +130,7 @@ class FailuresUnderTls(ClusterTest):
     flags = ("--tls", "--gateways", "3")
 
     def test_a_gateway_that_the_authority_did_not_sign_is_sent_nothing(self) -> None:
-        stream = Client(self.manifest["gateways"][2:], self.manifest["keys"]["1"], patience=0).stream()
+        stream = Client(self.manifest["gateways"][2:], self.manifest["keys"]["1"], timeout=0).stream()
         with patch("keelhaul.gateways.SILENCE_SECONDS_MIN", TIMEOUT_SECONDS):
             self.assertRaisesRegex(Refused, "CERTIFICATE_VERIFY_FAILED", stream.submit, [])
 

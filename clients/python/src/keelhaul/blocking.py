@@ -1,13 +1,13 @@
 """The client for programs without asyncio. Each call is that of `AsyncClient`, run on blocking sockets."""
 
-import os
 import threading
 from collections.abc import AsyncGenerator, Awaitable, Iterable, Iterator, Sequence
 from datetime import date
 from typing import TypeVar
 
 from .answers import Account, Asset, Balances, Entry, Result, Statement, Status
-from .client import TIMEOUT_SECONDS, AsyncClient, read_cluster_file
+from .client import AsyncClient
+from .options import BaseClient
 from .stream import AsyncStream
 from .transport import BlockingTransport
 from .tx import Transaction
@@ -70,32 +70,11 @@ class Stream:
             return _run(self._inner.resend())
 
 
-class Client:
-    """Any number of threads may share one. `AsyncClient` describes the arguments and each call in full."""
+class Client(BaseClient):
+    """Any number of threads may share one. `AsyncClient` describes each call in full."""
 
-    def __init__(
-        self,
-        gateways: Sequence[str],
-        key: str,
-        *,
-        ca: str | None = None,
-        patience: float = TIMEOUT_SECONDS,
-        retry_refusals: bool = True,
-    ) -> None:
-        self._inner = _OnBlockingSockets(gateways, key, ca=ca, patience=patience, retry_refusals=retry_refusals)
-
-    @classmethod
-    def from_cluster_file(
-        cls,
-        path: str | os.PathLike[str] = ".keelhaul/cluster.json",
-        *,
-        broker: int = 0,
-        patience: float = TIMEOUT_SECONDS,
-        retry_refusals: bool = True,
-    ) -> "Client":
-        """A client with a broker's key from `cluster.json`. Broker 0 is the venue."""
-        gateways, key, ca = read_cluster_file(path, broker)
-        return cls(gateways, key, ca=ca, patience=patience, retry_refusals=retry_refusals)
+    def _open(self, gateways: Sequence[str], key: str, ca: str | None, timeout: float, retry: bool) -> None:
+        self._inner = _OnBlockingSockets(gateways, key, ca=ca, timeout=timeout, retry_refusals=retry)
 
     @property
     def seen(self) -> int:

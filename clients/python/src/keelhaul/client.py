@@ -1,14 +1,12 @@
 """A broker's way into a cluster, for asyncio. `keelhaul.blocking` runs the same code without an event loop."""
 
 import json
-import os
 import secrets
 import threading
 import time
 from collections.abc import AsyncGenerator, Iterable, Sequence
 from contextlib import aclosing
 from datetime import date
-from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -16,56 +14,20 @@ from . import answers
 from .answers import Account, Asset, Balances, Entry, Statement, Status
 from .errors import OutcomeUnknown, Refused
 from .gateways import Gateways, Request
+from .options import BaseClient
 from .stream import AsyncStream
 from .transport import AsyncioTransport, Transport
 
-TIMEOUT_SECONDS = 10.0
 
-
-def read_cluster_file(path: str | os.PathLike[str], broker: int) -> tuple[list[str], str, str | None]:
-    """The gateways, a broker's key, and the certificate of the cluster's authority if it has one."""
-    cluster = json.loads(Path(path).read_bytes())
-    key = cluster.get("keys", {}).get(str(broker))
-    if key is None:
-        raise ValueError(f"{path} has no key of broker {broker}")
-    return cluster["gateways"], key, cluster.get("ca")
-
-
-class AsyncClient:
-    """Any number of tasks of one event loop may share one.
-
-    `ca` is the certificate, in PEM, of the authority to trust for `https` URLs. A call makes no new attempt
-    after `patience` seconds. With `retry_refusals` off, `overloaded` and `settlement_backlog` are raised at
-    once instead of being waited out.
-    """
+class AsyncClient(BaseClient):
+    """Any number of tasks of one event loop may share one."""
 
     _transport: type[Transport] = AsyncioTransport
 
-    def __init__(
-        self,
-        gateways: Sequence[str],
-        key: str,
-        *,
-        ca: str | None = None,
-        patience: float = TIMEOUT_SECONDS,
-        retry_refusals: bool = True,
-    ) -> None:
-        self._gateways = Gateways(self._transport, gateways, key, ca, patience, retry_refusals)
+    def _open(self, gateways: Sequence[str], key: str, ca: str | None, timeout: float, retry: bool) -> None:
+        self._gateways = Gateways(self._transport, gateways, key, ca, timeout, retry)
         self._seen = 0
         self._lock = threading.Lock()
-
-    @classmethod
-    def from_cluster_file(
-        cls,
-        path: str | os.PathLike[str] = ".keelhaul/cluster.json",
-        *,
-        broker: int = 0,
-        patience: float = TIMEOUT_SECONDS,
-        retry_refusals: bool = True,
-    ) -> "AsyncClient":
-        """A client with a broker's key from `cluster.json`. Broker 0 is the venue."""
-        gateways, key, ca = read_cluster_file(path, broker)
-        return cls(gateways, key, ca=ca, patience=patience, retry_refusals=retry_refusals)
 
     @property
     def seen(self) -> int:

@@ -102,7 +102,7 @@ class Gateways:
         urls: Sequence[str],
         key: str,
         ca: str | None,
-        patience: float,
+        timeout: float,
         retry_refusals: bool,
     ) -> None:
         if not urls:
@@ -111,12 +111,12 @@ class Gateways:
             raise ValueError("the key is not printable ASCII")
         self._all = [transport(url, ca) for url in urls]
         self._sleep = transport.sleep
-        self._key, self._patience, self._retry_refusals = key, patience, retry_refusals
+        self._key, self._timeout, self._retry_refusals = key, timeout, retry_refusals
         self._preferred = random.randrange(len(urls))
 
     async def call(self, request: Request) -> Any:
-        """Repeats a request until it is answered, or fails for good, or patience ends. Raises the last failure."""
-        deadline = time.monotonic() + self._patience
+        """Repeats a request until it is answered, or fails for good, or the timeout ends. Raises the last failure."""
+        deadline = time.monotonic() + self._timeout
         silence, pause = SILENCE_SECONDS_MIN, PAUSE_SECONDS_MIN
         while True:
             first = self._preferred
@@ -133,8 +133,8 @@ class Gateways:
             silence, pause = min(silence * 2, SILENCE_SECONDS_MAX), min(pause * 2, PAUSE_SECONDS_MAX)
 
     async def feed(self, first: int) -> AsyncGenerator[Any, None]:
-        """Entries without end, from one gateway after another. It fails if none gives any within the patience."""
-        deadline, place = time.monotonic() + self._patience, self._preferred
+        """Entries without end, from one gateway after another. It fails if none gives any within the timeout."""
+        deadline, place = time.monotonic() + self._timeout, self._preferred
         while True:
             try:
                 async with aclosing(_events(self._all[place % len(self._all)], first, self._key)) as events:
@@ -142,7 +142,7 @@ class Gateways:
                         first = position
                         if entry:
                             yield entry
-                        deadline = time.monotonic() + self._patience
+                        deadline = time.monotonic() + self._timeout
             except Error as failure:
                 if failure.code not in PASSING or time.monotonic() >= deadline:
                     raise

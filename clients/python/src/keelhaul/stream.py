@@ -101,8 +101,6 @@ class AsyncStream:
             submission.results += results
             self.next += len(piece)
             del submission.unconfirmed[: len(piece)]
-            # A broker whose calls prove quick may send more at once.
-            submission.piece_size *= 2
             submission.request = None
             if not submission.unconfirmed:
                 self._open = None

@@ -1,0 +1,49 @@
+"""How a client is made, whether it blocks or not."""
+
+import json
+import os
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+TIMEOUT_SECONDS = 10.0
+
+AnyClient = TypeVar("AnyClient", bound="BaseClient")
+
+
+class BaseClient(ABC):
+    def __init__(
+        self,
+        gateways: Sequence[str],
+        key: str,
+        *,
+        ca: str | None = None,
+        timeout: float = TIMEOUT_SECONDS,
+        retry_refusals: bool = True,
+        patience: float | None = None,
+    ) -> None:
+        """`ca` is the certificate, in PEM, of the authority to trust for `https` URLs.
+
+        A call makes no new attempt after `timeout` seconds, which version 0.1 called `patience`. With
+        `retry_refusals` off, `overloaded` and `settlement_backlog` are raised at once instead of being waited out.
+        """
+        self._open(gateways, key, ca, timeout if patience is None else patience, retry_refusals)
+
+    @abstractmethod
+    def _open(self, gateways: Sequence[str], key: str, ca: str | None, timeout: float, retry: bool) -> None: ...
+
+    @classmethod
+    def from_cluster_file(
+        cls: type[AnyClient],
+        path: str | os.PathLike[str] = ".keelhaul/cluster.json",
+        *,
+        broker: int = 0,
+        **options: Any,
+    ) -> AnyClient:
+        """A client with a broker's key from `cluster.json`. Broker 0 is the venue. `options` are the constructor's."""
+        cluster = json.loads(Path(path).read_bytes())
+        key = cluster.get("keys", {}).get(str(broker))
+        if key is None:
+            raise ValueError(f"{path} has no key of broker {broker}")
+        return cls(cluster["gateways"], key, ca=cluster.get("ca"), **options)
