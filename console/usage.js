@@ -10,7 +10,7 @@ const RESOURCES = [
   ["execution", "Execution time", 0.0001, percent],
   ["overrun_seconds", "Kept others waiting", 0.001, (seconds) => duration(seconds * 1000)],
   ["backlog_bytes", "Backlog", 1, bytes],
-  ["new_entries", "New balances", 1, brief],
+  ["new_entries", "New balances", 1, (count) => brief(Math.round(count))],
   ["refusals", "Refused a second", 0.1, brief],
 ];
 
