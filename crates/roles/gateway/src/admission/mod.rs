@@ -50,6 +50,8 @@ use crate::{call::Submission, settings::Settings};
 const BURST: Duration = Duration::from_millis(10);
 /// What a broker has in flight may take this long before that counts as an overrun.
 const OVERRUN_TOLERANCE: Duration = Duration::from_millis(20);
+/// By this long after a stall, another gateway's word of who caused it has come.
+const NEWS_TIME: Duration = Duration::from_millis(20);
 /// How often the queues that could not move are looked at again.
 const QUEUE_POLL: Duration = Duration::from_millis(1);
 /// A broker's new requests are refused while its oldest has been queued for this long, stalls aside.
@@ -128,7 +130,7 @@ pub(crate) enum Dequeued<Job> {
 
 pub(crate) struct Admission<Job> {
     pub call_times: CallTimes,
-    /// A broker has overrun, and the other gateways should hear of that at once.
+    /// A broker has overrun, here or elsewhere, so the next review should not wait.
     pub has_news: bool,
     overload: Overload,
     shares: Shares,
@@ -358,6 +360,14 @@ impl<Job> Admission<Job> {
             if self.awaits_trial(id) {
                 return self.begin_trial(id);
             }
+            // The stall may be this broker's own, from another gateway, which will say so when it is over.
+            let is_unsettled = self.overload.is_stalled(now) || now < self.overload.resumed_at + NEWS_TIME;
+            if is_unsettled
+                && !self.windows.is_log_stalled
+                && self.windows.exceeds_part(reservation.cost.rules)
+            {
+                return None;
+            }
             reservation = self.enter_window(reservation)?;
         }
         let broker = self.brokers.get_mut(&id)?;
@@ -440,10 +450,19 @@ impl<Job> Admission<Job> {
         Some(Dequeued::Try(request, time))
     }
 
-    /// Ends a broker's trial. If no executor has answered, its window alone has to bound the harm.
-    pub fn on_tried(&mut self, id: BrokerId, result: Option<TrialResult>) {
-        self.trials_unanswered += u64::from(result.is_none());
-        let (broker, result) = (self.broker(id), result.unwrap_or_default());
+    /// Ends a trial that two executors have not answered in time. Its own slowness may be why, so only requests that
+    /// can do little harm go on.
+    pub fn on_trial_unanswered(&mut self, id: BrokerId) {
+        self.trials_unanswered += 1;
+        let mut tried =
+            self.brokers[&id].queue.iter().filter(|queued| matches!(queued.trial, Trial::Running));
+        let is_risky = tried.any(|queued| self.windows.exceeds_part(queued.reservation.cost.rules));
+        let barred_ms = if is_risky { QUEUE_DELAY_MAX.as_millis() as u32 } else { 0 };
+        self.on_tried(id, TrialResult { busy_us: 0, barred_ms });
+    }
+
+    pub fn on_tried(&mut self, id: BrokerId, result: TrialResult) {
+        let broker = self.broker(id);
         broker.is_on_trial = false;
         broker.pace.charge(Duration::from_micros(result.busy_us.into()));
         broker.queue.iter_mut().for_each(|queued| queued.trial.end(result));
@@ -499,7 +518,7 @@ impl<Job> Admission<Job> {
 
     /// Takes in what brokers have used at another gateway.
     pub fn on_peer_usage(&mut self, gateway: NodeId, brokers: Vec<(BrokerId, BrokerUsage)>) {
-        self.shares.on_report(gateway, brokers);
+        self.has_news |= self.shares.on_report(gateway, brokers);
     }
 
     /// Lets the past fade, adds up the gateways' counts, and returns this gateway's own for the others.

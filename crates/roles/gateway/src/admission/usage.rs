@@ -149,8 +149,15 @@ impl Shares {
         }
     }
 
-    pub fn on_report(&mut self, gateway: NodeId, brokers: Vec<(BrokerId, BrokerUsage)>) {
+    /// Takes in another gateway's report, and says whether it tells of a new overrun.
+    pub fn on_report(&mut self, gateway: NodeId, brokers: Vec<(BrokerId, BrokerUsage)>) -> bool {
+        let overruns = |brokers: &[(BrokerId, BrokerUsage)]| {
+            brokers.iter().map(|(_, usage)| usage.overrun_seconds).sum::<f64>()
+        };
+        let before = self.reports.get(&gateway).map_or(0.0, |(brokers, _)| overruns(brokers));
+        let has_news = overruns(&brokers) > before + OVERRUN_SECONDS_MAX / 2.0;
         self.reports.insert(gateway, (brokers, Duration::ZERO));
+        has_news
     }
 
     /// The brokers that other gateways have told of.

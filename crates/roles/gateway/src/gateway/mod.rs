@@ -284,7 +284,7 @@ impl<Ticket> Gateway<Ticket> {
             }
             Continuation::Keys => self.keys.is_asking = false,
             Continuation::Probe => {}
-            Continuation::Trial(broker) => self.admission.on_tried(broker, None),
+            Continuation::Trial(broker) => self.admission.on_trial_unanswered(broker),
             Continuation::CallTimes => self.admission.call_times.is_asking = false,
         }
     }
@@ -394,7 +394,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             }
             Message::Speculation(SpeculationMessage::Tried { id, result }) => {
                 match self.requests.close(id, from) {
-                    Some(Continuation::Trial(broker)) => self.admission.on_tried(broker, Some(result)),
+                    Some(Continuation::Trial(broker)) => self.admission.on_tried(broker, result),
                     other => other.into_iter().for_each(|continuation| self.give_up(continuation)),
                 }
             }

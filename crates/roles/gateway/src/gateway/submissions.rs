@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     Io, Role, Time,
     api::{Code, Failure},
     results::{BundleResult, Disposition},
-    speculation::TrialRequest,
+    speculation::{TrialRequest, TrialResult},
     timing::GATEWAY_CALL_TIMEOUT,
     usage::RequestUsage,
 };
@@ -96,7 +96,8 @@ impl<Ticket> Gateway<Ticket> {
         let executor = executors.get(usize::from(broker.0) % executors.len().max(1));
         let (Some(&executor), Some(resolver)) = (executor, self.requests.answered_last(Role::Resolver))
         else {
-            return self.admission.on_tried(broker, None);
+            // Its window alone has to bound the harm.
+            return self.admission.on_tried(broker, TrialResult::default());
         };
         let query = Query::Trial { executor, resolver, request, hedge };
         self.request(query, Continuation::Trial(broker), now + 2 * hedge, io);

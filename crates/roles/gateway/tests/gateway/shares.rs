@@ -202,14 +202,15 @@ fn a_rule_that_is_slow_only_in_its_turn_gets_at_most_one_call_through_each_gatew
 }
 
 #[test]
-fn requests_go_on_untried_while_no_executor_answers() {
+fn while_no_executor_answers_only_requests_that_can_do_little_harm_go_on_untried() {
     let mut scene = scene();
     scene
         .world
         .set_filter(|_, to, _| if to.role == Role::Executor { Delivery::Drop } else { Delivery::Pass });
     let untried = Load { asset: LOOSE, rate: 20, size: 1, ..attackers(1) };
-    let [untried, _] = offer(&mut scene, [untried, honest(2_000)], |_, _| {});
-    assert_eq!((untried.refused, untried.late), (0, 0), "{untried:?}");
+    let risky = Load { asset: LOOSE_SLOWEST, brokers: 2..3, ..untried.clone() };
+    let [untried, risky, _] = offer(&mut scene, [untried, risky, honest(2_000)], |_, _| {});
+    assert_eq!((untried.refused, untried.late, risky.confirmed()), (0, 0, 0), "{untried:?} {risky:?}");
 }
 
 #[test]
