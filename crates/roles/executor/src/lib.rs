@@ -39,6 +39,8 @@ const SPECULATION_SLICE: Duration = Duration::from_millis(1);
 const HASHING_SLICE: usize = 100;
 /// Folding and hashing give way to chunks until they are this late. Then the two take turns.
 const UPKEEP_DELAY_MAX: Duration = Duration::from_millis(200);
+/// The whole log waits for a chunk, and only one broker for a trial, so trials give way for this long.
+const TRIAL_DELAY_MAX: Duration = Duration::from_millis(8);
 /// More than the resolvers give one executor at a time.
 const JOBS_MAX: usize = 8;
 /// How often an executor goes back to its preferred archive, so that the load stays spread over them.
@@ -186,7 +188,9 @@ impl Executor {
                 io.flush();
             }
         }
-        let wake = self.trials.run(SPECULATION_SLICE, held, &mut self.context, io);
+        let gives_way = self.jobs.iter().any(Job::is_runnable) && now < self.trials.ran_at + TRIAL_DELAY_MAX;
+        let wake =
+            if gives_way { now } else { self.trials.run(SPECULATION_SLICE, held, &mut self.context, io) };
         self.jobs.iter_mut().map(|job| job.hedge(&mut self.context.counts, io)).fold(wake, Time::min)
     }
 

@@ -41,6 +41,8 @@ pub(crate) struct Trials {
     barred_until: BTreeMap<BrokerId, Time>,
     /// The gateway whose turn it is to send a broker's riskiest requests, and until when.
     turns: BTreeMap<BrokerId, (NodeId, Time)>,
+    /// When a trial last ended a slice.
+    pub ran_at: Time,
     pub failed: u64,
 }
 
@@ -95,9 +97,11 @@ impl Trials {
         };
         let (asker, mut job) = self.open.remove(place).expect("it was just found");
         self.barred_until.retain(|_, until| *until > now);
-        if !self.barred_until.contains_key(&asker.broker) {
+        let is_barred = self.barred_until.contains_key(&asker.broker);
+        if !is_barred {
             io.flush();
             let is_done = job.run(slice, held, context, io);
+            self.ran_at = io.now();
             if job.longest > TRIAL_TRANSACTION_TIME_MAX {
                 tracing::warn!(broker = asker.broker.0, took = ?job.longest, "a transaction has failed its trial");
                 self.barred_until.insert(asker.broker, now + job.longest * BAR_FACTOR);

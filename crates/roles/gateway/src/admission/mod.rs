@@ -493,11 +493,13 @@ impl<Job> Admission<Job> {
             if id != BrokerId::VENUE {
                 broker.pace.settle(cost, charged, rule_time);
                 // All that it had in flight before the request counts, so many small ones overrun as one large one
-                // does. While everybody's rules are slow, as they are until they are compiled, it is not to blame.
+                // does. While everybody's rules are slow, as they are until they are compiled, it is not to blame,
+                // unless the request is of the kind that could be what slows them.
                 broker.rule_time += rule_time;
                 let of_others = (self.ordinary_rule_time - rule_times[1]) * self.windows.gateways as u32;
                 let own = broker.rule_time - rule_times[0];
-                overrun = own.saturating_sub(OVERRUN_TOLERANCE + of_others).min(rule_time);
+                let excused = if cost.needs_trial() { Duration::ZERO } else { of_others };
+                overrun = own.saturating_sub(OVERRUN_TOLERANCE + excused).min(rule_time);
             }
             self.has_news |= overrun > OVERRUN_TOLERANCE;
             broker.usage.add(count, (cost.fixed() + rule_time).as_secs_f64(), overrun, new_entries);
