@@ -15,14 +15,40 @@ So we have the last two. The kept venue is 0.9 MB, and must be written anew when
 
 **Adjacent releases.** A node used to refuse any peer of another wire version. It now accepts the next, and skips a message from such a peer that it cannot read.
 
-We did not build the command that switches new behaviour on at a place in the log, because there is nothing yet for it to switch. The older release needs no code for it:
-it cannot read a new kind of entry, and so cannot get past it. [The rules](../docs/formats.md#which-changes-are-allowed) for the release that first needs one are written down, but untried.
+## Switching new behaviour on
 
-**A rolling upgrade.** [`experiments/next-release/next.patch`](../experiments/next-release/next.patch) makes a 0.2.1, with the next wire version and a message that every node sends to the
-gateways. `tools/rolling-upgrade OLD NEW --rate 10000 --seconds 30` replaced all 20 nodes in turn, the gateways last, under `close`:
+At first we left this out, as there was nothing to switch. That was a mistake: it is the *older* release that must know how to stop, so the switch cannot wait for
+the release that needs it.
 
-| confirmed | refused or unknown | p50 | p99 | longest |
-|---|---|---|---|---|
-| 300,000 | 0 | 7.7 ms | 94 ms | 154 ms |
+| the switch is | for | against |
+|---|---|---|
+| a new kind of entry in the log, which an old node cannot read | no code in the old release | The audit never sees the log, so it could not know where behaviour changed. And "cannot decode" tells an operator nothing. |
+| a field in each batch's header | The audit sees it. | An exported log would no longer replay to the same results, and every checker of proofs would have to change. |
+| **a transaction, which sets a level in the state** | The ledger, snapshots, checkpoints and `replay` carry it with no new format, and `execute` simply asks for it. | The registry runs ahead of execution, so a release that changes *sequencing* must look for the transaction itself. |
 
-That was one run of two development builds, on one machine that was busy with other work, with its folders in memory, so that fsync cost nothing.
+We chose by these arguments, and built only the last. The state root leaves the first level out, so no known root changed. 0.2.0 has no second level, as its contract is fixed.
+
+Three things were not obvious:
+
+- **An old referee could have halted a sound venue.** A frame of the body is decoded whole. If it held the switch and then a new operation, the old reader would call the batch
+  undecodable, and uphold any challenge. So the switch ends its frame, and an auditor stops before it reads the next.
+- **The other way round, a venue can put itself beyond an old auditor** by naming a level that no release knows. The audit then exits with 2 and says so, and the referee stops.
+  Upholding the challenge instead would halt, for good, a venue whose referee merely missed an upgrade.
+- **An archive decodes no transactions,** yet must not derive legs from a block that it does not understand. It searches each request for the two bytes that the switch begins with,
+  and only then looks at the block's writes.
+
+The gateway's refusal was `unavailable` at first. Clients take that for a passing fault and try for minutes, so it is now `forbidden`.
+
+## A rolling upgrade
+
+[`experiments/next-release/next.patch`](../experiments/next-release/next.patch) makes a 0.2.1, with the next wire version, a message that every node sends to the
+gateways, and a level 2 at which an empty sweep fails. Every node was replaced in turn under `close`, the gateways last, and then the level was raised.
+[The runs](../benchmarks/results/upgrade/rolling.txt):
+
+| | a second | refused or unknown | p50 | p99 | longest |
+|---|---|---|---|---|---|
+| 31 nodes on 8 machines | 40,000 | 0 | 13.8 ms | 47 ms | 101 ms |
+| 20 nodes on one busy machine, by `tools/rolling-upgrade` | 10,000 | 0 | 6.1 ms | 36 ms | 173 ms |
+
+In the second, the level was refused while one gateway was old, and the results equalled the new program's replay. Afterwards an old gateway, resolver, executor, archive and poster
+each stopped with the message, and so did the old audit and replay.

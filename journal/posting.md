@@ -64,3 +64,17 @@ Each poster held 86 MB when we looked, halfway.
 - The storm test first had 8 seeds of 80,000 incompressible transactions. It passed, but took two minutes of processor time, nearly
   all in the codec. It now has 2 seeds of 36,000, and `SETTLEMENT_SEEDS` gives more. 60 seeds passed. The first size is a soak,
   which passed in 80 s on a busy machine: `SETTLEMENT_SEEDS=8 SETTLEMENT_TRANSACTIONS=80000 cargo test -p keelhaul-audit two_posters`.
+
+## Measured again, and a second thread
+
+At commit `ab2949a` [the same run on real processes](../benchmarks/results/settlement/close.txt) gave 5.520 bytes a transaction, 43 of 43 slots used, and a slowest anchoring of 29.9 s.
+That is 2 s more than before, on a machine that was just as busy. A header now waits up to 2 s for a second executor's root, which may be the cause.
+
+A poster decodes each frame again before it posts it, which took half its time. That does not matter at 4,000 a second, but it set the pace of [draining a day's backlog](a-days-backlog.md)
+with short slots. On a machine with far more threads than cores:
+
+| the check runs | transactions a second |
+|---|---|
+| on the poster's thread | 87,000 (an earlier run, on a quieter machine) |
+| on a new thread for each frame, in step with the encoder | 90,000 to 105,000 |
+| **on one thread for each batch, behind a queue** | 120,000 to 185,000 |

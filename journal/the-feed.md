@@ -40,5 +40,20 @@ Only on a machine that others kept at a load of 50 to 90, with 80,000 transactio
 
 So a p99 of 50 ms is **not shown**. It needs a run on quiet machines.
 
-**What does not scale.** A feed or a page of the log that starts far in the past reads every transaction since, since history is indexed by account and not by broker. Many listeners at
-different places in a long history share one reader at each gateway. For the past, statements are the quick way.
+## Starting far back
+
+A feed starts at 1 unless it is told otherwise, and it used to read every transaction since. On a venue with 411,000,000, a broker with no entries
+[moved on by 210,000 a second](../benchmarks/results/history/questions-411m.txt), so it would have waited half an hour for each day of the venue's life.
+
+| to skip by | why not, or why |
+|---|---|
+| the index of accounts' lines, which exists | A transaction that failed has no line, and yet its submitter and its accounts' brokers see it. |
+| a bitmap of account pages for each file | The historian need not know who carries what, but a quiet broker shares pages with busy ones. |
+| what a gateway remembers of stretches that it has read | It helps only the second reader. |
+| **a table of brokers, with a row for each block of 4,096 in which one has anything** | It is merged like the other tables. The historian must keep who carries each account, which is one record for each `open_accounts`. |
+
+A reader asks only after a stretch that had nothing for it, so a busy broker never does. If the index does not answer, it reads on as before. With 19,800,000 transactions
+on S3, a new broker's first entry [came after 0.6 s](../benchmarks/results/history/s3.txt).
+
+One thing differs. A failed transaction that named an account *before it was opened* was never in the live feed of the broker who got that account later. Reading the past
+used to show it, and now may not.
