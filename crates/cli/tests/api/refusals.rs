@@ -54,13 +54,14 @@ fn bond_transfer(amount: u64) -> Value {
 }
 
 async fn a_costly_request_is_split(venue: &Venue, broker: &Caller) {
-    let check =
-        r#"(module (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) i64.const 0))"#;
+    // Its loop can take 2.25 ns for each unit of cost, so 21 calls are within a request's 100 ms.
+    let check = r#"(module (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64)
+        (loop (br_if 0 (i32.const 0))) i64.const 0))"#;
     let set_up = json!([
         {"op": "list_asset", "asset": 2, "symbol": "F", "kind": "fund", "cash": 1, "issuer": 20, "price": 1},
         {"op": "issue", "asset": 2, "first": 10, "amount": 1_000_000},
         {"op": "install_rule", "rule": 1, "wasm": STANDARD.encode(wat::parse_str(check).unwrap())},
-        {"op": "set_rule", "asset": 2, "rule": 1},
+        {"op": "set_rule", "asset": 2, "rule": 1, "cost_max": 2_000_000},
     ]);
     venue.broker(0, 0).submit("rule", 1, set_up).await.unwrap();
     let mut txs = vec![transfer(10, 11, 1); 10];
@@ -70,8 +71,8 @@ async fn a_costly_request_is_split(venue: &Venue, broker: &Caller) {
         Err(Refused(413, _, error)) => Some(error),
         _ => None,
     });
-    assert_eq!(error.await["fits"], 10);
-    broker.post("/v1/transactions", json!({"txs": txs[..10]})).await.unwrap();
+    assert_eq!(error.await["fits"], 31);
+    broker.post("/v1/transactions", json!({"txs": txs[..31]})).await.unwrap();
 
     let options = Options { timeout: TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
     let stream = Client::new(options).unwrap().with_key(&broker.key).new_stream();
