@@ -43,6 +43,8 @@ build and the new ones of a development build, so only large differences mean an
 
 ## What remains open
 
+This was the state then. Brokers' and strangers' processor time and bandwidth [have since been given shares](brokers-shares.md#a-gateways-threads-and-bandwidth), and that entry has these attacks on separate machines.
+
 Measured:
 
 - **Five brokers together** with `empty-parts` still caused a p99 of 1.9 s (3.2 s before they shared half of the threads), with a median of 7 ms and 2.6 GiB on a gateway.

@@ -6,26 +6,57 @@ bytes, state and the resolver's thread. We knew from attacks on version 0.1, whi
 
 ## Execution
 
-An honest broker at half the peak has some 300 calls in flight. At the worst speed that a valid rule can have, those would take over a
-second. So no fixed reservation both serves that broker and protects the rest, and something has to be lent on trust.
+An honest broker at half the peak has some 300 calls in flight. At the worst speed that any valid rule can have, those would take over a
+second. So no reservation by `cost_max` alone both serves that broker and protects the rest.
+
+**The first design lent on trust.** A broker's window held 10 ms of *expected* time, and opened as in TCP's slow start, up to 250,000,000 of
+`cost_max`. It failed in both directions. An attacker could earn the window and then fill it with the slowest rule, which is 3 s, and one group of
+16 calls was 1.9 s with nothing earned. And honest brokers paid round trips whenever a window was cold or results were slow: the venue's own trades waited
+225 ms under `heavy`, and 740 ms after a disk had stalled for 150. With sites 20 ms apart the p99 was 41 ms only with the windows switched off.
 
 | option | what became of it |
 |---|---|
-| abort a request that overruns a budget, as gas does | On paper only. Cost is deterministic, so replicas would agree. But sequence numbers are given out before execution, and an abort would renumber everything behind it. |
-| run each request on an executor before sequencing it | On paper only. It adds a round trip for everybody, and the state may change before the request's turn. |
-| a fixed price for each unit of cost | On paper only. Rules differ over a hundredfold in time for the same cost, so it either strangles honest brokers or lets attackers through. |
-| shrink a broker's window when results are late, as TCP Vegas does | Kept only for the count of transactions. For rules it cannot tell who caused the delay, so it punishes the largest honest broker for an attack or a hiccup. |
-| **measure each request's time on the resolver, and size the window by it** | chosen |
+| abort a request that overruns a budget, as gas does | On paper only. It alone would remove the first strike altogether. But sequence numbers are given out before execution, and an abort would renumber everything behind it. A budget in cost would also still leave the hundredfold range of time. |
+| make the slowest rule faster | On paper only. It waits for the cache at every instruction, in native code too. |
+| a fixed price for each unit of cost | On paper only. It either strangles honest brokers or lets attackers through. |
+| shrink a broker's window when results are late, as TCP Vegas does | Kept only for the count of transactions. For rules it cannot tell who caused the delay. |
+| a window of measured time, which is earned | the first design |
+| run every request on an executor before sequencing it | It would double the executors' work, and proves nothing about a rule that reads a balance. |
+| **a bound for each rule from its code, a window of that, a token bucket, and a trial for long calls only** | chosen |
 
-A window bounds how long others wait *behind* a broker, which a rate does not. Overrun is charged by the broker's own time in flight
-and never by the clock, so a failover or a pause charges nobody.
+Each of the four has one job.
+
+- **The bound** adds up a rule's instructions, and takes for each loop the time of all of them over the cost of the cheapest way round. The stress charge gets 1.05 ns a unit
+  in place of 12, so the 300 calls can take 100 ms, and a fixed window of 150 ms serves that broker. [The search for the slowest rule](slowest-rule.md#a-bound-for-each-rule) checks it.
+- **The window** holds whatever a broker has done before, so there is nothing to earn. The venue needs none for its rules, so the constant that widened its window a hundredfold is gone.
+- **The pace** bounds sustained use. Being a rate, it does not care how long results take.
+- **The trial** keeps out even the first call of a rule that its arguments make slow. The attack `sleeper` was written to defeat it, and does, so passing a trial widens nothing.
+
+**The price** falls on rules whose code shows little: one that recurses, calls through a table or chases pointers. With such a rule at a `cost_max` of 400,000 a broker has 31
+calls in flight where it could earn 625, unless the market uses the rule too. At the default, a group of two such calls is refused while the venue is busy. We chose that,
+because a large honest broker with such a rule cannot be told from an attacker until it is too late.
+
+Overrun is charged by the broker's own time in flight and never by the clock, so a failover or a pause charges nobody.
+
+### A resend that is too large
+
+The limit on a request used to grow with the window. So a request could be taken, get no answer, and be `too_large` at the next gateway for ever. That kept the
+interface's promise, which is that a request that *was applied* gives its results again: a gateway looks a request up before it refuses it, and says `unavailable` if it
+cannot. But it left the broker to send pieces to learn its fate. The limit is now the same at every gateway and at all times. The exceptions are a change of rule in between,
+and 16 long calls that were taken because the venue was quiet.
+
+## A gateway's threads and bandwidth
+
+On separate machines the worst attacks were not rules. `small-bodies` sent 500 MB a second and the others waited 3.6 s, and `modules`, of which every request is forbidden,
+made them wait 225 ms. A refusal comes after the bytes have been received, and turns on a quarter of the threads bound no bytes at all. So heavy brokers now share one thread's time,
+with bytes counted as time, and their sockets pause when they are ahead. That is also the share of feeds, statements and pages of the log. Strangers share another thread's time in the same way.
 
 ## The ledger and the state
 
 Equal parts of the backlog would give a broker 1/200 of it, and half the peak would not fit. A switch has the same problem with its buffer,
 and we took its answer (Choudhury and Hahne's dynamic thresholds): each may hold a fraction of what is still *free*. In the model one flooder
 stops at 39% of the budget and five at 76%, and the others are never refused. An outside check then found a broker with 21 bytes told
-that it was over its share, when others had filled the rest. So an equal part is now always its own.
+that it was over its share, when others had filled the rest. An equal part of the budget for each of 200 was no cure, as the check had few brokers. So a broker may now always hold an eighth of what the others do.
 
 New state is counted by the engine, as balances that leave or reach 0. Counting transfers at the door instead could not tell dust from trade.
 
@@ -65,6 +96,17 @@ now had 1,132 honest transactions missed,** with a p99 of 218 ms. We take that t
 over six seconds. A group cannot be split and must be taken, so only a lower `cost_max` cures them.
 
 ## Wrong guesses
+
+In the second design:
+
+- That a broker may borrow an eighth of what the market has in flight, for any rule. Its own stall swells that by 1.6 s for each second, so the bound was gone. In the model five brokers
+  had 100,000 honest transactions refused. Time is now lent only for the market's own rules, or while the log is what has stalled.
+- That a pace for each broker is enough. Five that each stayed under the idle share built a queue of 200 ms before any was seen to be heavy. A broker now has 6% until it is, and heavy brokers share a window too.
+- That a trial which is not answered in time may as well pass. A slow call on a busy machine is just what outlasts it: two got through on real machines, for a p99 of 297 ms.
+- That an empty window may take any one request. With three gateways that is three, and `sleeper` cost 342 ms. The trial's executor now lets gateways take turns.
+- That an overrun is excused by as much as the others' rules took meanwhile. That is meant for the moment before a rule is compiled, but a slow call got its broker excused, and a second call through.
+
+In the first:
 
 - That a request could always make 16 calls, since a group can. The first request then did most of the harm: 157 ms at p99 for a plain loop,
   and 3.3 s for the slowest rule, on a busy machine. Now that much is taken only on a quiet venue, or once it is earned.

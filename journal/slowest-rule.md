@@ -71,3 +71,9 @@ fought over by other programs, the pointer chase took up to 21 ns. Three things 
 - A call that the watchdog stops has used up to 8 ms more than its time, and then takes the interpreter's time too.
 - Compiling takes up to 0.12 s for these shapes. It runs on a thread that no call waits for, and only once the rule has been interpreted for
   500 units for each unit of the compiler's estimated work, which is about as long.
+
+## A bound for each rule
+
+A bound of 12 ns is too far from an honest rule's 0.16 to [size a window by](brokers-shares.md#execution). So `TimeBound` looks at a rule's own code. It gives each
+instruction the time that it takes at worst, such as 8 ns for a division and 12 for a load. Hoisting is covered by charging every round of a loop with *all* its instructions.
+The search's last column holds each shape's native code to that bound.

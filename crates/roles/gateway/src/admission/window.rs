@@ -24,6 +24,9 @@ const TRANSACTIONS_TIME: Duration = Duration::from_millis(20);
 const COMMITS: u32 = 16;
 /// Each broker counts towards what is lent with at most this part of a window, so that few cannot lend each other much.
 const LENDING_PART: u32 = 2;
+/// For short calls to the market's rules so many times as much is lent, which is half of what the others have in flight.
+/// A broker that sends half the peak then keeps up even while results take four times as long as usual.
+const SHORT_CALLS_FACTOR: u32 = 4;
 /// A slow rule does not stop commits, so this long without one is no broker's doing.
 const LOG_STALL_MIN: Duration = Duration::from_millis(50);
 
@@ -132,8 +135,11 @@ impl Windows {
         let lent_count = if id == BrokerId::VENUE { 4 * lent.transactions } else { lent.transactions };
         // Time is lent for the market's own rules, which could stall the venue without this broker's help. With any
         // other, a broker could feed on the queue that it causes itself, so it borrows only while the log is the cause.
-        let lent_time =
-            if cost.calls_niche_rule && !self.is_log_stalled { Duration::ZERO } else { lent.rules };
+        let lent_time = match cost.calls_niche_rule {
+            true if !self.is_log_stalled => Duration::ZERO,
+            false if !cost.needs_trial() => SHORT_CALLS_FACTOR * lent.rules,
+            _ => lent.rules,
+        };
         after.rules <= own_time + lent_time && after.transactions <= own_count as u64 + lent_count
     }
 }

@@ -128,6 +128,18 @@ fn one_honest_broker_can_send_half_the_peak_even_through_a_failover_and_an_attac
 }
 
 #[test]
+fn half_the_peak_needs_no_queue_while_results_are_slow_in_coming() {
+    let mut scene = scene();
+    scene.world.set_filter(|from, _, _| {
+        if from.role == Role::Resolver { Delivery::Delay(ms(22)) } else { Delivery::Pass }
+    });
+    let others = Load { size: 4, during_ms: 0..3_000, ..honest(20_000) };
+    let large = Load { brokers: 6..7, size: 20, during_ms: 500..3_000, ..others.clone() };
+    let [large, _] = offer(&mut scene, [large, others], |_, _| {});
+    assert!(large.refused == 0 && large.wait_max_ms <= 60, "{large:?}");
+}
+
+#[test]
 fn a_repeat_that_cannot_be_looked_up_is_not_called_too_large() {
     let mut scene = scene();
     let request = || {
