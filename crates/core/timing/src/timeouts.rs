@@ -45,6 +45,9 @@ assert_ascending!(READ_BARRIER_TIMEOUT, GATEWAY_CALL_TIMEOUT, API_RESPONSE_TIMEO
 pub const SEQUENCER_STATUS_PERIOD: Duration = millis(20);
 /// A sequencer is not counted on after three missed statuses.
 pub const SEQUENCER_TIMEOUT: Duration = missed(3, SEQUENCER_STATUS_PERIOD);
+/// A gateway gives a sequencer up sooner, once two pings are unanswered. It is cut off only if all are, and its clients
+/// must then have the time to move.
+pub const SEQUENCER_PING_TIMEOUT: Duration = missed(2, SEQUENCER_STATUS_PERIOD);
 /// When a commit, or a committed entry, is this much overdue, it is sought through a second sequencer too. Doing so
 /// needlessly costs only a few messages.
 pub const LOG_HEDGE_DELAY: Duration = millis(20);
@@ -91,6 +94,6 @@ pub const REPORT_PERIOD: Duration = millis(500);
 pub const REPORT_TIMEOUT: Duration = REPORT_PERIOD.saturating_mul(3);
 
 // A gateway must notice that a node is gone, and find another, well before it declares an outage.
-assert_ascending!(LOG_HEDGE_DELAY, SEQUENCER_TIMEOUT);
+assert_ascending!(LOG_HEDGE_DELAY, SEQUENCER_PING_TIMEOUT, SEQUENCER_TIMEOUT);
 assert_ascending!(SEQUENCER_TIMEOUT.saturating_mul(2), FAILOVER_MAX);
 assert_ascending!(RESOLVER_TIMEOUT.saturating_mul(2), FAILOVER_MAX);

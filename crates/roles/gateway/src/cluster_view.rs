@@ -10,7 +10,7 @@ use keelhaul_protocol::{
     log::{LogIndex, SequencerStatus},
     results::Progress,
     settlement::{BatchNumber, SettlementProgress},
-    timing::{FAILOVER_MAX, REPORT_TIMEOUT, RESOLVER_TIMEOUT, SEQUENCER_TIMEOUT},
+    timing::{FAILOVER_MAX, REPORT_TIMEOUT, RESOLVER_TIMEOUT, SEQUENCER_PING_TIMEOUT},
     usage::BrokerUsage,
 };
 use tracing::{info, warn};
@@ -227,7 +227,7 @@ impl ClusterView {
 
     /// Whether a bundle proposed now can be expected to get its answer.
     pub fn is_connected(&self, now: Time) -> bool {
-        self.sequencers.reachable_leader(now, SEQUENCER_TIMEOUT).is_some()
+        self.sequencers.reachable_leader(now, SEQUENCER_PING_TIMEOUT).is_some()
             && self.resolver_heard_at.is_some_and(|heard_at| now <= heard_at + RESOLVER_TIMEOUT)
             && self.catch_up_to.is_some_and(|index| self.progress.index >= index)
             && self.fork_guard.objection().is_none()

@@ -16,7 +16,7 @@ use keelhaul_protocol::{
     api::REQUEST_TRANSACTIONS_MAX,
     log::{Bundle, Channel, Committed, LogIndex, LogMessage, Proposal},
     results::ResultMessage,
-    timing::{Backoff, LOG_HEDGE_DELAY, MovingAverage, SEQUENCER_TIMEOUT},
+    timing::{Backoff, LOG_HEDGE_DELAY, MovingAverage, SEQUENCER_PING_TIMEOUT},
 };
 
 use crate::{cluster_view::ClusterView, job::Job};
@@ -309,7 +309,7 @@ impl<Ticket> Proposer<Ticket> {
     /// Sends what is new, repeats what is overdue, and says when to look again.
     pub fn transmit(&mut self, cluster: &ClusterView, io: &mut dyn Io) -> Option<Time> {
         let now = io.now();
-        match cluster.sequencers.reachable_leader(now, SEQUENCER_TIMEOUT) {
+        match cluster.sequencers.reachable_leader(now, SEQUENCER_PING_TIMEOUT) {
             None => self.drop_routes(),
             // After a cut it starts afresh too, as clients come back long before a timeout that has grown would end.
             Some(leader) if self.direct.is_none() => {

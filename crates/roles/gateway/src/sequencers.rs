@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Topology,
     log::{LogIndex, LogMessage, SequencerStatus},
-    timing::{FAILOVER_MAX, Periodic, SEQUENCER_STATUS_PERIOD, SEQUENCER_TIMEOUT},
+    timing::{FAILOVER_MAX, Periodic, SEQUENCER_PING_TIMEOUT, SEQUENCER_STATUS_PERIOD},
 };
 use tracing::info;
 
@@ -122,13 +122,13 @@ impl Sequencers {
     pub fn relay(&self, attempt: usize, now: Time) -> Option<NodeId> {
         let leader = self.leader?.id;
         let followers =
-            self.routes(now, SEQUENCER_TIMEOUT).map(|link| link.sequencer).filter(|&id| id != leader);
+            self.routes(now, SEQUENCER_PING_TIMEOUT).map(|link| link.sequencer).filter(|&id| id != leader);
         followers.cycle().nth(attempt % self.links.len())
     }
 
     /// How far the log is: the round trip to the leader, or else to the nearest follower that can relay.
     pub fn round_trip(&self, now: Time) -> Option<Duration> {
-        let mut routes = self.routes(now, SEQUENCER_TIMEOUT);
+        let mut routes = self.routes(now, SEQUENCER_PING_TIMEOUT);
         let direct = routes.clone().find(|link| Some(link.sequencer) == self.leader.map(|leader| leader.id));
         direct
             .or_else(|| routes.next())?

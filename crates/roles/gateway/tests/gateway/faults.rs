@@ -156,3 +156,15 @@ fn a_heavy_load_gets_through_a_network_that_swaps_messages() {
     assert_eq!(summary.confirmed(), 80_000, "{summary:?}");
     assert!(summary.wait_max_ms < 400, "{summary:?}");
 }
+
+/// Its clients need about twice as long again to move, and to get their results elsewhere.
+#[test]
+fn a_gateway_that_is_cut_from_the_sequencers_says_so_within_60_ms() {
+    for phase_ms in 0..20 {
+        let mut scene = Scene::new(0, 100_000, Settings::default());
+        scene.world.run_for(ms(phase_ms));
+        scene.topology.of(Role::Sequencer).for_each(|sequencer| scene.world.cut(gateway(0), sequencer));
+        scene.world.run_for(ms(60));
+        assert!(matches!(scene.ask(0, Call::Ping), Ok(Reply::Pong { is_connected: false, .. })));
+    }
+}
