@@ -27,5 +27,25 @@ less than on a disk.
 
 With a backlog of 8,000,000 the restarts took about as long, except the poster's 8 s. That one follows its place in its segment, and not the backlog.
 
-**Not measured:** draining all of it, which takes more than a day, and over an hour even with slots a hundredth as long. We drained 2,700,000 and audited those. The small backlog
-was drained and audited in full. With such short slots the posters cannot fill the ledger, so the audit warned that the venue might be withholding transactions.
+## Draining all of it
+
+[A second run](../benchmarks/results/backlog/400-million-drained.txt) took 411,157,069 transactions with the default settings, and drained them in 52 minutes with slots of 20 to 60 ms.
+It had one sequencer, archive and ledger, since three of each would have needed about 100 GB, and the machine was shared with much other work.
+
+| | |
+|---|---|
+| refused because of the backlog | none |
+| the audit | All 377 batches hold, and the last root is the venue's. It ran beside the drain as 20 adjoining ranges, in 3,932 CPU seconds. |
+| meanwhile | The ledger rewrote its newest entries 67 times, and the poster, the ledger, the sequencer and the archive were each restarted. |
+| the sequencer's disk | 8.2 GB before, and 28 MB after |
+| from a start until healthy, with a fresh checkpoint | sequencer 0.3 s, archive 0.7 s, resolver 6.4 s, executor 10 s, ledger 0.2 s |
+
+With such short slots a poster cannot fill the ledger, even [with a second thread](posting.md#measured-again-and-a-second-thread), so the audit warned that the venue might be withholding transactions.
+
+Three things fell short:
+
+- **A restart is quick only if the executors have kept up.** A checkpoint needs its batch's root. We built the backlog at up to 900,000 a second with two executors that each hashed all accounts,
+  and they fell 150,000,000 transactions behind. A start of everything then served after 109 s, and was healthy after 393 s. Nothing slows the venue down when roots lag, short of the backlog's budget.
+- **Memory passed 1 GiB.** The workload keeps giving accounts new assets, so a checkpoint grew from 146 MB to 413 MB. The resolver that caught up through those 150,000,000 peaked at 1,066 MiB, and the archive
+  that folded them at 1,244 MiB. A resolver that started from the fresh checkpoint took 797 MiB, and an executor with all accounts 874 MiB.
+- **The close on top of the backlog** had too few cores in this run, and a seventh of it was refused. So the only figure for that is the first run's, which lasted 20 s.

@@ -51,10 +51,26 @@ so CPU seconds are the better guide. [The raw results](../benchmarks/results/lon
 
 So the time for one batch is not flat, but a sawtooth that follows the batch's place in its segment and not its place in the chain. Transaction 10,557,206,
 just after a segment's start, took 0.95 s, as the short chain's batches did. The slowest samples were 18.2 s at 4,091,910, 20.0 s at 15,386,706 and 19.5 s at 25,003,897.
-The short chain is quick throughout only because it never fills its first segment. We did not run a chain of 500,000,000, which is a hundred segments.
+The short chain is quick throughout only because it never fills its first segment.
 
 The samples on the long chain happened to fall soon after snapshots, so they leave out up to 500,000 transactions of execution. Rules make that part larger:
 `close` is audited at about 34,000 a second, so at 3,000,000 accounts one batch can take some minutes (reckoned, not measured).
+
+### On a day's chain
+
+[The chain of 411,157,069](../benchmarks/results/backlog/400-million-drained.txt) lets a hundredfold be tried with full segments at both ends. In CPU seconds:
+
+| batch | ends at transaction | starts from | |
+|---|---|---|---|
+| 8 | 4,260,564 | batch 1, as no snapshot is earlier | 27.1 |
+| 18 | 7,091,435 | the snapshot just before it | 14.0 |
+| 366 | 410,845,903 | the snapshot just before it | 12.4 |
+| 377 | 411,157,069 | the snapshot 12 batches before it | 23.4 |
+
+So a chain that is 96 times as long costs no more, although its state is several times as large. What does count is the distance to the last snapshot, at about 10 µs a transaction.
+That was 5,000,000 to 15,000,000 while the executors kept up. When they [fell behind](a-days-backlog.md#draining-all-of-it) it grew, at last to 152,000,000, whose last batch takes 25 minutes.
+An archive remembers only four places for a checkpoint while it waits for their roots, since each holds a copy of the registry. We left that as it is: the gap follows the
+executors' lag, and not the age of the chain.
 
 ## Ranges
 

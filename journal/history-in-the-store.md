@@ -43,7 +43,36 @@ It stored 218,000 transactions a second, in 65 bytes each and 35 runs. [The outp
 | 10,000 lines of a market maker | 13 ms | 45 ms |
 | a reference | 21 ms | 46 ms |
 
-There is no such figure for S3: over a debug build of `s3s-fs` the questions did not finish in 280 seconds. DuckDB was not run at this size.
+## Measured on running venues
+
+**At 411,157,069 transactions,** over HTTP, with the store in a folder in memory ([the output](../benchmarks/results/history/questions-411m.txt)). [On S3](../benchmarks/results/history/s3.txt)
+we went to 9,600,000 on several machines, with `s3s-fs` on a disk. There the medians are within the aims of 200 and 100 ms, and the worst cases are not.
+
+| question | a folder: median, worst | S3: median, worst |
+|---|---|---|
+| an ordinary account's day | 26, 70 ms | 88, 360 ms |
+| a reference | 21, 60 ms | 66, 573 ms |
+| 10,000 lines of the market maker, from anywhere | 48, 76 ms | |
+
+While 4,800,000 lines of the market maker's statement were read, the gateway grew from 84 to 99 MiB, and the archive from 720 to 807. The tables take 30 bytes a transaction and the index 31,
+and the backup and the snapshots 25 more. DuckDB, on four threads, answered the guide's three queries in 8, 13 and 5 s, and found the count and the sum of the sequence numbers right.
+That history came in a burst of nine minutes, which left storing some 270,000,000 behind. It caught up by itself in 25 minutes, at 100,000 to 300,000 a second.
+
+**An hour of trouble.** [`store-outage.py`](../benchmarks/store-outage.py) put a proxy before S3, and kept each fault up for 60 minutes of `close`. None was refused, and afterwards
+the tables equalled the exported results and legs. These are each minute's p99 at the median, and the longest wait of all:
+
+| the store was | a second | healthy | during the fault | an archive's memory | level again within |
+|---|---|---|---|---|---|
+| [away](../benchmarks/results/history/store-away.txt) | 1,500 | 12, 48 ms | 9, 230 ms | 397 MiB | 2 minutes |
+| [full](../benchmarks/results/history/store-full.txt) | 500 | 9, 49 ms | 8, 219 ms | 343 MiB | 1 minute |
+| [slow](../benchmarks/results/history/store-slow.txt): 3 s a request, 100 kB a second | 500 | 9, 35 ms | 8, 90 ms | 321 MiB | 1 minute |
+
+The two longest waits fell in the same minute of two separate venues, when the shared machine's load was about 500. Memory at first grew by 30 MB a minute, which looked like a leak,
+but it levelled off once the tail was full. At 80,000 a second on several machines, 30 s without S3 refused nothing, no wait was over 114 ms, and storing was level 30 s later.
+On the shared machine, a like run refused 22,369 when its leader stalled, 19 s after the store's return. We did not find out whether catching up had a part in that.
+
+**What storing costs the close** was [less than the runs differed among themselves](../benchmarks/results/history/close-with-and-without.txt). At 80,000 a second the p99 was 32 and 72 ms
+with it, and 39 and 29 without. At 40,000 it was 44 and 28 with it, and 37 and 62 without. Those machines were too noisy to show a difference of a few milliseconds.
 
 ## What went wrong
 
