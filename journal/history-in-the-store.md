@@ -56,7 +56,7 @@ we went to 9,600,000 on several machines, with `s3s-fs` on a disk. There the med
 
 While 4,800,000 lines of the market maker's statement were read, the gateway grew from 84 to 99 MiB, and the archive from 720 to 807. The tables take 30 bytes a transaction and the index 31,
 and the backup and the snapshots 25 more. DuckDB, on four threads, answered the guide's three queries in 8, 13 and 5 s, and found the count and the sum of the sequence numbers right.
-That history came in a burst of nine minutes, which left storing some 270,000,000 behind. It caught up by itself in 25 minutes, at 100,000 to 300,000 a second.
+That history came in a burst of nine minutes, which left storing over 230,000,000 behind. It caught up by itself in 25 minutes, at 100,000 to 300,000 a second.
 
 **An hour of trouble.** [`store-outage.py`](../benchmarks/store-outage.py) put a proxy before S3, and kept each fault up for 60 minutes of `close`. None was refused, and afterwards
 the tables equalled the exported results and legs. These are each minute's p99 at the median, and the longest wait of all:
