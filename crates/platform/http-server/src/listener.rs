@@ -109,7 +109,7 @@ async fn serve_requests(
             }
             let Ok(response) = response.await;
             if let (true, Some(pace)) = (connection.is_strangers(), connection.pace()) {
-                pace.charge(STRANGERS_REQUEST_TIME);
+                pace.charge_request(STRANGERS_REQUEST_TIME);
             }
             Ok(response.map(|body| open_request.answer(body)))
         }

@@ -48,13 +48,18 @@ impl Paces {
 
     /// The pace of one more client. One that `is_trusted` always counts as light.
     pub fn add(self: &Arc<Self>, is_trusted: bool) -> Arc<Pace> {
-        let account =
-            Account { paid_up_at: self.began, seen_in: None, heavy_in: None, sharers: 1, is_held: true };
+        let account = Account {
+            paid_up_at: self.began,
+            seen_in: None,
+            heavy_in: None,
+            sharers: Count::default(),
+            is_held: true,
+        };
         Arc::new(Pace { paces: self.clone(), is_trusted, account: Mutex::new(account) })
     }
 
-    /// Adds to a period's count. Returns how many are heavy, and whether they are held back.
-    fn count(&self, period: u64, more: Count) -> (u32, bool) {
+    /// Adds to a period's count. Returns how many there are, and whether the heavy ones are held back.
+    fn count(&self, period: u64, more: Count) -> (Count, bool) {
         let (current, counts) = &mut *self.counts.lock().expect("nothing panics under this lock");
         if period > *current {
             *counts = [Count::default(), if period == *current + 1 { counts[0] } else { Count::default() }];
@@ -63,7 +68,9 @@ impl Paces {
         counts[0].all += more.all;
         counts[0].heavy += more.heavy;
         let has_light = counts.iter().any(|count| count.all > count.heavy);
-        (counts[0].heavy.max(counts[1].heavy).max(1), has_light || !self.lends)
+        let most =
+            Count { all: counts[0].all.max(counts[1].all), heavy: counts[0].heavy.max(counts[1].heavy) };
+        (most, has_light || !self.lends)
     }
 }
 
@@ -81,18 +88,33 @@ struct Account {
     seen_in: Option<u64>,
     heavy_in: Option<u64>,
     /// What the counts last said.
-    sharers: u32,
+    sharers: Count,
     is_held: bool,
 }
 
 impl Pace {
     /// Counts the time that a thread has spent on this client.
     pub fn charge(&self, time: Duration) {
+        self.add(time, false);
+    }
+
+    pub(crate) fn charge_bytes(&self, bytes: usize) {
+        self.add(BYTE_TIME * bytes as u32, true);
+    }
+
+    /// Counts a request of a client that can be many, as a stranger can. All who are there then share, heavy or not.
+    pub(crate) fn charge_request(&self, time: Duration) {
+        let Count { all, heavy } = self.account().sharers;
+        self.add(time * all.max(1) / heavy.max(1), true);
+    }
+
+    /// A client is there while it has traffic. One whose calls only come through another's connection is not.
+    fn add(&self, time: Duration, is_traffic: bool) {
         let (now, mut account) = (Instant::now(), self.account());
         let period = ((now - self.paces.began).as_millis() / PERIOD.as_millis()) as u64;
-        let debt = account.paid_up_at.saturating_duration_since(now) + time * account.sharers;
+        let debt = account.paid_up_at.saturating_duration_since(now) + time * account.sharers.heavy.max(1);
         let is_heavy = !self.is_trusted && debt > BURST / 2;
-        let is_new = account.seen_in.replace(period) != Some(period);
+        let is_new = (is_traffic || is_heavy) && account.seen_in.replace(period) != Some(period);
         // A light client takes the lock that all share only once in a period.
         if is_new || is_heavy {
             let is_newly_heavy = is_heavy && account.heavy_in.replace(period) != Some(period);
@@ -101,10 +123,6 @@ impl Pace {
         }
         let wait_max = if account.is_held && !self.is_trusted { WAIT_MAX } else { Duration::ZERO };
         account.paid_up_at = now + debt.min(BURST + wait_max);
-    }
-
-    pub(crate) fn charge_bytes(&self, bytes: usize) {
-        self.charge(BYTE_TIME * bytes as u32);
     }
 
     /// Until when the client must wait, if it must.
@@ -146,13 +164,28 @@ mod tests {
         let light = paces.add(false);
         while !clients.is_empty() {
             if has_light {
-                light.charge(Duration::from_micros(100));
+                light.charge_bytes(3_000);
                 assert_eq!(light.held_until(), None);
             }
             sleep(Duration::from_millis(10)).await;
             clients.try_join_next();
         }
         began.elapsed().as_secs_f64().round() as u64
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stranger_gains_nothing_by_spreading_its_requests_over_many_connections() {
+        let (paces, mut served) = (Paces::strict(), 0);
+        let connections: Vec<_> = (0..500).map(|_| paces.add(false)).collect();
+        for _ in 0..500 {
+            for pace in connections.iter().filter(|pace| pace.held_until().is_none()) {
+                pace.charge_request(Duration::from_micros(100));
+                served += 1;
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+        // Each connection asks for a hundredth of a thread for five seconds, and one thread serves 10,000 a second.
+        assert!((40_000..80_000).contains(&served), "{served}");
     }
 
     #[tokio::test(start_paused = true)]
