@@ -105,6 +105,7 @@ In the second design:
 - That a trial which is not answered in time may as well pass. A slow call on a busy machine is just what outlasts it: two got through on real machines, for a p99 of 297 ms.
 - That an empty window may take any one request. With three gateways that is three, and `sleeper` cost 342 ms. The trial's executor now lets gateways take turns.
 - That an overrun is excused by as much as the others' rules took meanwhile. That is meant for the moment before a rule is compiled, but a slow call got its broker excused, and a second call through.
+- That only an attacker overruns. On a starved machine two honest brokers with half the peak each were barred within 0.3 s, and had three quarters refused. Short calls now count half, and not at all among equals.
 
 In the first:
 

@@ -492,14 +492,17 @@ impl<Job> Admission<Job> {
             let mut overrun = Duration::ZERO;
             if id != BrokerId::VENUE {
                 broker.pace.settle(cost, charged, rule_time);
-                // All that it had in flight before the request counts, so many small ones overrun as one large one
-                // does. While everybody's rules are slow, as they are until they are compiled, it is not to blame,
-                // unless the request is of the kind that could be what slows them.
+                // All that it had in flight before the request counts, so many small ones overrun as one large one does.
                 broker.rule_time += rule_time;
+                let beyond = (broker.rule_time - rule_times[0]).saturating_sub(OVERRUN_TOLERANCE);
+                // A large honest broker's short calls add up too, before they are compiled or on a machine that stutters.
+                // So those count half, and only beyond what the others' took meanwhile, and not among equals.
                 let of_others = (self.ordinary_rule_time - rule_times[1]) * self.windows.gateways as u32;
-                let own = broker.rule_time - rule_times[0];
-                let excused = if cost.needs_trial() { Duration::ZERO } else { of_others };
-                overrun = own.saturating_sub(OVERRUN_TOLERANCE + excused).min(rule_time);
+                if cost.needs_trial() {
+                    overrun = beyond.min(rule_time);
+                } else if self.shares.has_lighter_company(&broker.usage, rule_time) {
+                    overrun = beyond.saturating_sub(of_others).min(rule_time) / 2;
+                }
             }
             self.has_news |= overrun > OVERRUN_TOLERANCE;
             broker.usage.add(count, (cost.fixed() + rule_time).as_secs_f64(), overrun, new_entries);

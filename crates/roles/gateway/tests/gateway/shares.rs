@@ -140,6 +140,15 @@ fn half_the_peak_needs_no_queue_while_results_are_slow_in_coming() {
 }
 
 #[test]
+fn large_brokers_are_not_barred_for_rules_that_were_slow_until_they_were_compiled() {
+    let cold =
+        Load { brokers: 6..8, asset: TIGHT, rule_us: 450, size: 50, during_ms: 200..400, ..market(4_000) };
+    let warm = Load { rule_us: 10, during_ms: 1_500..2_500, ..cold.clone() };
+    let [cold, warm] = offer(&mut scene(), [cold, warm], |_, _| {});
+    assert_eq!((cold.refused, warm.refused), (0, 0), "{cold:?} {warm:?}");
+}
+
+#[test]
 fn a_repeat_that_cannot_be_looked_up_is_not_called_too_large() {
     let mut scene = scene();
     let request = || {
