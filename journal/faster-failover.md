@@ -151,3 +151,30 @@ With sites 20 ms apart, losing the leader's cost 754 ms and 2,650 refusals. With
 
 That left 285 and 305 ms. Of those, 45 are the ordinary wait of what was in flight, and 115 the election, with its timeout and two round trips. Most of the rest is six executors working off 20,000 transactions.
 Asking for pre-votes before the timeout ends would save one round trip more, and was not tried.
+
+## Lost packets
+
+With 1% of packets lost, three of 27 seconds had waits of 126 to 242 ms, and followers heard nothing from the leader for 60 ms eight times. Linux waits at least 200 ms to repeat a packet that no later one has shown to be lost.
+Since 6.15 a socket may ask for less, and links between nodes now ask for 20. In the one run afterwards, no follower missed the leader, and there was no election. **But the target of 150 ms was missed.** The machines were far noisier by then, and one stall cost
+172 ms and 2,056 refusals, because a little-used gateway took its own low rate for the cluster's capacity. The other seconds stayed within 126 ms.
+
+## Where the second attempt ended
+
+These are single runs at commit `f071305` with every default, unless a row says otherwise. Other guests were then taking 2 to 4 cores of several machines, and seconds without a fault had waits of up to 90 ms.
+[The raw figures](../benchmarks/results/failover/README.md) are kept.
+
+| fault | before | now | target |
+|---|---|---|---|
+| the leader paused or killed, 14 times | 114 to 228 ms, and once refusals | 97 to 133 | 150 |
+| the leader cut off, 6 times | 218, 220 | 100 to 156 | 150: **missed** once |
+| 20 faults of other roles, with the old windows | a gateway 155 | 17 within 100. A gateway killed 107, a resolver's restart 106, and a gateway cut from all nodes but not from its clients 203 | 100: **missed** in 3 |
+| 17 cuts from a whole role | | 15 within 200. A gateway that hears no resolver 230, and a resolver that hears no executor 205 | 200: **missed** in 2 |
+| sites 2 ms apart: the leader's lost, twice; the others | 479; 75 | 183, 193; 64, 77 | 200 |
+| sites 20 ms apart: the leader's lost, twice (`dacf9a4`, wide windows) | 754 and refusals | 305, 285. Without a fault, the p99 of a second was 34 to 42 once warm | 300: **missed** once |
+
+None of these runs refused anything. The gateway's wait for a sequencer's answer went from 56 to 36 ms after the third row's run, and its three cuts from the sequencers then cost at most 165.
+
+**Needless elections.** The two runs before the change of the leader's disk had one each under load. About seven minutes of load since had one, when the leader's whole machine stood still for over 100 ms. The terms of the last runs of the leader and of the links were mostly not kept, and those are not counted. `plain` offered at 3,000,000 a second,
+which was overload, had none in 9 s. Three early runs also had one during the set-up, when the leader's machine fell silent both ways. No run was long enough to judge a target of 30 minutes.
+
+**Not traced:** the two cuts that missed. A restarted resolver took 11 s to serve, of which 2.5 went to loading a checkpoint that was superseded meanwhile. No client waits for that.
