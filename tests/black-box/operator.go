@@ -112,12 +112,6 @@ func newOperator(machines string, prepare func(*process)) (*operator, error) {
 		prepare(p)
 		start(p)
 	}
-	// Every recorded call must be answered, so none is made before the gateways have opened their ports.
-	for _, url := range r.Gateways {
-		if !eventually(serviceLimit, func() bool { return r.exchange(url+"/health", "", nil, nil).HTTP != 0 }) {
-			return nil, fmt.Errorf("%s does not listen", url)
-		}
-	}
 	return o, r.setUp()
 }
 

@@ -22,6 +22,12 @@ import (
 const settlementLimit = 5 * time.Minute
 
 func (r *run) setUp() error {
+	// Every recorded call must be answered, so none is made before the gateways have opened their ports.
+	for _, url := range r.Gateways {
+		if !eventually(serviceLimit, func() bool { return r.exchange(url+"/health", "", nil, nil).HTTP != 0 }) {
+			return fmt.Errorf("%s does not listen", url)
+		}
+	}
 	var status Status
 	if !eventually(recoveryLimit, func() bool { status = r.readStatus(); return status.Code == "ok" }) {
 		return fmt.Errorf("no status from the gateways: %s %s", status.Code, status.Message)
