@@ -87,3 +87,8 @@ Our first response was to put a front before `s3s-fs` in the test, which made it
 Cutting ranges at places that follow from the log needs no agreement at all, but the only such place that an idle venue is sure to reach is the end of a batch, which would make six times as many files.
 So the writers now [agree on a range's end](../crates/roles/history/src/agreement.rs) first, with plain writes and listings, and then all write the same bytes. Without a rival that costs two empty
 objects and six listings for each file.
+
+**A folder that went away came back empty.** The reconciliation test renames the store's folder, and twice under load no archive noticed: their logs said that the store had lost its history.
+Each call first looked whether the folder was there. But `object_store` makes every missing folder on the way to an object, so a write that had passed that look made the store's own folder again,
+and the archives went on to fill it. Looking again afterwards would come too late for a write, and holding the folder open needs `/proc`. So [writes into a folder](../crates/platform/store/src/folder.rs)
+are now our own, and make folders only below the store's. A read does look again afterwards, so that it does not report as missing what is only away.

@@ -20,7 +20,10 @@ use object_store::{
 use store_http as _;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Location, Object, SharedStore, Store};
+use crate::{
+    Location, Object, SharedStore, Store,
+    folder::{self, IfPresent},
+};
 
 /// Callers try again themselves, and must learn soon that the store is away.
 const RETRIES_MAX: usize = 2;
@@ -102,7 +105,24 @@ impl Backend {
         let request = request(self.objects.clone(), Key::parse(key).map_err(io::Error::other)?);
         let (sender, answer) = mpsc::sync_channel(1);
         runtime().spawn(async move { drop(sender.send(request.await)) });
-        Ok(answer.recv().map_err(io::Error::other)??)
+        let answer = answer.recv().map_err(io::Error::other)?;
+        // If the folder went away meanwhile, its objects only seemed to be missing.
+        self.check_folder()?;
+        Ok(answer?)
+    }
+
+    fn write_in_folder(
+        &self,
+        root: &Path,
+        key: &str,
+        bytes: &[u8],
+        if_present: IfPresent,
+    ) -> io::Result<bool> {
+        self.check_room(bytes.len())?;
+        // A key that has been parsed cannot lead out of the folder.
+        let key = Key::parse(key).map_err(io::Error::other)?;
+        folder::write(root, key.as_ref(), bytes, if_present)
+            .map_err(|error| io::Error::other(format!("cannot write {key} in {}: {error}", root.display())))
     }
 
     /// A folder that is gone is a store that is away. To make it again would start a second, empty store.
@@ -118,7 +138,7 @@ impl Backend {
     fn check_room(&self, size: usize) -> io::Result<()> {
         let Some((path, reserve)) = &self.folder else { return Ok(()) };
         self.check_folder()?;
-        let disk = rustix::fs::statvfs(path)?;
+        let disk = rustix::fs::statvfs(path).map_err(io::Error::other)?;
         let reserved = (disk.f_blocks * disk.f_frsize / reserve.divisor).min(reserve.bytes_max);
         if disk.f_bavail * disk.f_frsize >= reserved + size as u64 {
             return Ok(());
@@ -131,12 +151,16 @@ impl Backend {
 
 impl Store for Backend {
     fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
-        self.check_room(bytes.len())?;
+        if let Some((root, _)) = &self.folder {
+            return self.write_in_folder(root, key, &bytes, IfPresent::Replace).map(drop);
+        }
         self.run(key, async |objects, key| objects.put(&key, bytes.into()).await.map(drop))
     }
 
     fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool> {
-        self.check_room(bytes.len())?;
+        if let Some((root, _)) = &self.folder {
+            return self.write_in_folder(root, key, &bytes, IfPresent::Keep);
+        }
         self.run(key, async |objects, key| {
             match objects.put_opts(&key, bytes.into(), PutMode::Create.into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),

@@ -7,6 +7,7 @@
 //! from its own, and treats every error as passing: it tries again later, and goes on with its other work.
 
 mod backend;
+mod folder;
 mod location;
 mod memory;
 

@@ -1,6 +1,11 @@
 //! Every kind of store keeps the same contract.
 
-use std::io::ErrorKind;
+use std::{
+    io::{self, ErrorKind},
+    sync::Barrier,
+    thread,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use keelhaul_store::{Condition, Location, MemoryStore, Store, claim, open};
@@ -53,6 +58,36 @@ fn a_folder_that_is_gone_is_away_and_not_empty() {
     assert!(store.list("a").is_err() && store.put("a/2", "lost".into()).is_err());
     std::fs::rename(&elsewhere, &path).unwrap();
     assert_eq!(store.get("a/1").unwrap(), "kept");
+}
+
+#[test]
+fn a_folder_that_goes_away_during_a_call_is_not_made_again_nor_taken_to_be_empty() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, elsewhere) = (folder.path().join("store"), folder.path().join("elsewhere"));
+    let store = open(&Location::Folder(path.clone())).unwrap();
+    store.put("a/0", "kept".into()).unwrap();
+    for round in 0..100 {
+        let start = Barrier::new(4);
+        // Each caller goes on until it finds the folder gone.
+        let repeat = |call: &dyn Fn() -> io::Result<()>| {
+            start.wait();
+            while call().inspect_err(|error| assert_ne!(error.kind(), ErrorKind::NotFound)).is_ok() {
+                if elsewhere.exists() {
+                    break;
+                }
+            }
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| repeat(&|| store.put("a/b/1", Bytes::new())));
+            scope.spawn(|| repeat(&|| store.create("a/c/1", Bytes::new()).map(drop)));
+            scope.spawn(|| repeat(&|| store.get("a/0").map(drop)));
+            start.wait();
+            thread::sleep(Duration::from_micros(round));
+            std::fs::rename(&path, &elsewhere).unwrap();
+        });
+        assert!(!path.exists(), "a second store was begun in round {round}");
+        std::fs::rename(&elsewhere, &path).unwrap();
+    }
 }
 
 #[test]
