@@ -26,6 +26,7 @@ use crate::{
     repair::{
         Repair,
         fallback::{self, Fallback},
+        file_repair::Source,
     },
     retention,
     root_collector::RootCollector,
@@ -193,7 +194,7 @@ impl Archive {
                 self.repair.receive_gone(&mut self.storage, &mut self.files, (from, file), io)?
             }
             ArchiveMessage::Records { file, offset, bytes } => {
-                self.repair.receive_records(&mut self.files, file, offset, &bytes)?;
+                self.repair.receive_records(&mut self.files, file, offset, &bytes, Source::Peer)?;
             }
             ArchiveMessage::GetBlocks { .. }
             | ArchiveMessage::GetDeltas { .. }
@@ -336,8 +337,14 @@ impl Archive {
         let (restored, due) = backup.restore(self.repair.unanswered(self.peers.others.len()), now)?;
         if let Some(restored) = restored {
             let (file, offset) = (restored.file, restored.offset);
-            tracing::info!(?file, offset, "no peer sends a damaged record, so it is taken from the backup");
-            self.repair.receive_records(&mut self.files, file, offset, &restored.bytes)?;
+            if !self.repair.follows_backup(file) {
+                tracing::info!(
+                    ?file,
+                    offset,
+                    "no peer sends a damaged record, so it is taken from the backup"
+                );
+            }
+            self.repair.receive_records(&mut self.files, file, offset, &restored.bytes, Source::Backup)?;
         }
         Ok(due)
     }

@@ -18,7 +18,7 @@ use keelhaul_protocol::{
 };
 
 use self::{
-    file_repair::{FileRepair, STEP_BYTES},
+    file_repair::{FileRepair, STEP_BYTES, Source},
     transfer::Transfer,
 };
 use crate::{
@@ -75,14 +75,23 @@ impl Repair {
         self.file_repairs.iter().any(|file_repair| file_repair.rest.file == file)
     }
 
+    pub fn follows_backup(&self, file: ArchiveFile) -> bool {
+        self.file_repairs
+            .iter()
+            .any(|file_repair| file_repair.rest.file == file && file_repair.follows_backup)
+    }
+
     pub fn files_lacking(&self) -> usize {
         self.file_repairs.len()
     }
 
-    /// What remains of each file for which more than so many requests in a row went unanswered.
+    /// What remains of each file for which more than so many requests in a row went unanswered. Once the backup
+    /// has had to step in, the peers are not waited for again until the damaged stretch ends or one of them answers.
     pub fn unanswered(&self, request_count: usize) -> impl Iterator<Item = Extent> {
-        let unanswered =
-            self.file_repairs.iter().filter(move |file_repair| file_repair.failures > request_count);
+        let unanswered = self
+            .file_repairs
+            .iter()
+            .filter(move |file_repair| file_repair.follows_backup || file_repair.failures > request_count);
         unanswered.map(|file_repair| file_repair.rest)
     }
 
@@ -199,6 +208,7 @@ impl Repair {
         file: ArchiveFile,
         offset: u64,
         bytes: &[u8],
+        source: Source,
     ) -> io::Result<()> {
         let mut file_repairs = self
             .transfer
@@ -210,7 +220,7 @@ impl Repair {
         {
             self.fetched_bytes += bytes.len() as u64;
             self.unanswered_count = 0;
-            file_repair.patch(files, bytes)?;
+            file_repair.patch(files, bytes, source)?;
         }
         Ok(())
     }

@@ -123,6 +123,26 @@ fn old_pieces_are_deleted_and_an_archive_still_starts_from_the_rest() {
 }
 
 #[test]
+fn a_long_stretch_comes_from_the_backup_without_a_wait_for_the_peers_at_each_piece() {
+    const PIECES: usize = 60;
+    let name = "history-00000000000000000000";
+    let mut rig = rig_with_backup(1000, Settings::default());
+    for _ in 0..PIECES {
+        rig.play(1);
+        rig.world.run_for(Duration::from_secs(2));
+    }
+    rig.play_out();
+    rig.world.run_for(A_WHILE);
+    let intact = rig.disks[0].read(name, 0, 1 << 30).unwrap();
+    rig.disks.iter_mut().for_each(|disk| disk.truncate(name, 0).unwrap());
+    // The scrub takes up to 5 s to notice. Waiting for the peers before each piece would take half a minute more.
+    rig.world.run_for(A_WHILE);
+    for disk in &mut rig.disks {
+        assert!(disk.read(name, 0, 1 << 30).unwrap() == intact);
+    }
+}
+
+#[test]
 fn records_that_are_damaged_on_every_archive_are_repaired_from_the_backup() {
     let mut rig = rig_with_backup(1000, Settings::small());
     rig.play_out();
