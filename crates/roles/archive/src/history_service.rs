@@ -60,6 +60,7 @@ impl HistoryService {
         io: &mut dyn Io,
     ) -> Result<Time, ReadError> {
         let now = io.now();
+        self.historian.set_newest(storage.position().seq);
         let Some(wanted) = self.historian.wanted().filter(|&wanted| wanted <= storage.position().seq) else {
             return Ok(Time::MAX);
         };

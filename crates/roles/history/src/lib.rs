@@ -123,6 +123,11 @@ impl Historian {
         (self.writer.catalog().is_some() && has_room).then_some(Seq(self.tail.end().0 + 1))
     }
 
+    /// Learns how much there is to store. Until it does, it works as fast as it can.
+    pub fn set_newest(&mut self, newest: Seq) {
+        self.writer.newest = newest;
+    }
+
     /// Takes in consecutive bundles, from the one that holds the [wanted](Self::wanted) transaction on.
     pub fn feed(&mut self, bundles: Vec<ExecutedBundle>, now: Time) {
         if self.writer.catalog().is_some() {

@@ -24,6 +24,8 @@ use crate::{
 
 /// Standbys wait for different times, so that one takes over and not all. Beyond this many, the times repeat.
 const RANKS: u32 = 4;
+/// With more files than this to write, which is under a minute of the close, storing no longer rests.
+const BEHIND_FILES: u64 = 16;
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
 
@@ -56,6 +58,8 @@ pub(crate) struct Writer {
     backoff: Backoff,
     /// While the store fails: why, and when to try again.
     failure: Option<(String, Time)>,
+    /// The last transaction that there is to store, which may be far beyond the tail.
+    pub newest: Seq,
     pub file_count: u64,
     pub failure_count: u64,
 }
@@ -76,6 +80,7 @@ impl Writer {
             begun_since: None,
             backoff: Backoff::new(RETRY_DELAY_MIN, slot.clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX)),
             failure: None,
+            newest: Seq(u64::MAX),
             file_count: 0,
             failure_count: 0,
         }
@@ -154,7 +159,7 @@ impl Writer {
         let (files, sizes, known) = (self.files.clone(), self.sizes, self.catalog.clone());
         // After a failure the store may be another, such as an empty disk that was mounted in its place.
         let venue = (known.is_none() || self.failure.is_some()).then(|| self.venue.clone());
-        let is_behind = tail.size_bytes() >= sizes.tail_bytes / 2;
+        let is_behind = self.newest.0 > self.stored().0 + BEHIND_FILES * sizes.file_transactions;
         let tail = limit.map(|limit| tail.through(limit)).unwrap_or_default();
         let (is_simulated, was_begun) = (files.store.is_simulated(), self.begun_since.is_some());
         self.worker.start_job(is_simulated, move || {
