@@ -157,8 +157,13 @@ impl Driver {
                 self.tick_at.get_or_insert(now);
             }
             Event::Heard { answers, pong } => {
-                self.links[link].as_mut().expect("a link is opened before it is heard").hear(pong, now);
+                let link = self.links[link].as_mut().expect("a link is opened before it is heard");
+                link.hear(pong, now);
                 for (id, result) in answers {
+                    if matches!(&result, Err(failure) if failure.code == Code::Overloaded && failure.share.is_none())
+                    {
+                        link.overloaded_at = Some(now);
+                    }
                     let Some(attempt) = self.attempts.remove(&id) else { continue };
                     let Some(routed) = self.streams.get_mut(&attempt.routed) else { continue };
                     routed.pipeline.answer(attempt.first, id, result, now);
@@ -210,6 +215,10 @@ impl Driver {
                 routed.pipeline.abandon(now);
             }
             let link = self.links[chosen].as_mut().expect("only an open link is chosen");
+            if link.is_swamped(now) {
+                let failure = Code::Overloaded.because("the gateway is offered more than it can answer");
+                routed.pipeline.refuse_waiting(&failure);
+            }
             routed.pipeline.poll(now, |first, transactions| {
                 self.attempts_made += 1;
                 self.attempts.insert(self.attempts_made, Attempt { routed: id, first, sent_at: now });

@@ -34,6 +34,7 @@ pub struct LatencyMonitor {
     mean: Duration,
     samples: u32,
     shortest: Duration,
+    pub queueing_last: Duration,
     queueing_mean: Duration,
     queueing_peak: Duration,
     avoided_until: Option<Instant>,
@@ -46,6 +47,7 @@ impl LatencyMonitor {
             mean: Duration::ZERO,
             samples: 0,
             shortest: Duration::MAX,
+            queueing_last: Duration::ZERO,
             queueing_mean: Duration::ZERO,
             queueing_peak: Duration::ZERO,
             avoided_until: None,
@@ -65,6 +67,7 @@ impl LatencyMonitor {
 
         self.shortest = self.shortest.min(round_trip);
         let queueing = round_trip - self.shortest;
+        self.queueing_last = queueing;
         self.queueing_mean =
             (self.queueing_mean * (self.samples - 1) + queueing.min(SAMPLE_MAX)) / self.samples;
         self.queueing_peak -= self.queueing_peak / QUEUEING_PEAK_FADE;

@@ -29,6 +29,10 @@ const WITNESS_DELAY: Duration = Duration::from_millis(15);
 const SKEW_MAX: Duration = Duration::from_millis(30);
 /// A gateway that has just come back is busy with what piled up, and may go again.
 const PROBATION: Duration = Duration::from_millis(500);
+/// A gateway is swamped if it has refused for overload this lately,
+const REFUSAL_MEMORY: Duration = Duration::from_millis(200);
+/// and what is sent to it waits this long even to be refused.
+const SWAMPED_QUEUEING: Duration = Duration::from_millis(40);
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 /// A connection that carries nothing for this long is probed, and after as long again is made anew.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
@@ -148,6 +152,8 @@ pub struct Link {
     sender: mpsc::Sender<Submissions>,
     pub outbox: Vec<Submission>,
     pub latency: LatencyMonitor,
+    /// When the gateway last said that the whole cluster is overloaded.
+    pub overloaded_at: Option<Instant>,
     /// When the first ping since the gateway last spoke was sent.
     pinged_at: Option<Instant>,
     /// What it last said of its touch with the cluster, when it began to say so, and when it last did.
@@ -162,6 +168,7 @@ impl Link {
             sender,
             outbox: Vec::new(),
             latency: LatencyMonitor::new(now),
+            overloaded_at: None,
             pinged_at: None,
             connected: true,
             changed_at: now,
@@ -202,6 +209,13 @@ impl Link {
     pub fn is_silent(&self, now: Instant) -> bool {
         let silence_max = SILENCE_MAX.max(self.latency.busy_silence());
         self.pinged_at.is_some_and(|pinged_at| now > pinged_at + silence_max)
+    }
+
+    /// Whether the gateway is sent more than it can even refuse. That queue is in front of its admission, which cannot
+    /// see it, and would grow until every answer was late. Pings stand in it too, so the client can.
+    pub fn is_swamped(&self, now: Instant) -> bool {
+        self.latency.queueing_last > SWAMPED_QUEUEING
+            && self.overloaded_at.is_some_and(|overloaded_at| now < overloaded_at + REFUSAL_MEMORY)
     }
 
     /// Since when the gateway has been silent or cut off, if it is.
@@ -260,4 +274,17 @@ fn a_gateway_whose_pings_have_lately_queued_may_be_silent_for_longer() {
     assert!(is_silent_after(100, ms(3)));
     assert!(!is_silent_after(1, ms(25)));
     assert!(is_silent_after(100, ms(3)));
+}
+
+#[test]
+fn a_gateway_is_swamped_only_while_it_both_refuses_and_lets_pings_wait() {
+    let (now, ms) = (Instant::now(), Duration::from_millis);
+    let mut link = Link::new(mpsc::channel(1).0, now);
+    link.latency.hear_answer(0, ms(2), now + ms(3));
+    link.latency.hear_answer(0, ms(2), now + ms(150));
+    assert!(!link.is_swamped(now + ms(150)), "it was only paused");
+    link.overloaded_at = Some(now + ms(150));
+    assert!(link.is_swamped(now + ms(160)) && !link.is_swamped(now + ms(400)));
+    link.latency.hear_answer(link.latency.ping_id(now + ms(160)), ms(2), now + ms(170));
+    assert!(!link.is_swamped(now + ms(170)), "it refuses promptly");
 }

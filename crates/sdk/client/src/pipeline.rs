@@ -239,8 +239,13 @@ impl Pipeline {
     fn back_off(&mut self, place: usize, failure: &Failure) {
         // The gateway took as many as stand before it.
         self.window = self.window.min(place.max(1));
+        // Sent behind it, the others would have been refused too. Held, they would be too late to be of use.
+        self.refuse_waiting(failure);
+    }
+
+    /// Fails the requests that have no numbers, if refusals are reported. Otherwise the window holds them back.
+    pub fn refuse_waiting(&mut self, failure: &Failure) {
         if self.on_refusal == OnRefusal::Report {
-            // Sent behind it, these would have been refused too. Held, they would be too late to be of use.
             while let Some(mut request) = self.waiting.pop_back_if(|request| !request.is_piece) {
                 request.finish(Err(failure.clone()));
             }
