@@ -135,6 +135,21 @@ fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
     assert!(summary.confirmed() >= 75_000 * (SECONDS - 1) * 9 / 10 && summary.unknown == 0, "{summary:?}");
 }
 
+/// Its own rate of results says little of the cluster's, until it has seen the results of the burst.
+#[test]
+fn a_burst_at_a_quiet_gateway_that_meets_a_slow_moment_causes_no_refusal() {
+    let quiet = Load { gateway: Some(0), ..market(2_000) };
+    let moved = Load { gateway: Some(0), during_ms: 3_000..SECONDS * 1_000, ..market(40_000) };
+    let hiccup = |scene: &mut Scene, now_ms| {
+        // What arrives in these 9 ms takes ten times as long to execute, and its results come in a trickle.
+        scene.model.borrow_mut().rate = if (3_000..3_009).contains(&now_ms) { 4_000 } else { 400_000 };
+    };
+    for summary in offer(&mut Scene::new(1, 400_000, Settings::default()), [quiet, moved], hiccup) {
+        println!("a burst: {summary:?}");
+        assert_eq!((summary.refused, summary.unknown), (0, 0));
+    }
+}
+
 /// Refusing would not shorten these waits, so the limit would fall further with each refusal.
 #[test]
 fn a_trickle_whose_results_are_slow_to_come_is_not_taken_for_overload() {
