@@ -21,12 +21,17 @@ use crate::{
 
 /// Several times what a client has in doubt when its gateway dies.
 const WEIGHT_MAX: usize = 1_024;
+/// Once all brokers' lookups weigh this much, a request that is only being refused gets one only if its broker has
+/// hardly any. Else a flood of refusals would become a flood of reads, and keep the resolvers from answering at all.
+const CROWDED_WEIGHT: usize = 2 * WEIGHT_MAX;
+const CROWDED_WEIGHT_EACH: usize = 2;
 /// A request weighs 1, and 1 more for each so many bytes: what an archive reads at a time.
 const WEIGHT_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(crate) struct DuplicateLookups {
     weights: BTreeMap<BrokerId, usize>,
+    total_weight: usize,
     pub begun: u64,
 }
 
@@ -37,12 +42,20 @@ impl DuplicateLookups {
         let has_room = *held < WEIGHT_MAX || submission.broker == BrokerId::VENUE;
         if has_room {
             *held += weight(submission);
+            self.total_weight += weight(submission);
             self.begun += 1;
         }
         has_room
     }
 
+    /// As [`Self::begin`], for a request that is about to be refused and is not known to be a repeat.
+    pub fn begin_for_refusal(&mut self, submission: &Submission) -> bool {
+        let held = self.weights.get(&submission.broker).copied().unwrap_or(0);
+        (self.total_weight < CROWDED_WEIGHT || held < CROWDED_WEIGHT_EACH) && self.begin(submission)
+    }
+
     pub fn end(&mut self, submission: &Submission) {
+        self.total_weight -= weight(submission);
         *self.weights.get_mut(&submission.broker).expect("the lookup was begun") -= weight(submission);
     }
 }
@@ -151,4 +164,20 @@ fn strip(submission: &mut Submission, run: &TransactionRange) -> bool {
         }
     }
     is_prefix
+}
+
+#[test]
+fn a_flood_of_refusals_makes_few_lookups_and_leaves_every_broker_some() {
+    let of = |broker| Submission {
+        broker: BrokerId(broker),
+        key: keelhaul_protocol::keys::KeyProof::of("key"),
+        stream: None,
+        transactions: Packed::default(),
+        wants_legs: false,
+    };
+    let mut lookups = DuplicateLookups::default();
+    let begun = (0..200_000u32).filter(|&count| lookups.begin_for_refusal(&of((count % 200) as u16))).count();
+    assert_eq!(begun, CROWDED_WEIGHT);
+    assert!(lookups.begin_for_refusal(&of(200)), "a broker that has none still gets one");
+    assert!(lookups.begin(&of(1)), "so does a known repeat");
 }

@@ -160,8 +160,7 @@ impl Driver {
                 let link = self.links[link].as_mut().expect("a link is opened before it is heard");
                 link.hear(pong, now);
                 for (id, result) in answers {
-                    if matches!(&result, Err(failure) if failure.code == Code::Overloaded && failure.share.is_none())
-                    {
+                    if matches!(&result, Err(failure) if failure.code == Code::Overloaded) {
                         link.overloaded_at = Some(now);
                     }
                     let Some(attempt) = self.attempts.remove(&id) else { continue };

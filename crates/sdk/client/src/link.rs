@@ -152,7 +152,7 @@ pub struct Link {
     sender: mpsc::Sender<Submissions>,
     pub outbox: Vec<Submission>,
     pub latency: LatencyMonitor,
-    /// When the gateway last said that the whole cluster is overloaded.
+    /// When the gateway last refused a request as `overloaded`.
     pub overloaded_at: Option<Instant>,
     /// When the first ping since the gateway last spoke was sent.
     pinged_at: Option<Instant>,

@@ -214,7 +214,7 @@ impl Pipeline {
         entry.in_doubt |= failure.code == Code::OutcomeUnknown;
         entry.state = State::Rejected(failure.clone());
         let retries = entry.in_doubt || entry.request.is_piece || self.on_refusal == OnRefusal::Retry;
-        if retries && failure.code == Code::Overloaded {
+        if retries && matches!(failure.code, Code::Overloaded | Code::Unavailable) {
             self.back_off(place, &failure);
         }
         let pause = match failure.code {
@@ -235,12 +235,14 @@ impl Pipeline {
         }
     }
 
-    /// Slows down, as the request in this place was refused for overload and must be sent again.
+    /// Slows down, as the request in this place was refused for overload or an outage, and must be sent again.
     fn back_off(&mut self, place: usize, failure: &Failure) {
         // The gateway took as many as stand before it.
         self.window = self.window.min(place.max(1));
         // Sent behind it, the others would have been refused too. Held, they would be too late to be of use.
-        self.refuse_waiting(failure);
+        if failure.code == Code::Overloaded {
+            self.refuse_waiting(failure);
+        }
     }
 
     /// Fails the requests that have no numbers, if refusals are reported. Otherwise the window holds them back.

@@ -27,7 +27,7 @@ impl<Ticket> Gateway<Ticket> {
         if !self.cluster.has_resolver(io.now()) || self.cluster.fork_guard.doubt().is_some() {
             return self.fail(job.ticket, without_lookup(failure));
         }
-        if !self.duplicate_lookups.begin(submission) {
+        if !self.duplicate_lookups.begin_for_refusal(submission) {
             // A refusal for a share would let the broker think that these numbers are known to be unused.
             let failure =
                 if failure.share.is_some() { job.unless_in_doubt(too_many_duplicates()) } else { failure };
