@@ -8,7 +8,7 @@ more; it was not built. Instead the archive merges the last checkpoint with the 
 time, in steps of 128 KiB. It holds at most 512 MiB of writes, and makes more passes if there are more.
 
 A checkpoint is begun when the blocks since the last one are as large as that was (512 MiB at most), or after 256
-batches, and only at a seal whose root is known. The one before stays for 5 s after its last reader.
+batches, and only at a seal whose root is known. The one before stays for 5 s after its last reader. The work has since been [spread out](cheaper-transactions.md).
 
 **Measured** with `cargo run --release -p keelhaul-archive --example load -- FOLDER ACCOUNTS RATE SECONDS`: one archive on
 a real disk, feeding 22 executors, with uniformly random accounts and one hot one. One run each, on a shared machine

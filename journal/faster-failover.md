@@ -83,7 +83,7 @@ The election itself ends 60 to 85 ms after the fault. Most of the rest is workin
 Four of the other six cut links that carry nothing, such as between two gateways, so those were the crowded machines; two of them had 130 and 198 refusals. The last two may be real: 481 ms for a
 gateway that could not send to any sequencer, and 232 for a resolver cut from all executors.
 
-**The small cluster** of [three machines](../deploy/small.txt) does not carry `close` at 80,000 a second. It ran out of cores at 77,000 on one set of machines and 58,000 on another; about a fifth of them went to the virtual network.
+**The small cluster** of [three machines](../deploy/small.txt), which [has improved since](cheaper-transactions.md#what-is-missed), did not carry `close` at 80,000 a second. It ran out of cores at 77,000 on one set of machines and 58,000 on another; about a fifth of them went to the virtual network.
 At 40,000 its p99 was 42 and 37 ms, against a target of 30. Killing every process of the leader's machine at that rate cost 215 ms and 1,564 refusals. It carries 80,000 plain transfers with a p99 of 17 ms, which
 [the comparison with Aeron Cluster](../experiments/aeron/README.md) has.
 

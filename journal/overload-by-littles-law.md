@@ -34,13 +34,14 @@ Shares above 1 count what was sent in a second and answered just after it. Stall
 | excusing stalls | 12,296 refused after a stall of 300 ms | none |
 | the margin before shedding begins | 9,176 refused when the cluster slows for 100 ms | none |
 | a target that grows with the commit's time | 120 ms from the log, 348,256 confirmed under overload | 716,752 |
+| the queue must stay too long for 30 ms | 6 refused when a burst meets a slow moment at a quiet gateway | none |
+| shedding a surge early | at 2,000,000 a second, the longest wait is 203 ms | 124 ms |
+| 64 transactions may always be in flight | 1,359 of 2,000 refused when results take 250 ms to come | none |
 | refusing what follows a refusal in its stream | it goes through the whole queue, only to be `out_of_order` | refused in the same instant |
 | widening the windows for a crowd | brokers who move from a failed gateway wait 91 ms | 24 ms |
 | one window for all heavy brokers | beside five floods, 11% of the others are answered within 50 ms | 98% |
 
-The rising delay, the surge, the chronic delay, the oldest wait and the grace after a failover are gone. One precaution has no figure of
-its own: the predicted wait must stay too long for 30 ms. We added it after one needless shedding on real machines, when a gateway
-was paused, together with the likelier cure: resent duplicates counted as in flight, but not as answered.
+The rising delay, the chronic delay, the oldest wait and the grace after a failover are gone. The surge went too, and [came back](#a-collapse-and-its-causes) with a test.
 
 **Wrong guesses.**
 
@@ -62,3 +63,44 @@ was paused, together with the likelier cure: resent duplicates counted as in fli
 So refusals are quick and the rate holds, but the first second fell short of nine tenths in one run of `heavy` and at least one of `close`.
 We did not search for the highest rates, so the second column is rough. Three runs below those rates refused too, and we did not trace why:
 `close` at 80,000 in its first second on a new cluster (9,961), `close` at 300,000, and `plain` at 2,500,000, which slowed after its first second.
+
+## A collapse, and its causes
+
+On eight machines, `plain` at 6,000,000 a second had 1,107,000 confirmed in time in its first second, and then 273,000, 26,000, 7,000 and 1,000. The gateways refused 289,000,000 transactions
+of the 30,000,000 offered. The model could not show this, since its clients never resend. It is a *metastable failure*: the reaction to overload was enough to sustain it.
+
+1. **Clients moved.** A busy gateway was silent for 40 ms, or seemed to lag, so its streams went to another, and all that they had in flight was in doubt.
+   Both judgements now [allow for the pings' queueing](../crates/sdk/client/src/latency_monitor.rs), so at the everyday load they are as quick as before.
+2. **What was in doubt was sent again whole, every 20 ms,** until it was taken, and new requests piled up behind it. Now a refused stream [resends through a window](../crates/sdk/client/src/pipeline.rs),
+   and where refusals are reported, what waits behind a refusal is refused too. With these two, the same load had 2,253,000, 2,272,000, 2,570,000 and 3,190,000 in time.
+3. **Gateways could not refuse fast enough.** At 9,000,000 a second on two gateways, refusals took a second and almost nothing was in time, in six runs of six. We take it that the queue stood in front of admission,
+   which cannot see it. Pings stand in it too, so the Rust client now [refuses by itself](../crates/sdk/client/src/link.rs) while a gateway both says `overloaded` and lets pings wait 40 ms.
+   That does nothing against a client that ignores it, for which there are [the shares](../docs/shares.md).
+
+A fourth loop showed on a starved machine. Each refusal for a share or an outage asks a resolver whether the request is a repeat. Those reads drowned the resolvers, which made an outage. They are now
+[bounded for all brokers together](../crates/roles/gateway/src/duplicates.rs), and the resolvers' messages in such a run fell from 1,107,000 to 19,000 for each second of load.
+
+**The first second** lost up to a third of its work even so. At these rates a transaction spends about 50 ms with its client and on the network, and the queue grew past 300 ms while the evidence came in.
+A smaller margin for everybody would refuse in hiccups. So it is smaller only in a *surge*, when over 16,384 transactions are in flight and half as much again arrives as is answered. The queue is then
+held to 70 ms, not 90. The price is that a sudden step to a rate near the highest can be refused for a moment, while the nodes warm up: 83,000 of the first 2,500,000 in one run.
+
+**A limit that fed on itself.** The fault test of the gateway found that where results are slow for another reason than their number, each refusal lowers the rate of results, and so the limit. The floor of 64 ends
+that for a trickle. A larger flow whose results all take over 175 ms would still be throttled down to it.
+
+**Still open.** A gateway judges by its own rate of results. If brokers move to a quiet one just as the cluster slows to a trickle for over 100 ms, it takes that for overload. That refused 2,056 once, at 80,000 a second
+with 1% of the packets lost. The test of the 30 ms shows it too, if its slow moment lasts 12 ms and not 9.
+
+**On the eight machines now,** whose highest rate of `plain` was about 3,000,000 a second that hour, with `keelhaul bench --workload plain --rate 6000000 --seconds 3`:
+
+| offered | in time, a second | in each second, thousands | p99 of the confirmed | p99 of refusals |
+|---|---|---|---|---|
+| 6,000,000 | 3,316,000 | 3,221, 3,452, 3,276 | 257 ms | 76 ms |
+| 6,000,000 | 3,052,000 | 3,359, 2,715, 3,082 | 309 ms | 159 ms |
+| 6,000,000 | 3,410,000 | 3,695, 3,608, 2,928 | 206 ms | 85 ms |
+| 8,000,000 | 2,252,000 | 1,844, 2,397, 2,517 | 545 ms | 189 ms |
+| `close`, 900,000, where about 500,000 fit | 478,000 | 325, 529, 580 | 285 ms | 26 ms |
+
+The runs followed each other on one cluster, with no election. So `plain` keeps nine tenths in every second, but **refusals take longer than the 50 ms of T8,** a few percent are confirmed late, and the first second of `close` falls short.
+A refusal's time includes the load's tick of 16 ms and its own delay in sending, which reached 44 ms with 15 threads on its one machine of 8 cores. At 3,000,000 and 4,000,000 offered, refusals took 25 to 35 ms in most seconds of the quieter runs.
+**On one machine that was itself starved** by other work, several times the highest rate still left almost nothing in time. Repeated stalls were excused there, and shedding began only at a delay of 2 s. We tried not excusing a queue that
+goes on growing. In the model it gained only 956 against 880 ms, and we left it out.
