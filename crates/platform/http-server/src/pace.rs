@@ -54,6 +54,7 @@ impl Paces {
             heavy_in: None,
             sharers: Count::default(),
             is_held: true,
+            is_newcomer: !self.lends,
         };
         Arc::new(Pace { paces: self.clone(), is_trusted, account: Mutex::new(account) })
     }
@@ -90,6 +91,8 @@ struct Account {
     /// What the counts last said.
     sharers: Count,
     is_held: bool,
+    /// A stranger that has had no answer yet may be a broker about to show its key, so it pays for no crowd.
+    is_newcomer: bool,
 }
 
 impl Pace {
@@ -104,7 +107,10 @@ impl Pace {
 
     /// Counts a request of a client that can be many, as a stranger can. All who are there then share, heavy or not.
     pub(crate) fn charge_request(&self, time: Duration) {
-        let Count { all, heavy } = self.account().sharers;
+        let mut account = self.account();
+        account.is_newcomer = false;
+        let Count { all, heavy } = account.sharers;
+        drop(account);
         self.add(time * all.max(1) / heavy.max(1), true);
     }
 
@@ -112,7 +118,8 @@ impl Pace {
     fn add(&self, time: Duration, is_traffic: bool) {
         let (now, mut account) = (Instant::now(), self.account());
         let period = ((now - self.paces.began).as_millis() / PERIOD.as_millis()) as u64;
-        let debt = account.paid_up_at.saturating_duration_since(now) + time * account.sharers.heavy.max(1);
+        let sharers = if account.is_newcomer { 1 } else { account.sharers.heavy.max(1) };
+        let debt = account.paid_up_at.saturating_duration_since(now) + time * sharers;
         let is_heavy = !self.is_trusted && debt > BURST / 2;
         let is_new = (is_traffic || is_heavy) && account.seen_in.replace(period) != Some(period);
         // A light client takes the lock that all share only once in a period.
@@ -186,6 +193,9 @@ mod tests {
         }
         // Each connection asks for a hundredth of a thread for five seconds, and one thread serves 10,000 a second.
         assert!((40_000..80_000).contains(&served), "{served}");
+        let newcomer = paces.add(false);
+        (0..4).for_each(|_| newcomer.charge_bytes(16 << 10));
+        assert_eq!(newcomer.held_until(), None);
     }
 
     #[tokio::test(start_paused = true)]
