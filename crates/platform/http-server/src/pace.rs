@@ -91,7 +91,8 @@ struct Account {
     /// What the counts last said.
     sharers: Count,
     is_held: bool,
-    /// A stranger that has had no answer yet may be a broker about to show its key, so it pays for no crowd.
+    /// A stranger that has had no answer yet may be a broker about to show its key, so it pays for no crowd
+    /// unless it is heavy itself.
     is_newcomer: bool,
 }
 
@@ -121,6 +122,7 @@ impl Pace {
         let sharers = if account.is_newcomer { 1 } else { account.sharers.heavy.max(1) };
         let debt = account.paid_up_at.saturating_duration_since(now) + time * sharers;
         let is_heavy = !self.is_trusted && debt > BURST / 2;
+        account.is_newcomer &= !is_heavy;
         let is_new = (is_traffic || is_heavy) && account.seen_in.replace(period) != Some(period);
         // A light client takes the lock that all share only once in a period.
         if is_new || is_heavy {
