@@ -155,8 +155,9 @@ Asking for pre-votes before the timeout ends would save one round trip more, and
 ## Lost packets
 
 With 1% of packets lost, three of 27 seconds had waits of 126 to 242 ms, and followers heard nothing from the leader for 60 ms eight times. Linux waits at least 200 ms to repeat a packet that no later one has shown to be lost.
-Since 6.15 a socket may ask for less, and links between nodes now ask for 20. In the one run afterwards, no follower missed the leader, and there was no election. **But the target of 150 ms was missed.** The machines were far noisier by then, and one stall cost
+Since 6.15 a socket may ask for less, and links between nodes now ask for 20. In the first run afterwards, no follower missed the leader, and there was no election. **But that run missed the target of 150 ms.** The machines were far noisier by then, and one stall cost
 172 ms and 2,056 refusals, because a little-used gateway took its own low rate for the cluster's capacity. The other seconds stayed within 126 ms.
+A second run, at commit `8a9945e` with the brokers' new windows, had none over 93 ms in 32 s, and no refusal or election.
 
 ## Where the second attempt ended
 
@@ -172,7 +173,9 @@ These are single runs at commit `f071305` with every default, unless a row says 
 | sites 2 ms apart: the leader's lost, twice; the others | 479; 75 | 183, 193; 64, 77 | 200 |
 | sites 20 ms apart: the leader's lost, twice (`dacf9a4`, wide windows) | 754 and refusals | 305, 285. Without a fault, the p99 of a second was 34 to 42 once warm | 300: **missed** once |
 
-None of these runs refused anything. The gateway's wait for a sequencer's answer went from 56 to 36 ms after the third row's run, and its three cuts from the sequencers then cost at most 165.
+On the same machines, version 0.1 took 206, 205 and 158 ms for a leader paused, killed and cut off, once each, and 134 for a paused gateway.
+
+None of the runs under *now* refused anything. The gateway's wait for a sequencer's answer went from 56 to 36 ms after the third row's run, and its three cuts from the sequencers then cost at most 165.
 
 **Needless elections.** The two runs before the change of the leader's disk had one each under load. About seven minutes of load since had one, when the leader's whole machine stood still for over 100 ms. The terms of the last runs of the leader and of the links were mostly not kept, and those are not counted. `plain` offered at 3,000,000 a second,
 which was overload, had none in 9 s. Three early runs also had one during the set-up, when the leader's machine fell silent both ways. No run was long enough to judge a target of 30 minutes.
