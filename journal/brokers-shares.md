@@ -67,6 +67,52 @@ checked before anything is copied, a query holds 100,000 balances, and each brok
 
 ## What the others saw
 
+    keelhaul attack --rate 80000 --attackers 1 --seconds 3 -- --workload=close --seed=71
+
+Eight machines of 8 cores were 2 ms apart, with 12 executors and default settings. The attackers and the honest load shared one machine and its link, on four cores each.
+Each figure is [one run](../benchmarks/results/shares) of four seconds, in which a single pause of 50 ms sets the p99. The machines were not quiet: in other runs with no attack the p99 was 61 and 95 ms.
+Bold misses the target. The first column is from before much else was made faster too, and its raw results were not kept.
+
+| p99 and longest wait in ms | the first design, at 80,000 | at 80,000, `a4ae07d` | five, at 80,000, `22f8119` |
+|---|---|---|---|
+| `none` |  | 32, 47 | 36, 60 |
+| `flood` | 87, 140 | 44, 68 | **131, 1,089 refused** |
+| `not-permitted` |  | 37, 55 | 33, 51 |
+| `last-leg` |  | 30, 47 | 31, 44 |
+| `decoy` |  | **73, 104** | **92, 112** |
+| `two-faced` |  | 45, 80 | **57, 97** |
+| `turncoat` |  | 34, 49 | 31, 55 |
+| `costly-groups` |  | 20, 54 | 20, 41 |
+| `slowest-rule` |  | 18, 37 | 47, 70 |
+| `sleeper` |  | **250, 281** | **1163, 1237** |
+| `large-instance` |  | 16, 22 | 42, 55 |
+| `modules` | 225, 261 | 25, 40 | **159, 211** |
+| `noise` | 69, 106 | 33, 48 | **93, 136** |
+| `dust` | 51, 119 | 34, 56 | **88, 124** |
+| `large-reads` |  | 44, 65 | **57, 68** |
+| `scatter` | 93, 126 | **156, 239** | 50, 93 |
+| `replay` | 170, 206 | 39, 59 | 30, 51 |
+| `small-bodies` | 3555, 3703 | **120, 160** | **352, 418** |
+| `empty-parts` | 203, 243 | **98, 147** | **260, 401** |
+| `empty-submissions` | 45, 58 | 48, 86 | **136, 164** |
+| `authorities` | 95, 170 | 49, 65 | 46, 71 |
+| `out-of-order` | 98, 138 | **66, 110** | 43, 115 |
+| `snapshots` | 53, 126 | **106, 179** | **68, 109** |
+| `unread-answers` | 57, 75 | **63, 100** | **151, 172** |
+| `crowd` | 136, 165 | 30, 70 | **67, 133** |
+
+So one attacker got nobody refused, and the target held under 16 of the 24 attacks. With five it held under 10. What is left:
+
+- **`sleeper`** got one call through, which took about twice the 120 ms that any call should. Five got 13 through. Only aborting a request in its turn would end this.
+- **`decoy`** and `two-faced` pass their trials one transaction at a time, and a request holds nine of those.
+- **Attacks of many connections or large bodies** still raise the p99. We did not separate what they do to a gateway from what they do to the link that they share with the honest load.
+  `snapshots` with one attacker ran before strangers were paced together.
+- **Five floods** once set off the shedding for overload, which refused 1,089 honest transactions.
+- The venue's remedies took at most 181 ms against one attacker, and 509 ms against five, **except 2.7 s under `snapshots` with five.** They are timed in the attackers' process,
+  which then had 7,680 requests open, so that figure may be the attack's own.
+
+### The first design, on one machine
+
 [The raw results](../benchmarks/results/shares/attacks.txt) have every attack, with one attacker and five, at 2,000 and 80,000 a second, and against version 0.1.
 
 | p99 and longest wait in ms, at `dc10294` | version 0.1, at 2,000 | at 2,000 | at 80,000 | five, at 80,000 |
