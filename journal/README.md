@@ -13,7 +13,7 @@ One file for each key decision: the problem, how we knew, what we tried, the num
 | history | [History in the store](history-in-the-store.md) · [Legs without storing them](legs-without-storing-them.md) · [The feed](the-feed.md) · [A description of the API that is true](a-true-description.md) |
 | settlement | [A codec that learns](codec.md) · [Posting without memory](posting.md) · [How the base ledger keeps time](base-ledger.md) · [The audit and the referee](audit-and-referee.md) · [Auditing from snapshots](auditing-from-snapshots.md) · [Noticing a restored copy](noticing-a-restored-copy.md) · [Reads and restarts of the ledger](ledger-reads-and-restarts.md) |
 | processes | [One thread for a role](the-runtime.md) · [Following the bottleneck](cheaper-transactions.md) · [What health means](what-health-means.md) · [Leaving no process behind](leaving-no-process-behind.md) · [Killing nodes from the console](killing-nodes-from-the-console.md) |
-| testing | [Simulating the cluster](simulating-the-cluster.md) · [Faults on real processes](faults-on-real-processes.md) · [Bugs that the tests found](bugs-found.md) · [The independent check](independent-check.md) |
+| testing | [Simulating the cluster](simulating-the-cluster.md) · [Faults on real processes](faults-on-real-processes.md) · [Bugs that the tests found](bugs-found.md) · [The independent check](independent-check.md) · [Tests that fail rarely](tests-that-fail-rarely.md) |
 
 The records of version 0.1 are here too: [its measurements](first-measurements.md), and [its independent check](first-independent-check.md).
 An entry uses the words of its day. Older ones say *on duty* and *spare* for active and standby, *judge* for validator, *scout* for read predictor,

@@ -1,0 +1,24 @@
+# Tests that fail rarely
+
+A test on real processes that failed once in twenty runs had stopped a day's work from being accepted. We wanted to find the others
+before they found us, and to mend each at its cause. To run a failed test again, or to give it more time, would have hidden the
+second finding below.
+
+## How we looked
+
+- We read every test that uses processes, threads, clocks or ports.
+- We repeated those tests for over an hour on 32 cores that others kept at a load of 50 to 490, and kept the nodes' logs of each run that failed.
+- For some of the runs, a library loaded with `LD_PRELOAD` made every thread stall for 20 to 180 ms every few seconds, in `epoll_wait` or `fdatasync`.
+  We expected that to find the most. It found one failure, and plain load found three.
+
+## What we found
+
+| failure | cause | now |
+|---|---|---|
+| `outcome_unknown` where a test expected `forbidden` | The test. A client moves to another gateway after a few tens of milliseconds of silence, and can then no longer be sure that its first attempt was refused. | Four tests expect their refusals from [a client that knows one gateway](../crates/cli/tests/common/gateways.rs). |
+| No archive noticed that the store was away. | The system. [A write made the store's folder again.](history-in-the-store.md#what-went-wrong) | Fixed, with a test that failed at once without the fix. |
+| Schemathesis died inside Python's parser. | CPython 3.11, when two threads parse at once. | It runs on one thread. |
+| Schemathesis got a 503, with the stalls and at a load of 300 to 490. | A read barrier failed, in a run that had 20 elections. The answer is the documented one, but Schemathesis fails on any 5xx. | Unchanged, because to allow 503 would hide a gateway that gives it for no reason. |
+
+Two more hazards were found only by reading. The outside tools were installed at their newest versions, and are now [pinned](../tools/python-versions.txt).
+And the newcomer's tests ran a script that they had just written, which Linux refuses while a process that was starting at that moment still holds it open.
