@@ -104,7 +104,8 @@ impl ConfigWatcher {
         let old = &applied.config;
         let new = merge(old, Config::read(&self.path)?)?;
         let public_certificate = public_certificate_versions(&new);
-        // This comes before the line in the log, which tells the operator that the next step is safe.
+        // These come before the line in the log, which tells the operator that the next step is safe.
+        self.key_hashes.send_replace(new.keys()?.into_keys().collect());
         if let Some(halt_keys) = &self.halt_keys {
             let (key, other) = new.halt_keys()?;
             halt_keys.replace(key, other);
@@ -117,7 +118,6 @@ impl ConfigWatcher {
             self.identity.send_replace(identity);
             tracing::info!(is_rotating = new.other_secret.is_some(), "took new credentials");
         }
-        self.key_hashes.send_replace(new.keys()?.into_keys().collect());
         if (&new.nodes, &new.sites, &new.faults) != (&old.nodes, &old.sites, &old.faults) {
             handle.reconfigure(new.cluster_view())?;
             tracing::info!(nodes = new.nodes.len(), faults = !new.faults.is_empty(), "reconfigured");
