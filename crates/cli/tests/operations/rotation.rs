@@ -59,15 +59,24 @@ fn every_secret_is_replaced_under_load_and_a_stolen_file_is_then_refused() {
     };
     assert!(health(&old.ca).is_err() && health(&new.ca).is_ok());
     // A rewrite of no depth is refused in any case, but only to a stranger as forbidden.
-    let is_forbidden = |token: &str| {
+    let ask = |token: &str| {
         let request = trusting(new.ca.as_ref().unwrap())
             .build()
             .unwrap()
             .post(format!("{}/v1/rewrite", new.ledgers[0]));
         let request = request.bearer_auth(token).json(&serde_json::json!({"depth": 0, "replace": false}));
-        watcher.threads.block_on(async { request.send().await }).unwrap().status() == 403
+        watcher.threads.block_on(async { request.send().await }).unwrap().status().as_u16()
     };
-    assert!(is_forbidden(&old.ledger_token) && !is_forbidden(&new.ledger_token));
+    // A ledger that is changing its leader says 503, which is no verdict on the token either way.
+    let verdict = |token: &String| {
+        let mut status = 503;
+        until("the ledger's leader answers", || {
+            status = ask(token);
+            status != 503
+        });
+        status
+    };
+    assert_eq!([&old.ledger_token, &new.ledger_token].map(verdict), [403, 400]);
 
     // A node with a disk must still know that disk as its own.
     cluster.restart(node("sequencer-0")).unwrap();
