@@ -4,7 +4,7 @@ One file for each key decision: the problem, how we knew, what we tried, the num
 
 | about | entries |
 |---|---|
-| speed | [The baseline](baseline.md) · [Where the time went](where-the-time-went.md) · [Making room on the resolver's thread](the-resolvers-thread.md) · [Executing on all of the resolver's cores](parallel-execution.md) · [Measuring waits](measuring-waits.md) · [The everyday wait](the-everyday-wait.md) |
+| speed | [The baseline](baseline.md) · [Where the time went](where-the-time-went.md) · [Making room on the resolver's thread](the-resolvers-thread.md) · [Executing on all of the resolver's cores](parallel-execution.md) · [Overlapping the waves](overlapping-waves.md) · [Measuring waits](measuring-waits.md) · [The everyday wait](the-everyday-wait.md) |
 | execution | [The resolver holds the whole state](whole-state-resolver.md) · [Which resolver works](which-resolver-works.md) · [Two active resolvers](two-active-resolvers.md) · [Guarded deltas](guarded-deltas.md) · [Sending chunks out, and hedging them](dispatching-chunks.md) · [Shards and reads](shards-and-reads.md) · [Re-running conflicts](rerunning-conflicts.md) · [Misleading the executors](misleading-the-executors.md) · [Running each rule twice](running-rules-twice.md) · [Running rules](running-rules.md) · [The slowest rule](slowest-rule.md) |
 | the state | [One cache line an account](state-layout.md) · [A quad tree that keeps no leaves](state-commitment.md) |
 | the log | [Which Raft library](raft-library.md) · [The log's files](log-files.md) · [Restarting without trusting the disk](restarting-without-trusting-the-disk.md) · [Routing round a broken link](routing-round-a-broken-link.md) · [Faster failover](faster-failover.md) · [The registry is a fold over the log](the-registry.md) · [Thirteen million streams](thirteen-million-streams.md) |

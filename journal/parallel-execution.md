@@ -1,5 +1,7 @@
 # Executing on all of the resolver's cores
 
+*The waves that won here were slower than version 0.1 on separate machines, and have been [replaced by overlapping ones](overlapping-waves.md). They stay runnable with the other rivals.*
+
 ## The problem
 
 Executors ran rules in parallel, but one thread of the resolver ran every transaction's checks and legs. So without costly rules more
@@ -13,7 +15,7 @@ All four were built into the real resolver, with rules, and [stay runnable](../e
 - **A pipeline.** One thread still executes. Others decode the next entries, pack the last ones and build chunks.
 - **Waves.** Up to 8,192 transactions are executed at once on a snapshot, assuming that every leg is paid. The balances that they name are partitioned by account, and
   each partition's core loads its own into a dense array. One serial pass then takes every transaction's legs in order, in that array, and executes again any
-  transaction that read something which has changed. [The architecture](../docs/architecture.md#on-the-resolvers-cores) has the phases.
+  transaction that read something which has changed. 
 - **Bounds.** Waves, but each partition first runs a lower and an upper bound along its balances. A leg that can be paid at the lower bound needs no serial pass.
   On `plain` that leaves 12% of the transactions. This is the design of [the prototype](../experiments/prototypes/README.md), except that it does not also decide sure failures.
 - **Block-STM's scheduler,** for costly rules that have no valid trace, with legs as deltas. Its rival is *lookahead*: one thread walks ahead through the legs alone,
@@ -27,7 +29,7 @@ so take differences of less than that as none. `close` has its rule at `param` 1
 
     experiments/rival-engines/measure PROGRAM waves 8 plain scarce chain close storm wait
 
-![Rate against the resolver's cores](plots/rate-against-resolver-cores.png)
+![The rivals' rates against the resolver's cores](plots/rivals-against-resolver-cores.png)
 
 | thousands a second on 2; 4; 8 cores | one core | pipeline | bounds | **waves** |
 |---|---|---|---|---|
@@ -61,7 +63,7 @@ begin only when 4,096 transactions are waiting, which at 80,000 a second happens
 
 ## Wrong guesses
 
-These figures are of the engine alone: `cargo run --release --package engine-cores -- plain 5000000 1 8`, in `experiments/`.
+These figures are of the engine alone: `cargo run --release --package engine-cores -- plain 5000000 1 8`, in `experiments/` at commit `dd212bd`.
 
 - **That the serial pass could look balances up itself.** The first version had no gather phase, and kept a hash table. On 8 cores it made 2,900,000 to 3,100,000 a second, and half of the time was the
   serial pass. A table made for the purpose, without branches, still took 18 ns a lookup. Gathering by account took the lookups off that thread, and with the next two changes gave 3,800,000 to 5,600,000.

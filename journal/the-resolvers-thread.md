@@ -1,6 +1,6 @@
 # Making room on the resolver's thread
 
-*This entry describes version 0.1. In version 0.2 [both resolvers are active](two-active-resolvers.md), so no reads come from a standby, and each [executes on several cores](parallel-execution.md).*
+*This entry describes version 0.1. In version 0.2 [both resolvers are active](two-active-resolvers.md), so no reads come from a standby, and each [executes on several cores](overlapping-waves.md).*
 
 ## The problem
 

@@ -1,0 +1,82 @@
+# Overlapping the waves
+
+## The problem
+
+[The first waves](parallel-execution.md) doubled `plain` on one machine. But on the reference cluster they were slower than version 0.1, which executes on one thread:
+1,300,000 a second against 1,630,000. At 1,000,000 a second the two resolvers spent 7,638 ns of processor time on a transaction, against 1,196.
+
+All figures here are from eight virtual machines of 8 AMD EPYC cores, 2 ms apart, with TLS and real disks: two resolvers; three with a gateway, a sequencer, an archive and a ledger each; two
+with a sequencer, six executors and a poster each; and the load. Other tenants took up to 47% of some machines' time. **Most figures are single runs, and the same run can differ by a third.**
+
+`perf` on a resolver, at 2,360,000 a second of `plain`, showed three things.
+
+- **The stages took turns.** A wave met at up to eight barriers: examining, decoding, surveying, building chunks, planning, gathering, committing and packing. The resolver's own thread did its eighth of each, which was nearly half of its 382 ns,
+  and the seven workers spun through all that was serial.
+- **Partitioning tripled the cost of a balance.** A planner touched the account's slot to read its record, the stripe's core touched it to gather, and again to commit. Gathering and committing took about 370 ns of processor time,
+  where one core that simply takes the legs needs about 120.
+- **Spinning is not free here.** The network's threads want about one and a half of the eight cores, and any worker that loses its core holds up the barrier.
+
+## The options
+
+Only the last was built. The figures of the others are estimates from that profile, and from one of `keelhaul one-core`, which takes 240 to 260 ns on these machines.
+
+| | the limiting thread, ns | all threads, ns | |
+|---|---|---|---|
+| One thread executes, and the others do all the rest at the same time | 290 | 600 | It is the simplest, but execution alone is too slow for 4,000,000 a second. |
+| The same waves, with intake and packing beside the serial pass | 220 to 250 | 1,200 | There are still four barriers, and all eight cores must be free at once. |
+| Planners hand the serial pass the addresses of balances | 210 | 900 | Planning cannot overlap the pass, which writes the lines that it reads. |
+| **One core owns the balances, and the next wave is planned without them** | 145 to 210 | 620 | There is one barrier, and the workers reach it early. |
+
+## The choice
+
+The [engine](../crates/core/engine/src/lib.rs) is now a pipeline with one fork a step. The resolver's thread runs the serial pass of one wave, directly on the state. Meanwhile the workers
+pack the wave before, plan the wave after, and decode, admit and examine the entries behind that. Then they sleep. The overlay, the stripes and all spinning are gone.
+
+- **Planners read a copy of the records,** which is 4 bytes an account, and never a balance. A rule's trace says what it was told of each balance, so the plan takes that as its guard.
+  The price: a sweep has no plan, and nor has a cheap rule that reads an exact balance. The serial pass executes those itself, at the speed of one core.
+- **A plan is a step older than before,** so it is void if a record that it read changed in this step or the last. On `plain` 1.2% of transactions have no plan that holds, and 1.1% are sweeps and prices.
+- **Spills are hash tables.** A binary search is a chain of misses whose length nobody knows beforehand, so it cannot be prefetched a link at a time. A table is two misses.
+  It takes about a quarter more memory, and reads and hashing now sort an account's balances.
+- **Admission is a job too.** Numbering requests must go in the log's order, but it need not be on the thread that executes.
+
+The engine alone, by `engine-cores plain 8000000`, on one of the resolvers' machines:
+
+| ns a transaction | |
+|---|---|
+| one core | 247 |
+| seven cores, prefetching the slot and the spill a link at a time | 143 |
+| and the page table's directory | 142 |
+| and the list of what to prefetch, which is in the planner's cache | 125 |
+| the same, in batches of 8, 32, 64 and 128 instead of 16 | 99, 107, 115, 111 |
+| batches of 32, in waves of 4,096 and 8,192 instead of 16,384 | 131, 118 |
+| batches of 32, on four cores | 120 |
+
+The other resolver's machine took 254 to 352 ns in the same minute, against 366 on one core. We do not know why: it matched the first machine in later runs of the cluster.
+
+## Storms
+
+In `storm` every rule reads the market maker's cash, and one in three changes it by its charge. A round of [looking ahead](../crates/core/engine/src/lookahead.rs) ended at the first such charge,
+so it ran three calls, and took as long as the slowest. But only that one call in three has to wait for the one before. The engine now notes which balance most calls read, and
+treats the calls that change it as a chain.
+
+| `engine-cores storm`, on 8 cores | times one core |
+|---|---|
+| a round ends at each link, as measured before | 1.7 to 1.8 |
+| one thread runs several links, and then the workers run the calls between them (on the busy development machine) | 1.85 |
+| **it runs the next links while they do so** | 2.4 and 2.7 |
+
+The bound is 3.
+
+RESULTS
+
+## Wrong guesses
+
+- **That the partitioned state was what made waves fast.** It made the serial pass short, 60 ns, and that is what we had been watching. The pass is now 140 to 180 ns in the cluster, and the resolver is faster, because little else is left on its thread.
+- **That the workers had to spin.** That was true of phases of 0.4 ms with the resolver's thread waiting for them. Now it has 2 ms of its own work to do while they wake.
+- **That executors could be made much cheaper.** With a rule that does nothing, a transaction costs the executors 2.7 µs in all, and 0.85 of that is following their shards. So a call costs about 4 µs beyond its rule, which takes over 40 in `close`.
+  That is a chain of 9,000 divisions, each of which waits for the last.
+
+## How it is checked
+
+As [before](parallel-execution.md#how-it-is-checked): the simulation runs a step's tasks on its one thread, in an order drawn from the seed, with the serial pass anywhere among them. The differential test of real threads now also takes back
+transactions that were planned, and breaks waves off with another node's block or a restart. Two more planted bugs let a plan outlive a record's change in the step before, and let the planners' copy miss a block.
