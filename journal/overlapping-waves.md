@@ -67,7 +67,53 @@ treats the calls that change it as a chain.
 
 The bound is 3.
 
+## Against the resolver's cores
+
+This is the one section that is not from the eight machines. One quiet machine of 32 AMD EPYC cores ran a whole cluster with one resolver, as [the rivals](parallel-execution.md#measured) were measured: seed 71, default settings,
+more offered than it could take for 4 s, and the figure is what was confirmed, in time or not. `close` has its rule at `param` 1. [The raw results](../benchmarks/results/parallel-execution/overlapping.jsonl) are kept.
+
+    experiments/rival-engines/measure PROGRAM overlapping 8 plain chain close storm
+
+![Rate against the resolver's cores](plots/rate-against-resolver-cores.png)
+
+| thousands a second, two runs | one core | 2 | 4 | 8 | the first waves, on 8 |
+|---|---|---|---|---|---|
+| `plain` | 1,453; 1,446 | 2,550; 2,643 | 4,231; 4,524 | 3,961; 3,881 | 3,000 |
+| `close` | 953; 834 | 1,105; 1,349 | 1,792; 2,169 | 2,107; 2,345 | 1,661 |
+| `chain` | 3,507; 3,333 | 3,657; 4,398 | 4,467; 4,338 | 3,738; 4,832 | 3,500 |
+| `storm` | 5.7; 6.0 | 7.9; 8.8 | 11.5; 11.2 | 14.0; 13.5 | 10.5 |
+| the resolver's CPU for a transaction of `plain`, in ns | 840; 840 | 839; 812 | 857; 811 | 983; 1,004 | 2,836 |
+
+Four cores treble `plain` for no more processor time than one spends. Eight add nothing to that, as the serial pass is then the limit, but they do help `close` and `storm`.
+In a third run on 8 cores, `close` made 2,282,000 and `flat` 2,127,000, so a hot account still costs nothing. `scarce` made 4,162,000, and `close` at 80,000 a second waited 5.1 ms at the median and 10.8 at p99,
+against 5.2 and 11.3 before. `one-core` ran 5,707 of `storm` there, so the cluster is 2.4 times that.
+
+## On separate machines
+
 RESULTS
+
+**Where the resolver's thread spends its time,** by timers in a build without link-time optimization, with brokers' windows widened. `close` had a rule that does nothing, and was sent to the executors all the same.
+
+| ns a transaction | `plain`, at 4,200,000 a second | `close`, at 2,050,000 |
+|---|---|---|
+| the serial pass | 165 | 187 |
+| waiting for the workers, or helping them | 15 | 72 |
+| building chunks, with their balances | | 86 |
+| surveying and cutting | 4 | 56 |
+| counting rule calls | 2 | 31 |
+| all the rest | 50 | 60 |
+
+**What is left.** On `plain` the limit is the serial pass, and about half of that is waiting for memory in spite of prefetching. On `close`, surveying and building chunks are still forks of their own, and the second has to be, because it reads balances.
+With the real rule, 2,000,000 a second also needs about 50 of these executors' cores to be busy all the time, which we did not have.
+
+**The first seconds are slower.** In the timed run of `plain`, the first 8,000,000 transactions went at 2,700,000 a second, with the resolver's thread idle for over a quarter of the time, and the next at 4,200,000. Queues and caches
+in every role are growing then, and on these machines the first touch of 2 MiB takes 4 ms. So a run of 3 s from idle shows less than the cluster sustains.
+
+**`heavy`'s worst second is not mended.** At 25,000 a second on 12 executors it was 93 and 77 ms, against 53 in one run of version 0.1. In the second run the gateways' logs put the worst on a commit that took 70 ms,
+and the next worst on the executors, for 34 and 41 ms. One of those was the first second, when every executor interprets the rule until it is compiled. Compiling a rule when it is installed might remove that, and was not tried.
+
+**With faults.** At 1,000,000 a second of `close` at `param` 1, one resolver was paused for 0.7 s, and then the other was killed and restarted. All 7,908,057 transactions and the root equalled one-at-a-time execution, and no outcome
+was unknown. But 1,115,549 were refused, in the first five of nine seconds. That build had brokers' windows as they were before they were redesigned, and we did not trace the refusals.
 
 ## Wrong guesses
 
