@@ -90,7 +90,28 @@ against 5.2 and 11.3 before. `one-core` ran 5,707 of `storm` there, so the clust
 
 ## On separate machines
 
-RESULTS
+One run each of 3 or 4 s, at default settings, with `benchmarks/cost-by-role.py`. The columns were measured over an hour and a half, in which the other tenants' load changed greatly, and other roles changed too.
+The last column is from a build without link-time optimization.
+
+| thousands a second within 200 ms | version 0.1 | the first waves | now | target |
+|---|---|---|---|---|
+| `plain`, offered 2,000 | all | all | 1,951 | |
+| `plain`, the most seen | not sought | 2,301 of 2,500 | 2,960 of 4,000 | 4,000: **missed** |
+| `close` at `param` 1, the most seen | not run | 1,120 of 1,200 | 1,290 of 2,000; and 1,700 of 1,800 with windows widened | 2,000: **missed** |
+| `chain`, offered 3,000 | 1,876 | 1,030 | all | no slower: met |
+| `storm`, offered 12 | not run | not run | all | 1.5 times the resolver's core, which ran 5.6 to 7.1: met |
+
+| a transaction of `plain` at 1,000,000 a second, all nodes of the role together | CPU in 0.1, ns | with the first waves | now | bytes sent now |
+|---|---|---|---|---|
+| gateways | 1,389 | 1,625 | 1,878 | 20 |
+| sequencers | 1,018 | 1,432 | 1,180 | 115 |
+| resolvers | 1,196 | 7,638 | 3,160 | 157 |
+| archives | 2,355 | 3,531 | 2,404 | 43 |
+
+**The resolvers still cost more than in version 0.1.** Both now execute, and at this rate the waves are too few to overlap. At 3,000,000 a second they spend 1,855 ns, and the first waves spent 4,058 at 2,360,000.
+On `close` at 400,000 a second they spent 6,569 ns, which is *more* than the 4,356 of the first waves. The executors took 29% longer for the same work in that run, so a slower hour explains part of it, and we did not trace the rest.
+
+The most memory seen was 735 MiB on a resolver and 816 on an archive. In earlier runs of over 30,000,000 transactions under overload, a resolver reached 845 and 899.
 
 **Where the resolver's thread spends its time,** by timers in a build without link-time optimization, with brokers' windows widened. `close` had a rule that does nothing, and was sent to the executors all the same.
 
@@ -112,8 +133,9 @@ in every role are growing then, and on these machines the first touch of 2 MiB t
 **`heavy`'s worst second is not mended.** At 25,000 a second on 12 executors it was 93 and 77 ms, against 53 in one run of version 0.1. In the second run the gateways' logs put the worst on a commit that took 70 ms,
 and the next worst on the executors, for 34 and 41 ms. One of those was the first second, when every executor interprets the rule until it is compiled. Compiling a rule when it is installed might remove that, and was not tried.
 
-**With faults.** At 1,000,000 a second of `close` at `param` 1, one resolver was paused for 0.7 s, and then the other was killed and restarted. All 7,908,057 transactions and the root equalled one-at-a-time execution, and no outcome
-was unknown. But 1,115,549 were refused, in the first five of nine seconds. That build had brokers' windows as they were before they were redesigned, and we did not trace the refusals.
+**With faults.** At 1,000,000 a second of `close` at `param` 1, one resolver was paused for 0.7 s, and then the other was killed and restarted. That was run before brokers' windows were redesigned, and after.
+Both times all results and the root equalled one-at-a-time execution, for 7,908,057 and 8,773,843 transactions, and no outcome was unknown. The first run refused 1,115,549 over five seconds, and we did not trace why.
+The second refused 249,763, all in its first second, and after that nobody waited over 166 ms.
 
 ## Wrong guesses
 
