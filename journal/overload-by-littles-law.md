@@ -102,5 +102,16 @@ with 1% of the packets lost. The test of the 30 ms shows it too, if its slow mom
 
 The runs followed each other on one cluster, with no election. So `plain` keeps nine tenths in every second, but **refusals take longer than the 50 ms of T8,** a few percent are confirmed late, and the first second of `close` falls short.
 A refusal's time includes the load's tick of 16 ms and its own delay in sending, which reached 44 ms with 15 threads on its one machine of 8 cores. At 3,000,000 and 4,000,000 offered, refusals took 25 to 35 ms in most seconds of the quieter runs.
+
+**On one quiet machine** of 32 cores, with two gateways and its files in memory, the highest rate is also about 3,000,000. These are three runs of each commit in turn, of
+`TMPDIR=/dev/shm UP="--tls --executors 2" SECONDS_EACH=3 benchmarks/overload.sh plain 3000000 6000000 9000000`. The earlier commit lacks the client's own refusals and the bound on lookups, and also the new shares.
+
+| thousands a second | in time | in the first second | p99 of refusals, ms | in time, earlier |
+|---|---|---|---|---|
+| twice that rate | 3,308; 3,316; 3,222 | 3,605; 3,416; 3,471 | 30, 28, 32 | 39; 3,111; 3,140 |
+| three times | **22**; 3,154; 2,207 | 65; 2,950; 1,472 | 881, 33, 49 | 1,139; 29; 1,670 |
+
+There T8 holds in all three runs. **At three times the highest rate, one run in three still collapsed,** with results after 4 s, so the third cause is at best a part of it. We suspect the next paragraph's.
+
 **On one machine that was itself starved** by other work, several times the highest rate still left almost nothing in time. Repeated stalls were excused there, and shedding began only at a delay of 2 s. We tried not excusing a queue that
 goes on growing. In the model it gained only 956 against 880 ms, and we left it out.
