@@ -11,6 +11,9 @@ use keelhaul_protocol::{Time, log::StreamId};
 
 use crate::{Check, Log, Record, Violation, frontier::Frontier, record::Attempt, violation::require};
 
+/// How many ways to explain a log are tried. Giving up too soon can fail a good log, but never pass a bad one.
+const WALKS_MAX: usize = 64;
+
 /// The sequence numbers that each stream's numbers got, from 1 on.
 #[derive(Default)]
 pub(crate) struct Streams<'a>(BTreeMap<&'a StreamId, Vec<Seq>>);
@@ -47,7 +50,7 @@ pub(crate) fn check<'a>(record: &'a Record, log: &Log, seen: &Frontier) -> Resul
     let mut doubts: Vec<_> = record.submits.iter().filter(|attempt| attempt.is_in_doubt()).collect();
     // Of two that fit a place, the longer explains more, and the earlier is the more lenient.
     doubts.sort_by_key(|attempt| (std::cmp::Reverse(size(attempt)), attempt.sent));
-    let streams = walk(record, log, seen, doubts.clone(), &mut claims)?;
+    let streams = search(record, log, seen, &doubts, &mut claims)?;
     for attempt in doubts {
         backdate(attempt, &streams, &mut claims);
     }
@@ -105,24 +108,69 @@ fn claim<'a>(
     Ok(())
 }
 
-/// Goes through the log in order, explains each place that is unclaimed, and follows every stream.
+/// A place that attempts of different lengths fit: how many lengths, and which of them is taken.
+struct Fork {
+    count: usize,
+    taken: usize,
+}
+
+/// Walks until the whole log is explained. Traffic may repeat itself, so a long attempt that was never sequenced can
+/// fit the places of several short ones. That shows only later, and then the latest fork is taken another way.
+fn search<'a>(
+    record: &Record,
+    log: &Log,
+    seen: &Frontier,
+    doubts: &[&'a Attempt],
+    claims: &mut Vec<Option<Claim<'a>>>,
+) -> Result<Streams<'a>, Violation> {
+    let (acknowledged, mut forks, mut first_violation) = (claims.clone(), Vec::new(), None);
+    for _ in 0..WALKS_MAX {
+        match walk(record, log, seen, doubts.to_vec(), &mut forks, claims) {
+            Ok(streams) => return Ok(streams),
+            Err(violation) => _ = first_violation.get_or_insert(violation),
+        }
+        while forks.pop_if(|fork| fork.taken + 1 == fork.count).is_some() {}
+        let Some(fork) = forks.last_mut() else { break };
+        fork.taken += 1;
+        claims.clone_from(&acknowledged);
+    }
+    Err(first_violation.expect("at least one walk failed"))
+}
+
+/// Goes through the log in order, explains each place that is unclaimed, and follows every stream. It takes the
+/// `forks` that are known as they say, and adds those that it meets after them.
 fn walk<'a>(
     record: &Record,
     log: &Log,
     seen: &Frontier,
     mut doubts: Vec<&'a Attempt>,
+    forks: &mut Vec<Fork>,
     claims: &mut [Option<Claim<'a>>],
 ) -> Result<Streams<'a>, Violation> {
     let mut streams = Streams::default();
+    let mut forks_passed = 0;
     for (place, seq) in (1..=log.len() as u64).map(Seq).enumerate() {
         if claims[place].is_none() {
             let fits = |attempt: &Attempt| fit(attempt, &streams, &log[place..], &claims[place..]);
-            let fitting =
-                doubts.iter().enumerate().filter_map(|(index, attempt)| Some((index, fits(attempt)?)));
-            // Traffic may repeat itself, so an attempt that was sent long after this place was filled may fit it too.
-            // That one is taken only if no other fits, and the check of real time then says what is wrong with it.
-            let found = fitting.min_by_key(|&(index, _)| seq <= seen.before(doubts[index].sent));
-            let (index, applied) = found.ok_or_else(|| unexplained(record, seq, &log[place..]))?;
+            let mut fitting: Vec<_> = doubts
+                .iter()
+                .enumerate()
+                .filter_map(|(index, attempt)| Some((index, fits(attempt)?)))
+                .collect();
+            // An attempt that was sent long after this place was filled may fit it too. That one comes last, and if it
+            // is taken, the check of real time says what is wrong with it.
+            fitting.sort_by_key(|&(index, _)| seq <= seen.before(doubts[index].sent));
+            fitting.dedup_by_key(|&mut (index, applied)| size(doubts[index]) - applied);
+            let mut taken = 0;
+            if fitting.len() > 1 {
+                if forks_passed == forks.len() {
+                    forks.push(Fork { count: fitting.len(), taken: 0 });
+                }
+                taken = forks[forks_passed].taken;
+                forks_passed += 1;
+            }
+            let &(index, applied) =
+                fitting.get(taken).ok_or_else(|| unexplained(record, seq, &log[place..]))?;
             let attempt = doubts.remove(index);
             claim(attempt, (applied..size(attempt)).zip((seq.0..).map(Seq)), claims)?;
         }

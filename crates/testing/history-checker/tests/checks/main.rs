@@ -111,6 +111,18 @@ fn a_place_is_not_credited_to_a_later_request_in_doubt_while_an_earlier_one_expl
 }
 
 #[test]
+fn a_long_request_in_doubt_that_fits_by_chance_does_not_hide_those_that_explain_the_log() {
+    for (others, verdict) in [(&[0..1, 1..5][..], None), (&[0..1, 2..5], Some(Check::AllOrNone))] {
+        let found = after(|story| {
+            story.fail(None, 0..3, Code::OutcomeUnknown);
+            others.iter().for_each(|places| _ = story.fail(None, places.clone(), Code::OutcomeUnknown));
+            story.sequence(0..5);
+        });
+        assert_eq!(found, verdict, "{others:?}");
+    }
+}
+
+#[test]
 fn the_log_must_have_the_serial_results() {
     let wrong_throughout = |story: &mut Story| {
         story.submit(None, 0..1).answer.as_mut().unwrap()[0].1.amount.0 += 1;
