@@ -50,15 +50,7 @@ pub(crate) fn check<'a>(record: &'a Record, log: &Log, seen: &Frontier) -> Resul
     let mut doubts: Vec<_> = record.submits.iter().filter(|attempt| attempt.is_in_doubt()).collect();
     // Of two that fit a place, the longer explains more, and the earlier is the more lenient.
     doubts.sort_by_key(|attempt| (std::cmp::Reverse(size(attempt)), attempt.sent));
-    let streams = search(record, log, seen, &doubts, &mut claims)?;
-    for attempt in doubts {
-        backdate(attempt, &streams, &mut claims);
-    }
-    for (seq, Claim { sent, .. }) in (1..).map(Seq).zip(claims.into_iter().flatten()) {
-        let before = seen.before(sent);
-        require!(seq > before, RealTime, "{seq} was sent at {sent:?}, when {before} had been seen");
-    }
-    Ok(streams)
+    search(record, log, seen, &doubts, &claims)
 }
 
 fn size(attempt: &Attempt) -> usize {
@@ -121,18 +113,20 @@ fn search<'a>(
     log: &Log,
     seen: &Frontier,
     doubts: &[&'a Attempt],
-    claims: &mut Vec<Option<Claim<'a>>>,
+    acknowledged: &[Option<Claim<'a>>],
 ) -> Result<Streams<'a>, Violation> {
-    let (acknowledged, mut forks, mut first_violation) = (claims.clone(), Vec::new(), None);
+    let (mut forks, mut first_violation) = (Vec::new(), None);
     for _ in 0..WALKS_MAX {
-        match walk(record, log, seen, doubts.to_vec(), &mut forks, claims) {
+        let mut claims = acknowledged.to_vec();
+        let explained = walk(record, log, seen, doubts.to_vec(), &mut forks, &mut claims)
+            .and_then(|streams| check_real_time(seen, doubts, &streams, claims).map(|()| streams));
+        match explained {
             Ok(streams) => return Ok(streams),
             Err(violation) => _ = first_violation.get_or_insert(violation),
         }
         while forks.pop_if(|fork| fork.taken + 1 == fork.count).is_some() {}
         let Some(fork) = forks.last_mut() else { break };
         fork.taken += 1;
-        claims.clone_from(&acknowledged);
     }
     Err(first_violation.expect("at least one walk failed"))
 }
@@ -214,6 +208,23 @@ fn unexplained(record: &Record, seq: Seq, log: &Log) -> Violation {
         }
         _ => Check::ExactlyOnce.fails(format!("{seq} is in the log more often than sent: {transaction:?}")),
     }
+}
+
+/// No transaction may stand before one that had been seen when it was sent.
+fn check_real_time(
+    seen: &Frontier,
+    doubts: &[&Attempt],
+    streams: &Streams,
+    mut claims: Vec<Option<Claim>>,
+) -> Result<(), Violation> {
+    for attempt in doubts {
+        backdate(attempt, streams, &mut claims);
+    }
+    for (seq, Claim { sent, .. }) in (1..).map(Seq).zip(claims.into_iter().flatten()) {
+        let before = seen.before(sent);
+        require!(seq > before, RealTime, "{seq} was sent at {sent:?}, when {before} had been seen");
+    }
+    Ok(())
 }
 
 /// A stream's transaction may have come with an earlier attempt than the one that was acknowledged.

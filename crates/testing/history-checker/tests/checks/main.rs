@@ -123,6 +123,19 @@ fn a_long_request_in_doubt_that_fits_by_chance_does_not_hide_those_that_explain_
 }
 
 #[test]
+fn a_guess_that_leaves_a_place_to_a_request_that_was_sent_too_late_is_taken_back() {
+    for (earlier, verdict) in [(&[0..2, 0..1, 1..3][..], None), (&[0..2, 0..1], Some(Check::RealTime))] {
+        let found = after(|story| {
+            earlier.iter().for_each(|places| _ = story.fail(None, places.clone(), Code::OutcomeUnknown));
+            story.sequence(0..3);
+            story.submit(None, 10..11);
+            story.fail(None, 2..3, Code::OutcomeUnknown);
+        });
+        assert_eq!(found, verdict, "{earlier:?}");
+    }
+}
+
+#[test]
 fn the_log_must_have_the_serial_results() {
     let wrong_throughout = |story: &mut Story| {
         story.submit(None, 0..1).answer.as_mut().unwrap()[0].1.amount.0 += 1;
