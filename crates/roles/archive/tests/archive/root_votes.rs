@@ -54,6 +54,17 @@ fn a_false_root_is_outvoted_though_it_comes_first() {
 }
 
 #[test]
+fn a_false_root_of_the_catalog_is_outvoted_whoever_gives_it() {
+    for (liar, honest) in [(LIAR, HONEST), (HONEST, LIAR)] {
+        let (mut rig, next) = half_played();
+        vote(&mut rig, liar, &ShardRoots { catalog: [7; 32], ..next.clone() });
+        vote(&mut rig, honest, &next);
+        assert_all_headers_are_true(&mut rig);
+        assert!(rig.metric(0, "roots_contradicted_total") > 0);
+    }
+}
+
+#[test]
 fn a_tie_holds_up_the_batch_and_shows_in_the_health_until_it_is_broken() {
     let (mut rig, next) = half_played();
     vote(&mut rig, LIAR, &forged(next.clone()));
@@ -82,4 +93,15 @@ fn a_shard_with_one_copy_does_not_wait_for_a_second_vote_every_time() {
     rig.play(100);
     rig.world.run_for(Duration::from_millis(50));
     assert_eq!(rig.metric(0, "rooted_batch"), rig.position().batch.0);
+}
+
+#[test]
+fn a_second_vote_is_awaited_again_once_a_second_copy_has_been_heard() {
+    let (mut rig, next) = half_played();
+    let late = rig.script.roots[0].clone();
+    vote(&mut rig, HONEST, &late);
+    rig.play(100);
+    rig.world.run_for(Duration::from_millis(50));
+    assert_eq!(rig.metric(0, "rooted_batch"), next.batch.0 - 1);
+    assert_all_headers_are_true(&mut rig);
 }
