@@ -215,7 +215,9 @@ fn another_nodes_block_finishes_an_entry_that_is_any_part_of_the_way_executed() 
 /// The planners read a copy of the records, which must follow the state however that came to change.
 #[test]
 fn waves_after_another_nodes_block_or_a_restart_give_the_serial_results() {
-    for seed in 0..8 {
+    for seed in 0..16 {
+        // A log begins with its set-up, for which nothing is planned, so half the seeds first go further in.
+        let lead = if seed < 8 { 0 } else { ENTRY / 2 };
         let log = conflict::random(seed, 3 * ENTRY);
         let whole = check(&log, &[], seed);
         let mut state = State::genesis(Shard::WHOLE);
@@ -223,7 +225,7 @@ fn waves_after_another_nodes_block_or_a_restart_give_the_serial_results() {
         for (entry, block) in whole.blocks[..3].iter().enumerate() {
             let (mut done, end) = (entry * ENTRY, (entry + 1) * ENTRY);
             // The first two entries are left with a wave planned, and finished by other means.
-            while done < end && (entry == 2 || !engine.has_plans()) {
+            while done < end && (entry == 2 || done % ENTRY < lead || !engine.has_plans()) {
                 let offered = &log[done..end.min(done + 40)];
                 done += engine.step(&mut state, Seq(done as u64 + 1), offered, &[], vec![]).executed;
             }
