@@ -17,7 +17,7 @@ The first three fell on paper. The last is the virtual queue with its capacity m
 of results *is* the capacity. It predicts the wait of a transaction that has not been sent yet, so it does not wait for late answers.
 What is sent during a gap in the results is *excused*, and written off slowly.
 
-**In the model** (`cargo test -p keelhaul-gateway --test gateway admission:: -- --nocapture`; 10 simulated seconds, 200 brokers):
+**In the model,** which is the gateway's real code in front of a simulated cluster of fixed capacity (`cargo test -p keelhaul-gateway --test gateway admission:: -- --nocapture`; 10 simulated seconds, 200 brokers):
 
 | offered twice the capacity of | within 200 ms, as a share of capacity | the same in the first second | longest wait | before |
 |---|---|---|---|---|
@@ -27,21 +27,22 @@ What is sent during a gap in the results is *excused*, and written off slowly.
 
 Shares above 1 count what was sent in a second and answered just after it. Stalls of 200 to 800 ms at 80,000 a second cause no refusal.
 
-**What stays, and why.** `experiments/admission-ablations/run` switches each off, and one test then fails.
+**What stays, and why.** [A script](../experiments/admission-ablations/run) switches off each mechanism in turn, and a test then fails. These figures are from the model too, at commit `581fc9f`.
 
 | mechanism | without it | with it |
 |---|---|---|
-| excusing stalls | 12,296 refused after a stall of 300 ms | none |
-| the margin before shedding begins | 9,176 refused when the cluster slows for 100 ms | none |
-| a target that grows with the commit's time | 120 ms from the log, 348,256 confirmed under overload | 716,752 |
+| excusing stalls | 12,984 refused after a stall of 300 ms | none |
+| the margin before shedding begins | 11,328 refused when the cluster slows for 100 ms | none |
+| a target that grows with the commit's time | 120 ms from the log, 181,712 confirmed under overload | 719,520, though most after 200 ms |
 | the queue must stay too long for 30 ms | 6 refused when a burst meets a slow moment at a quiet gateway | none |
-| shedding a surge early | at 2,000,000 a second, the longest wait is 203 ms | 124 ms |
+| shedding a surge early | at 2,000,000 a second, the longest wait is 203 ms | 129 ms |
 | 64 transactions may always be in flight | 1,359 of 2,000 refused when results take 250 ms to come | none |
 | refusing what follows a refusal in its stream | it goes through the whole queue, only to be `out_of_order` | refused in the same instant |
-| widening the windows for a crowd | brokers who move from a failed gateway wait 91 ms | 24 ms |
-| one window for all heavy brokers | beside five floods, 11% of the others are answered within 50 ms | 98% |
+| [lending](../docs/shares.md#what-is-lent) to a broker's window | a broker with half the peak has 15,680 of 50,000 refused while results are slow | none |
+| one window for all heavy brokers | beside five floods, 91.6% of the others are answered within 50 ms, and the longest wait is 126 ms | 99.7%, and 59 ms |
+| dividing the idle time among heavy brokers | an honest broker with half the peak has 2,520 refused, in a run with a failover and an attack | none |
 
-The rising delay, the chronic delay, the oldest wait and the grace after a failover are gone. The surge went too, and [came back](#a-collapse-and-its-causes) with a test.
+Of the first design's triggers, the rising delay, the chronic delay and the oldest wait are gone, and so is its grace after a failover. The surge went too, and [came back](#a-collapse-and-its-causes) with a test.
 
 **Wrong guesses.**
 
@@ -100,7 +101,7 @@ with 1% of the packets lost. The test of the 30 ms shows it too, if its slow mom
 | 8,000,000 | 2,252,000 | 1,844, 2,397, 2,517 | 545 ms | 189 ms |
 | `close`, 900,000, where about 500,000 fit | 478,000 | 325, 529, 580 | 285 ms | 26 ms |
 
-The runs followed each other on one cluster, with no election. So `plain` keeps nine tenths in every second, but **refusals take longer than the 50 ms of T8,** a few percent are confirmed late, and the first second of `close` falls short.
+The runs followed each other on one cluster, with no election. So `plain` keeps nine tenths in every second, but **refusals take longer than the 50 ms of [the target](../docs/performance.md#the-targets),** a few percent are confirmed late, and the first second of `close` falls short.
 A refusal's time includes the load's tick of 16 ms and its own delay in sending, which reached 44 ms with 15 threads on its one machine of 8 cores. At 3,000,000 and 4,000,000 offered, refusals took 25 to 35 ms in most seconds of the quieter runs.
 
 **On one quiet machine** of 32 cores, with two gateways and its files in memory, the highest rate is also about 3,000,000. These are three runs of each commit in turn, of
@@ -111,7 +112,7 @@ A refusal's time includes the load's tick of 16 ms and its own delay in sending,
 | twice that rate | 3,308; 3,316; 3,222 | 3,605; 3,416; 3,471 | 30, 28, 32 | 39; 3,111; 3,140 |
 | three times | **22**; 3,154; 2,207 | 65; 2,950; 1,472 | 881, 33, 49 | 1,139; 29; 1,670 |
 
-There T8 holds in all three runs. **At three times the highest rate, one run in three still collapsed,** with results after 4 s, so the third cause is at best a part of it. We suspect the next paragraph's.
+There the target holds in all three runs. **At three times the highest rate, one run in three still collapsed,** with results after 4 s, so the third cause above is at best a part of it. We suspect the one that the next paragraph describes.
 
 **On one machine that was itself starved** by other work, several times the highest rate still left almost nothing in time. Repeated stalls were excused there, and shedding began only at a delay of 2 s. We tried not excusing a queue that
 goes on growing. In the model it gained only 956 against 880 ms, and we left it out.
