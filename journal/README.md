@@ -1,32 +1,147 @@
 # The journal
 
-One file for each key decision: the problem, how we knew, what we tried, the numbers, the wrong guesses, the choice.
+One file for each key decision: the problem and how we knew of it, the options with their numbers, the wrong guesses, and the choice.
+An entry is a record, and its figures are those of its day. [The architecture](../docs/architecture.md) and [Performance](../docs/performance.md) say what holds now.
+An entry that has been overtaken says so at its top, and links to its successor. Designs that lost are kept, runnable, in [experiments/](../experiments/README.md).
 
-| about | entries |
-|---|---|
-| speed | [The baseline](baseline.md) · [Where the time went](where-the-time-went.md) · [Making room on the resolver's thread](the-resolvers-thread.md) · [Executing on all of the resolver's cores](parallel-execution.md) · [Overlapping the waves](overlapping-waves.md) · [Measuring waits](measuring-waits.md) · [The everyday wait](the-everyday-wait.md) |
-| execution | [The resolver holds the whole state](whole-state-resolver.md) · [Which resolver works](which-resolver-works.md) · [Two active resolvers](two-active-resolvers.md) · [Guarded deltas](guarded-deltas.md) · [Sending chunks out, and hedging them](dispatching-chunks.md) · [Shards and reads](shards-and-reads.md) · [Re-running conflicts](rerunning-conflicts.md) · [Misleading the executors](misleading-the-executors.md) · [Running each rule twice](running-rules-twice.md) · [Running rules](running-rules.md) · [The slowest rule](slowest-rule.md) |
-| the state | [One cache line an account](state-layout.md) · [A quad tree that keeps no leaves](state-commitment.md) |
-| the log | [Which Raft library](raft-library.md) · [The log's files](log-files.md) · [Restarting without trusting the disk](restarting-without-trusting-the-disk.md) · [Routing round a broken link](routing-round-a-broken-link.md) · [Faster failover](faster-failover.md) · [The registry is a fold over the log](the-registry.md) · [Thirteen million streams](thirteen-million-streams.md) |
-| gateways | [One port for HTTP and gRPC](one-port.md) · [Strangers](strangers.md) · [Stolen certificates](stolen-certificates.md) · [Pinning the formats](pinning-formats.md) · [Resending safely](resending-safely.md) · [A gateway that lags](a-gateway-that-lags.md) · [Telling overload from a stall](telling-overload-from-a-stall.md) · [One broker against the rest](one-broker-against-the-rest.md) · [Brokers' shares](brokers-shares.md) · [Overload by Little's law](overload-by-littles-law.md) · [An outsider's attacks](an-outsiders-attacks.md) |
-| archives | [Archives hold the same bytes](archive-files.md) · [Checkpoints without the state](archive-checkpoints.md) · [Two workers for the archive](archive-workers.md) · [The store is the backup](the-store-is-the-backup.md) · [Falling back](falling-back.md) · [A day's backlog](a-days-backlog.md) |
-| history | [History in the store](history-in-the-store.md) · [Legs without storing them](legs-without-storing-them.md) · [The feed](the-feed.md) · [A description of the API that is true](a-true-description.md) |
-| settlement | [A codec that learns](codec.md) · [Posting without memory](posting.md) · [How the base ledger keeps time](base-ledger.md) · [The audit and the referee](audit-and-referee.md) · [Auditing from snapshots](auditing-from-snapshots.md) · [Noticing a restored copy](noticing-a-restored-copy.md) · [Reads and restarts of the ledger](ledger-reads-and-restarts.md) |
-| processes | [One thread for a role](the-runtime.md) · [Following the bottleneck](cheaper-transactions.md) · [What health means](what-health-means.md) · [Leaving no process behind](leaving-no-process-behind.md) · [Killing nodes from the console](killing-nodes-from-the-console.md) |
-| testing | [Simulating the cluster](simulating-the-cluster.md) · [Faults on real processes](faults-on-real-processes.md) · [Bugs that the tests found](bugs-found.md) · [The independent check](independent-check.md) · [Tests that fail rarely](tests-that-fail-rarely.md) |
+If you read only a few, read these, in this order:
 
-The records of version 0.1 are here too: [its measurements](first-measurements.md), and [its independent check](first-independent-check.md).
-An entry uses the words of its day. Older ones say *on duty* and *spare* for active and standby, *judge* for validator, *scout* for read predictor,
-*patience* for timeout, *enclosed* for inlined, *habits* for access patterns, *the door* for a gateway's admission, and *dear* for expensive.
+1. [The resolver holds the whole state](whole-state-resolver.md): why only rules are executed speculatively.
+2. [Guarded deltas](guarded-deltas.md): why a hot account costs nothing.
+3. [Two active resolvers](two-active-resolvers.md): doing work twice in place of detecting failures.
+4. [Restarting without trusting the disk](restarting-without-trusting-the-disk.md): where Keelhaul is stricter than Raft.
+5. [Posting without memory](posting.md): how each batch reaches the ledger exactly once.
+6. [Brokers' shares](brokers-shares.md): keeping one broker from delaying the others.
 
-Designs that lost are kept, runnable, in [experiments/](../experiments/README.md).
+## All entries
+
+**Executing transactions**
+
+- [The resolver holds the whole state, and executors return traces](whole-state-resolver.md)
+- [Guarded deltas, against naive speculation](guarded-deltas.md)
+- [Two active resolvers](two-active-resolvers.md)
+- [Sending chunks out, and hedging them](dispatching-chunks.md)
+- [How many shards, and who reads](shards-and-reads.md)
+- [Re-running conflicts: one at a time, or side by side](rerunning-conflicts.md)
+- [Executing on all of the resolver's cores](parallel-execution.md) (the rival designs)
+- [Overlapping the waves](overlapping-waves.md) (the one in use)
+- [Which resolver works](which-resolver-works.md) (replaced)
+
+**Rules**
+
+- [Running rules: a metered copy in native code, with an interpreter behind it](running-rules.md)
+- [The slowest rule for its cost, and a watchdog over native code](slowest-rule.md)
+- [Running each rule twice](running-rules-twice.md)
+- [Misleading the executors](misleading-the-executors.md)
+
+**The state**
+
+- [One cache line an account](state-layout.md)
+- [A quad tree of accounts that keeps no leaves](state-commitment.md)
+
+**The log**
+
+- [Which Raft library, and how it is driven](raft-library.md)
+- [The log's files, and what a bad checksum means](log-files.md)
+- [Restarting without trusting the disk](restarting-without-trusting-the-disk.md)
+- [Routing round a broken link](routing-round-a-broken-link.md)
+- [Faster failover](faster-failover.md)
+- [The registry is a fold over the log](the-registry.md)
+- [Thirteen million streams](thirteen-million-streams.md)
+
+**Gateways and clients**
+
+- [One port for HTTP and gRPC](one-port.md)
+- [Resending safely](resending-safely.md)
+- [A gateway that lags](a-gateway-that-lags.md)
+- [Overload by Little's law](overload-by-littles-law.md)
+- [Telling overload from a stall](telling-overload-from-a-stall.md) (replaced)
+
+**Security**
+
+- [Brokers' shares](brokers-shares.md)
+- [An outsider's attacks](an-outsiders-attacks.md)
+- [Strangers: a budget for each kind of caller, enforced by closing connections](strangers.md)
+- [What a stolen certificate is worth](stolen-certificates.md)
+- [One broker against the rest](one-broker-against-the-rest.md) (partly replaced)
+
+**Archives and recovery**
+
+- [Archives hold the same bytes](archive-files.md)
+- [Checkpoints without the state](archive-checkpoints.md)
+- [Two workers for the archive](archive-workers.md)
+- [The store is the backup](the-store-is-the-backup.md)
+- [An archive falls back when nobody can mend it](falling-back.md)
+- [A day's backlog](a-days-backlog.md)
+
+**History**
+
+- [History in the store](history-in-the-store.md)
+- [Legs without storing them](legs-without-storing-them.md)
+- [The feed](the-feed.md)
+- [A description of the API that is true](a-true-description.md)
+
+**Settlement**
+
+- [A codec that learns the traffic](codec.md)
+- [Posting without memory](posting.md)
+- [How the base ledger keeps time](base-ledger.md)
+- [Reads and restarts of the base ledger](ledger-reads-and-restarts.md)
+- [What the audit executes, and when the referee does](audit-and-referee.md)
+- [Auditing from snapshots](auditing-from-snapshots.md)
+- [Noticing that the venue was restored from an earlier copy](noticing-a-restored-copy.md)
+
+**Running a cluster**
+
+- [One thread for a role and all its links](the-runtime.md)
+- [What health means](what-health-means.md)
+- [Pinning the formats](pinning-formats.md)
+- [Leaving no process behind](leaving-no-process-behind.md)
+- [Killing nodes from the console](killing-nodes-from-the-console.md)
+
+**Speed**
+
+- [Measuring waits so that they cannot flatter](measuring-waits.md)
+- [The everyday wait](the-everyday-wait.md)
+- [Following the bottleneck, outside the resolver](cheaper-transactions.md)
+
+**Testing**
+
+- [Simulating the whole cluster](simulating-the-cluster.md)
+- [Faults on real processes](faults-on-real-processes.md)
+- [The independent check of version 0.2](independent-check.md)
+- [Bugs that the tests found](bugs-found.md)
+- [Tests that fail rarely](tests-that-fail-rarely.md)
+
+**The records of version 0.1**
+
+- [The baseline](baseline.md)
+- [Where the time went](where-the-time-went.md)
+- [Making room on the resolver's thread](the-resolvers-thread.md)
+- [The first version's measurements](first-measurements.md)
+- [The first version's independent check](first-independent-check.md)
+
+## Reading an entry
+
+- A figure such as "80,000 a second" counts transactions. `close`, `heavy`, `plain`, `flat`, `chain` and `storm` are [the workloads](../docs/workloads.md).
+- *The reference cluster*, and the targets T1 to T13, are described in [Performance](../docs/performance.md).
+- *The first version* is 0.1, commit `84378d3`. *The contract* is [the specification of transactions](../docs/transactions.md).
+- "A load of 50", said of a machine, is its load average. Many runs shared a machine with other work, and say so.
+- [The architecture's terms](../docs/architecture.md#terms) apply, but older entries use some older words:
+
+| then | now | then | now |
+|---|---|---|---|
+| on duty, spare | active, standby | scout, habits | read predictor, access patterns |
+| judge, upheld | validator, validated | forecast, tactic | cost estimate, speculation policy |
+| beat, patience | heartbeat, timeout | enclosed | inlined |
+| the door | a gateway's admission | dear | expensive |
 
 ## The main job
 
 A broker submits transfers and trades, and gets each one's durable result.
 
 **The target.** At the market close, 80,000 transactions a second over 3,000,000 accounts, the slowest 1% wait at most
-50 ms, and nobody waits over 200 ms, also while a machine fails. After that comes the highest rate at which the wait
+25 ms (it was 50 for version 0.1), and nobody waits over 200 ms, also while a machine fails. After that comes the highest rate at which the wait
 stays within 200 ms. [docs/performance.md](../docs/performance.md) lists every target with what was measured.
 
 ## What we took from Block-STM

@@ -19,7 +19,7 @@ less than on a disk.
 | | |
 |---|---|
 | refused because of the backlog | none. It was built at 1,300,000 a second, and 5% was refused for other causes. |
-| its size | 5.9 GB of the budget; 7.3 GB on a sequencer, 10.6 GB on an archive, 17 GB in the store |
+| its size | 5.9 GB of the budget; 7.3 GB on a sequencer, 10.6 GB on an archive, 17 GB in the store, which had not caught up |
 | the close at 40,000 and 80,000 a second, on top of it | median 6 ms, 99th percentile 20 ms, none refused |
 | from a kill under load until healthy | gateway and sequencer 0.1 s, archive 1.4 s, executor 3.1 s, resolver 7.1 s, poster 25.5 s |
 | a start of everything | serving after 22 s, all healthy after 27 s |

@@ -1,5 +1,7 @@
 # A gateway that lags
 
+*The client still judges gateways in this way. But gateways [no longer compare themselves](routing-round-a-broken-link.md), and the timings [are shorter](faster-failover.md#losing-a-gateway-and-a-site) than in the runs below, which are of version 0.1.*
+
 ## The problem
 
 A run of the close on the reference cluster had a p99 of 60 ms, where 50 is the target, and no node was busy. One sequencer spent half of its time in fsync, so we first blamed the disks.
@@ -10,8 +12,8 @@ But it was a follower, and the gateways' own histograms told another story:
 | transactions that took over 30 ms there | 0.24% | **11.27%** | 0.47% | 0.35% |
 | time that its machine lost to other tenants | 0% | **34%** | 0% | 1% |
 
-It stalled for up to 22 ms at a time. That is far from the 70 ms of silence at which clients left. And gateways [compare](which-resolver-works.md#the-other-roles) their *quickest* round trip with
-another's slowest, so that hiccups move nobody, and this was all hiccups. One gateway in four is plenty to set the slowest 1%.
+It stalled for up to 22 ms at a time. That is far from the 70 ms of silence at which clients left. And gateways [compared](which-resolver-works.md#the-other-roles) their *quickest* round trip with
+another's slowest, so that hiccups moved nobody, and this was all hiccups. One gateway in four is plenty to set the slowest 1%.
 
 ## The choice
 
@@ -45,7 +47,7 @@ That was measured only on one machine, with two gateways, alternately and three 
 | no fault | 10 to 26 | 11 to 23 |
 
 Since [gateways stopped comparing themselves](routing-round-a-broken-link.md), the client adds each gateway's round trip to the leader to its own, pings every
-10 ms, and leaves a silent gateway after 40.
+10 ms, and leaves a silent gateway after 25.
 
 ## What it costs
 

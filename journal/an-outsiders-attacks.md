@@ -41,7 +41,7 @@ build and the new ones of a development build, so only large differences mean an
   Asking for them singly is 64 times less work, and *did not help*: legs still took 4.4 s, since the attacker named three million a second.
   Now the gateway asks once where accounts are open at all.
 
-## What remains open
+## What remained open
 
 This was the state then. Brokers' and strangers' processor time and bandwidth [have since been given shares](brokers-shares.md#a-gateways-threads-and-bandwidth), and that entry has these attacks on separate machines.
 

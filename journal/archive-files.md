@@ -1,5 +1,7 @@
 # Archives hold the same bytes
 
+*This design stands. Version 0.2 added two more sources for a repair: [the backup](the-store-is-the-backup.md), and [the log itself](falling-back.md).*
+
 **The problem.** An archive holds history that soon exists nowhere else. It must come back from an empty disk, an old
 disk, a torn write and a flipped bit, in any of its files, and all three archives may be damaged at once.
 
@@ -35,5 +37,5 @@ one read of 16 KiB.
 fetched 155 MB and was current when next looked at, 3.5 s later. The executor had loaded its shard 0.6 s after it started.
 A bit flipped in another archive's history was found by the scrub and mended within 4 s. Nothing was refused; p99 was 33 ms.
 
-**Left open.** The file of headers is never pruned: 216 bytes a batch, 9 MB a day. A history record that is damaged on
-all three archives is not rebuilt from the sequencers' log, even while that still holds it.
+**Left open.** The file of headers is never pruned: 216 bytes a batch, 9 MB a day. In version 0.1, a history record that was damaged on
+all three archives was lost, even while the sequencers' log still held it.

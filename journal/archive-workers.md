@@ -50,7 +50,7 @@ In the same runs an executor took 211 to 225 ns for each of the cluster's transa
 
 - Versions were found through a hash table, and taken out of it as they were folded. They now hang in a fixed number of chains, which
   nothing is taken out of, and are folded in handfuls with prefetching. That gave 148 ns.
-- Stale families were a hash set, and are now bits. That gave the rest.
+- The groups of accounts that need hashing again were a hash set, and are now bits. That gave the rest.
 - Each slice of a chunk used to be followed by a slice of hashing. Hashing now waits while any chunk can run, until it is 200 ms late,
   and its slices are half as long. A test shows the order. The machine was too busy to show what it does to a chunk's wait.
 
@@ -61,7 +61,7 @@ are `three-machines-80k-*`). The same transfers on one machine, with the old pro
 
 We first blamed the seal, which has that period. But in all three runs the moments fade within eight seconds, and trials at 128,000
 and 256,000 later on, with more to hash at each seal, had a p99 of 16 and 29 ms. What is special about the first eight seconds is that
-the resolvers' heaps grow, while their shelves fill.
+the resolvers' heaps grow, while their buffers of blocks fill.
 
 Our best guess is the virtual machine. Ours hands freed memory back to its host in passes that are also 2 s apart
 (`page_reporting_delay_ms`), and these runs took turns with TigerBeetle and its cache of 24 GiB. Freeing a few GiB here did not stall a

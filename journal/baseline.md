@@ -1,5 +1,7 @@
 # The baseline
 
+*This is the starting point against which version 0.1 was tuned. Version 0.2 is compared with version 0.1, commit `84378d3`, in [Performance](../docs/performance.md).*
+
 The first commit at which the cluster and settlement both worked from start to finish is
 `690c31417b73eee51fbf0fdcb06101ef823e123d`. Older pages call it "the baseline". Nothing had been tuned.
 
@@ -12,6 +14,6 @@ Its first figures, on the reference cluster ([the first measurements](first-meas
 | `heavy`, 12 s | 250,000 | all | 36.4 ms | 79.4 ms | 100 ms |
 | `plain`, 12 s | 1,000,000 | 840,139 a second | 106 ms | missed | |
 
-So the design met the main target before any tuning, and the later work did not visibly improve that number: it is still 36 to 39 ms,
+So the design met the main target before any tuning, and the later work did not visibly improve that number: it was still 36 to 39 ms in version 0.1,
 though measured while the shared machines were noisier. What it bought was capacity, conflicts in groups, and behaviour under faults.
 The two are compared alternately, three runs each, in [benchmarks/results/first-version/one-machine.txt](../benchmarks/results/first-version/one-machine.txt).

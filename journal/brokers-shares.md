@@ -2,7 +2,7 @@
 
 **The problem.** One key could stop the venue. Admission counted transactions, while the scarce things are execution time, ledger
 bytes, state and the resolver's thread. We knew from attacks on version 0.1, which `keelhaul attack` now repeats.
-[The guide](../docs/shares.md) says what was built. This is why.
+[The guide](../docs/shares.md) says what was built, and defines a broker's *window*, *pace* and *overrun*. This is why it was built so. *The model* below is the gateway's real code in front of a simulated cluster.
 
 ## Execution
 
@@ -16,7 +16,7 @@ second. So no reservation by `cost_max` alone both serves that broker and protec
 
 | option | what became of it |
 |---|---|
-| abort a request that overruns a budget, as gas does | On paper only. It alone would remove the first strike altogether. But sequence numbers are given out before execution, and an abort would renumber everything behind it. A budget in cost would also still leave the hundredfold range of time. |
+| abort a request that overruns a budget, as gas does | On paper only. It alone would remove the *first strike*, the stall that an attacker causes before it is found out. But sequence numbers are given out before execution, and an abort would renumber everything behind it. A budget in cost would also still leave the hundredfold range of time. |
 | make the slowest rule faster | On paper only. It waits for the cache at every instruction, in native code too. |
 | a fixed price for each unit of cost | On paper only. It either strangles honest brokers or lets attackers through. |
 | shrink a broker's window when results are late, as TCP Vegas does | Kept only for the count of transactions. For rules it cannot tell who caused the delay. |
@@ -26,7 +26,7 @@ second. So no reservation by `cost_max` alone both serves that broker and protec
 
 Each of the four has one job.
 
-- **The bound** adds up a rule's instructions, and takes for each loop the time of all of them over the cost of the cheapest way round. The stress charge gets 1.05 ns a unit
+- **The bound** adds up a rule's instructions, and takes for each loop the time of all of them over the cost of the cheapest way round. The benchmarks' rule, `stress-charge.wat`, gets 1.05 ns a unit
   in place of 12, so the 300 calls can take 100 ms, and a fixed window of 150 ms serves that broker. [The search for the slowest rule](slowest-rule.md#a-bound-for-each-rule) checks it.
 - **The window** holds whatever a broker has done before, so there is nothing to earn. The venue needs none for its rules, so the constant that widened its window a hundredfold is gone.
 - **The pace** bounds sustained use. Being a rate, it does not care how long results take.
@@ -41,7 +41,7 @@ Overrun is charged by the broker's own time in flight and never by the clock, so
 ### A resend that is too large
 
 The limit on a request used to grow with the window. So a request could be taken, get no answer, and be `too_large` at the next gateway for ever. That kept the
-interface's promise, which is that a request that *was applied* gives its results again: a gateway looks a request up before it refuses it, and says `unavailable` if it
+API's promise, which is that a request that *was applied* gives its results again: a gateway looks a request up before it refuses it, and says `unavailable` if it
 cannot. But it left the broker to send pieces to learn its fate. The limit is now the same at every gateway and at all times. The exceptions are a change of rule in between,
 and 16 long calls that were taken because the venue was quiet.
 
@@ -58,7 +58,7 @@ and we took its answer (Choudhury and Hahne's dynamic thresholds): each may hold
 stops at 39% of the budget and five at 76%, and the others are never refused. An outside check then found a broker with 21 bytes told
 that it was over its share, when others had filled the rest. An equal part of the budget for each of 200 was no cure, as the check had few brokers. So a broker may now always hold an eighth of what the others do.
 
-New state is counted by the engine, as balances that leave or reach 0. Counting transfers at the door instead could not tell dust from trade.
+New state is counted by the engine, as balances that leave or reach 0. Counting transfers at the gateway instead could not tell dust from trade.
 
 ## Reads
 

@@ -1,5 +1,8 @@
 # Bugs that the tests found
 
+These are the bugs that tests, long runs and reading found, in both versions, with the test that now guards against each where there is one. Those that cost only speed are in
+[Where the time went](where-the-time-went.md), and those that [the independent check](independent-check.md) found in version 0.2 are in its own entry.
+
 ## In the replicated log
 
 None of these lost or changed an entry.
@@ -7,7 +10,7 @@ None of these lost or changed an entry.
 - **A resignation overtaken.** A leader that could not hear resigned, but its last append arrived afterwards and
   renewed its followers' loyalty: failover took 210 ms, not 110. Found by `a_leader_that_cannot_hear_is_replaced`.
   Followers now remember which term was resigned.
-- **Endless courtesy.** Two replicas stood at the same instant, and each withdrew for the other, for ever.
+- **Endless courtesy.** Two replicas campaigned at the same instant, and each withdrew for the other, for ever.
   Found by storm 6744. The lower id now goes on.
 - **A hole that nobody saw.** A header was lost among a file's pruned entries, which hid the live ones after it
   without marking them for repair. Found by storm 4406. The file is now begun afresh at the pruned point.
@@ -24,9 +27,9 @@ None of these lost or changed an entry.
 
 ## In the gateway
 
-None of these gave a wrong answer.
+None of the first three gave a wrong answer.
 
-- **Resends that overtook each other.** On a network that reorders, a gateway's line into the log starved, and requests
+- **Resends that overtook each other.** On a network that reorders, a gateway's proposals to the log starved, and requests
   ended in `outcome_unknown` with every node well. Found by `an_acknowledged_request_is_in_the_log_once_and_a_refused_one_never`.
   Resent bundles now share a message.
 - **Youngest before oldest.** After a failover each gateway sent all that it held at once, which added 140 ms to the
@@ -45,6 +48,9 @@ though the archives had its results. A gateway now looks for repeats among the r
 `a_repeat_that_was_sent_just_as_the_majority_was_lost_gets_its_results`. That fix brought a wrong answer of its own, which 2 of
 10,000 seeds found: a request that had itself been applied, and then pruned, was told `already_applied`. It now stays in doubt:
 `a_request_that_was_given_up_is_not_refused_for_the_numbers_that_it_used_itself`.
+
+A long run of the simulation found one more:
+
 - **A repeat that was answered after 5.6 s** (seed 1052678). Looking up its old part took four seconds, and its new part then began a full wait in its broker's queue.
   It is now refused as `unavailable` if that wait could outlast its deadline.
 
@@ -62,6 +68,9 @@ Reading the [workers'](archive-workers.md) code found two more, each of which ne
 - **History released before its sync.** An archive that adopted a peer's checkpoint never synced the segments under it that it had
   just stored itself. It now syncs them first.
 - **A failed sync that nobody heard of.** Giving up a compaction threw its error away, and the transfer could then trust the same file.
+
+A long run of the simulation found two more:
+
 - **A repair that no peer could supply** (seeds 1086211 and 1086762). A bit flipped in one archive's history or headers before the other two had caught up, so all three
   asked each other for that record for ever. Nothing was lost, since the backup held it, but a repair never looked there. It now does once every peer has been asked in vain.
 - **A damaged block that nobody made again** (seed 1069877). The only archive that was up to date had a flipped bit in the writes after its checkpoint, so the others could not follow it,
@@ -83,7 +92,7 @@ The fault tests found nothing here. A run at real timing did:
   started, and nothing was pruned. No answer was wrong. Brokers now have a line of their own, where repeated and stale
   lookups are dropped unworked. Freezing both resolvers twice for 5.5 s at 40,000 a second stopped roots for over 12 s
   afterwards; now they go on. The tests are in `crates/roles/archive/src/server/request_queue.rs`.
-- **Recalls that took quadratic time.** One chaos run took 18 s to heal at only 2,000 a second. Looking for the cause, we
+- **Lookups of repeats that took quadratic time.** One chaos run took 18 s to heal at only 2,000 a second. Looking for the cause, we
   found that after an outage one entry of the log holds thousands of requests, and was read and decoded again for each that
   was resent. An archive now keeps those entries while brokers are in line. With both gateways killed after a 4 s freeze, an
   archive gave about 50,000 answers from 60 MB of reads, where it had given 10,000 from 900 MB, in about the same CPU time.
@@ -109,7 +118,7 @@ Neither gave a wrong answer. [Simulating the cluster](simulating-the-cluster.md)
 
 ## In the resolvers' duty
 
-None gave a wrong answer. The standby has since [gone](two-active-resolvers.md), and these with it.
+In version 0.1 one resolver was active, or *on duty*, and the *spare* stood by. None of these gave a wrong answer. The standby has since [gone](two-active-resolvers.md), and these with it.
 
 - **Giving way to a laggard.** Both resolvers were killed for 12 s, at 40,000 a second. One was back and serving when the other
   finished loading, took its own pause for the first one's silence, and went on duty 300,000 transactions behind. The first gave
@@ -128,7 +137,6 @@ None gave a wrong answer. The standby has since [gone](two-active-resolvers.md),
   was left, and the page came back empty, which means "the end". The first run of a page is now always read.
 - **An archive that stayed with a slow resolver.** It followed the spare's offer of blocks for as long as anything came, even once the
   spare had fallen behind and stopped offering. Found by reading.
-- The faults that cost only speed are in [where-the-time-went.md](where-the-time-went.md).
 - **A refusal that only one end saw.** A node with the wrong secret could hang up before it had sent its own proof, so the other end
   logged nothing, and a test that waits for that failed now and then. The proof now goes out first.
 - **A pruned repeat, sent just as the majority was lost, got `outcome_unknown`** and not `already_applied`: once in 217 repeats of the independent check.

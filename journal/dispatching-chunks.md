@@ -1,6 +1,6 @@
 # Sending chunks out, and hedging them
 
-*This entry describes version 0.1. In version 0.2 [either resolver may send a chunk](two-active-resolvers.md), and does so [before its entry is committed](the-everyday-wait.md).*
+*A chunk is a group of transactions that a resolver sends to one executor. The design is that of version 0.1, and the table has today's figures. In version 0.2 [either resolver may send a chunk](two-active-resolvers.md), and does so [before its entry is committed](the-everyday-wait.md).*
 
 **The problem.** The resolver executes in sequence order, so one chunk that is late holds up every transaction behind it. Any of 64
 executors may be slow, paused or gone. Yet nobody should wait over 200 ms, also while a machine fails.
@@ -15,7 +15,7 @@ The code is in [dispatch/](../crates/roles/resolver/src/dispatch/mod.rs).
 
 | question | answer | why |
 |---|---|---|
-| What goes out? | A transaction whose rules are forecast to cost 2,000 instructions or more. | Anything less is cheaper to run than to send. Sending everything is [the design that lost](guarded-deltas.md). |
+| What goes out? | A transaction whose rules are expected to cost 2,000 instructions or more. | Anything less is cheaper to run than to send. Sending everything is [the design that lost](guarded-deltas.md). |
 | How large is a chunk? | 5,000,000 instructions while half of the executors are idle, rising to 90,000,000 as all get a queue. One that is not full goes at once. | Small chunks are done soonest, and large ones cost the fewest messages. |
 | Who gets it? | The executor that should return it first, by its measured speed and lateness, in this site if it has room. One chunk in 16 goes to the one that has been idle longest. | Every result waits for the slowest chunk before it. The others must still be measured. |
 | How many may one have? | Two, or three with a hedge or a repair. | It runs one while it fetches for the other. |
@@ -53,7 +53,7 @@ The figures are single runs on the reference cluster, and come from the entries 
 - **Oldest first was the wrong order for an executor.** A resolver that came back from a pause sent chunks that were long settled, and those
   [went ahead of the ones that mattered](where-the-time-went.md#two-collapses-that-only-the-final-runs-showed). There were refusals after 3 of 9
   such faults, and after none of 7 once those chunks went last.
-- **The forecast must outlive a takeover.** Without it every rule counts as dear, so a new resolver cut chunks of 24 transactions, and
+- **The estimate of costs must outlive a takeover.** Without it every rule counts as expensive, so a new resolver cut chunks of 24 transactions, and
   [the rate collapsed](shards-and-reads.md).
 
 `cargo test -p keelhaul-resolver --test engine` runs the dispatcher on a network that loses and delays, and with every executor paused.

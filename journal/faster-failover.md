@@ -1,6 +1,6 @@
 # Faster failover
 
-The sections up to [the reference cluster](#on-the-reference-cluster) are the first attempt, which missed. [The second](#tracing-a-failover) replaced several of its mechanisms.
+*There were two attempts. The sections up to [the reference cluster](#on-the-reference-cluster) are the first, which missed its targets. [The second](#tracing-a-failover) replaced several of its mechanisms, and [its results](#where-the-second-attempt-ended) come last.*
 
 ## The problem
 
@@ -8,7 +8,7 @@ The promise is 200 ms for each transaction. In the first version, losing the lea
 
 ## Where it was measured
 
-The reference cluster could not be had, so its roles were folded onto five virtual machines, 2 to 3 ms apart. Each of two sites had one machine of 8 cores with two
+The roles of the reference cluster were folded onto five virtual machines, 2 to 3 ms apart. Each of two sites had one machine of 8 cores with two
 sequencers, six executors and a ledger, and one with two gateways, a resolver, an archive and a poster. A third had a sequencer, an archive and a ledger on 4 cores.
 The load was `close` at 80,000 a second. The machines are noisy: with no fault, the longest wait of a second was often 30 to 70 ms. These runs were not checked against `replay`, and
 the first version was not run beside them. Faults were signals, routes that drop packets, and partitions of the network. There were three runs, on new machines each time, and
@@ -46,13 +46,13 @@ The three went in together, so we cannot say which did most.
 The leader spends a third or more of its time in fsync, and takes in nothing meanwhile. We were sure that a second thread would help, and that batches could then be 0.5 ms apart.
 We built it, and it was in the program for the second and third runs. Only then did we run it against the old way: three venues on the same machines, in turn, for 5 s each.
 
-| p50 and p99 in ms | first round | second | third |
+| p50 and p99 in ms | first pass | second | third |
 |---|---|---|---|
 | beside the thread, 0.5 ms | 17.9, 78 | 16.8, 37 | 13.3, 58 |
 | on the thread, 0.5 ms | 22.5, some refused | 12.1, 31 | 9.9, 30 |
 | **on the thread, 2 ms** | 13.2, some refused | 12.4, 24 | 11.4, 26 |
 
-The first round was each venue's first load at this rate. The order was always the same, and so the comparison is weak, but it shows no gain, and the simpler design stays. A likely cause is that a leader
+The first pass was each venue's first load at this rate. The order was always the same, and so the comparison is weak, but it shows no gain, and we went back to the simpler design. ([A fuller form](#the-leaders-disk-again) won later.) A likely cause is that a leader
 that waits for its disk makes larger batches, and on these machines every packet is costly. A lone proposal never waits for the gap. [The loser](../experiments/leader-sync/README.md) is kept.
 
 ## What came of it
@@ -89,12 +89,12 @@ At 40,000 its p99 was 42 and 37 ms, against a target of 30. Killing every proces
 
 ## On the reference cluster
 
-The full cluster could be had only at the very end, and [there](../docs/performance.md#failures) the leader's loss cost 211 to 340 ms, and once 17,411 refusals. Each election was over in
-60 to 110 ms, but the slowest bundles were committed only after 150 to 270. So most of the time goes to a new leader of two cores working off what piled up. That is the thing to attack next.
+On the full cluster, the leader's loss cost 211 to 340 ms, and once 17,411 refusals. Each election was over in
+60 to 110 ms, but the slowest bundles were committed only after 150 to 270. So most of the time goes to a new leader of two cores working off what piled up.
 
 The logs showed two things that made it worse. In two of five failovers, the new leader resigned within 0.4 s because its followers found it slow, and its successor resigned too. And the refusals were all
-of the venue's own trades, for its share of execution. Now a follower excuses a new leader's first second, and the venue's window is ten times as wide. The same faults then cost 118 to 207 ms in four
-cases, and about 370 ms with 420 refusals in the fifth. That is one run before and one after, with both changes together, so it is weak evidence, and neither change has a test of its own.
+of the venue's own trades, for its share of execution. So we had a follower excuse a new leader's first second, and made the venue's window ten times as wide. Both changes have since been replaced. The same faults then cost 118 to 207 ms in four
+cases, and about 370 ms with 420 refusals in the fifth. That is one run before and one after, with both changes together, so it is weak evidence, and neither change had a test of its own.
 
 ## Tracing a failover
 
@@ -161,7 +161,7 @@ A second run, at commit `8a9945e` with the brokers' new windows, had none over 9
 
 ## Where the second attempt ended
 
-These are single runs at commit `f071305` with every default, unless a row says otherwise. Other guests were then taking 2 to 4 cores of several machines, and seconds without a fault had waits of up to 90 ms.
+These are single runs at commit `f071305` with every default, unless a row says otherwise. Other tenants were then taking 2 to 4 cores of several machines, and seconds without a fault had waits of up to 90 ms.
 [The raw figures](../benchmarks/results/failover/README.md) are kept.
 
 | fault | before | now | target |

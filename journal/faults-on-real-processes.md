@@ -1,5 +1,7 @@
 # Faults on real processes
 
+*The choices stand. The measurements are of version 0.1.*
+
 **Problem.** The simulation runs the roles, but not the sockets, files, threads and client around them, nor the time
 that work takes. [`keelhaul chaos`](../docs/chaos.md) has to cover those, for anyone, with no privileges.
 
@@ -30,7 +32,7 @@ that work takes. [`keelhaul chaos`](../docs/chaos.md) has to cover those, for an
 - **That it can fail.** Three of `tests/planted-bugs` were tried. `serve-a-stale-read` broke promise 4. `skip-a-validation` broke
   promise 2, with `--conflicts --set resolver.speculation_cost_min=0`. With `vote-with-an-empty-disk` and `--faults bare-majority`,
   a sequencer stopped on a broken invariant, which fails the run.
-- **The wall clock.** No role reads it; only log lines and TLS do. A run of `chaos --tls --seconds 30` under libfaketime,
+- **The wall clock.** No role read it then; only log lines and TLS did. ([Entries now have a time](legs-without-storing-them.md#time).) A run of `chaos --tls --seconds 30` under libfaketime,
   with the wall clock of every process jumping every 1.3 s to between 8 years back and 20 ahead, kept all promises.
 - **Full disks.** Three sequencers and three archives shared a tmpfs of 3 MB. All six stopped with "No space left on device",
   and submits got `unavailable`. With the tmpfs enlarged and the six started again, `chaos --no-faults` found all promises kept.

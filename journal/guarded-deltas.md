@@ -3,7 +3,7 @@
 ## The problem
 
 Every trade pays a fee to account 0, and 30% of all transactions deal with the market maker. If a leg is a read and a
-write, then each trade conflicts with the one before, however many executors there are. A model said that 66% to 80% of
+write, then each trade conflicts with the one before, however many executors there are. [A model](../experiments/prototypes/README.md) said that 66% to 80% of
 `plain` would run again. We wanted that from the real engine.
 
 ## The two sides
@@ -51,4 +51,4 @@ The shares beside a highest rate are over all the trials of its search.
   hold whole runs of links. It is slower all the same: with no rule to run, sending a transaction away saves nothing.
 - At a low rate the waits do not tell the two apart.
 
-Guarded deltas stay. Conflicts that they cannot remove are the subject of [rerunning-conflicts.md](rerunning-conflicts.md).
+Guarded deltas stay. Conflicts that they cannot remove are the subject of [Re-running conflicts](rerunning-conflicts.md).

@@ -13,7 +13,7 @@ built here; these are the choices and their reasons.
   the transactions and results. The check rebuilds that hash from the log.
 
 **Messages.** With 200 brokers, a request for each transaction would measure the network stack. Each thread runs its own client, and hands
-it a whole tick of requests at once, which share a write to each gateway. The price is half a tick, about 1.5 ms, on the average wait.
+it a whole tick of requests at once, which share a write to each gateway. The price is half a tick on the average wait. That was 1.5 ms, and [is now 0.5](the-everyday-wait.md#the-delays-that-were-removed) at the close.
 More threads mean more streams and smaller requests, so there is only one for every 400,000 a second.
 
 `keelhaul bench --workload plain --rate 1000000 --seconds 4` took 3.5 s of CPU in all, so under one core offers 1,000,000 a second. That was the

@@ -7,7 +7,7 @@ Both must give the same answers, and count against the same limits: a broker tha
 
 - The [listener](../crates/platform/http-server/src/listener.rs) speaks HTTP/1.1 and HTTP/2, with or without TLS. gRPC is HTTP/2 with paths of its
   own, so tonic's service is [one more route](../crates/server/api-server/src/grpc.rs) among axum's, and tonic's own server is not used.
-- Calls of both kinds pass one [door](../crates/server/api-server/src/auth.rs), which checks the key, counts the call against its broker, and ends it within 5 s.
+- Calls of both kinds pass one [check](../crates/server/api-server/src/auth.rs), which looks at the key, counts the call against its broker, and ends it within 5 s.
 - The two transports only translate. What a call does is written once, in the [service](../crates/server/api-server/src/handlers/mod.rs).
 - The messages are [described once](../crates/sdk/api-types/src/lib.rs), in protobuf. The JSON and the OpenAPI document are derived from that.
 
@@ -19,7 +19,7 @@ It was built so from the start. We did not build a second port or a translating 
 
 - **The listener is ours,** with its bounds on connections, streams and windows. One default that we had kept was wrong: hyper took
   [a client's cancelled reads for an attack](the-runtime.md#a-bug-that-only-load-showed).
-- **The door has to tell the two apart,** by the path, since a refusal is a JSON body for one and a trailer for the other. It must also know
+- **That check has to tell the two apart,** by the path, since a refusal is a JSON body for one and a trailer for the other. It must also know
   which calls write, as those end in `outcome_unknown` when time runs out.
 - **JSON needs exceptions** to what protobuf would give. Sequence numbers and amounts are strings, and packed transactions are left out.
   [build.rs](../crates/sdk/api-types/build.rs) lists them.

@@ -15,7 +15,7 @@ All four were built into the real resolver, with rules, and [stay runnable](../e
 - **A pipeline.** One thread still executes. Others decode the next entries, pack the last ones and build chunks.
 - **Waves.** Up to 8,192 transactions are executed at once on a snapshot, assuming that every leg is paid. The balances that they name are partitioned by account, and
   each partition's core loads its own into a dense array. One serial pass then takes every transaction's legs in order, in that array, and executes again any
-  transaction that read something which has changed. 
+  transaction that read something which has changed.
 - **Bounds.** Waves, but each partition first runs a lower and an upper bound along its balances. A leg that can be paid at the lower bound needs no serial pass.
   On `plain` that leaves 12% of the transactions. This is the design of [the prototype](../experiments/prototypes/README.md), except that it does not also decide sure failures.
 - **Block-STM's scheduler,** for costly rules that have no valid trace, with legs as deltas. Its rival is *lookahead*: one thread walks ahead through the legs alone,
@@ -72,7 +72,7 @@ These figures are of the engine alone: `cargo run --release --package engine-cor
 - **That planning is harmless when it fails.** In `chain` every plan is void, and waves ran at half the speed of one core. After a wave like that, the next 200,000 transactions are not planned.
 - **That the rest of the resolver was small.** The engine alone takes about 200 ns a transaction on 8 cores, and the resolver in the cluster took 500. Estimating rules' costs was 30 ns of that, and
   packing hardly ran in parallel, because a wave often held only two entries. Both are now shared out in even pieces.
-- **That memory is free.** At these rates most roles spent a tenth to a third of its time in the kernel, clearing pages that the allocator had given back a second before. In one comparison,
+- **That memory is free.** At these rates most roles spent a tenth to a third of their time in the kernel, clearing pages that the allocator had given back a second before. In one comparison,
   offered 2,500,000 a second, the cluster confirmed 1,940,000, and all of them with `MIMALLOC_PURGE_DELAY=-1`. The program now keeps freed memory for 30 s.
 - **That the load was not part of the problem.** Each of its threads speaks for all 200 brokers, so at 4,000,000 a second a request held only 20 transactions. Its tick now grows to 16 ms instead of 10, and the threads
   take turns. That makes the highest rates a little easier than they were for version 0.1, unless it is run with `--tick-ms 16` too.
@@ -122,7 +122,7 @@ But most of the resolvers' figure is workers that spin. The most memory seen was
 The next steps would be to have the workers write the journal, to overlap one wave's serial pass with the next one's decoding, and to decode once. At the same rates the leader's thread was busy for 460 to 500 ns
 a transaction, which leaves it nothing to spare. The archives' compactor, which we expected to be the next limit, did not show among the busiest threads.
 
-### One more round
+### Three more changes
 
 Three changes followed from those runs. Waves may hold 16,384 transactions instead of 8,192. Where planning is useless, the workers still pack and survey. And an idle worker pauses between two
 looks for work. They were measured together, alternately with the commit before, on the machine of 32 cores, with `measure PROGRAM waves 8 plain chain`:

@@ -1,5 +1,7 @@
 # Which Raft library, and how it is driven
 
+*The choice of library stands. The sections on failover and on commits describe version 0.1, and [Faster failover](faster-failover.md) has what replaced them: shorter timeouts, and a leader that does not wait for its own disk.*
+
 **Problem.** The log must run on an existing Raft library, and every role must be a `Node` with no threads,
 clock or unseeded randomness, so that one seed replays a whole cluster.
 
@@ -22,8 +24,6 @@ clock or unseeded randomness, so that one seed replays a whole cluster.
 | It panics when a leader's commit index is beyond a follower's log | A replica [holds all that it ever acknowledged](restarting-without-trusting-the-disk.md) before Raft hears anything, so the leader's `matched` never has to go back. |
 
 ## Failover
-
-This is how the first version did it. [The timeouts are shorter now](faster-failover.md).
 
 A client may wait 300 ms in all. Heartbeats go every 20 ms, and the replica after the lost leader stands
 after 100 ms, the next 14 ms later, and so on. Timers count only time in which the replica was awake, so
@@ -64,5 +64,5 @@ These are single runs on a **busy shared machine** of 32 cores, whose load matte
 With no gap, a fast disk makes nearly every entry its own batch, and a batch costs the leader eight messages.
 At about 50 us each that would be most of a core. The 2 ms gap (`batch_gap_us`) trades about 1 ms for that.
 
-**Known limit.** A replica syncs on its only thread. A leader whose write takes over 100 ms is silent for that
-long and is replaced, as happened here with 8 MB entries. That costs time, never an entry.
+**A limit of that version.** A replica synced on its only thread. A leader whose write took over 100 ms was silent for that
+long and was replaced, as happened here with 8 MB entries. That cost time, never an entry.

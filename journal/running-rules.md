@@ -71,7 +71,7 @@ busy and other rules interpreted meanwhile, but change no result.
 
 ## The libraries' limits are not the contract's
 
-This section is of revision 1. Revision 2 allows a type only 16 parameters and 16 results, so the library now reads the types itself, and
+This section is about revision 1 of [the specification](../docs/transactions.md), which these pages call *the contract*. Revision 2 allows a type only 16 parameters and 16 results, so the library now reads the types itself, and
 the worst module found is validated in about 10 ms. [The slowest rule](slowest-rule.md) carries on from here.
 
 For a while we called some valid rules malformed, and only said so in the guide. We then read every limit in `wasmparser` 0.254.
@@ -87,7 +87,7 @@ Its other limits start at 100,000 entries or bytes, or at 50,000 locals, or conc
 
 We thought of rewriting wide functions to pass their last values through globals. But that needs the types of the operands, so the
 module would have to be validated first. A patched copy of the library would have to be kept up for ever. Neither was built.
-The library checks code against a trait, so `crates/core/rules/src/signatures.rs` gives it the real types there, and blank ones elsewhere.
+The library checks code against a trait, so we gave it the real types there, and blank ones elsewhere.
 Wasmtime still refuses a wide type, and such a rule stays with the interpreter, as any does that cannot be compiled.
 
 Lifting the limit would have let three bytes of unreachable code check 30,000 values. So only a type's last 1,025 are kept,

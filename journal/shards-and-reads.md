@@ -1,6 +1,6 @@
 # How many shards, and who reads
 
-*This entry describes version 0.1. Its choice stands, and `enclosed` is now called `inlined`. The `adaptive` setting is gone, since [both resolvers are active](two-active-resolvers.md).*
+*This entry describes version 0.1. Its choice stands, and what it calls enclosed reads is now the setting `inlined`. The setting `adaptive` is gone, since [both resolvers are active](two-active-resolvers.md).*
 
 ## The problem
 
@@ -50,10 +50,10 @@ were sent again to the resolver, which then had 17,000 messages a second, and so
 We kept the forecast, stopped cutting while blocks are at hand, and went back to `enclosed`. The same run then confirmed 535,590 at that step,
 and 661,694 at the next. We did not measure the three changes apart. A seventh more at the peak is not worth a way to fall to a tenth.
 
-The idea came back later in a safer form, which is today's `adaptive` and the default: a pressed resolver has the reads [fetched from the spare](the-resolvers-thread.md#4-reads-from-the-spare),
+The idea came back later in a safer form, which was version 0.1's `adaptive` and its default: a pressed resolver has the reads [fetched from the spare](the-resolvers-thread.md#4-reads-from-the-spare),
 at one message a chunk.
 
 ## What it means
 
 On the six workloads, with the defaults, executors hardly read from each other: `remote_reads_total` moves only when a rule reads something new.
-The test suite and the simulation run all three ways.
+The test suite and the simulation run with reads both inlined and fetched.

@@ -1,5 +1,7 @@
 # One cache line an account
 
+*The slots and the page table stand. The sorted list of further balances has since [become a hash table](overlapping-waves.md#the-choice). The figures are of version 0.1.*
+
 ## The problem
 
 The resolver applies every leg of every transaction on one thread, so the time it takes to reach a balance caps the whole cluster. The state is far larger
@@ -25,7 +27,7 @@ brokers' choice, so they would need a keyed hash, which is slower than the one m
 
 - **A slot** holds the record and four balances. A trade reads two records and changes four of those accounts' balances, mostly for two misses.
 - **Further balances spill** into a sorted list of 12 bytes each. It has no hash to flood, and reads and the commitment want that order anyway.
-  The price is that an account's first unit of a new asset moves the rest of its list: 26 KB at most with 2,200 assets. It has since [become a hash table](overlapping-waves.md#the-choice).
+  The price is that an account's first unit of a new asset moves the rest of its list: 26 KB at most with 2,200 assets.
 - **A page table**, not a hash map, leads from an id to its slot. A page is one run of 16 accounts, so a shard allocates only its own, and growing never moves anything.
   The price is paid by sparse ids: a lone account takes a page of 1 KiB, and up to 2 KiB of directory. Only the venue opens accounts.
 - **Prefetching** saves over a quarter, and is the reason for the crate's one `unsafe` block. It was done 8 transactions ahead for this table, and now goes [by the handful](the-resolvers-thread.md).

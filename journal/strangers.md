@@ -1,5 +1,7 @@
 # Strangers: a budget for each kind of caller, enforced by closing connections
 
+*These budgets stand. Strangers' processor time and bandwidth, which this entry leaves open, [have since been rationed too](brokers-shares.md#a-gateways-threads-and-bandwidth).*
+
 **The problem.** Anyone who can reach a port could do two things without a key. HTTP/2 lets a client open 1,024 streams and announce
 a window of 0, and the server then keeps every answer. And when the port was full, a newcomer pushed out a connection of the address that
 had the most, which under a flood from many addresses was always a broker.
@@ -49,4 +51,4 @@ would bound that. It was not built, as every broker's new connection would begin
 
 **What is left.** Strangers can disturb each other: an auditor who is reading a large page may be the largest holder, and must ask again.
 A broker's new connection is a stranger's for one round trip, or three with TLS, so more than 2,048 new connections within that time,
-from many addresses, can push it out. The processor time of handshakes and of keyless requests is not rationed.
+from many addresses, can push it out. The processor time of handshakes is not rationed.

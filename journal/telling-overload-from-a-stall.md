@@ -1,6 +1,6 @@
 # Telling overload from a stall
 
-*This design was [replaced](overload-by-littles-law.md) in version 0.2.*
+*This design, of version 0.1, was replaced by [Overload by Little's law](overload-by-littles-law.md).*
 
 **The problem.** Offered twice its capacity, the cluster must confirm nine tenths of that capacity within 200 ms and refuse the rest at
 once, whether the capacity is 5,000 a second or 1,000,000. Yet a failover of 300 ms at 80,000 a second, which queues far more than

@@ -1,6 +1,6 @@
 # Tests that fail rarely
 
-A test on real processes that failed once in twenty runs had stopped a day's work from being accepted. We wanted to find the others
+A test on real processes that failed once in twenty runs had failed the checks of a sound commit. We wanted to find the others
 before they found us, and to mend each at its cause. To run a failed test again, or to give it more time, would have hidden the
 second finding below.
 

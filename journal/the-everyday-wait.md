@@ -1,5 +1,7 @@
 # The everyday wait
 
+*Two things changed after these runs. The leader's batches went back to one in 2 ms, which [measured better](faster-failover.md#syncing-beside-the-leaders-thread), and the leader [stopped waiting for its own disk](faster-failover.md#the-leaders-disk-again). [Performance](../docs/performance.md) has the waits that hold now.*
+
 **The problem.** With no fault, at 80,000 a second, the first version had a median wait of 17 to 21 ms and a p99 of 30 to 51. Nine one-way trips and one fsync
 account for about 10. Its slow seconds were put down to the machines, but nothing could show that.
 
@@ -13,7 +15,7 @@ Histograms of the stages do not say what made a *slow* request slow, so the stag
 
 | where | was | is |
 |---|---|---|
-| the load's own tick | 3 ms | 1 ms, up to 100,000 a second. That flatters nobody, as long as both programs are measured at the same tick. |
+| the load's own tick | 3 ms | 1 ms, up to 100,000 a second. That is fair as long as both programs are measured at the same tick. |
 | a gateway's bundles | one in 2 ms | one in 0.5 ms |
 | the leader's batches | one in 2 ms | one in 0.5 ms |
 | the resolver's chunks | one in 1 ms, of 10,000,000 instructions | at once, of 5,000,000. They grow when half of the executors are busy. |
@@ -33,7 +35,7 @@ a second after each wrong guess. A broker that does so all the time takes this g
 ## What the machines showed
 
 [The first series](../benchmarks/results/resolvers/waits-first-series.txt) is of single runs on 11 machines with a round trip of 2 ms, at a tick of 1 ms. That is not the
-reference cluster, which could not be had: there were three sequencers, each beside an archive, and eight executors to a machine.
+reference cluster: there were three sequencers, each beside an archive, and eight executors to a machine.
 
 | `close` at 80,000 a second | p50 | p99 | mean of the stage `executors` |
 |---|---|---|---|

@@ -30,7 +30,7 @@ so one request of stray ones would have held up every feed for hundreds of round
 
 ## Measured
 
-Only on a machine that others kept at a load of 50 to 90, with 80,000 transactions a second of `close`:
+At first on one busy machine, at a load average of 50 to 90, with 80,000 transactions a second of `close`:
 
 | | median | p99 |
 |---|---|---|
@@ -38,7 +38,8 @@ Only on a machine that others kept at a load of 50 to 90, with 80,000 transactio
 | the same, with the shared catch-up | 29 ms | 368 ms |
 | from a result to its entry in the feed | 14 ms | 324 ms |
 
-So a p99 of 50 ms is **not shown**. It needs a run on quiet machines.
+That machine could not show a p99 of 50 ms. [One later run](../benchmarks/results/reference/feeds.txt) on the reference cluster did. With all 200 brokers listening, an entry came 9 ms after its result
+at the median, 18 ms at p99 and 28 ms at most, in 700 samples.
 
 ## Starting far back
 

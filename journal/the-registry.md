@@ -3,7 +3,7 @@
 **The problem.** Gateways and brokers both [resend](resending-safely.md), so the log holds repeats. Somebody must drop them, give the other
 transactions their sequence numbers, and say where a batch ends. Those answers may never change, whichever leader, resolver or gateway fails.
 
-**The choice.** Nobody decides. The sequencers append every bundle that is proposed, repeat or not. What an entry *means* is computed
+**The choice.** Nobody decides. The sequencers append the bundles that are proposed without looking at their requests. (A leader now [skips a bundle](routing-round-a-broken-link.md#how-it-works) that it has appended already, but its successor may append it again.) What an entry *means* is computed
 afterwards by the [registry](../crates/core/sequencing/src/lib.rs), from the entries before it and from nothing else: `Registry::admit` takes the
 next entry, and returns what it amounts to. Every resolver and archive runs that same fold, and gets the same answers without talking.
 
@@ -33,7 +33,7 @@ It was built so from the start. We did not try having the leader number transact
   gateways, so only the 1,024 most lately used are kept. A forgotten one must not pass for new, or its first bundle would count twice.
   So a channel bears the place in the log at which it was opened, and [one that is too old is refused](../crates/core/sequencing/src/channels.rs).
 - It knows that a request is a repeat, but not what its results were. The gateway asks an archive for those.
-- [Archives must hold the same bytes](archive-files.md), the registry's too. Streams were in a sorted map, and are now in a hash map,
-  which is sorted when it is written out. They have since moved to [shared pages](thirteen-million-streams.md).
+- [Archives must hold the same bytes](archive-files.md), the registry's too. So its streams are kept
+  [in pages](thirteen-million-streams.md) that are written out in order.
 
 `tests/planted-bugs/count-a-resend-twice.patch` breaks the check on channels, to show that the simulation notices.

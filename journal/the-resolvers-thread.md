@@ -42,7 +42,7 @@ Now 64 transactions' balances go down their chains of misses together, the searc
 | the development machine (Intel) | 4,650,000; 4,858,000; 4,933,000 | 4,209,000; 4,239,000; 4,283,000 |
 | a machine of the cluster (AMD) | 3,636,000; 4,125,000 | 4,655,000; 4,914,000 |
 
-**It is 12% slower on one, and 19 to 28% faster on the other.** Had we measured only at home, we would have thrown it away. On the cluster's machine the resolver went
+**It is 12% slower on one, and 19 to 28% faster on the other.** Had we measured only on the development machine, we would have thrown it away. On the cluster's machine the resolver went
 from 67 and 68% busy to 51 and 50% at 800,000 a second of `plain`. That includes a hash table for the streams' names, whose tree had cost 4%.
 
 We also suspected the spills of slowing everything down as they grow. They do not: one core ran 5,000,000 transactions at 3,876,000 a second and 60,000,000 at 3,681,000.
@@ -75,9 +75,9 @@ We expected a hot account now to cost less than a cold one, but on one machine t
 
 ## On the reference cluster
 
-At 1,000,000 a second of `plain` the thread is now 39 to 72% busy, and nothing is refused. `close` reaches 950,000 to 1,300,000. [Performance](first-measurements.md) has the runs.
+At 1,000,000 a second of `plain` the thread is now 39 to 72% busy, and nothing is refused. `close` reaches 950,000 to 1,300,000. [The first measurements](first-measurements.md) have the runs.
 
-## Not tried
+## Not tried then
 
 Running independent rules of `storm` on the resolver's other cores. Only a third of them lie on the chain through the market maker's cash, so on paper
-that could double its rate. And a hashed spill, which would make a search one miss, but takes more memory and loses the order that the state root needs.
+that could double its rate. And a hashed spill, which would make a search one miss, but takes more memory and loses the order that the state root needs. Version 0.2 [has both](overlapping-waves.md).

@@ -12,7 +12,7 @@ could be bound for ever to roots whose transactions nobody had.
 | the Parquet tables, which are stored anyway | Nothing more to upload. | They are a minute late, and lack the entries that hold no transaction: seals, keys and halts. |
 | **the history files and the headers, as bytes** | They are alike on all archives, so any may upload, two at once do no harm, and each record carries its own checksum. | A recovery executes the log again from the last snapshot. |
 
-We chose by these arguments, and built only the last. A snapshot is made for about every 4,000,000 transactions at 3,000,000 accounts, which bounds what is
+We chose by these arguments, and built only the last. A snapshot is made for about every 5,000,000 transactions at 3,000,000 accounts, which bounds what is
 executed again. One object is written a second, and one at once for each new header, because a poster gets no header before it is there.
 
 **Refilling the archives from a resolver** was our first plan for the loss of all archives, as the resolvers still have the state. It does not
@@ -29,8 +29,8 @@ back and executes the log for it, while the other resolver serves.
 
 **A venue without a store** at first had no way back, and never served again after losing its archives. What it lacks is not the state but that earlier moment, and there is one earlier moment
 that needs no storing: the empty state before the first entry. So its log is now never pruned. That is the same rule as above, with no snapshot, and took one line.
-The price is 7 GB on each sequencer for a day of 400,000,000 transactions, beside the 17 GB that such a venue already keeps for ever in each archive's private store, and a refill that executes
-everything again. We did not make `init` demand a choice, because its command line is part of the interface. It says what it does, and a setting turns it off.
+The price is 7 GB on each sequencer for a day of 400,000,000 transactions, beside the 24 GB of tables and index that such a venue already keeps for ever in each archive's private store, and a refill that executes
+everything again. We did not make `init` demand a choice, because existing scripts depend on its command line. It says what it does, and a setting turns it off.
 
 **`keelhaul recover`** treats the download as one more archive's folder, and takes each record from whichever source has it intact. It does not execute
 anything. Equal transactions on an equal state give equal roots, so it is enough to check the checkpoint's root, and the hash of each later batch's

@@ -52,5 +52,8 @@ At full size, 200 brokers opened 13,000,000 permanent streams and used up their 
 An earlier attempt, on a machine with too few cores to spare, found a trap. The clients resent what was slow, so thousands of lookups waited at each archive that lagged.
 It looked through all of them between one block and the next, which took a third of its thread. It now looks at 256 at a time.
 
-Two things are still slow. A change of keys costs time in proportion to their number, about 15 ms at 17,000, so we did not go on to the limit of 65,536. And a lookup in
+Two things are still slow. A change of keys costs time in proportion to their number, about 15 ms at 17,000, so that run did not go on to the limit of 65,536. And a lookup in
 a finished segment decodes a sixty-fourth of its index.
+
+The keys were taken to their limit in a run of their own, at commit `581fc9f`, on an otherwise empty venue with its files in memory, on one busy machine. 32 callers added 65,536 keys over HTTP in about eight minutes,
+and every further one was `forbidden`. Every node was healthy 31 s after a restart of everything, all the keys were still listed, and one could still be revoked. No node had more than 243 MiB.

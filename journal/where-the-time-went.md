@@ -1,9 +1,11 @@
 # Where the time went
 
+*This entry describes version 0.1, with one active resolver and a standby (the *spare*). In version 0.2 [both are active](two-active-resolvers.md), and [the leader syncs on a second thread](faster-failover.md#the-leaders-disk-again). [The everyday wait](the-everyday-wait.md) and [Following the bottleneck](cheaper-transactions.md) carry on from here.*
+
 The bottleneck moved seven times. All figures are from the reference cluster ([the first measurements](first-measurements.md)), from
 single runs of 8 to 25 s of `keelhaul bench`, with `/v1/status` sampled each second and `perf` on the busiest node. The machines are
 shared, and a figure can move by a fifth from one minute to the next, so we went by what a node spent its time on, and not by the
-rate alone. The final figures are in docs/performance.md, on a seed that was not tuned on.
+rate alone. That version's final figures are in the first measurements too, on a seed that was not tuned on.
 
 ## A transaction's wait at the close
 

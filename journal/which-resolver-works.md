@@ -1,6 +1,6 @@
 # Which resolver works
 
-*This design, of commit `84378d3`, was replaced in version 0.2 by [two active resolvers](two-active-resolvers.md). The check for a slow leader remains.*
+*This design, of version 0.1, had one active resolver (on duty) and a standby (the spare). It was replaced by [two active resolvers](two-active-resolvers.md). The check for a slow leader, under [The other roles](#the-other-roles), remains.*
 
 Two resolvers reach the same results, so which one is on duty is only a question of time. A takeover throws away the chunks in flight.
 So the spare should take over when it would do better, and at no other time.

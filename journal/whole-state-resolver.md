@@ -1,15 +1,17 @@
 # The resolver holds the whole state, and executors return traces
 
+*This decision stands. But the entry describes version 0.1, with one active resolver of one thread, and a standby. In version 0.2 [both resolvers are active](two-active-resolvers.md), and each [executes on several cores](overlapping-waves.md).*
+
 ## The problem
 
 The starting design had the state only on the executors' shards. Executors would return each transaction's observations and legs,
-and a resolver holding only recent writes would check them. Its own model showed the weak spot: a re-run needs exact values, the
+and a resolver holding only recent writes would check them. [A model of it](../experiments/prototypes/README.md) showed the weak spot: a re-run needs exact values, the
 resolver lacks most, and 2 ms misses on 0.6% of transactions use up all its time at 80,000 a second. It also made results wait on
 shards: with every copy of one shard down, nothing could be settled until a checkpoint was loaded.
 
 ## What we noticed
 
-A transaction has a cheap part and a dear part, and they differ a thousandfold.
+A transaction has a cheap part and an expensive part, and they differ a thousandfold.
 
 | on one core, 3,000,000 accounts (`keelhaul one-core`) | a transaction | memory |
 |---|---|---|
