@@ -80,7 +80,7 @@ had started, which is since fixed. Once a stopped resolver ended when the shell 
 
 ### Earlier commits
 
-These ran on that one machine, and the newest is first. *The four* are `usual`, `wide`, `backlog` and `surface`.
+These ran on that one machine, and the newest is first. Commit `4a330fe` is not in this repository's history. *The four* are `usual`, `wide`, `backlog` and `surface`.
 
 | commit | scenario | transactions | faults | outcome |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Where the time went
 
-*This entry describes version 0.1, with one active resolver and a standby (the *spare*). In version 0.2 [both are active](two-active-resolvers.md), and [the leader syncs on a second thread](faster-failover.md#the-leaders-disk-again). [The everyday wait](the-everyday-wait.md) and [Following the bottleneck](cheaper-transactions.md) carry on from here.*
+*This entry describes version 0.1, with one active resolver and a standby (the spare). In version 0.2 [both are active](two-active-resolvers.md), and [the leader syncs on a second thread](faster-failover.md#the-leaders-disk-again). [The everyday wait](the-everyday-wait.md) and [Following the bottleneck](cheaper-transactions.md) carry on from here.*
 
 The bottleneck moved seven times. All figures are from the reference cluster ([the first measurements](first-measurements.md)), from
 single runs of 8 to 25 s of `keelhaul bench`, with `/v1/status` sampled each second and `perf` on the busiest node. The machines are
