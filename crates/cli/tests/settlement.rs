@@ -11,7 +11,7 @@ use std::{
 
 use keelhaul_audit::{GatewaySnapshots, LedgerSource, RemoteLedger};
 use keelhaul_base_ledger::http;
-use keelhaul_clearing::{AccountId, AssetId, Packed, Transaction};
+use keelhaul_clearing::{AccountId, AssetId, Packed, Transaction, files};
 use keelhaul_client::{Client, Code, Failure, Results};
 use keelhaul_ledger_format::{BodyEncoder, CodecSegment, compose};
 use keelhaul_node::{LocalCluster, Options};
@@ -304,6 +304,35 @@ fn a_venue_that_forked_while_the_ledger_was_away_stops_when_it_returns() {
     venue.try_submit(&other_history).unwrap();
     ledgers.iter().for_each(|&id| venue.cluster.restart(id).unwrap());
     venue.assert_refuses("contradicts the base ledger", other_history[0].clone());
+}
+
+/// As docs/operations.md says: the operator needs that record, to tell the brokers what will be undone.
+#[test]
+fn what_a_forked_venue_acknowledged_can_be_exported_while_the_ledger_is_out_of_reach() {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    venue.outlive_a_backup(&workload);
+    let ledgers: Vec<_> = venue.cluster.topology().of(Role::Ledger).collect();
+    let gateways: Vec<_> = venue.cluster.topology().of(Role::Gateway).collect();
+    ledgers.iter().for_each(|&id| venue.cluster.kill(id).unwrap());
+    venue.restore_the_backup(&[]);
+    venue.cluster.wait_until_ready(&gateways).unwrap();
+    let other_history: Vec<_> = workload.traffic().skip(100).take(300).collect();
+    venue.try_submit(&other_history).unwrap();
+    ledgers.iter().for_each(|&id| venue.cluster.restart(id).unwrap());
+    venue.assert_refuses("contradicts the base ledger", other_history[0].clone());
+
+    ledgers.iter().for_each(|&id| venue.cluster.kill(id).unwrap());
+    venue.while_stopped(&venue.own_nodes(), |_, _| {});
+    venue.cluster.wait_until_ready(&gateways).unwrap();
+    let path = venue.folder.path().join("log");
+    let mut export = Command::new(PROGRAM);
+    export.args(["export", "log"]).arg(&path).arg("--cluster").arg(venue.cluster.manifest_path());
+    let output = export.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+
+    let exported = std::fs::read(path).unwrap();
+    let exported = files::read_transactions(&exported[..]).map(Result::unwrap);
+    assert!(exported.eq(workload.setup().chain(other_history)), "the export is not what was acknowledged");
 }
 
 #[test]
