@@ -6,13 +6,13 @@ overlap, was untested, and on real processes a failure cannot be replayed.
 **Choice.** Every role is a state machine with no sockets, clock or threads, so the real code runs in one thread on a
 seeded network and disk. [docs/testing.md](../docs/testing.md) describes it. This entry has the decisions.
 
-## A checker that does not search
+## A checker that hardly searches
 
 A general checker of linearizability searches for an order. Here every answer names its place in the order, so one
 serial execution of the log checks every result and read. What is left is to find who sent the transactions that nobody
 was told of. Tagging each transaction would make that easy, but would change the workloads. So they are matched by
-content against the requests in doubt, longest first. Two equal requests in doubt could be confused, which has raised no
-false alarm so far.
+content against the requests in doubt, longest first. That guess was wrong in two seeds, so the checker now
+[takes it back](#the-checkers-wrong-guess) when it leads nowhere.
 
 ## Stopping inside a turn
 
@@ -87,3 +87,16 @@ It now prefers a request that was sent in time. That only changes which explanat
 
 Of 15,000 more seeds at `077f6a9`, two failed. One was the missed deadline again, whose fix came later. In the other, 2022062, the only archive that kept anything was damaged, and settlement stalled.
 That was [one case of a wide class](falling-back.md). Its message was about a snapshot, because the audit that follows a stall ran while the store was still failing. The store is now healed first.
+
+## The checker's wrong guess
+
+With those bugs mended we ran 111,200 seeds at `2977a12`, and one failed. In seed 3321922 the checker said that transaction 3308 was in the log more often than it had been sent.
+
+It was not. The traffic had come round to where it had been 15 s before, and both times requests had gone unanswered. A request of thirty, sent at 3.108 s and never sequenced, fitted places
+3278 to 3307, and the checker gave them to it because it was the longest. That left 3308 and 3309 to nobody. The places belong to requests of one, one and thirty, sent at 18.476, 18.506 and 18.510 s,
+which stand in the log in the order of their sending, as their neighbours do. Someone who had not changed the checker confirmed that from the seed's record, with a script of their own.
+
+After seed 1041757 we had only improved the guess, and no rule for guessing is always right. The checker now notes each place that requests of different lengths fit, and when an explanation fails it takes the latest
+such place another way. It tries 64 explanations at most. Each must account for every place and keep to real time, so giving up can fail a good log but cannot pass a bad one.
+The first version of this left the check of real time outside the search, and an older test of the checker caught that. On 20,000 small random histories without streams, 10,951 of them bad,
+the checker then gave the same verdicts as an exhaustive search. The seed's record passes.

@@ -22,3 +22,19 @@ second finding below.
 
 Two more hazards were found only by reading. The outside tools were installed at their newest versions, and are now [pinned](../tools/python-versions.txt).
 And the newcomer's tests ran a script that they had just written, which Linux refuses while a process that was starting at that moment still holds it open.
+
+## How little processor time is too little
+
+Six tests of `recover` had timed out on a starved machine, and two of `chaos` had failed once at a load of 400. We ran the ten tests of those two commands at once, some 200 processes, on two cores and then on one.
+On two cores all passed. On one, six of `recover` gave up waiting for the log to be pruned, which takes 256 batches, and two of `chaos` said that service had not come back within 120 s.
+
+We watched the runs of `chaos` fail a second time. Each thread of the load got a hundredth of the core, a commit took 0.35 s, and the load went on offering 500 transactions a second, so its queue only grew.
+When one such run was given the other cores, it sequenced 80,000 waiting transactions within seconds and kept every promise. So it was slow and not stuck, and the tests keep their limits.
+
+## Tests that were changed
+
+Someone who wrote none of them read the changes to existing tests from `dd212bd` to `581fc9f`, and planted bugs in the archives' vote, the engine and the gateway's shares to try the new ones.
+Each old test had been wrong, or had followed behaviour that was changed on purpose. Two of the new tests missed bugs, and were strengthened:
+
+- The tests of the vote on roots never falsified the catalog's root, and passed an archive that trusted a lone executor for ever.
+- The test of waves after another node's block passed an engine that kept its stale plans, because the wave that it left behind lay in the set-up, where nothing is planned.
