@@ -17,7 +17,8 @@ use tracing::{info, warn};
 
 use crate::{admission::Backlog, fork_guard::ForkGuard, sequencers::Sequencers};
 
-/// The brake releases when the backlog is down to this share of its budget, so that it does not flutter.
+/// A full backlog must drain to this share of its budget before transactions are taken again, so that refusals do not
+/// start and stop all the time.
 const RELEASE_PERCENT: u64 = 90;
 
 /// The cluster, as one gateway sees it.
@@ -95,7 +96,7 @@ pub(crate) struct ClusterView {
     logged_outage: Option<String>,
     settled: SettlementProgress,
     pub fork_guard: ForkGuard,
-    holdings: BTreeMap<NodeId, (ArchiveStatus, Time)>,
+    archives: BTreeMap<NodeId, (ArchiveStatus, Time)>,
     reports: BTreeMap<NodeId, (Report, Time)>,
     keys_versions: BTreeMap<NodeId, u64>,
     backlog_bytes: u64,
@@ -115,7 +116,7 @@ impl ClusterView {
             logged_outage: None,
             settled: SettlementProgress::default(),
             fork_guard: ForkGuard::new(topology),
-            holdings: BTreeMap::new(),
+            archives: BTreeMap::new(),
             reports: BTreeMap::new(),
             keys_versions: BTreeMap::new(),
             backlog_bytes: 0,
@@ -153,7 +154,8 @@ impl ClusterView {
             self.progress = progress;
         }
         self.progress.hottest = hottest;
-        (self.progress.sequenced, self.progress.executed) = (sequenced, executed);
+        self.progress.sequenced = sequenced;
+        self.progress.executed = executed;
     }
 
     /// An answer may tell of this before any resolver's progress does.
@@ -169,8 +171,8 @@ impl ClusterView {
 
     /// The backlog is what the archive that has come furthest says it is.
     pub fn on_archive_status(&mut self, from: NodeId, status: ArchiveStatus, now: Time) {
-        self.holdings.insert(from, (status, now));
-        let fresh = self.holdings.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
+        self.archives.insert(from, (status, now));
+        let fresh = self.archives.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
         let furthest = fresh.max_by_key(|(status, heard_at)| (status.stored.seq, *heard_at));
         self.backlog_bytes = furthest.map_or(0, |(status, _)| status.backlog_bytes);
         let percent = if self.is_backlog_full { RELEASE_PERCENT } else { 100 };
@@ -188,7 +190,7 @@ impl ClusterView {
     }
 
     pub fn has_archive(&self, now: Time) -> bool {
-        self.holdings.values().any(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT)
+        self.archives.values().any(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT)
     }
 
     pub fn backlog(&self) -> Backlog {
@@ -295,8 +297,8 @@ impl ClusterView {
             outage: self.outage(now),
             progress: self.progress.clone(),
             settled: self.settled.clone(),
-            rooted: self.holdings.values().map(|(status, _)| status.rooted).max().unwrap_or_default(),
-            stored: self.holdings.values().map(|(status, _)| status.in_store).max().unwrap_or_default(),
+            rooted: self.archives.values().map(|(status, _)| status.rooted).max().unwrap_or_default(),
+            stored: self.archives.values().map(|(status, _)| status.in_store).max().unwrap_or_default(),
             backlog_bytes: self.backlog_bytes,
             backlog_budget_bytes: self.backlog_budget_bytes,
             usage: Vec::new(),

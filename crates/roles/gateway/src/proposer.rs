@@ -23,9 +23,9 @@ use crate::{cluster_view::ClusterView, job::Job};
 
 /// A bundle is closed at this size, so that no entry holds up the log for long.
 const BUNDLE_BYTES: usize = 512 << 10;
-/// Many times what an answer takes after the commit.
+/// After this long the resolvers are asked again for an answer. It is many times what one takes after the commit.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(80);
-/// Both timeouts double with each try in vain, up to this.
+/// Both timeouts double with each try that fails, up to this.
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(640);
 /// The weight of the newest commit in the mean time that one takes.
 const COMMIT_TIME_WEIGHT: f64 = 1.0 / 16.0;
@@ -43,8 +43,8 @@ const REPLAY_HEAD_START: Duration = Duration::from_millis(8);
 /// A longer pause between two bundles counts as this long, so that a replay does not sit out the time in which the
 /// clients were at another gateway.
 const REPLAY_PAUSE_MAX: Duration = Duration::from_millis(20);
-/// Jobs that were held through a failover go out this much of their arrivals at a time. Else one gateway's
-/// youngest would stand in the log before another's oldest.
+/// After a failover, the jobs that were held go out in steps, each with those that arrived within this time.
+/// Otherwise one gateway's youngest would stand in the log before another's oldest.
 const CATCH_UP_STEP: Duration = Duration::from_millis(16);
 
 struct Sent<Ticket> {
@@ -199,8 +199,9 @@ impl<Ticket> Proposer<Ticket> {
             && bytes < BUNDLE_BYTES
             && let Some(job) = self.unsent.pop_front_if(|job| job.arrived_at <= horizon)
         {
-            let size = job.task.size();
-            (count, bytes) = (count + size.0, bytes + size.1);
+            let (job_count, job_bytes) = job.task.size();
+            count += job_count;
+            bytes += job_bytes;
             jobs.push(job);
         }
         jobs

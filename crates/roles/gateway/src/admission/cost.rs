@@ -12,12 +12,12 @@ use crate::call::Submission;
 const MOVEMENT_TIME: Duration = Duration::from_micros(2);
 /// A broker's request may hold so many movements, which keep a resolver busy for about 10 ms.
 const REQUEST_MOVEMENTS_MAX: u32 = 20_000;
-/// A request is tried if one of its transactions can take this long, as any rule with a loop can at the default
+/// A request needs a trial if one of its transactions can take this long, as any rule with a loop can at the default
 /// `cost_max`. Trying quicker ones would double the executors' work on an ordinary day.
-const TRIED_FROM: Duration = Duration::from_millis(10);
-/// A rule is the market's once so many brokers have called it at this gateway, in this time.
-const MARKET_CALLERS: usize = 12;
-const MARKET_MEMORY: Duration = Duration::from_secs(10);
+const TRIAL_THRESHOLD: Duration = Duration::from_millis(10);
+/// A rule is *popular* once so many brokers have called it at this gateway, in this period or the one before.
+const POPULAR_CALLERS_MIN: usize = 12;
+const POPULARITY_PERIOD: Duration = Duration::from_secs(10);
 /// An urgent request of the venue's holds no more transactions than this, so that it cannot be a flood itself.
 const URGENT_TRANSACTIONS_MAX: usize = 256;
 
@@ -26,13 +26,14 @@ const URGENT_TRANSACTIONS_MAX: usize = 256;
 pub(crate) struct Cost {
     /// A transaction that moves nothing counts as one, and so does the request itself.
     movements: u32,
+    /// Calls to rules.
     pub calls: usize,
     /// The longest that those calls to rules can take, one after another. They usually take far less.
     pub rules: Duration,
     /// The same, for the one transaction that can take longest.
     pub longest: Duration,
-    /// Whether one of the calls is to a rule that few brokers use.
-    pub calls_niche_rule: bool,
+    /// Whether one of the calls is to a rule that is not popular.
+    pub calls_unpopular_rule: bool,
 }
 
 impl Cost {
@@ -42,13 +43,14 @@ impl Cost {
     }
 
     pub fn needs_trial(self) -> bool {
-        self.longest >= TRIED_FROM
+        self.longest >= TRIAL_THRESHOLD
     }
 }
 
 /// The most that one request may take.
 #[derive(Clone, Copy)]
 pub(crate) struct RequestLimit {
+    /// The longest that its calls to rules can take together.
     pub rules: Duration,
     /// The same, if all its calls are in one transaction.
     pub single: Duration,
@@ -74,6 +76,7 @@ impl RequestLimit {
 pub(crate) struct CallTimes {
     /// A resolver announces this digest of the assets' rules, so that a gateway asks for the times only when they change.
     pub digest: u64,
+    /// Whether a query for the times is under way.
     pub is_asking: bool,
     /// The microseconds, and the rule's place in `callers`. Only the venue chooses the keys, so an unkeyed hash
     /// cannot be flooded.
@@ -86,16 +89,16 @@ pub(crate) struct CallTimes {
 #[derive(Default)]
 struct Callers {
     brokers: Vec<BrokerId>,
-    were_many: bool,
+    was_popular: bool,
 }
 
 impl Callers {
-    /// Notes a caller, and says whether the rule is the market's.
+    /// Notes a caller, and says whether the rule is popular.
     fn add(&mut self, broker: BrokerId) -> bool {
-        if self.brokers.len() < MARKET_CALLERS && !self.brokers.contains(&broker) {
+        if self.brokers.len() < POPULAR_CALLERS_MIN && !self.brokers.contains(&broker) {
             self.brokers.push(broker);
         }
-        self.were_many || self.brokers.len() == MARKET_CALLERS
+        self.was_popular || self.brokers.len() == POPULAR_CALLERS_MIN
     }
 }
 
@@ -112,10 +115,10 @@ impl CallTimes {
     }
 
     pub fn advance(&mut self, now: Time) {
-        if now >= self.counted_since + MARKET_MEMORY {
+        if now >= self.counted_since + POPULARITY_PERIOD {
             self.counted_since = now;
             for callers in &mut self.callers {
-                callers.were_many = std::mem::take(&mut callers.brokers).len() == MARKET_CALLERS;
+                callers.was_popular = std::mem::take(&mut callers.brokers).len() == POPULAR_CALLERS_MIN;
             }
         }
     }
@@ -134,7 +137,7 @@ impl CallTimes {
             for &(call, rule) in movements.iter().filter_map(|movement| self.assets.get(&movement.asset())) {
                 micros += u64::from(call);
                 cost.calls += 1;
-                cost.calls_niche_rule |= !self.callers[rule].add(*broker);
+                cost.calls_unpopular_rule |= !self.callers[rule].add(*broker);
             }
             cost.rules += Duration::from_micros(micros);
             cost.longest = cost.longest.max(Duration::from_micros(micros));
@@ -155,7 +158,8 @@ impl CallTimes {
     }
 }
 
-/// Whether a request is the venue's and only does what stops an abuse: freezing accounts, changing rules and taking back authorities.
+/// Whether a request is the venue's and only does what stops an abuse: freezing accounts, changing rules and taking
+/// back authorities.
 pub(crate) fn is_urgent(Submission { broker, transactions, .. }: &Submission) -> bool {
     let stops_abuse = |transaction: Transaction| {
         matches!(

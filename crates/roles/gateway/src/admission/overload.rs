@@ -19,7 +19,7 @@ const ONSET_MARGIN: Duration = Duration::from_millis(105);
 const SURGE_MARGIN: Duration = Duration::from_millis(35);
 /// Fewer in flight than this are no surge. A market that opens on cold nodes looks like one for a moment.
 const SURGE_TRANSACTIONS_MIN: f64 = 16_384.0;
-/// It must stay so for this long. When another gateway fails, its brokers arrive with all that they had in doubt,
+/// The wait must stay too long for this time. When another gateway fails, its brokers arrive with all that they had in doubt,
 /// and only the results of that burst show how much the cluster can do.
 const ONSET_DELAY: Duration = Duration::from_millis(30);
 /// This many may always be in flight. If so few wait long, the cause is lost messages or distance and not their number.
@@ -33,10 +33,14 @@ const STALL_MIN: Duration = Duration::from_millis(50);
 /// What was excused is written off by one transaction for every so many results, so that a cluster which is
 /// overloaded after a stall cannot keep the queue for ever.
 const RESULTS_PER_WRITE_OFF: f64 = 16.0;
-/// However long a stall lasts, no more is taken than the cluster answers in this time,
+/// However long a stall lasts, no more is taken than the cluster answers in this time.
 const STALL_LIMIT: Duration = Duration::from_millis(1_500);
-/// though a gateway that has seen few results yet takes this many transactions.
+/// A gateway that has seen few results yet still takes this many transactions.
 const STALL_LIMIT_MIN: u64 = 131_072;
+/// The rate of results is averaged over both of these. The first follows a rise at once, and the second rides out a dip.
+const THROUGHPUT_MEMORIES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(400)];
+/// The weight of the newest gap between results in the usual one.
+const GAP_WEIGHT: f64 = 0.25;
 
 /// The rate of results while any are awaited, of which older ones count for less and less.
 struct Throughput {
@@ -68,7 +72,7 @@ enum Cause {
 }
 
 /// A stretch of time in which the queue has been long enough for a surge.
-struct Watch {
+struct SurgeSample {
     since: Time,
     in_flight_then: f64,
     results: f64,
@@ -80,8 +84,9 @@ pub(crate) struct Overload {
     commit_floor: Duration,
     /// Transactions that were sent on to the log and have no result yet.
     pub in_flight: u64,
+    /// How many of those piled up during a stall, and do not count as a queue.
     excused: f64,
-    /// The higher of the two counts: the first follows a rise at once, and the second rides out a dip.
+    /// Whichever is higher is believed.
     throughputs: [Throughput; 2],
     /// Since when the next result has been awaited, and how many transactions were sent meanwhile.
     gap_began: Time,
@@ -90,7 +95,7 @@ pub(crate) struct Overload {
     /// When the last stall ended.
     pub resumed_at: Time,
     too_long_since: Option<Time>,
-    watch: Option<Watch>,
+    surge_sample: Option<SurgeSample>,
     /// While shedding: when it ends, unless more is refused.
     shed_until: Option<Time>,
 }
@@ -102,13 +107,13 @@ impl Overload {
             commit_floor: Duration::ZERO,
             in_flight: 0,
             excused: 0.0,
-            throughputs: [Duration::from_millis(50), Duration::from_millis(400)].map(Throughput::over),
+            throughputs: THROUGHPUT_MEMORIES.map(Throughput::over),
             gap_began: Time::ZERO,
             sent_in_gap: 0,
-            usual_gap_seconds: MovingAverage::new(0.25),
+            usual_gap_seconds: MovingAverage::new(GAP_WEIGHT),
             resumed_at: Time::ZERO,
             too_long_since: None,
-            watch: None,
+            surge_sample: None,
             shed_until: None,
         }
     }
@@ -117,6 +122,7 @@ impl Overload {
         self.commit_floor
     }
 
+    /// The wait to which shedding holds a transaction.
     fn target(&self) -> Duration {
         self.queue_delay + 2 * self.commit_floor
     }
@@ -212,15 +218,15 @@ impl Overload {
         }
 
         let is_long = queue > self.served_in(target + SURGE_MARGIN).max(SURGE_TRANSACTIONS_MIN);
-        let fresh = Watch { since: now, in_flight_then: in_flight, results: 0.0 };
-        match &mut self.watch {
-            _ if !(is_measured && delay > target / 2 && is_long) => self.watch = None,
-            None => self.watch = Some(fresh),
-            Some(watch) => {
-                watch.results += count as f64;
-                if now >= watch.since + ONSET_DELAY {
-                    let watch = std::mem::replace(watch, fresh);
-                    return (in_flight - watch.in_flight_then > watch.results / 2.0).then_some(Cause::Surge);
+        let fresh = SurgeSample { since: now, in_flight_then: in_flight, results: 0.0 };
+        match &mut self.surge_sample {
+            _ if !(is_measured && delay > target / 2 && is_long) => self.surge_sample = None,
+            None => self.surge_sample = Some(fresh),
+            Some(sample) => {
+                sample.results += count as f64;
+                if now >= sample.since + ONSET_DELAY {
+                    let ended = std::mem::replace(sample, fresh);
+                    return (in_flight - ended.in_flight_then > ended.results / 2.0).then_some(Cause::Surge);
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! How much of the cluster's time one broker takes, second after second.
+//! A broker's *pace*: the limit on the rate at which it takes the cluster's time.
 //!
 //! It is a token bucket. A request is charged what it is expected to take when it is sent on, and the difference when
 //! its result comes. Unlike a window, a pace does not depend on how long results take, so neither distance nor a
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keelhaul_protocol::Time;
 
-use super::{cost::Cost, usage::kept};
+use super::{cost::Cost, usage::decay_factor};
 
 /// A debt is capped, as what lies beyond this was either a mishap of the machines or an overrun, which costs far more.
 const DEBT_MAX: Duration = Duration::from_millis(100);
@@ -31,7 +31,8 @@ pub(super) struct Pace {
 impl Pace {
     /// How long a request is expected to hold up those behind it.
     ///
-    /// A broker that `is_known` from any gateway is spared the guess, so that it need not wait when it moves here.
+    /// A broker that `is_known`, being active at any gateway, is spared the pessimistic [`PRIOR`], so that it need not
+    /// wait when it moves here.
     pub fn expected(&self, cost: Cost, is_known: bool) -> Duration {
         let seen = if is_known { self.seen } else { self.seen + PRIOR };
         cost.fixed() + cost.rules.mul_f64(seen.div_duration_f64(self.seen_bound + PRIOR))
@@ -47,15 +48,16 @@ impl Pace {
         self.debt = (self.debt + time).min(DEBT_MAX);
     }
 
-    /// Learns what a request's rules took, and puts right what it was `charged`.
+    /// Learns what a request's rules took, and corrects what it was `charged`.
     pub fn settle(&mut self, cost: Cost, charged: Duration, rule_time: Duration) {
         self.debt = (self.debt + cost.fixed() + rule_time).saturating_sub(charged).min(DEBT_MAX);
         self.seen += rule_time.min(cost.rules);
         self.seen_bound += cost.rules;
     }
 
-    pub fn fade(&mut self, elapsed: Duration) {
-        let kept = kept(elapsed, EVIDENCE_HALF_LIFE);
+    /// Makes what was seen of its rules count for less.
+    pub fn decay(&mut self, elapsed: Duration) {
+        let kept = decay_factor(elapsed, EVIDENCE_HALF_LIFE);
         self.seen = self.seen.mul_f64(kept);
         self.seen_bound = self.seen_bound.mul_f64(kept);
     }

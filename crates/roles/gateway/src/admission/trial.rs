@@ -1,6 +1,6 @@
-//! A dry run of transactions that could take long, on an executor, before they are sequenced.
+//! A *trial* is a dry run of transactions that could take long, on an executor, before they are sequenced.
 //!
-//! There a slow rule holds up one executor of many, which the resolvers go round, and the request can still be refused.
+//! There a slow rule holds up one executor of many, which the resolvers then avoid, and the request can still be refused.
 //! A rule may be quick in its trial and slow in its turn, so passing one does not widen the broker's window.
 
 use std::time::Duration;
@@ -62,8 +62,9 @@ pub(super) fn begin<'a>(
         largest = largest.max(cost.rules);
         *trial = Trial::Running;
     }
-    // An empty window takes any one request, and the broker must not get one such through each gateway at once.
-    let (hold, turns) = match windows.exceeds_part(largest) {
+    // An empty window takes any one request, so a broker could get a large one through each gateway at once. The
+    // executor prevents that: after one gateway's trial, it makes the other gateways' wait for the time of `hold`.
+    let (hold, turns) = match windows.exceeds_gateway_part(largest) {
         true => (time + SLACK, windows.gateways as u32),
         false => (Duration::ZERO, 1),
     };

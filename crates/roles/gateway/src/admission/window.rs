@@ -3,6 +3,9 @@
 //! Whatever is sequenced holds up all that comes after it, and cannot be taken back. So a broker has a window, and
 //! what does not fit waits at the gateway, behind only that broker's own requests. The window counts what the work
 //! *can* take, so it bounds the wait that a broker can cause however well it has behaved before.
+//!
+//! On top of its own window, a broker is *lent* a part of what the others have in flight, so that windows grow when
+//! results are slow for everybody.
 
 use std::time::Duration;
 
@@ -12,7 +15,8 @@ use keelhaul_protocol::Time;
 use super::{
     cost::Cost,
     overload::Overload,
-    usage::{FRACTION_OF_OTHERS, Shares, UsageRecord},
+    shares::{FRACTION_OF_OTHERS, Shares},
+    usage::UsageRecord,
 };
 
 /// However slow the cluster is, a window holds this many transactions: 100 ms of a broker that sends half the peak.
@@ -21,13 +25,16 @@ const TRANSACTIONS_MIN: f64 = 4_096.0;
 const TRANSACTIONS_TIME: Duration = Duration::from_millis(20);
 /// Where the log is far away, a window grows to this many commits' time. The rules of a broker that sends half the
 /// peak *can* take about seven seconds each second, and each call is in flight for about two commits' time.
-const COMMITS: u32 = 16;
-/// Each broker counts towards what is lent with at most this part of a window, so that few cannot lend each other much.
-const LENDING_PART: u32 = 2;
-/// For short calls to the market's rules so many times as much is lent, which is half of what the others have in flight.
+const WINDOW_COMMITS: u32 = 16;
+/// A broker counts towards what is lent with at most a window divided by this, so a few cannot lend each other much.
+const LENDING_CAP_DIVISOR: u32 = 2;
+/// For short calls to popular rules so many times as much is lent, which is half of what the others have in flight.
 /// A broker that sends half the peak then keeps up even while results take four times as long as usual.
 const SHORT_CALLS_FACTOR: u32 = 4;
-/// A slow rule does not stop commits, so this long without one is no broker's doing.
+/// The venue is lent so many times as many transactions, as it submits the trades between brokers, which are more than
+/// an eighth of all.
+const VENUE_FACTOR: u64 = 4;
+/// A slow rule does not stop commits, so this long without a commit is no broker's doing.
 const LOG_STALL_MIN: Duration = Duration::from_millis(50);
 
 /// An amount of work in flight.
@@ -60,7 +67,7 @@ pub(super) struct Windows {
     pub time: Duration,
     pub gateways: usize,
     /// What all brokers have in flight here, as far as it counts towards lending.
-    market: Work,
+    lendable: Work,
     /// When the log last committed anything of this gateway's, and whether that is as long ago as in a failover.
     pub committed_at: Time,
     pub is_log_stalled: bool,
@@ -71,34 +78,37 @@ impl Windows {
         Self {
             time,
             gateways: gateways.max(1),
-            market: Work::default(),
+            lendable: Work::default(),
             committed_at: Time::ZERO,
             is_log_stalled: false,
         }
     }
 
     pub fn advance(&mut self, now: Time) {
-        if self.market == Work::default() {
+        if self.lendable == Work::default() {
             self.committed_at = now;
         }
         self.is_log_stalled = now > self.committed_at + LOG_STALL_MIN;
     }
 
+    /// How much of what one broker has in flight counts towards lending.
     fn counted(&self, in_flight: Work) -> Work {
         Work {
-            rules: in_flight.rules.min(self.time / LENDING_PART),
-            transactions: in_flight.transactions.min(TRANSACTIONS_MIN as u64 / u64::from(LENDING_PART)),
+            rules: in_flight.rules.min(self.time / LENDING_CAP_DIVISOR),
+            transactions: in_flight
+                .transactions
+                .min(TRANSACTIONS_MIN as u64 / u64::from(LENDING_CAP_DIVISOR)),
         }
     }
 
-    /// Whether a request with this much at stake is too much for one gateway's part of a window.
-    pub fn exceeds_part(&self, rules: Duration) -> bool {
+    /// Whether rules that can take this long are more than one gateway's part of a window.
+    pub fn exceeds_gateway_part(&self, rules: Duration) -> bool {
         rules > self.time / self.gateways as u32
     }
 
     /// Changes what a broker has in flight.
     pub fn set(&mut self, in_flight: &mut Work, to: Work) {
-        self.market = self.market + self.counted(to) - self.counted(*in_flight);
+        self.lendable = self.lendable + self.counted(to) - self.counted(*in_flight);
         *in_flight = to;
     }
 
@@ -106,8 +116,8 @@ impl Windows {
     /// failover, a small part of that cannot be what keeps the others waiting.
     fn lent(&self, in_flight: Work, usage: &UsageRecord) -> Work {
         // The others are taken to have as much in flight at each of the other gateways as they have here.
-        let fraction = FRACTION_OF_OTHERS * self.gateways as f64 * usage.portion(self.gateways);
-        let others = self.market - self.counted(in_flight);
+        let fraction = FRACTION_OF_OTHERS * self.gateways as f64 * usage.local_fraction(self.gateways);
+        let others = self.lendable - self.counted(in_flight);
         Work {
             rules: others.rules.mul_f64(fraction),
             transactions: (others.transactions as f64 * fraction) as u64,
@@ -123,19 +133,20 @@ impl Windows {
         overload: &Overload,
     ) -> bool {
         // The venue's bulk work, such as its set-up, delays nobody while no broker is sending.
-        let is_alone = overload.in_flight == in_flight.transactions && !shares.has_company(usage);
+        let is_alone = overload.in_flight == in_flight.transactions && !shares.are_others_active(usage);
         if in_flight == Work::default() || (id == BrokerId::VENUE && is_alone) {
             return true;
         }
-        let (after, lent, portion) =
-            (in_flight + work, self.lent(in_flight, usage), usage.portion(self.gateways));
-        let own_time = self.time.max(COMMITS * overload.commit_floor()).mul_f64(portion);
-        let own_count = (overload.in_flight_at(TRANSACTIONS_TIME) * shares.part(usage)).max(TRANSACTIONS_MIN);
-        // The venue submits the trades between brokers, which are more than an eighth of all transactions.
-        let lent_count = if id == BrokerId::VENUE { 4 * lent.transactions } else { lent.transactions };
-        // Time is lent for the market's own rules, which could stall the venue without this broker's help. With any
-        // other, a broker could feed on the queue that it causes itself, so it borrows only while the log is the cause.
-        let lent_time = match cost.calls_niche_rule {
+        let (after, lent, local_fraction) =
+            (in_flight + work, self.lent(in_flight, usage), usage.local_fraction(self.gateways));
+        let own_time = self.time.max(WINDOW_COMMITS * overload.commit_floor()).mul_f64(local_fraction);
+        let own_count =
+            (overload.in_flight_at(TRANSACTIONS_TIME) * shares.part_of_idle(usage)).max(TRANSACTIONS_MIN);
+        let lent_count =
+            if id == BrokerId::VENUE { VENUE_FACTOR * lent.transactions } else { lent.transactions };
+        // Time is lent for popular rules, which could stall the venue without this broker's help. With any other rule
+        // a broker could cause a queue and then borrow against it, so it borrows only while the log is the cause.
+        let lent_time = match cost.calls_unpopular_rule {
             true if !self.is_log_stalled => Duration::ZERO,
             false if !cost.needs_trial() => SHORT_CALLS_FACTOR * lent.rules,
             _ => lent.rules,

@@ -2,39 +2,39 @@
 //!
 //! A job is refused, or waits unsent, or is in a bundle. The log may then say that its numbers were used before, in
 //! which case an archive is asked for the original results. A read is a hedged request to a resolver or an archive,
-//! which follows an empty bundle through the log if it must cover everything acknowledged so far.
+//! which follows an empty bundle through the log if it must cover everything acknowledged so far. Those three paths
+//! are in `submissions`, `deduplication` and `queries`.
 
-mod repeats;
+mod deduplication;
+mod queries;
 mod submissions;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
     Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     api::{Code, Failure},
-    archive::{ArchiveMessage, LookupResult},
+    archive::ArchiveMessage,
     keys::Keyring,
-    log::{KeyChange, LogIndex, LogMessage, StreamId},
-    results::{Read, ReadResult, ResultMessage},
+    log::{KeyChange, LogMessage},
+    results::ResultMessage,
     speculation::SpeculationMessage,
-    timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT, Periodic},
+    timing::{FAILOVER_MAX, Periodic},
     usage::GatewayUsage,
 };
 
-use self::repeats::{duplicate, without_lookup};
 use crate::{
     admission::Admission,
     call::{Call, Reply, Results},
     cluster_view::{ClusterView, Overview},
-    duplicates::{self, DuplicateLookups, StoreComparison},
+    duplicates::{DuplicateLookups, StoreComparison},
     hedged_requests::{HedgedRequests, Query},
     job::{Job, Task},
     keys::Keys,
     proposer::Proposer,
     settings::Settings,
     stages::StageTimer,
-    state_export::{StateCursor, StatePage, checkpoint_page, delta_page},
 };
 
 /// A job is not sent, or asked about, with less than this left of its time.
@@ -52,15 +52,15 @@ enum Continuation<Ticket> {
     Duplicate(Job<Ticket>, u64),
     /// The job repeats numbers that the archives have pruned, and is being compared with the store.
     OldDuplicate(Job<Ticket>, StoreComparison),
-    /// The job fails so, unless it turns out to be a repeat.
+    /// The job is refused with this failure, unless it turns out to be a duplicate.
     Refusal(Job<Ticket>, Failure),
     /// The keys have changed.
     Keys,
-    /// That it is answered is all that matters.
+    /// It only checks that a resolver answers.
     Probe,
     /// The assets' rules, or their limits on cost, have changed.
     CallTimes,
-    /// This broker's queue waits for it.
+    /// This broker's queue waits for the outcome of the trial.
     Trial(BrokerId),
 }
 
@@ -186,123 +186,16 @@ impl<Ticket> Gateway<Ticket> {
 
     /// Tells the other gateways what brokers have used here, and asks for the times of calls if they have changed.
     fn share_usage(&mut self, io: &mut dyn Io) {
-        let (now, progress) = (io.now(), &self.cluster.progress);
-        let times = &mut self.admission.call_times;
-        if times.digest != progress.rules_digest && !times.is_asking {
-            times.is_asking = true;
-            let query = Query::Read {
-                reader: BrokerId::VENUE,
-                read: Read::CallTimes,
-                min_seq: Seq(0),
-                min_index: progress.index,
-            };
-            self.request(query, Continuation::CallTimes, now + GATEWAY_CALL_TIMEOUT / 8, io);
-        }
-        if self.usage_timer.due(now) | std::mem::take(&mut self.admission.has_news) {
+        let now = io.now();
+        self.refresh_call_times(now, io);
+        // Both sides must be evaluated, as each resets its own trigger.
+        if self.usage_timer.due(now) | std::mem::take(&mut self.admission.is_review_due) {
             let brokers = self.admission.review(self.cluster.backlog(), now);
             let usage = GatewayUsage { keys_version: self.keys.version(), brokers };
             self.cluster.on_keys_version(self.id, usage.keys_version);
             for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
                 io.send(other, Message::Usage(usage.clone()));
             }
-        }
-    }
-
-    fn read(&mut self, ticket: Ticket, reader: BrokerId, read: Read, min_seq: Seq, io: &mut dyn Io) {
-        if self.cluster.has_resolver(io.now()) {
-            self.request_for(ticket, Query::Read { reader, read, min_seq, min_index: LogIndex(0) }, io);
-        } else {
-            self.fail(ticket, Code::Unavailable.because("this gateway reaches no resolver"));
-        }
-    }
-
-    fn request_for(&mut self, ticket: Ticket, query: Query, io: &mut dyn Io) {
-        if let Some(doubt) = self.cluster.fork_guard.doubt() {
-            return self.fail(ticket, Code::Unavailable.because(doubt));
-        }
-        self.request(query, Continuation::Reply(ticket), io.now() + GATEWAY_CALL_TIMEOUT, io);
-    }
-
-    fn request(&mut self, query: Query, continuation: Continuation<Ticket>, deadline: Time, io: &mut dyn Io) {
-        if self.requests.is_full() {
-            self.give_up(continuation);
-        } else {
-            self.requests.request(query, continuation, deadline, &self.cluster.topology, io);
-        }
-    }
-
-    /// A gateway that has just started asks for the keys as of the log's end, if a leader tells it of that.
-    fn refresh_keys(&mut self, io: &mut dyn Io) {
-        let progress = &self.cluster.progress;
-        let is_due = self.keys.is_older_than(progress.keys_version) && self.cluster.has_listened(io.now());
-        if is_due && !self.keys.is_asking {
-            self.keys.is_asking = true;
-            let committed =
-                if self.keys.keyring().is_none() { self.cluster.committed() } else { LogIndex(0) };
-            let query = Query::Read {
-                reader: BrokerId::VENUE,
-                read: Read::Keys,
-                min_seq: Seq(0),
-                min_index: committed.max(progress.index),
-            };
-            self.request(query, Continuation::Keys, io.now() + GATEWAY_CALL_TIMEOUT / 8, io);
-        }
-    }
-
-    /// Results come unasked, so only a read shows that the resolvers hear this gateway. An idle one makes its own.
-    fn probe_resolvers(&mut self, io: &mut dyn Io) {
-        let now = io.now();
-        let silence = now.saturating_sub(self.read_answered_at);
-        self.can_read = silence < FAILOVER_MAX;
-        if silence >= PROBE_PERIOD && self.probe_timer.due(now) {
-            let read = Read::Stream(StreamId { broker: BrokerId::VENUE, name: String::new() });
-            let query =
-                Query::Read { reader: BrokerId::VENUE, read, min_seq: Seq(0), min_index: LogIndex(0) };
-            self.request(query, Continuation::Probe, now + PROBE_PERIOD, io);
-        }
-    }
-
-    fn advance_requests(&mut self, io: &mut dyn Io) -> Time {
-        let (expired, due) = self.requests.advance(&self.cluster.topology, io);
-        expired.into_iter().for_each(|continuation| self.give_up(continuation));
-        due
-    }
-
-    fn give_up(&mut self, continuation: Continuation<Ticket>) {
-        match continuation {
-            Continuation::Reply(ticket) => {
-                self.fail(ticket, Code::Unavailable.because("no node could serve this read in time"))
-            }
-            Continuation::Duplicate(job, _) => self.give_up_duplicate(job),
-            Continuation::Refusal(job, failure) => {
-                self.duplicate_lookups.end(duplicate(&job));
-                self.fail(job.ticket, without_lookup(failure));
-            }
-            Continuation::OldDuplicate(job, comparison) => {
-                self.duplicate_lookups.end(duplicate(&job));
-                self.fail(job.ticket, duplicates::beyond_comparison(comparison.next));
-            }
-            Continuation::Keys => self.keys.is_asking = false,
-            Continuation::Probe => {}
-            Continuation::Trial(broker) => self.admission.on_trial_unanswered(broker),
-            Continuation::CallTimes => self.admission.call_times.is_asking = false,
-        }
-    }
-
-    fn on_read_result(&mut self, from: NodeId, id: u64, seq: Seq, found: ReadResult, io: &mut dyn Io) {
-        let Some(continuation) = self.requests.close(id, from) else { return };
-        self.read_answered_at = io.now();
-        match &found {
-            ReadResult::Keys(version, changes) => self.keys.learn(*version, changes),
-            ReadResult::CallTimes(digest, times) => self.admission.call_times.learn(*digest, times),
-            _ => {}
-        }
-        match (continuation, found) {
-            (Continuation::Reply(ticket), found) => self.reply(ticket, Reply::Found(seq, found)),
-            (Continuation::Refusal(job, failure), ReadResult::Stream(next)) => {
-                self.resume_refusal(job, failure, next, io)
-            }
-            (continuation, _) => self.give_up(continuation),
         }
     }
 
@@ -327,50 +220,6 @@ impl<Ticket> Gateway<Ticket> {
         };
         if self.cluster.on_sequencer_status(from, &status, now) {
             self.proposer.drop_routes();
-        }
-    }
-
-    fn on_archive_message(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) {
-        match message {
-            ArchiveMessage::LookupResult { id, result } => {
-                if matches!(result, LookupResult::Pruned(_))
-                    && !self.requests.is_lacking(id, from, &self.cluster.topology, io)
-                {
-                    return;
-                }
-                match self.requests.close(id, from) {
-                    Some(Continuation::Duplicate(job, next)) => self.on_original(job, next, result, io),
-                    Some(Continuation::OldDuplicate(job, comparison)) => {
-                        self.compare_with_store(job, comparison, Some(result), io)
-                    }
-                    Some(Continuation::Reply(ticket)) => self.reply(ticket, Reply::Lookup(result)),
-                    other => other.into_iter().for_each(|continuation| self.give_up(continuation)),
-                }
-            }
-            ArchiveMessage::Proof { id, batch, path } => self.pass_on(id, from, Reply::Path(batch, path)),
-            ArchiveMessage::Checkpoint(_, page) => {
-                self.pass_on_state(from, |cursor| checkpoint_page(cursor, &page));
-            }
-            ArchiveMessage::Deltas { after, deltas, .. } => {
-                self.pass_on_state(from, |cursor| {
-                    (cursor == Some(StateCursor::Deltas(after))).then(|| delta_page(&deltas))
-                });
-            }
-            _ => {}
-        }
-    }
-
-    fn pass_on(&mut self, id: u64, from: NodeId, reply: Reply) {
-        if let Some(Continuation::Reply(ticket)) = self.requests.close(id, from) {
-            self.reply(ticket, reply);
-        }
-    }
-
-    fn pass_on_state(&mut self, from: NodeId, page_for: impl Fn(Option<StateCursor>) -> Option<StatePage>) {
-        for (id, cursor) in self.requests.state_cursors() {
-            if let Some(page) = page_for(cursor) {
-                self.pass_on(id, from, Reply::State(page));
-            }
         }
     }
 }

@@ -45,7 +45,7 @@ impl<Ticket> Gateway<Ticket> {
                         .because("no archive is up to give legs: send it without asking for them"),
                 ),
             ),
-            // The new part of a repeat may come back from its lookup so late that the queue would keep it past its deadline.
+            // The new part of a duplicate may return from its lookup so late that it would be queued past its deadline.
             _ if now + QUEUE_TIMEOUT > job.arrived_at + GATEWAY_CALL_TIMEOUT => {
                 Some(job.unless_in_doubt(Code::Unavailable.because("the cluster did not answer in time")))
             }
@@ -96,7 +96,7 @@ impl<Ticket> Gateway<Ticket> {
         let executor = executors.get(usize::from(broker.0) % executors.len().max(1));
         let (Some(&executor), Some(resolver)) = (executor, self.requests.answered_last(Role::Resolver))
         else {
-            // Its window alone has to bound the harm.
+            // With nobody to run the trial, the request passes, and only its broker's window bounds the harm.
             return self.admission.on_tried(broker, TrialResult::default());
         };
         let query = Query::Trial { executor, resolver, request, hedge };

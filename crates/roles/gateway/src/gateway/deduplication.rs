@@ -70,13 +70,13 @@ impl<Ticket> Gateway<Ticket> {
         self.request(query, Continuation::Duplicate(job, next), deadline, io);
     }
 
-    /// Ends a repeat that no archive has spoken of in time.
+    /// Ends a duplicate for which no archive has answered in time.
     pub(super) fn give_up_duplicate(&mut self, job: Job<Ticket>) {
         self.duplicate_lookups.end(duplicate(&job));
         self.fail(job.ticket, outcome_unknown());
     }
 
-    /// Goes on with a repeat, now that an archive has said what its numbers were used for.
+    /// Goes on with a duplicate, now that an archive has said what its numbers were used for.
     pub(super) fn on_original(
         &mut self,
         mut job: Job<Ticket>,
@@ -134,8 +134,8 @@ pub(super) fn duplicate<Ticket>(job: &Job<Ticket>) -> &Submission {
     job.submission().expect("only a submission can be a duplicate")
 }
 
-/// What becomes of a refusal if nobody can say whether the request is a repeat. One for the backlog, its size or a
-/// share would let the broker think that its numbers are known to be unused.
+/// What becomes of a refusal if nobody can say whether the request is a duplicate. One for the backlog, its size
+/// or a share would let the broker think that its numbers are known to be unused.
 pub(super) fn without_lookup(refusal: Failure) -> Failure {
     if matches!(refusal.code, Code::SettlementBacklog | Code::TooLarge) || refusal.share.is_some() {
         Code::Unavailable.because("this gateway cannot tell at the moment whether the request is a repeat")

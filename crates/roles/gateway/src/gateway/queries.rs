@@ -1,0 +1,209 @@
+//! What a gateway asks of resolvers and archives, for its callers or for itself, and what it does with the answers.
+
+use std::time::Duration;
+
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_protocol::{
+    Io, NodeId, Time,
+    api::Code,
+    archive::{ArchiveMessage, LookupResult},
+    log::{LogIndex, StreamId},
+    results::{Read, ReadResult},
+    timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT},
+};
+
+use super::{
+    Continuation, Gateway, PROBE_PERIOD,
+    deduplication::{duplicate, without_lookup},
+};
+use crate::{
+    call::Reply,
+    duplicates,
+    hedged_requests::Query,
+    state_export::{StateCursor, StatePage, checkpoint_page, delta_page},
+};
+
+/// After this long, a query for the keys or for the times of calls is given up and made anew.
+const REFRESH_TIMEOUT: Duration = GATEWAY_CALL_TIMEOUT.checked_div(8).unwrap();
+
+impl<Ticket> Gateway<Ticket> {
+    pub(super) fn read(
+        &mut self,
+        ticket: Ticket,
+        reader: BrokerId,
+        read: Read,
+        min_seq: Seq,
+        io: &mut dyn Io,
+    ) {
+        if self.cluster.has_resolver(io.now()) {
+            self.request_for(ticket, Query::Read { reader, read, min_seq, min_index: LogIndex(0) }, io);
+        } else {
+            self.fail(ticket, Code::Unavailable.because("this gateway reaches no resolver"));
+        }
+    }
+
+    /// Makes a query whose answer is a caller's reply.
+    pub(super) fn request_for(&mut self, ticket: Ticket, query: Query, io: &mut dyn Io) {
+        if let Some(doubt) = self.cluster.fork_guard.doubt() {
+            return self.fail(ticket, Code::Unavailable.because(doubt));
+        }
+        self.request(query, Continuation::Reply(ticket), io.now() + GATEWAY_CALL_TIMEOUT, io);
+    }
+
+    pub(super) fn request(
+        &mut self,
+        query: Query,
+        continuation: Continuation<Ticket>,
+        deadline: Time,
+        io: &mut dyn Io,
+    ) {
+        if self.requests.is_full() {
+            self.give_up(continuation);
+        } else {
+            self.requests.request(query, continuation, deadline, &self.cluster.topology, io);
+        }
+    }
+
+    /// A gateway that has just started asks for the keys as of the log's end, if a leader tells it of that.
+    pub(super) fn refresh_keys(&mut self, io: &mut dyn Io) {
+        let progress = &self.cluster.progress;
+        let is_due = self.keys.is_older_than(progress.keys_version) && self.cluster.has_listened(io.now());
+        if is_due && !self.keys.is_asking {
+            self.keys.is_asking = true;
+            let committed =
+                if self.keys.keyring().is_none() { self.cluster.committed() } else { LogIndex(0) };
+            let query = Query::Read {
+                reader: BrokerId::VENUE,
+                read: Read::Keys,
+                min_seq: Seq(0),
+                min_index: committed.max(progress.index),
+            };
+            self.request(query, Continuation::Keys, io.now() + REFRESH_TIMEOUT, io);
+        }
+    }
+
+    /// Asks how long calls to the assets' rules can take, if a resolver's digest shows that this has changed.
+    pub(super) fn refresh_call_times(&mut self, now: Time, io: &mut dyn Io) {
+        let progress = &self.cluster.progress;
+        let times = &mut self.admission.call_times;
+        if times.digest != progress.rules_digest && !times.is_asking {
+            times.is_asking = true;
+            let query = Query::Read {
+                reader: BrokerId::VENUE,
+                read: Read::CallTimes,
+                min_seq: Seq(0),
+                min_index: progress.index,
+            };
+            self.request(query, Continuation::CallTimes, now + REFRESH_TIMEOUT, io);
+        }
+    }
+
+    /// Results come unasked, so only a read shows that the resolvers hear this gateway. An idle gateway makes one itself.
+    pub(super) fn probe_resolvers(&mut self, io: &mut dyn Io) {
+        let now = io.now();
+        let silence = now.saturating_sub(self.read_answered_at);
+        self.can_read = silence < FAILOVER_MAX;
+        if silence >= PROBE_PERIOD && self.probe_timer.due(now) {
+            let read = Read::Stream(StreamId { broker: BrokerId::VENUE, name: String::new() });
+            let query =
+                Query::Read { reader: BrokerId::VENUE, read, min_seq: Seq(0), min_index: LogIndex(0) };
+            self.request(query, Continuation::Probe, now + PROBE_PERIOD, io);
+        }
+    }
+
+    pub(super) fn advance_requests(&mut self, io: &mut dyn Io) -> Time {
+        let (expired, due) = self.requests.advance(&self.cluster.topology, io);
+        expired.into_iter().for_each(|continuation| self.give_up(continuation));
+        due
+    }
+
+    /// Ends a query that got no answer in time, or one of the wrong kind.
+    pub(super) fn give_up(&mut self, continuation: Continuation<Ticket>) {
+        match continuation {
+            Continuation::Reply(ticket) => {
+                self.fail(ticket, Code::Unavailable.because("no node could serve this read in time"))
+            }
+            Continuation::Duplicate(job, _) => self.give_up_duplicate(job),
+            Continuation::Refusal(job, failure) => {
+                self.duplicate_lookups.end(duplicate(&job));
+                self.fail(job.ticket, without_lookup(failure));
+            }
+            Continuation::OldDuplicate(job, comparison) => {
+                self.duplicate_lookups.end(duplicate(&job));
+                self.fail(job.ticket, duplicates::beyond_comparison(comparison.next));
+            }
+            Continuation::Keys => self.keys.is_asking = false,
+            Continuation::Probe => {}
+            Continuation::Trial(broker) => self.admission.on_trial_unanswered(broker),
+            Continuation::CallTimes => self.admission.call_times.is_asking = false,
+        }
+    }
+
+    pub(super) fn on_read_result(
+        &mut self,
+        from: NodeId,
+        id: u64,
+        seq: Seq,
+        found: ReadResult,
+        io: &mut dyn Io,
+    ) {
+        let Some(continuation) = self.requests.close(id, from) else { return };
+        self.read_answered_at = io.now();
+        match &found {
+            ReadResult::Keys(version, changes) => self.keys.learn(*version, changes),
+            ReadResult::CallTimes(digest, times) => self.admission.call_times.learn(*digest, times),
+            _ => {}
+        }
+        match (continuation, found) {
+            (Continuation::Reply(ticket), found) => self.reply(ticket, Reply::Found(seq, found)),
+            (Continuation::Refusal(job, failure), ReadResult::Stream(next)) => {
+                self.resume_refusal(job, failure, next, io)
+            }
+            (continuation, _) => self.give_up(continuation),
+        }
+    }
+
+    pub(super) fn on_archive_message(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) {
+        match message {
+            ArchiveMessage::LookupResult { id, result } => {
+                if matches!(result, LookupResult::Pruned(_))
+                    && !self.requests.is_lacking(id, from, &self.cluster.topology, io)
+                {
+                    return;
+                }
+                match self.requests.close(id, from) {
+                    Some(Continuation::Duplicate(job, next)) => self.on_original(job, next, result, io),
+                    Some(Continuation::OldDuplicate(job, comparison)) => {
+                        self.compare_with_store(job, comparison, Some(result), io)
+                    }
+                    Some(Continuation::Reply(ticket)) => self.reply(ticket, Reply::Lookup(result)),
+                    other => other.into_iter().for_each(|continuation| self.give_up(continuation)),
+                }
+            }
+            ArchiveMessage::Proof { id, batch, path } => self.pass_on(id, from, Reply::Path(batch, path)),
+            ArchiveMessage::Checkpoint(_, page) => {
+                self.pass_on_state(from, |cursor| checkpoint_page(cursor, &page));
+            }
+            ArchiveMessage::Deltas { after, deltas, .. } => {
+                self.pass_on_state(from, |cursor| {
+                    (cursor == Some(StateCursor::Deltas(after))).then(|| delta_page(&deltas))
+                });
+            }
+            _ => {}
+        }
+    }
+
+    fn pass_on(&mut self, id: u64, from: NodeId, reply: Reply) {
+        if let Some(Continuation::Reply(ticket)) = self.requests.close(id, from) {
+            self.reply(ticket, reply);
+        }
+    }
+
+    fn pass_on_state(&mut self, from: NodeId, page_for: impl Fn(Option<StateCursor>) -> Option<StatePage>) {
+        for (id, cursor) in self.requests.state_cursors() {
+            if let Some(page) = page_for(cursor) {
+                self.pass_on(id, from, Reply::State(page));
+            }
+        }
+    }
+}
