@@ -1,4 +1,7 @@
 //! Choosing how to execute the next transactions, and taking the waves through their stages.
+//!
+//! The caller drives the engine one [step](Engine::step) at a time, and handles its messages in between. It gets
+//! the results in *runs*, whose lengths it chooses: a resolver asks for one run for each entry of the log.
 
 use std::ops::Range;
 
@@ -12,12 +15,12 @@ use crate::{
     journal::{Executed, Journal, Packers, Packing, PackingTask},
     lookahead::{self, Call, Walk},
     plan::{Plans, Wave},
-    prices::NewPrices,
+    prices::UpcomingPrices,
     records::RecordChanges,
-    serial_pass::{Passed, SerialPass, Stop},
+    serial_pass::{PassResult, SerialPass, Stop},
     snapshot::Snapshot,
     traces::Traces,
-    verdicts::{LatestCosts, RuleCall, Runs, Source, Verdicts},
+    verdicts::{LatestCosts, RuleCall, RunPolicy, Source, Verdicts},
     workers::{Job, Workers},
 };
 
@@ -32,14 +35,14 @@ const SLICES_PER_WORKER: usize = 4;
 /// What one thread may spend on rules and other slow work in one step, in a rule's instructions: about a
 /// millisecond. The transaction that passes it is finished first.
 const BUDGET: u64 = 4_000_000;
-/// What a round of looking ahead may spend on the chain. It is more than a worker's budget, so that the chain seldom
-/// waits for the calls beside it.
+/// What a round of looking ahead may spend on the chain, which [`lookahead`] describes. It is more than a worker's
+/// budget, so that the chain seldom waits for the calls beside it.
 const CHAIN_BUDGET: u64 = 2 * BUDGET;
 
 /// Running totals of what the engine has done.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Totals {
-    /// Waves.
+    /// Waves that went through the serial pass.
     pub waves: u64,
     /// Transactions in waves whose plans held.
     pub plans_followed: u64,
@@ -64,7 +67,7 @@ pub struct Step<'a> {
 /// What each worker keeps to itself. It is aligned so that no two share a cache line.
 #[derive(Default)]
 #[repr(align(128))]
-struct Local {
+struct WorkerState {
     runner: Runner,
     calls: Vec<RuleCall>,
     packers: Packers,
@@ -72,7 +75,7 @@ struct Local {
     spent: u64,
 }
 
-type Task<'a> = Box<dyn FnOnce(&mut Local) + Send + 'a>;
+type Task<'a> = Box<dyn FnOnce(&mut WorkerState) + Send + 'a>;
 
 /// The plans of one wave.
 #[derive(Default)]
@@ -84,19 +87,33 @@ struct PlannedWave {
     length: usize,
 }
 
+impl PlannedWave {
+    /// The verdicts that were taken from traces, for the plans that a pass beginning at `first` has followed.
+    fn validated_calls(&self, first: Seq, passed: &PassResult) -> impl Iterator<Item = &RuleCall> {
+        let end = Seq(first.0 + passed.transactions as u64);
+        let mut void = passed.void.iter().peekable();
+        let mut was_followed = move |seq| {
+            while void.next_if(|&&void| void < seq).is_some() {}
+            seq < end && void.peek() != Some(&&seq)
+        };
+        let validated = self.slices[..self.used].iter().flat_map(|plans| &plans.validated);
+        validated.filter(move |call| was_followed(call.seq))
+    }
+}
+
 /// Executes transactions in sequence order. Between [`Self::restart`]s, only the engine may change the state.
 pub struct Engine {
     /// The traces that it may take verdicts from.
     pub traces: Traces,
     workers: Workers,
-    locals: Vec<Local>,
+    worker_states: Vec<WorkerState>,
     /// Fewer transactions than this are done sooner on one thread than the workers can be woken.
     wave_min: usize,
-    /// Whether the last step was one of waves.
+    /// Whether the last step planned or followed a wave.
     is_in_waves: bool,
     snapshot: Snapshot,
     changes: RecordChanges,
-    prices: NewPrices,
+    prices: UpcomingPrices,
     /// The wave that the serial pass takes next, and the one that is planned meanwhile.
     waves: [PlannedWave; 2],
     /// The transactions that are executed and not yet packed.
@@ -105,8 +122,9 @@ pub struct Engine {
     closed_journal: Journal,
     calls: Vec<RuleCall>,
     costs: LatestCosts,
-    /// Transactions since a pass last stopped early. Plans beyond a stop are wasted, so no wave is longer than this.
-    unstopped: usize,
+    /// Transactions since a pass last stopped early. Plans beyond such a stop are wasted, so no wave is longer than
+    /// this, and waves double in length while none stops.
+    since_early_stop: usize,
     /// How many calls the last round of looking ahead ran to their end.
     last_round_runs: usize,
     /// The balances that most calls of that round read.
@@ -119,19 +137,19 @@ impl Engine {
     pub fn new(state: &State, workers: Workers, wave_min: usize) -> Self {
         Self {
             traces: Traces::default(),
-            locals: (0..workers.count()).map(|_| Local::default()).collect(),
+            worker_states: (0..workers.count()).map(|_| WorkerState::default()).collect(),
             workers,
             wave_min: wave_min.max(1),
             is_in_waves: false,
             snapshot: Snapshot::of(state),
             changes: RecordChanges::default(),
-            prices: NewPrices::default(),
+            prices: UpcomingPrices::default(),
             waves: Default::default(),
             journal: Journal::default(),
             closed_journal: Journal::default(),
             calls: Vec::new(),
             costs: LatestCosts::default(),
-            unstopped: 0,
+            since_early_stop: 0,
             last_round_runs: 0,
             contended: Vec::new(),
             totals: Totals::default(),
@@ -146,12 +164,12 @@ impl Engine {
         self.waves[0].length = 0;
     }
 
-    /// Its workers, for other work of the node's on so many transactions, if that is enough to be worth waking them.
+    /// Lends its workers for other work, if that is on enough `transactions` to be worth waking them.
     pub fn workers_for(&mut self, transactions: usize) -> Option<&mut Workers> {
         (transactions >= self.wave_min).then_some(&mut self.workers)
     }
 
-    /// Whether the last step was one of waves.
+    /// Whether the last step planned or followed a wave.
     pub fn is_in_waves(&self) -> bool {
         self.is_in_waves
     }
@@ -185,22 +203,24 @@ impl Engine {
         }
         self.changes.begin_step(&mut self.snapshot);
         self.calls.clear();
-        let offered = transactions.len().min(self.unstopped);
+        let offered = transactions.len().min(self.since_early_stop);
         self.is_in_waves = self.has_plans() || (self.workers.count() > 1 && offered >= self.wave_min);
         let (passed, packed) = if self.is_in_waves {
             self.step_in_waves(state, first, transactions, run_lengths, jobs)
         } else {
             jobs.into_iter().for_each(|job| job());
-            let (packed, few) = (self.pack(run_lengths), &transactions[..transactions.len().min(SERIAL_MAX)]);
+            let packed = self.pack(run_lengths);
+            let few = &transactions[..transactions.len().min(SERIAL_MAX)];
             match self.workers.count() {
-                1 => (self.serial_pass(state, first, few, [Runs::All; 2]), packed),
+                1 => (self.serial_pass(state, first, few, [RunPolicy::All; 2]), packed),
                 _ => (self.serial_pass_with_lookahead(state, first, few), packed),
             }
         };
         assert!(passed.transactions > 0 || transactions.is_empty(), "the engine always makes progress");
-        self.unstopped = if passed.stop.is_some() { 0 } else { self.unstopped + passed.transactions };
+        self.since_early_stop =
+            if passed.stop.is_some() { 0 } else { self.since_early_stop + passed.transactions };
         self.traces.release(Seq(first.0 + passed.transactions as u64 - 1));
-        self.locals.iter_mut().for_each(|local| self.calls.append(&mut local.calls));
+        self.worker_states.iter_mut().for_each(|worker| self.calls.append(&mut worker.calls));
         self.calls
             .iter()
             .filter(|call| call.source != Source::Validated)
@@ -212,16 +232,16 @@ impl Engine {
     pub fn pack(&mut self, run_lengths: &[usize]) -> Vec<Executed> {
         let mut packing = Packing::begin(&mut self.journal, &mut self.closed_journal, run_lengths);
         if run_lengths.iter().sum::<usize>() >= self.wave_min {
-            let pack = |local: &mut Local, task: PackingTask| task.run(&mut local.packers);
-            self.workers.for_each_with(&mut self.locals, packing.tasks(), pack);
+            let pack = |worker: &mut WorkerState, task: PackingTask| task.run(&mut worker.packers);
+            self.workers.for_each_with(&mut self.worker_states, packing.tasks(), pack);
         } else {
-            packing.tasks().for_each(|task| task.run(&mut self.locals[0].packers));
+            packing.tasks().for_each(|task| task.run(&mut self.worker_states[0].packers));
         }
         packing.finish()
     }
 
-    /// Finishes a run by the writes that another node has packed for it. All that the engine has executed and not
-    /// packed must be the beginning of that run.
+    /// Finishes a run by applying the writes that another node has packed for it. All that the engine has executed
+    /// and not packed must be the beginning of that run.
     pub fn apply(&mut self, state: &mut State, writes: &Packed<Write>) {
         self.waves[0].length = 0;
         self.changes.begin_step(&mut self.snapshot);
@@ -229,6 +249,7 @@ impl Engine {
         state.apply_all(unmade.inspect(|write| self.snapshot.apply(write)));
     }
 
+    /// Takes this wave through the serial pass, while the workers do the `jobs`, plan the next wave and pack the last.
     fn step_in_waves(
         &mut self,
         state: &mut State,
@@ -236,15 +257,16 @@ impl Engine {
         transactions: &[Transaction],
         run_lengths: &[usize],
         jobs: Vec<Job<'_>>,
-    ) -> (Passed, Vec<Executed>) {
+    ) -> (PassResult, Vec<Executed>) {
         let [this, next] = &mut self.waves;
+        // With no wave planned yet, the serial pass executes a few transactions itself rather than stand idle.
         let start = match this.length {
             0 => transactions.len().div_ceil(UNPLANNED_DIVISOR).min(SERIAL_MAX),
             planned => planned,
         };
-        next.length = (transactions.len() - start).min(self.unstopped).min(WAVE_MAX);
+        next.length = (transactions.len() - start).min(self.since_early_stop).min(WAVE_MAX);
         let transactions = &transactions[..start + next.length];
-        self.prices.foresee(&self.snapshot, if next.length > 0 { transactions } else { &[] });
+        self.prices.precompute(&self.snapshot, if next.length > 0 { transactions } else { &[] });
         let wave = &Wave { snapshot: &self.snapshot, prices: &self.prices, transactions, first };
         let slice_length = next.length.div_ceil(self.workers.count() * SLICES_PER_WORKER).max(1);
         next.used = next.length.div_ceil(slice_length);
@@ -255,34 +277,34 @@ impl Engine {
         let mut tasks = Vec::from_iter(jobs.into_iter().map(|job| -> Task { Box::new(|_| job()) }));
         for (plans, start) in next.slices[..next.used].iter_mut().zip((start..).step_by(slice_length)) {
             let slice = start..transactions.len().min(start + slice_length);
-            tasks.push(Box::new(move |local| local.plan(plans, wave, slice, traces, costs)));
+            tasks.push(Box::new(move |worker| worker.plan(plans, wave, slice, traces, costs)));
         }
-        tasks.extend(packing.tasks().map(|task| -> Task { Box::new(|local| task.run(&mut local.packers)) }));
+        tasks
+            .extend(packing.tasks().map(|task| -> Task { Box::new(|worker| task.run(&mut worker.packers)) }));
 
-        self.locals.iter_mut().for_each(|local| local.spent = 0);
+        self.worker_states.iter_mut().for_each(|worker| worker.spent = 0);
         let exact = Exact { state, changes: &mut self.changes, journal: &mut self.journal, spent: 0 };
-        let serial_pass = |local: &mut Local| {
-            let pass = local.serial_pass(exact, first, traces, costs, [Runs::All; 2]);
+        let serial_pass = |worker: &mut WorkerState| {
+            let pass = worker.serial_pass(exact, first, traces, costs, [RunPolicy::All; 2]);
             match this.length {
                 0 => pass.execute_all(&transactions[..start]),
                 _ => pass.follow_all(transactions, &this.slices[..this.used]),
             }
         };
-        let passed =
-            self.workers.beside(&mut self.locals, tasks.into_iter(), |it, task| task(it), serial_pass);
+        let passed = self.workers.run_alongside(
+            &mut self.worker_states,
+            tasks.into_iter(),
+            |it, task| task(it),
+            serial_pass,
+        );
 
         if this.length > 0 {
-            let (end, mut void) = (Seq(first.0 + passed.transactions as u64), passed.void.iter().peekable());
-            let mut was_followed = |seq| {
-                while void.next_if(|&&void| void < seq).is_some() {}
-                seq < end && void.peek() != Some(&&seq)
-            };
-            let validated = this.slices[..this.used].iter().flat_map(|plans| &plans.validated);
-            self.calls.extend(validated.filter(|call| was_followed(call.seq)));
+            self.calls.extend(this.validated_calls(first, &passed));
             self.totals.waves += 1;
             self.totals.plans_followed += (passed.transactions - passed.void.len()) as u64;
             self.totals.plans_void += passed.void.len() as u64;
         }
+        // The next wave was planned to begin where this one ends, and the pass did not get there.
         if passed.stop.is_some() {
             next.length = 0;
         }
@@ -290,51 +312,56 @@ impl Engine {
         (passed, packing.finish())
     }
 
-    /// A pass with no plans. `runs` is for the first transaction, and for the others.
+    /// A pass with no plans. The first of the `policies` is for the first transaction, and the second for the others.
     fn serial_pass(
         &mut self,
         state: &mut State,
         first: Seq,
         transactions: &[Transaction],
-        runs: [Runs; 2],
-    ) -> Passed {
+        policies: [RunPolicy; 2],
+    ) -> PassResult {
         let exact = Exact { state, changes: &mut self.changes, journal: &mut self.journal, spent: 0 };
-        self.locals[0].serial_pass(exact, first, &self.traces, &self.costs, runs).execute_all(transactions)
+        self.worker_states[0]
+            .serial_pass(exact, first, &self.traces, &self.costs, policies)
+            .execute_all(transactions)
     }
 
+    /// A pass with no plans, in which the first costly rule starts a round of looking ahead.
     fn serial_pass_with_lookahead(
         &mut self,
         state: &mut State,
         first: Seq,
         transactions: &[Transaction],
-    ) -> Passed {
-        let before = self.serial_pass(state, first, transactions, [Runs::Cheap; 2]);
+    ) -> PassResult {
+        let before = self.serial_pass(state, first, transactions, [RunPolicy::Cheap; 2]);
         if before.stop != Some(Stop::CostlyRule) {
             return before;
         }
         let (first, rest) = (Seq(first.0 + before.transactions as u64), &transactions[before.transactions..]);
         self.look_ahead(state, first, rest);
         // The members of a group may depend on each other's charges, so the first may still have rules to run.
-        let after = self.serial_pass(state, first, rest, [Runs::All, Runs::Cheap]);
-        Passed { transactions: before.transactions + after.transactions, ..before }
+        let after = self.serial_pass(state, first, rest, [RunPolicy::All, RunPolicy::Cheap]);
+        PassResult { transactions: before.transactions + after.transactions, ..before }
     }
 
+    /// Runs the next costly rules side by side, and files their traces for the serial pass to validate.
     fn look_ahead(&mut self, state: &State, first: Seq, transactions: &[Transaction]) {
         // An abandoned call still costs something, so a round tries only twice what it may hope to finish.
         let calls_max = 2 * self.last_round_runs.max(2 * self.workers.count());
         let walk = Walk { state, transactions, first, contended: &self.contended, calls_max };
         let (traces, costs) = (&self.traces, &self.costs);
         let (versions, mut calls) =
-            walk.find_calls(self.locals[0].verdicts(traces, costs, Runs::Cheap), BUDGET);
-        self.locals.iter_mut().for_each(|local| local.spent = 0);
-        let run = |local: &mut Local, call: &mut Call| {
-            if local.spent < BUDGET {
-                local.spent += call.run(state, &versions, &mut local.runner);
+            walk.find_calls(self.worker_states[0].verdicts(traces, costs, RunPolicy::Cheap), BUDGET);
+        self.worker_states.iter_mut().for_each(|worker| worker.spent = 0);
+        let run = |worker: &mut WorkerState, call: &mut Call| {
+            if worker.spent < BUDGET {
+                worker.spent += call.run(state, &versions, &mut worker.runner);
             }
         };
-        let run_chain =
-            |local: &mut Local| walk.run_chain(local.verdicts(traces, costs, Runs::Cheap), CHAIN_BUDGET);
-        let chain = self.workers.beside(&mut self.locals, calls.iter_mut(), run, run_chain);
+        let run_chain = |worker: &mut WorkerState| {
+            walk.run_chain(worker.verdicts(traces, costs, RunPolicy::Cheap), CHAIN_BUDGET)
+        };
+        let chain = self.workers.run_alongside(&mut self.worker_states, calls.iter_mut(), run, run_chain);
         calls.extend(chain);
         self.contended = lookahead::contended(&calls);
         let traces = Vec::from_iter(calls.into_iter().filter_map(|call| call.trace));
@@ -345,9 +372,14 @@ impl Engine {
     }
 }
 
-impl Local {
-    fn verdicts<'a>(&'a mut self, traces: &'a Traces, costs: &'a LatestCosts, runs: Runs) -> Verdicts<'a> {
-        Verdicts::new(traces, costs, &mut self.runner, &mut self.calls, runs)
+impl WorkerState {
+    fn verdicts<'a>(
+        &'a mut self,
+        traces: &'a Traces,
+        costs: &'a LatestCosts,
+        policy: RunPolicy,
+    ) -> Verdicts<'a> {
+        Verdicts::new(traces, costs, &mut self.runner, &mut self.calls, policy)
     }
 
     fn plan(
@@ -359,7 +391,7 @@ impl Local {
         costs: &LatestCosts,
     ) {
         let (earlier_calls, spent) = (self.calls.len(), self.spent);
-        let mut verdicts = self.verdicts(traces, costs, Runs::CheapAndUntraced);
+        let mut verdicts = self.verdicts(traces, costs, RunPolicy::CheapAndUntraced);
         verdicts.spent = spent;
         plans.make(wave, slice, &mut verdicts, BUDGET);
         self.spent = verdicts.spent;
@@ -372,9 +404,9 @@ impl Local {
         first: Seq,
         traces: &'a Traces,
         costs: &'a LatestCosts,
-        [runs, later_runs]: [Runs; 2],
+        [policy, later_policy]: [RunPolicy; 2],
     ) -> SerialPass<'a> {
-        let verdicts = self.verdicts(traces, costs, runs);
-        SerialPass { exact, verdicts, later_runs, budget: BUDGET, first, passed: Passed::default() }
+        let verdicts = self.verdicts(traces, costs, policy);
+        SerialPass { exact, verdicts, later_policy, budget: BUDGET, first, passed: PassResult::default() }
     }
 }

@@ -6,7 +6,7 @@ use keelhaul_state::State;
 use crate::{
     journal::Journal,
     records::RecordChanges,
-    verdicts::{LOOKUP_COST, Validates},
+    verdicts::{LOOKUP_COST, TraceView},
 };
 
 /// The state after every transaction before the present one. It writes each change in the journal.
@@ -47,4 +47,4 @@ impl View for Exact<'_> {
     }
 }
 
-impl Validates for Exact<'_> {}
+impl TraceView for Exact<'_> {}

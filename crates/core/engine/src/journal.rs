@@ -17,13 +17,13 @@ const PIECE: usize = 512;
 /// Something that a transaction did. It owns no memory, so that a journal is emptied without being read.
 #[derive(Clone, Copy)]
 enum Effect {
-    /// A leg, with the balance that it left the payer and the one that it brought the payee to, and how many more
-    /// balances are above 0 for it.
+    /// A leg, with the balances that the payer was `left` with and the payee `reached`, and the change that it made
+    /// to the number of balances above 0.
     Leg { from: AccountId, to: AccountId, asset: AssetId, left: Amount, reached: Amount, new_balances: i8 },
     /// The commonest detail. A detail is what readers of the block need besides the outcome, and it is its
     /// transaction's last effect.
     Charge(Amount),
-    /// The next of the journal's rare effects.
+    /// It stands for the next of the journal's rare effects, which are larger and have a list of their own.
     Rare,
 }
 
@@ -94,7 +94,7 @@ pub(crate) struct Packers {
     new_entries: Vec<(u32, i32)>,
 }
 
-/// Runs that are being packed.
+/// RunPolicy that are being packed.
 pub(crate) struct Packing<'a> {
     journal: &'a Journal,
     pieces: Vec<(Piece, Executed)>,
@@ -102,7 +102,7 @@ pub(crate) struct Packing<'a> {
     counts: Vec<usize>,
 }
 
-/// One worker's share of that.
+/// The packing of one piece, which any worker may do.
 pub(crate) struct PackingTask<'a>(&'a Journal, &'a mut (Piece, Executed));
 
 impl<'a> Packing<'a> {
@@ -258,7 +258,7 @@ impl Journal {
                             if let Write::Date(date) = *write {
                                 new_date = Some(date);
                             }
-                            // A trade rewrites the authority that it relies on, but only after its legs.
+                            // An authority is new only if it is the sole effect. A trade rewrites one after its legs.
                             if let Write::Authority { record: Some(_), .. } = write {
                                 new_entries += i32::from(effects.len() == 1);
                             }

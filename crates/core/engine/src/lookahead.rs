@@ -23,7 +23,7 @@ use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, HostCall, Verdict};
 use keelhaul_state::State;
 
-use crate::verdicts::{Validates, Verdicts};
+use crate::verdicts::{TraceView, Verdicts};
 
 #[derive(Clone, Copy)]
 struct Version {
@@ -67,44 +67,45 @@ pub(crate) struct Walk<'a> {
 impl Walk<'_> {
     /// Finds the calls that can run side by side, which are those before the next link of the chain.
     pub fn find_calls(&self, verdicts: Verdicts<'_>, budget: u64) -> (Versions, Vec<Call>) {
-        self.go(verdicts, budget, false)
+        self.walk(verdicts, budget, false)
     }
 
-    /// Runs the next links of the chain, until it has spent `budget`.
+    /// RunPolicy the next links of the chain, until it has spent `budget`.
     pub fn run_chain(&self, verdicts: Verdicts<'_>, budget: u64) -> Vec<Call> {
         if self.contended.is_empty() {
             return Vec::new();
         }
         // It passes the calls that are being run meanwhile, and goes as far again.
-        let (_, mut calls) = Self { calls_max: 2 * self.calls_max, ..*self }.go(verdicts, budget, true);
+        let (_, mut calls) = Self { calls_max: 2 * self.calls_max, ..*self }.walk(verdicts, budget, true);
         calls.retain(|call| call.exact_reads.is_some());
         calls
     }
 
-    fn go(&self, verdicts: Verdicts<'_>, budget: u64, runs_chain: bool) -> (Versions, Vec<Call>) {
-        let mut view = Expected::new(self.state, Cow::Owned(Versions::default()), usize::MAX);
-        let mut guesser = Guesser { verdicts, seq: self.first, calls: Vec::new(), runs_now: false };
+    /// Goes through the legs and lists the calls. At a link of the chain it stops, unless it `runs_chain`.
+    fn walk(&self, verdicts: Verdicts<'_>, budget: u64, runs_chain: bool) -> (Versions, Vec<Call>) {
+        let mut view = PredictedState::new(self.state, Cow::Owned(Versions::default()), usize::MAX);
+        let mut finder = CallFinder { verdicts, seq: self.first, calls: Vec::new(), runs_now: false };
         for transaction in self.transactions {
             let movements = transaction.movements().iter();
             let charged = movements.filter_map(|movement| charged_balances(self.state, movement)).flatten();
             let is_link = charged.clone().any(|key| self.contended.contains(&key));
-            let calls_before = guesser.calls.len();
-            guesser.runs_now = is_link && runs_chain;
-            guesser.verdicts.begin(guesser.seq);
-            execute(transaction, &mut view, &mut guesser);
-            if guesser.calls[calls_before..].iter().any(|call| call.trace.is_none()) {
+            let calls_before = finder.calls.len();
+            finder.runs_now = is_link && runs_chain;
+            finder.verdicts.begin(finder.seq);
+            execute(transaction, &mut view, &mut finder);
+            if finder.calls[calls_before..].iter().any(|call| call.trace.is_none()) {
                 if is_link && !runs_chain {
-                    guesser.calls.truncate(calls_before);
+                    finder.calls.truncate(calls_before);
                     break;
                 }
                 charged.for_each(|key| view.push(key, Version { is_estimate: true, ..view.version(key) }));
             }
-            if guesser.calls.len() >= self.calls_max || guesser.verdicts.spent > budget {
+            if finder.calls.len() >= self.calls_max || finder.verdicts.spent > budget {
                 break;
             }
-            guesser.seq.0 += 1;
+            finder.seq.0 += 1;
         }
-        (view.versions.into_owned(), guesser.calls)
+        (view.versions.into_owned(), finder.calls)
     }
 }
 
@@ -127,9 +128,9 @@ fn charged_balances(state: &State, movement: &Movement) -> Option<[Key; 2]> {
 }
 
 impl Call {
-    /// Runs the rule on what the state is expected to be at its turn, and returns what that cost.
+    /// RunPolicy the rule on what the state is expected to be at its turn, and returns what that cost.
     pub fn run(&mut self, state: &State, versions: &Versions, runner: &mut Runner) -> u64 {
-        let view = Expected::new(state, Cow::Borrowed(versions), self.versions);
+        let view = PredictedState::new(state, Cow::Borrowed(versions), self.versions);
         let mut read_set = ReadSet::new();
         let mut host = |question| {
             let answer = answer(&view, question);
@@ -154,14 +155,14 @@ impl Call {
 }
 
 /// The exact state, with the first `visible` versions on top. Records are taken not to change.
-struct Expected<'a> {
+struct PredictedState<'a> {
     state: &'a State,
     versions: Cow<'a, Versions>,
     visible: usize,
     has_read_estimate: Cell<bool>,
 }
 
-impl<'a> Expected<'a> {
+impl<'a> PredictedState<'a> {
     fn new(state: &'a State, versions: Cow<'a, Versions>, visible: usize) -> Self {
         Self { state, versions, visible, has_read_estimate: Cell::new(false) }
     }
@@ -183,9 +184,9 @@ impl<'a> Expected<'a> {
     }
 }
 
-impl Validates for Expected<'_> {}
+impl TraceView for PredictedState<'_> {}
 
-impl View for Expected<'_> {
+impl View for PredictedState<'_> {
     keelhaul_clearing::read_records_from!(state);
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
@@ -216,7 +217,7 @@ impl View for Expected<'_> {
 }
 
 /// Lists the calls that have no valid trace, and guesses their verdicts.
-struct Guesser<'a> {
+struct CallFinder<'a> {
     verdicts: Verdicts<'a>,
     seq: Seq,
     calls: Vec<Call>,
@@ -224,8 +225,8 @@ struct Guesser<'a> {
     runs_now: bool,
 }
 
-impl Rules<Expected<'_>> for Guesser<'_> {
-    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &Expected<'_>) -> Verdict {
+impl Rules<PredictedState<'_>> for CallFinder<'_> {
+    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &PredictedState<'_>) -> Verdict {
         if let (Some((verdict, _)), _) = self.verdicts.find_valid_trace(rule, arguments, view) {
             return verdict;
         }

@@ -15,10 +15,10 @@ use keelhaul_rules::{HostCall, Module};
 use keelhaul_state::prefetch;
 
 use crate::{
-    prices::NewPrices,
+    prices::UpcomingPrices,
     records::RecordId,
     snapshot::Snapshot,
-    verdicts::{RuleCall, Validates, Verdicts},
+    verdicts::{RuleCall, TraceView, Verdicts},
 };
 
 /// A transaction that needs more actions or records than this is left to the serial pass, which bounds a wave's
@@ -26,13 +26,14 @@ use crate::{
 const NOTES_MAX: usize = 128;
 /// How far ahead plans are prefetched, which is longer than a miss in another core's cache takes.
 const PLANS_AHEAD: usize = 24;
-/// A balance that was named this lately, by one worker's count, is taken to be in the serial pass's cache still.
+/// A planner remembers recent balances in a table with this many bits of index. The serial pass need not prefetch
+/// those, as they will still be in its cache.
 const RECENT_BITS: u32 = 8;
 
 /// What all of a wave's planners share.
 pub(crate) struct Wave<'a> {
     pub snapshot: &'a Snapshot,
-    pub prices: &'a NewPrices,
+    pub prices: &'a UpcomingPrices,
     /// The transactions from the first that the snapshot does not reflect, and that one's number.
     pub transactions: &'a [Transaction],
     pub first: Seq,
@@ -85,7 +86,7 @@ pub(crate) struct Plan<'a> {
     pub records: &'a [RecordId],
 }
 
-/// The serial pass fetches every one from another core, so it is kept to 16 bytes.
+/// The fixed-size part of a plan. The serial pass fetches every one from another core, so it is kept to 16 bytes.
 #[derive(Clone, Copy, Default)]
 struct Header {
     amount: Amount,
@@ -97,6 +98,7 @@ struct Header {
     records: u8,
 }
 
+/// The parts of a slice's plans that vary in size, one plan after another.
 #[derive(Default)]
 struct Notes {
     actions: Vec<Action>,
@@ -107,11 +109,11 @@ struct Notes {
     first_record: usize,
     /// Whether the present transaction did something that a plan cannot express.
     is_unplannable: bool,
-    /// What the trace that is being validated was told of balances, as far as it has not been asked for again.
+    /// The balance reads of the trace that is being validated, from the first that validation has not yet repeated.
     traced: VecDeque<(HostCall, i64)>,
 }
 
-/// The plans of a run of transactions, which one worker makes. It is aligned so that no two share a cache line.
+/// The plans of one slice, which one worker makes. It is aligned so that no two share a cache line.
 #[derive(Default)]
 #[repr(align(128))]
 pub(crate) struct Plans {
@@ -142,7 +144,7 @@ impl Plans {
             for place in batch(start) {
                 let transaction = &transactions[place];
                 let mut header = Header::default();
-                // What is not a movement exists to write, so there is nothing to gain from trying it.
+                // A transaction without movements writes records, which a plan cannot express.
                 if !transaction.movements().is_empty() && verdicts.spent <= budget {
                     verdicts.begin(Seq(first.0 + place as u64));
                     header = planner.plan(place, transaction, verdicts);
@@ -207,7 +209,7 @@ impl Default for RecentBalances {
 }
 
 impl RecentBalances {
-    /// Whether it was not there.
+    /// Remembers a balance, and says whether it is new.
     #[inline]
     fn insert(&mut self, key: Key) -> bool {
         let hash = (key.0.0 ^ key.1.0.rotate_left(16)).wrapping_mul(0x9e37_79b9) >> (u32::BITS - RECENT_BITS);
@@ -231,9 +233,10 @@ impl Notes {
     }
 }
 
+/// The view that plans are made on. It reads records from the snapshot, and notes legs instead of taking them.
 struct Planner<'a> {
     snapshot: &'a Snapshot,
-    prices: &'a NewPrices,
+    prices: &'a UpcomingPrices,
     /// The place in the wave of the transaction that is being planned.
     place: usize,
     notes: RefCell<&'a mut Notes>,
@@ -254,7 +257,7 @@ impl Planner<'_> {
         let notes = self.notes.get_mut();
         let actions = notes.actions.len() - notes.first_action;
         let records = notes.records.len() - notes.first_record;
-        if notes.is_unplannable || verdicts.is_put_off || actions.max(records) > NOTES_MAX {
+        if notes.is_unplannable || verdicts.is_deferred || actions.max(records) > NOTES_MAX {
             notes.actions.truncate(notes.first_action);
             notes.records.truncate(notes.first_record);
             return Header::default();
@@ -283,7 +286,7 @@ impl Planner<'_> {
     }
 }
 
-impl Validates for Planner<'_> {
+impl TraceView for Planner<'_> {
     fn expect(&self, trace: &Trace) {
         let traced = &mut self.notes.borrow_mut().traced;
         traced.clear();

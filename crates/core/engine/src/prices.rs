@@ -17,12 +17,12 @@ use crate::snapshot::Snapshot;
 /// The records that each `set_price` of a wave writes, by asset and then by its place in the wave. Only the venue
 /// lists assets, so an unkeyed hash cannot be flooded.
 #[derive(Default)]
-pub(crate) struct NewPrices(FxHashMap<AssetId, Vec<(usize, Box<Asset>)>>);
+pub(crate) struct UpcomingPrices(FxHashMap<AssetId, Vec<(usize, Box<Asset>)>>);
 
-impl NewPrices {
+impl UpcomingPrices {
     /// Executes each `set_price` on the snapshot. Assets are never delisted, so one that succeeds here also does at
     /// its turn. If the asset is listed or given other terms in between, that voids the plans which read it.
-    pub fn foresee(&mut self, snapshot: &Snapshot, wave: &[Transaction]) {
+    pub fn precompute(&mut self, snapshot: &Snapshot, wave: &[Transaction]) {
         self.0.clear();
         for (place, transaction) in wave.iter().enumerate() {
             if let Operation::SetPrice { .. } = transaction.operation {

@@ -33,7 +33,7 @@ impl RecordId {
         Self::hash(3, u64::from(broker.0) << 32 | u64::from(account.0))
     }
 
-    /// Fibonacci hashing.
+    /// Fibonacci hashing, of which the top 16 bits are kept.
     #[inline]
     fn hash(kind: u64, name: u64) -> Self {
         Self(((name << 2 | kind).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16)
@@ -73,7 +73,7 @@ impl RecordChanges {
 
 /// One bit for each [`RecordId`].
 struct ChangedRecords {
-    bits: Box<[u64; 1 << 10]>,
+    bits: Box<[u64; (1 << u16::BITS) / 64]>,
     is_empty: bool,
 }
 
@@ -124,7 +124,7 @@ impl ChangedRecords {
 }
 
 /// An asset's record, without the two fields whose changes void no plan. No movement reads a supply, and every new
-/// price is foreseen.
+/// price is worked out before the plans are made.
 fn lasting_terms(record: &Asset) -> Asset {
     let mut terms = Asset { supply: Amount(0), ..record.clone() };
     terms.listing.security.iter_mut().for_each(|security| security.price = Price(0));

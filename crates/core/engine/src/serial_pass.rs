@@ -9,12 +9,12 @@ use keelhaul_state::{PREFETCH_BATCH, Prefetcher};
 use crate::{
     exact::Exact,
     plan::{Action, Plan, Plans},
-    verdicts::{Runs, Verdicts},
+    verdicts::{RunPolicy, Verdicts},
 };
 
 /// How far a pass came.
 #[derive(Default)]
-pub(crate) struct Passed {
+pub(crate) struct PassResult {
     /// The transactions that now have their outcomes.
     pub transactions: usize,
     /// Those of them that it executed itself, although they had been planned, in order.
@@ -25,7 +25,7 @@ pub(crate) struct Passed {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stop {
-    /// It has spent its budget, and the node must see to its messages.
+    /// It has spent its budget, and the node must handle its messages.
     Budget,
     /// The next transaction needs a costly rule to be run.
     CostlyRule,
@@ -35,16 +35,17 @@ pub(crate) struct SerialPass<'a> {
     pub exact: Exact<'a>,
     pub verdicts: Verdicts<'a>,
     /// Which rules may be run from the second transaction on.
-    pub later_runs: Runs,
+    pub later_policy: RunPolicy,
+    /// The pass stops once it has spent this much, in a rule's instructions.
     pub budget: u64,
     /// The number of the first transaction.
     pub first: Seq,
-    pub passed: Passed,
+    pub passed: PassResult,
 }
 
 impl SerialPass<'_> {
     /// Executes transactions that have no plans.
-    pub fn execute_all(mut self, transactions: &[Transaction]) -> Passed {
+    pub fn execute_all(mut self, transactions: &[Transaction]) -> PassResult {
         for batch in transactions.chunks(PREFETCH_BATCH) {
             self.exact.state.prefetch_for(batch);
             if !batch.iter().all(|transaction| self.execute(transaction)) {
@@ -55,7 +56,7 @@ impl SerialPass<'_> {
     }
 
     /// Goes through a wave, whose plans are in `slices`.
-    pub fn follow_all(mut self, transactions: &[Transaction], slices: &[Plans]) -> Passed {
+    pub fn follow_all(mut self, transactions: &[Transaction], slices: &[Plans]) -> PassResult {
         let mut balances = Prefetcher::new(self.exact.state, slices.iter().flat_map(Plans::balances));
         for slice in slices {
             for (place, plan) in slice.iter().enumerate() {
@@ -82,13 +83,13 @@ impl SerialPass<'_> {
     fn execute(&mut self, transaction: &Transaction) -> bool {
         self.verdicts.begin(self.next());
         let (outcome, detail) = execute_in_detail(transaction, &mut self.exact, &mut self.verdicts);
-        if self.verdicts.is_put_off {
+        if self.verdicts.is_deferred {
             self.exact.journal.discard();
             self.passed.stop = Some(Stop::CostlyRule);
             return false;
         }
         self.exact.journal.end(outcome, detail.as_ref());
-        self.verdicts.runs = self.later_runs;
+        self.verdicts.policy = self.later_policy;
         self.passed.transactions += 1;
         if self.verdicts.spent + self.exact.spent > self.budget {
             self.passed.stop = Some(Stop::Budget);
@@ -113,8 +114,9 @@ impl SerialPass<'_> {
                 return self.fail(plan, taken);
             }
         }
+        // A transaction that was planned to fail must leave the balances as they were.
         if plan.outcome.status != Status::Ok {
-            self.take_back(plan.actions);
+            self.undo_legs(plan.actions);
         }
         self.exact.journal.end(plan.outcome, plan.detail);
         self.passed.transactions += 1;
@@ -123,7 +125,7 @@ impl SerialPass<'_> {
 
     /// Deals with a plan that went wrong after `taken` actions, and says whether the transaction is settled.
     fn fail(&mut self, plan: &Plan<'_>, taken: usize) -> bool {
-        self.take_back(&plan.actions[..taken]);
+        self.undo_legs(&plan.actions[..taken]);
         // Up to an unpaid leg the transaction did exactly as planned, so there it fails. But a group must also say
         // which member failed, and the plan does not know.
         let is_settled = plan.actions[taken].leg().is_some() && !plan.is_group;
@@ -136,7 +138,7 @@ impl SerialPass<'_> {
         is_settled
     }
 
-    fn take_back(&mut self, taken: &[Action]) {
+    fn undo_legs(&mut self, taken: &[Action]) {
         taken.iter().rev().filter_map(Action::leg).for_each(|leg| self.exact.undo_leg(leg));
     }
 }

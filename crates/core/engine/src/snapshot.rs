@@ -8,7 +8,7 @@ use keelhaul_clearing::{Account, AccountId, Authority, BrokerId, Write};
 use keelhaul_state::{Catalog, State, prefetch};
 use rustc_hash::FxHashMap;
 
-/// A page is as large as one of the state's, which holds 16 accounts.
+/// With so many records a page takes as many bytes as one of the state's, which holds 16 accounts and their balances.
 const PAGE_ACCOUNTS: u32 = 256;
 
 type Page = [Option<Account>; PAGE_ACCOUNTS as usize];

@@ -59,9 +59,9 @@ impl LatestCosts {
     }
 }
 
-/// Which rules to run when there is no valid trace. For any other the transaction is put off.
+/// Which rules to run when there is no valid trace. A transaction that needs any other is *deferred* to a later pass.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Runs {
+pub(crate) enum RunPolicy {
     /// Every one.
     All,
     /// Those that are expected to be cheap.
@@ -72,7 +72,7 @@ pub(crate) enum Runs {
 }
 
 /// A view that traces can be validated on.
-pub(crate) trait Validates: View {
+pub(crate) trait TraceView: View {
     /// Tells it of the trace that is about to be validated, in case it has no balances of its own to answer from.
     fn expect(&self, _trace: &Trace) {}
 }
@@ -85,10 +85,10 @@ pub(crate) struct Verdicts<'a> {
     pub runner: &'a mut Runner,
     calls: &'a mut Vec<RuleCall>,
     seq: Seq,
-    pub runs: Runs,
-    /// Whether this transaction was denied for want of a verdict. It has then changed nothing, as a denied
-    /// transaction never does, and its outcome must be thrown away.
-    pub is_put_off: bool,
+    pub policy: RunPolicy,
+    /// Whether this transaction was denied only because its rule may not run now. Like any denied transaction it
+    /// has changed nothing, and its outcome must be thrown away.
+    pub is_deferred: bool,
     /// The work done so far, in a rule's instructions.
     pub spent: u64,
 }
@@ -99,17 +99,17 @@ impl<'a> Verdicts<'a> {
         costs: &'a LatestCosts,
         runner: &'a mut Runner,
         calls: &'a mut Vec<RuleCall>,
-        runs: Runs,
+        policy: RunPolicy,
     ) -> Self {
         let cursor = traces.cursor();
-        Self { traces, cursor, costs, runner, calls, seq: Seq(0), runs, is_put_off: false, spent: 0 }
+        Self { traces, cursor, costs, runner, calls, seq: Seq(0), policy, is_deferred: false, spent: 0 }
     }
 
     /// Turns to a later transaction.
     #[inline]
     pub fn begin(&mut self, seq: Seq) {
         self.seq = seq;
-        self.is_put_off = false;
+        self.is_deferred = false;
     }
 
     /// The verdict and cost in a valid trace of this call, if there is one, and what became of the executors' traces.
@@ -117,7 +117,7 @@ impl<'a> Verdicts<'a> {
         &mut self,
         rule: RuleId,
         arguments: &Arguments,
-        view: &impl Validates,
+        view: &impl TraceView,
     ) -> (Option<(Verdict, u64)>, Source) {
         let mut validate = |trace: &Trace| {
             self.spent += LOOKUP_COST * trace.read_set.len() as u64;
@@ -138,15 +138,15 @@ impl<'a> Verdicts<'a> {
     }
 
     fn may_run(&self, rule: RuleId, arguments: &Arguments, source: Source) -> bool {
-        match self.runs {
-            Runs::All => true,
-            Runs::CheapAndUntraced if source != Source::Untraced => false,
-            Runs::Cheap | Runs::CheapAndUntraced => !self.costs.is_costly(rule, arguments),
+        match self.policy {
+            RunPolicy::All => true,
+            RunPolicy::CheapAndUntraced if source != Source::Untraced => false,
+            RunPolicy::Cheap | RunPolicy::CheapAndUntraced => !self.costs.is_costly(rule, arguments),
         }
     }
 }
 
-impl<V: Validates> Rules<V> for Verdicts<'_> {
+impl<V: TraceView> Rules<V> for Verdicts<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
         let (traced, source) = self.find_valid_trace(rule, arguments, view);
         let (verdict, cost) = match traced {
@@ -158,7 +158,7 @@ impl<V: Validates> Rules<V> for Verdicts<'_> {
                 (run.verdict, run.cost)
             }
             None => {
-                self.is_put_off = true;
+                self.is_deferred = true;
                 return Verdict::Denied;
             }
         };

@@ -20,10 +20,10 @@ use rayon::{ThreadPool, ThreadPoolBuilder, Yield};
 /// waker some 20 µs and the sleeper far longer.
 const SPIN_MAX: Duration = Duration::from_millis(1);
 
-/// How often it pauses between two looks, which comes to a microsecond or two.
+/// How many spin-loop hints it gives between two checks, which comes to a microsecond or two.
 const PAUSES: u32 = 32;
 
-/// Work of the node's that any worker may do.
+/// Work that the engine's caller hands to whichever worker is free.
 pub type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
 
 /// A fixed number of workers, of which the calling thread is one.
@@ -69,12 +69,14 @@ impl Workers {
         work: impl Fn(&mut L, T) + Sync,
     ) {
         let first = tasks.next();
-        self.beside(locals, tasks, &work, |local| first.into_iter().for_each(|task| work(local, task)));
+        self.run_alongside(locals, tasks, &work, |local| {
+            first.into_iter().for_each(|task| work(local, task))
+        });
     }
 
     /// Does `own` on the calling thread, while the others do `work` on every task. Then it helps with what is left.
     /// Tasks are begun in order, so the longest should come first.
-    pub(crate) fn beside<L: Send, T: Send, R>(
+    pub(crate) fn run_alongside<L: Send, T: Send, R>(
         &mut self,
         locals: &mut [L],
         tasks: impl Iterator<Item = T>,
@@ -134,7 +136,7 @@ fn fork_join<L: Send, T: Send, R>(
         }
         let result = own(own_local);
         drain(own_local);
-        // The end of the scope would wait too, but soon by sleeping.
+        // The end of the scope would wait too, but it soon sleeps, and waking is slow.
         let began = Instant::now();
         while unfinished.load(Ordering::Relaxed) > 0 && began.elapsed() < SPIN_MAX {
             help_or_yield();
