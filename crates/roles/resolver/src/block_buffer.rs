@@ -1,4 +1,4 @@
-//! Finished blocks, kept until the archives have them safe, and handed to archives and the other resolver.
+//! Finished blocks, kept until the archives have made them durable, and handed to archives and the other resolver.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -13,14 +13,15 @@ use keelhaul_protocol::{
     timing::LogLimiter,
 };
 
-/// With this much that no archive has safe, the resolver stops and gateways come to refuse.
-const FULL_BYTES: usize = 256 << 20;
+/// With this much that is not durable on any archive, the resolver stops executing, and gateways soon begin to refuse.
+pub(crate) const FULL_BYTES: usize = 256 << 20;
 /// About 15 ms of blocks at the highest rate.
 const REPLY_BYTES_MAX: usize = 3 << 20;
 /// Sending a full reply and storing it take longer than that, so an archive may have this many on their way.
 const REPLIES_IN_FLIGHT_MAX: usize = 4;
 /// Readers are in no hurry, and fewer messages leave more time for executing.
 const REPLY_GAP: Duration = Duration::from_millis(8);
+/// About what a block and a request take in memory, besides their packed contents.
 const BLOCK_OVERHEAD_BYTES: usize = 400;
 const REQUEST_OVERHEAD_BYTES: usize = 128;
 
@@ -28,7 +29,7 @@ const REQUEST_OVERHEAD_BYTES: usize = 128;
 struct Reader {
     /// The last block that it was sent, or that it said it has.
     sent: LogIndex,
-    /// Where each reply ends that it has not yet asked to go on from.
+    /// The last block of each reply that it has not yet acknowledged.
     in_flight: VecDeque<LogIndex>,
     /// Whether it was told that the blocks are gone, and has not asked since.
     is_turned_away: bool,
@@ -89,18 +90,18 @@ impl BlockBuffer {
         self.blocks.push_back((Arc::new(block), bytes));
     }
 
-    /// Gives up what is safe on the archives that can be heard: on all of them, or on one if room is short.
+    /// Removes and returns the blocks that are durable on all archives that can be heard, or on one if room is short.
     pub fn trim(&mut self, durable: impl Iterator<Item = LogIndex>, kept_bytes: usize) -> Vec<Arc<Block>> {
-        let mut spent = Vec::new();
+        let mut trimmed = Vec::new();
         let safe = if self.bytes > FULL_BYTES / 2 { durable.max() } else { durable.min() };
         while self.bytes > kept_bytes
             && let Some((block, bytes)) = self.blocks.pop_front_if(|(block, _)| Some(block.index) <= safe)
         {
             self.after = block.index;
             self.bytes -= bytes;
-            spent.push(block);
+            trimmed.push(block);
         }
-        spent
+        trimmed
     }
 
     /// Takes a request. One that goes on from a reply acknowledges it, and any other starts afresh.
@@ -131,12 +132,14 @@ impl BlockBuffer {
                 reader.sent.0.checked_sub(self.after.0).map_or(self.blocks.len(), |start| start as usize);
             let (mut count, mut bytes) = (0, 0);
             for (_, size) in self.blocks.range(start..) {
-                (count, bytes) = (count + 1, bytes + size);
+                count += 1;
+                bytes += size;
                 if bytes >= REPLY_BYTES_MAX {
                     break;
                 }
             }
             let is_full = bytes >= REPLY_BYTES_MAX;
+            // Only full replies are sent ahead of a request.
             if !is_asking && !is_full {
                 continue;
             }

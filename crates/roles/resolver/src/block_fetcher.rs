@@ -107,7 +107,7 @@ impl BlockFetcher {
 
     /// Asks for the next blocks if this resolver is behind.
     pub fn poll(&mut self, pipeline: &Pipeline, io: &mut dyn Io) {
-        let (now, after) = (io.now(), pipeline.made_through());
+        let (now, after) = (io.now(), pipeline.fetched_through());
         if !self.is_behind(after, now) {
             return;
         }

@@ -6,8 +6,9 @@ use keelhaul_rule_engine::TimeBound;
 use keelhaul_state::Catalog;
 use rustc_hash::FxHashMap;
 
-/// One read analyses about this much code, which takes a few milliseconds. A short module counts as more than it is.
+/// One read analyses about this much code, which takes a few milliseconds.
 const READ_BYTES_MAX: usize = 64 << 10;
+/// Each analysis has a fixed cost too, so a shorter module counts as this long.
 const MODULE_BYTES_MIN: usize = 4 << 10;
 
 /// What is known of each rule that an asset has had. A rule's id always names the same module.
@@ -15,6 +16,7 @@ const MODULE_BYTES_MIN: usize = 4 << 10;
 pub(crate) struct CallTimes(FxHashMap<RuleId, TimeBound>);
 
 impl CallTimes {
+    /// The time for every asset that has a rule, with the digest of the rules that these times are for.
     pub fn read(&mut self, catalog: &Catalog) -> ReadResult {
         let (mut digest, mut analysed_bytes, mut times) = (catalog.rules_digest(), 0, Vec::new());
         for (id, asset) in catalog.assets() {

@@ -1,8 +1,8 @@
 //! Committed entries on their way into the pipeline, where they are given their sequence numbers.
 //!
 //! Each is first *examined*, which decodes its requests and needs no state, and then *admitted* in the log's order,
-//! which holds each request to its API key and its stream. Both are handed out as jobs, so that a busy resolver can
-//! have them done beside the serial pass.
+//! which checks each request against its API key and its stream. Both are handed out as jobs, so that a busy resolver
+//! can have them done beside the serial pass.
 
 use std::collections::VecDeque;
 
@@ -15,7 +15,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_sequencing::{Authorizer, Registry, Submitter};
 
-use crate::pipeline::Entry;
+use crate::entry::Entry;
 
 /// How much is examined in one round of jobs. It is more than a wave, so that execution does not run dry.
 const ROUND_WEIGHT: usize = WAVE_MAX * 3 / 2;
@@ -26,23 +26,23 @@ const REQUEST_WEIGHT: usize = 8;
 
 pub(crate) struct Intake {
     received: VecDeque<Waiting>,
-    /// Those before the received ones.
+    /// Entries that are ready to be admitted. They come before the received ones.
     examined: Vec<Waiting>,
-    /// That of both lists.
+    /// The total weight of both lists.
     weight: usize,
-    admission: Admission,
+    key_check: KeyCheck,
 }
 
 struct Waiting {
     index: LogIndex,
     command: Command,
-    /// Its transactions, and something for each request.
+    /// How much work it is: 1 for each transaction, and [`REQUEST_WEIGHT`] for each request.
     weight: usize,
     /// Once it is examined, who could have made each request.
     submitters: Vec<Submitter>,
 }
 
-struct Admission {
+struct KeyCheck {
     authorizer: Authorizer,
     requests_unauthorized: u64,
     log: LogLimiter,
@@ -51,8 +51,8 @@ struct Admission {
 impl Intake {
     pub fn new(initial_keys: Keyring) -> Self {
         let authorizer = Authorizer::new(initial_keys);
-        let admission = Admission { authorizer, requests_unauthorized: 0, log: LogLimiter::default() };
-        Self { received: VecDeque::new(), examined: Vec::new(), weight: 0, admission }
+        let key_check = KeyCheck { authorizer, requests_unauthorized: 0, log: LogLimiter::default() };
+        Self { received: VecDeque::new(), examined: Vec::new(), weight: 0, key_check }
     }
 
     /// Takes entries that follow [`Self::last`].
@@ -81,7 +81,7 @@ impl Intake {
     }
 
     pub fn requests_unauthorized(&self) -> u64 {
-        self.admission.requests_unauthorized
+        self.key_check.requests_unauthorized
     }
 
     /// One round of jobs, all of which must be done. They admit what the last round examined, and examine some more.
@@ -92,14 +92,14 @@ impl Intake {
         now: Time,
     ) -> Vec<Job<'a>> {
         let mut jobs: Vec<Job> = Vec::new();
-        let (examined, admission) = (std::mem::take(&mut self.examined), &mut self.admission);
+        let (examined, key_check) = (std::mem::take(&mut self.examined), &mut self.key_check);
         if !examined.is_empty() {
             self.weight -= examined.iter().map(|entry| entry.weight).sum::<usize>();
             jobs.push(Box::new(move || {
                 for Waiting { index, command, submitters, .. } in examined {
                     // A block may have brought the entry meanwhile.
                     if index == registry.position().index.next() {
-                        let command = admission.authorize(command, &submitters, registry, now);
+                        let command = key_check.authorize(command, &submitters, registry, now);
                         admitted.push(Entry::admit(registry, index, command));
                     }
                 }
@@ -125,7 +125,7 @@ impl Intake {
     }
 }
 
-impl Admission {
+impl KeyCheck {
     /// Replaces every request that its key did not allow.
     fn authorize(
         &mut self,
@@ -155,7 +155,7 @@ impl Admission {
     }
 }
 
-/// The requests that have yet to be held to their keys.
+/// The requests that have yet to be checked against their keys.
 fn requests(command: &Command) -> &[Request] {
     if let Command::Bundle(bundle) = command { &bundle.requests } else { &[] }
 }

@@ -7,10 +7,10 @@
 //! | module | does |
 //! |---|---|
 //! | `subscription` | gets entries from the sequencers |
-//! | `intake` | holds their requests to their keys, and numbers their transactions |
-//! | `pipeline` | queues them, and executes each on the exact state |
-//! | `validator` | gives each rule's verdict: from a trace if that still holds, or else by running the rule |
-//! | `gateway_service` | sends gateways their results, and answers their reads |
+//! | `intake` | checks their requests against their keys, and numbers their transactions |
+//! | `pipeline` | queues them, has them decoded by `decoding`, and executes each on the exact state |
+//! | `validator` | drives the engine, which takes a rule's verdict from a trace if that still holds, or else runs the rule |
+//! | `gateway_service`, `read_service` | send gateways their results, and answer their reads |
 //! | `block_buffer` | keeps finished blocks for the archives and the other resolver |
 //!
 //! The others only decide who does which work, and can change no result:
@@ -25,7 +25,9 @@ mod archive_watch;
 mod block_buffer;
 mod block_fetcher;
 mod call_times;
+mod decoding;
 mod dispatch;
+mod entry;
 mod entry_timer;
 mod gateway_service;
 mod intake;
@@ -53,6 +55,7 @@ use keelhaul_protocol::{
     timing::CatchUp,
 };
 use keelhaul_sequencing::Registry;
+use keelhaul_speculation::Rotation;
 use keelhaul_state::{PREFETCH_BATCH, State};
 
 pub use self::settings::{Reads, Reruns, Settings};
@@ -71,7 +74,6 @@ use self::{
     turn::{Readiness, Timers},
     validator::Validator,
 };
-use keelhaul_speculation::Rotation;
 
 /// The resolver role.
 pub struct Resolver {

@@ -1,4 +1,4 @@
-//! One turn of a resolver's loop.
+//! One turn of a resolver's loop: take in entries, dispatch chunks, execute for a short while, and send the results.
 
 use std::time::Duration;
 
@@ -15,15 +15,15 @@ use super::{Resolver, state_loader::StateLoader};
 
 /// Messages wait this long at most, or for one rule. Every turn costs a system call for each busy link.
 const WORK_SLICE: Duration = Duration::from_millis(2);
-/// A resolver is current once it reaches within this time what was the end of the log.
-const CATCH_UP_LAP: Duration = Duration::from_millis(500);
+/// A resolver is current once it needs no longer than this to reach the end that the log had when it set out.
+const CATCH_UP_TIME_MAX: Duration = Duration::from_millis(500);
 /// No more entries are asked for while this much waits.
 const WAITING_TRANSACTIONS_MAX: u64 = 1_000_000;
 const WAITING_ENTRIES_MAX: u64 = 50_000;
 
 pub(crate) enum Readiness {
     Loading(Box<StateLoader>),
-    /// It serves no gateway yet. With the entry that it is making for, and since when.
+    /// It serves no gateway yet. It holds the end of the log that it is trying to reach, and when it began to.
     CatchingUp(Option<(LogIndex, Time)>),
     Current,
 }
@@ -46,7 +46,8 @@ impl Resolver {
     pub(crate) fn turn(&mut self, io: &mut dyn Io) -> Result<Time, TooOld> {
         self.pipeline.state.feature_level().ensure_supported()?;
         let now = io.now();
-        // With a wave planned, this is done beside its serial pass. Revocations must not wait for one that is held up.
+        // With a wave planned, entries are taken in beside its serial pass. But that pass may be held up, as by a full
+        // block buffer, and the revocation of a key must not wait for it.
         let is_overlapping = self.validator.engine.has_plans() && !self.is_held_up;
         if !is_overlapping {
             self.pipeline.take_in(&mut self.intake, &mut self.validator.engine, now);
@@ -56,11 +57,11 @@ impl Resolver {
         self.subscription.poll(self.received(), self.wants_entries(now), io);
         self.dispatcher.look_ahead(self.subscription.tentative(self.pipeline.taken()), &self.pipeline, now);
         let mut wake = Time::MAX;
-        // Blocks that are at hand would overtake any chunk.
-        if self.pipeline.made_through() == self.pipeline.finished() {
+        // While fetched blocks wait to be applied, they would overtake any chunk, so none is sent.
+        if self.pipeline.fetched_through() == self.pipeline.finished() {
             let made_elsewhere = self.block_fetcher.made_elsewhere(self.pipeline.executed(), now);
             if !is_overlapping {
-                self.pipeline.unpack_ahead(&mut self.validator.engine);
+                self.pipeline.decode_ahead(&mut self.validator.engine);
             }
             wake = self.dispatcher.poll(made_elsewhere, &mut self.pipeline, &mut self.validator, io);
             io.flush();
@@ -71,7 +72,7 @@ impl Resolver {
         } else if self.pipeline.executed() < self.pipeline.sequenced() {
             self.entry_timer.wait_for_executors(io.now());
         }
-        // One that is still catching up has only results that were given long ago, and a stale state to read.
+        // A resolver that is catching up has only results that were given long ago, and a stale state to read.
         if self.is_current() {
             self.gateway_service.serve(io);
             wake = wake.min(self.read_service.serve(&self.pipeline, io));
@@ -87,7 +88,7 @@ impl Resolver {
     /// Whether to ask the sequencers for more.
     fn wants_entries(&self, now: Time) -> bool {
         let waiting = self.pipeline.sequenced().0 - self.pipeline.executed().0;
-        // The leader would have to read old entries from its disk, while every commit waited.
+        // For a resolver that is far behind, the leader would read old entries from its disk while every commit waited.
         !self.block_fetcher.is_far_behind(self.received(), now)
             && waiting + self.intake.weight() as u64 <= WAITING_TRANSACTIONS_MAX
             && self.received().0 - self.pipeline.finished().0 <= WAITING_ENTRIES_MAX
@@ -95,7 +96,8 @@ impl Resolver {
 
     /// Executes and finishes entries until `deadline`. True if it got anything done.
     fn work(&mut self, deadline: Time, io: &mut dyn Io) -> Result<bool, TooOld> {
-        let (mut worked, executors) = (false, self.dispatcher.executor_pool().usable());
+        let executors = self.dispatcher.executor_pool().usable();
+        let mut worked = false;
         let mut has_done_wave = false;
         while !self.block_buffer.is_full() {
             let is_late = worked && io.now() >= deadline;
@@ -109,7 +111,7 @@ impl Resolver {
                     self.gateway_service.push_result(result, self.is_current());
                 }
             } else if is_late || has_done_wave {
-                // The next wave should have the entries and traces that came meanwhile to work on beside it.
+                // One wave a turn is enough. The entries and traces that came meanwhile are needed to plan the next.
                 break;
             } else {
                 let through = self.dispatcher.release(&self.pipeline, &mut self.validator);
@@ -120,7 +122,7 @@ impl Resolver {
                 self.validator.usage.end_step(io.now() - began);
                 has_done_wave = self.validator.engine.is_in_waves();
             }
-            // A step may have gone past the change of level, but nothing that it made has left this node yet.
+            // A step may have executed past a raise of the feature level, but none of its results has left this node yet.
             self.pipeline.state.feature_level().ensure_supported()?;
             worked = true;
         }
@@ -131,11 +133,11 @@ impl Resolver {
     fn on_heartbeat_timer(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.dispatcher.executor_pool().review(io);
-        let spent = self.block_buffer.trim(
+        let trimmed = self.block_buffer.trim(
             self.block_fetcher.archives(now).map(|(_, holding)| holding.durable),
             self.settings.block_buffer_bytes,
         );
-        self.pipeline.discard(spent, &self.validator.engine);
+        self.pipeline.discard(trimmed, &self.validator.engine);
         self.review_readiness(now);
         for other in self.topology.of(Role::Resolver).filter(|&other| other != self.id) {
             let heartbeat = Heartbeat {
@@ -146,26 +148,7 @@ impl Resolver {
             io.send(other, SpeculationMessage::Heartbeat(heartbeat).into());
         }
         if self.is_current() && self.timers.progress.due(now) {
-            let progress = Progress {
-                sequenced: self.pipeline.sequenced(),
-                executed: self.pipeline.executed(),
-                index: self.pipeline.finished(),
-                keys_version: self.pipeline.registry.keys_version(),
-                rules_digest: self.pipeline.state.catalog().rules_digest(),
-                halted: self.pipeline.registry.halted(),
-                feature_level: self.pipeline.state.feature_level(),
-                hottest: self.validator.hottest.accounts.clone(),
-            };
-            let halted = progress.halted.is_some();
-            let is_raised = progress.feature_level > FeatureLevel::FIRST;
-            let progress = ResultMessage::Progress(progress).into();
-            self.tell(Role::Gateway, &progress, io);
-            if halted || is_raised {
-                self.tell(Role::Poster, &progress, io);
-            }
-            if is_raised {
-                self.tell(Role::Archive, &progress, io);
-            }
+            self.announce_progress(io);
         }
         if self.catch_up.review(now, |&committed| self.pipeline.finished() >= committed) {
             let is_current = self.catch_up.is_current();
@@ -177,23 +160,50 @@ impl Resolver {
         }
     }
 
+    fn announce_progress(&self, io: &mut dyn Io) {
+        let progress = Progress {
+            sequenced: self.pipeline.sequenced(),
+            executed: self.pipeline.executed(),
+            index: self.pipeline.finished(),
+            keys_version: self.pipeline.registry.keys_version(),
+            rules_digest: self.pipeline.state.catalog().rules_digest(),
+            halted: self.pipeline.registry.halted(),
+            feature_level: self.pipeline.state.feature_level(),
+            hottest: self.validator.hottest.accounts.clone(),
+        };
+        let halted = progress.halted.is_some();
+        let is_raised = progress.feature_level > FeatureLevel::FIRST;
+        let progress = ResultMessage::Progress(progress).into();
+        self.tell(Role::Gateway, &progress, io);
+        // The others need to hear of it only if they may have to stop.
+        if halted || is_raised {
+            self.tell(Role::Poster, &progress, io);
+        }
+        if is_raised {
+            self.tell(Role::Archive, &progress, io);
+        }
+    }
+
     fn tell(&self, role: Role, message: &Message, io: &mut dyn Io) {
         self.topology.of(role).for_each(|node| io.send(node, message.clone()));
     }
 
     fn review_readiness(&mut self, now: Time) {
         let received = self.received();
-        let Readiness::CatchingUp(lap) = &mut self.readiness else { return };
-        match *lap {
-            Some((end, began)) if now < began + CATCH_UP_LAP && self.pipeline.finished() >= end => {
+        let Readiness::CatchingUp(goal) = &mut self.readiness else { return };
+        match *goal {
+            Some((end, began)) if now < began + CATCH_UP_TIME_MAX && self.pipeline.finished() >= end => {
                 tracing::info!(finished = end.0, "caught up: answering gateways");
                 self.readiness = Readiness::Current;
             }
-            Some((_, began)) if now < began + CATCH_UP_LAP => {}
+            Some((_, began)) if now < began + CATCH_UP_TIME_MAX => {}
             _ => {
                 let end = self.block_fetcher.furthest(now).max(self.subscription.committed(now));
-                *lap = end.map(|end| (end.max(received), now));
+                *goal = end.map(|end| (end.max(received), now));
             }
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

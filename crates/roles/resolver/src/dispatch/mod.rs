@@ -4,13 +4,14 @@
 //! executor. If that is overdue too, the resolver *abandons* it and runs its rules itself. So no executor can hold
 //! up the log for long. journal/dispatching-chunks.md has the reasons.
 //!
-//! Both resolvers keep track of every chunk in `flights`, and the `lead` says which of them sends it. The
-//! `executor_pool` says to whom. The `speculation_policy` says when to predict reads, and when to speculate on a
-//! sample only. A *repair* is a chunk that is sent again because the predictions for it have changed.
+//! `cutting` makes the chunks. Both resolvers keep track of every chunk in `flights`, and the `lead` says which of them
+//! sends it. The `executor_pool` says to whom. The `speculation_policy` says when to predict reads, and when to speculate
+//! on a sample only. A *repair* is a chunk that is sent again because the predictions for it have changed.
 
 mod chunk_builder;
 mod counters;
 mod cross_check;
+mod cutting;
 mod executor_pool;
 mod flights;
 mod lead;
@@ -22,7 +23,7 @@ mod upcoming;
 
 use std::time::Duration;
 
-use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
+use keelhaul_clearing::Seq;
 use keelhaul_engine::WAVE_MAX;
 use keelhaul_protocol::{
     Io, NodeId, Report, Time, Topology,
@@ -30,7 +31,6 @@ use keelhaul_protocol::{
     speculation::{ChunkHeader, Traces},
     timing::LogLimiter,
 };
-use keelhaul_state::State;
 
 use self::{
     executor_pool::{ExecutorPool, Urgency},
@@ -39,20 +39,11 @@ use self::{
     open_chunk::OpenChunk,
     sender::Sender,
     speculation_policy::SpeculationPolicy,
-    survey::{Finding, Survey},
+    survey::Survey,
     upcoming::Upcoming,
 };
-use crate::{
-    Reruns, Settings,
-    pipeline::Pipeline,
-    read_predictor::{self, ReadPredictor},
-    validator::{CostEstimator, Validator},
-};
+use crate::{Reruns, Settings, pipeline::Pipeline, read_predictor::ReadPredictor, validator::Validator};
 
-/// Transactions looked at in one turn.
-const CUT_SLICE: usize = 2 * WAVE_MAX;
-/// How far cutting may run ahead of executing.
-const LOOKAHEAD_MAX: u64 = 200_000;
 /// A resolver that is far behind keeps no more of the other's chunks than this. It will get their blocks instead.
 const FLIGHTS_MAX: usize = 4096;
 
@@ -126,7 +117,8 @@ impl Dispatcher {
     pub fn release(&mut self, pipeline: &Pipeline, validator: &mut Validator) -> Seq {
         let (next, sequenced) = (Seq(pipeline.executed().0 + 1), pipeline.sequenced());
         let cut = self.open.range().map_or(self.cursor, |open| Seq(open.start().0 - 1));
-        // The two waves of a step span many chunks. But before a chunk beyond the cut, another may yet be sent.
+        // The two waves of a step span many chunks, so traces are handed over that far ahead. But they must go in order,
+        // and beyond the cut an earlier chunk may yet be sent.
         let reach = next.max(Seq(cut.0.min(next.0 + 2 * WAVE_MAX as u64)));
         while let Some(flight) = self.flights.front_mut() {
             match &flight.traces {
@@ -190,148 +182,9 @@ impl Dispatcher {
         validator.cost_estimator.catch_up(executed);
         self.review_policy(validator, now);
         let hedge_at = self.hedge(made_elsewhere, pipeline, validator, now);
-        let cut_at = self.cut_and_book(made_elsewhere, pipeline, validator, now);
+        let cut_at = self.cut_and_send(made_elsewhere, pipeline, validator, now);
         self.sender.flush(pipeline, validator, io);
         hedge_at.min(cut_at)
-    }
-
-    /// Cuts chunks for as long as executors have room, and says when there may be more to do.
-    fn cut_and_book(
-        &mut self,
-        made_elsewhere: Seq,
-        pipeline: &mut Pipeline,
-        validator: &mut Validator,
-        now: Time,
-    ) -> Time {
-        let (executed, mut wake) = (pipeline.executed(), Time::MAX);
-        let mut budget = CUT_SLICE;
-        loop {
-            self.survey_ahead(pipeline, validator);
-            let is_full = self.cut(pipeline, validator, &mut budget);
-            if !self.predict(pipeline, validator, now) || (budget == 0 && !is_full) {
-                return now;
-            }
-            let Some(range) = self.open.range().filter(|range| *range.end() > made_elsewhere) else {
-                return wake;
-            };
-            let Some(executors) = self.sender.pick(self.open.cost, Urgency::Ordinary, None, now) else {
-                self.open.deferred_since = None;
-                // No executor will come free, so the resolver does the work itself.
-                if self.sender.pool.booked() == 0 && range.start().0 == executed.0 + 1 {
-                    self.open = OpenChunk::default();
-                    return now;
-                }
-                return wake;
-            };
-            let due = *self.open.deferred_since.get_or_insert(now) + self.lead.deferral();
-            if now < due {
-                return wake.min(due);
-            }
-            self.sender.counters.leads_taken += u64::from(self.lead.on_send(*range.end(), now));
-            let mut flight = self.sender.launch(std::mem::take(&mut self.open), self.lead.is_held(), false);
-            self.sender.send(&mut flight, &executors, pipeline, now);
-            wake = wake.min(flight.deadline);
-            self.flights.insert(flight);
-        }
-    }
-
-    /// Small chunks are done soonest, and large ones cost the fewest messages, so they grow once no executor is idle.
-    fn chunk_cost(&self) -> u64 {
-        let (least, most) = (self.settings.chunk_cost_min, self.settings.chunk_cost_max);
-        let usable = self.sender.pool.usable().max(1) as u64;
-        let queued = u64::from(self.sender.pool.booked()).saturating_sub(usable / 2).min(usable);
-        least + most.saturating_sub(least) * queued / usable
-    }
-
-    /// Adds to the open chunk, and says whether it can take no more.
-    fn cut(&mut self, pipeline: &mut Pipeline, validator: &mut Validator, budget: &mut usize) -> bool {
-        let full_cost = self.chunk_cost();
-        // The predictor works from the exact state, and knows only committed transactions.
-        let end = match self.sender.read_predictor {
-            Some(_) => pipeline.sequenced().min(Seq(pipeline.executed().0 + read_predictor::RANGE_MAX)),
-            None => self.sender.uncommitted.last().min(Seq(pipeline.executed().0 + LOOKAHEAD_MAX)),
-        };
-        // The workers will decode the next transactions beside the serial pass, which is sooner than this thread could.
-        let end = if validator.engine.has_plans() { end.min(pipeline.unpacked_through()) } else { end };
-        let mut covered =
-            self.flights.next_covered(self.open.range().map_or(Seq(self.cursor.0 + 1), |it| *it.start()));
-        while self.open.cost < full_cost && *budget > 0 && self.cursor < end {
-            let surveyed = self.survey.covers(self.cursor).then(|| self.survey.next(self.cursor));
-            let surveyed = surveyed.filter(|&(seq, _)| seq <= end);
-            let seq = surveyed.map_or(Seq(self.cursor.0 + 1), |(seq, _)| seq);
-            // A chunk stops short of one that the other resolver has sent.
-            if !self.open.seqs.is_empty() && covered.as_ref().is_some_and(|range| *range.start() <= seq) {
-                return true;
-            }
-            if covered.as_ref().is_some_and(|range| seq > *range.end()) {
-                covered = self.flights.next_covered(seq);
-            }
-            let is_covered =
-                seq <= self.released || covered.as_ref().is_some_and(|range| range.contains(&seq));
-            if seq <= pipeline.sequenced() {
-                pipeline.transaction(seq);
-            }
-            *budget = budget.saturating_sub((seq.0 - self.cursor.0) as usize);
-            self.cursor = seq;
-            let transaction = Upcoming { pipeline, uncommitted: &self.sender.uncommitted }.get(seq);
-            let examine = || self.examine(seq, transaction, &pipeline.state, &validator.cost_estimator);
-            match surveyed.map_or_else(examine, |(_, finding)| finding) {
-                Some(Finding::ChangesCatalog) => {
-                    if let Operation::SetRule { asset, rule, .. } = transaction.operation {
-                        validator.cost_estimator.expect_rule(seq, asset, rule);
-                        // It took the asset's transactions to cost what they did under the old rule.
-                        self.survey = Survey::default();
-                    }
-                    self.sender.catalog_changes.push(seq, transaction);
-                }
-                Some(Finding::Costly(cost)) if !is_covered => self.open.push(seq, cost),
-                _ => {}
-            }
-        }
-        self.open.cost >= full_cost
-    }
-
-    /// Has the workers look at the next transactions, if enough wait to be cut.
-    fn survey_ahead(&mut self, pipeline: &Pipeline, validator: &mut Validator) {
-        let waiting = pipeline.unpacked_after(self.cursor);
-        let waiting = &waiting[..waiting.len().min(CUT_SLICE)];
-        // With costly rules the cutting waits for executors anyway, and estimates that were made long before their
-        // turn would have missed what was learnt meanwhile. So there is a survey only while there are waves.
-        if self.survey.covers(self.cursor) || !validator.engine.is_in_waves() {
-            return;
-        }
-        if validator.cost_estimator.expects_no_rules(&pipeline.state) {
-            let examine = |_, it: &_| changes_catalog(it).then_some(Finding::ChangesCatalog);
-            self.survey = Survey::make(self.cursor, waiting, None, examine);
-        } else if let workers @ Some(_) = validator.engine.workers_for(waiting.len()) {
-            let examine = |seq, it: &_| self.examine(seq, it, &pipeline.state, &validator.cost_estimator);
-            self.survey = Survey::make(self.cursor, waiting, workers, examine);
-        }
-    }
-
-    fn examine(
-        &self,
-        seq: Seq,
-        transaction: &Transaction,
-        state: &State,
-        costs: &CostEstimator,
-    ) -> Option<Finding> {
-        if changes_catalog(transaction) {
-            return Some(Finding::ChangesCatalog);
-        }
-        self.worth_sending(seq, transaction, state, costs).map(Finding::Costly)
-    }
-
-    /// What a transaction's rules are expected to cost, if they should run on an executor.
-    fn worth_sending(
-        &self,
-        seq: Seq,
-        transaction: &Transaction,
-        state: &State,
-        costs: &CostEstimator,
-    ) -> Option<u64> {
-        let cost = costs.cost(transaction, state)?;
-        (cost >= self.settings.speculation_cost_min && self.policy.speculates_on(seq)).then_some(cost)
     }
 
     /// Deals with overdue chunks, and says when the next will be.
@@ -509,11 +362,4 @@ impl Dispatcher {
             );
         self.sender.counters.report(report)
     }
-}
-
-/// Whether a transaction sets a price, the date or an asset's rule.
-fn changes_catalog(transaction: &Transaction) -> bool {
-    use Operation::{SetDate, SetPrice, SetRule};
-    transaction.by == BrokerId::VENUE
-        && matches!(transaction.operation, SetPrice { .. } | SetDate { .. } | SetRule { .. })
 }
