@@ -16,7 +16,7 @@
 //! | `backup`, `snapshot_uploader` | keep in the object store all that a recovery needs |
 //! | `salvage` | makes one whole archive from the backup and from old disks, for `keelhaul recover` |
 //!
-//! Archives do not vote or agree on anything. Their files are pure functions of the log, alike to the byte, so
+//! Archives need no consensus among themselves. Their files are pure functions of the log, alike to the byte, so
 //! one that lacks something stays silent about it and copies it from another. Workers do all that is slow, such as
 //! syncing blocks and making checkpoints, so that the archive's own thread never waits for it.
 

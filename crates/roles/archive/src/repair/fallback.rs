@@ -33,7 +33,7 @@ pub(crate) enum Fallback {
 }
 
 impl Fallback {
-    /// Where to fall back to, if that is the only way to mend some file. `backup` is `None` if the venue keeps none.
+    /// Where to fall back to, if that is the only way to repair some file. `backup` is `None` if the venue keeps none.
     pub fn choose(
         repair: &Repair,
         storage: &Storage,
@@ -61,7 +61,7 @@ impl Fallback {
                 backup.is_none_or(|backup| damaged.offset >= batches::headers_through(backup.anchorable).end)
             }
         };
-        // A whole peer that has come as far serves the others, and will in the end send the record.
+        // An undamaged peer that has come as far serves the others, and will in the end send the record.
         let has_whole_peer =
             |index| peers.any(|peer: &ArchiveStatus| peer.is_whole && peer.stored.index >= index);
 
@@ -86,7 +86,8 @@ impl Fallback {
     }
 }
 
-/// Has the next opening of the files start no later than an entry. The checkpoints after it lose only their manifests.
+/// Makes the archive start from `index` or earlier when it next opens its files. The checkpoints after that entry lose
+/// only their manifests.
 pub(crate) fn forget_after(index: LogIndex, repair: &Repair, files: &mut Files) -> io::Result<()> {
     // A transfer takes a history file for intact if it is long enough. Two archives that have the same damage would
     // then take turns to fall back and to copy the other's checkpoint.

@@ -1,4 +1,4 @@
-//! Finding damage, and having it put right from peers.
+//! Finding damaged files, and repairing them from peers.
 //!
 //! Damage is found by any read, and by the *scrub*, which slowly reads everything, over and over. Each
 //! damaged file gets a [`FileRepair`]. When what is needed is gone from the peers too, a [`Transfer`] brings a
@@ -42,8 +42,9 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(5);
 pub(crate) struct Repair {
     /// At most one for each file. The first is being worked on.
     file_repairs: VecDeque<FileRepair>,
-    /// It goes before all repairs.
+    /// The copying of a peer's checkpoint, which takes priority over all repairs.
     transfer: Option<Transfer>,
+    /// How many transfers were given up.
     stalls: usize,
     /// Requests in a row that went unanswered, whichever of the `file_repairs` they were for.
     unanswered_count: usize,
@@ -75,6 +76,7 @@ impl Repair {
         self.file_repairs.iter().any(|file_repair| file_repair.rest.file == file)
     }
 
+    /// Whether a file is being repaired from the backup.
     pub fn follows_backup(&self, file: ArchiveFile) -> bool {
         self.file_repairs
             .iter()
@@ -118,7 +120,7 @@ impl Repair {
         Ok(())
     }
 
-    /// Has a file repaired, ahead of those that nobody has missed yet.
+    /// Has a file repaired, ahead of those that no read has needed yet.
     pub fn report_damage(&mut self, storage: &Storage, file: ArchiveFile) {
         if let Some(extent) = storage.extent(file).filter(|_| !self.lacks(file)) {
             tracing::warn!(file = records::name(file), "a file is damaged, and will be repaired from a peer");
@@ -178,7 +180,8 @@ impl Repair {
         Ok(())
     }
 
-    /// Does as a peer did, which has let go of a file.
+    /// Learns that a peer has deleted a file which was asked for. If the file is lacking here, it is pruned too, or else
+    /// the checkpoint that replaces it is asked for.
     pub fn receive_gone(
         &mut self,
         storage: &mut Storage,
@@ -202,6 +205,7 @@ impl Repair {
         Ok(())
     }
 
+    /// Writes records that a peer or the backup has sent, if a repair or the transfer waits for just those.
     pub fn receive_records(
         &mut self,
         files: &mut Files,

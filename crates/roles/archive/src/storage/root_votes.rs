@@ -1,4 +1,4 @@
-//! Deciding whose word to take for the parts of a state root.
+//! Deciding a state root by the executors' votes on its *parts*, which are the partitions and the catalog.
 //!
 //! An archive cannot check a hash, and a false one would be anchored and halt the venue. But a shard usually has two
 //! copies, so each executor's word is only a *vote*. A part's root counts once at least two executors, and most of those
@@ -16,7 +16,7 @@ use keelhaul_protocol::{
 pub(super) const SECOND_VOTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Votes, 8 KiB for each copy of the state, are kept for this many batches either side of the last finished one.
 const WINDOW_BATCHES: u64 = 256;
-/// The parts are the partitions, and then the catalog.
+/// The catalog is numbered after the partitions.
 const CATALOG: u16 = PARTITIONS;
 
 /// How the votes on one part stand.
@@ -37,8 +37,8 @@ pub(crate) struct RootVotes {
 }
 
 impl RootVotes {
-    /// Has no second vote awaited for the parts that the topology gives to one executor alone.
-    pub fn expect(&mut self, topology: &Topology) {
+    /// Notes the parts that the topology gives to one executor alone, so that no second vote is awaited for them.
+    pub fn note_sole_voters(&mut self, topology: &Topology) {
         for part in 0..=CATALOG {
             let holds = |executor: &NodeId| {
                 part == CATALOG || executor.index % topology.shards == part % topology.shards
@@ -82,7 +82,7 @@ impl RootVotes {
         self.count(batch, |_, _| true)
     }
 
-    /// Whether the executors are evenly split on any part.
+    /// Whether there is any part on which the executors differ and no root has a majority.
     pub fn is_disputed(&self, batch: BatchNumber) -> bool {
         (0..=CATALOG).any(|part| matches!(self.tally(batch, part), Tally::Disputed))
     }
@@ -91,6 +91,7 @@ impl RootVotes {
         self.votes.remove(&BatchNumber(rooted.0.saturating_sub(WINDOW_BATCHES + 1)));
     }
 
+    /// Each part's winning root, if all have one. `is_enough` says whether a lone vote on a part will do.
     fn count(
         &self,
         batch: BatchNumber,

@@ -1,5 +1,7 @@
 //! The archive role: one turn of its loop, and what it does with each message.
 
+mod recovery;
+
 use std::{io, time::Duration};
 
 use keelhaul_disk::Disk;
@@ -23,11 +25,7 @@ use crate::{
     files::Files,
     history_service::HistoryService,
     peers::{Peers, send},
-    repair::{
-        Repair,
-        fallback::{self, Fallback},
-        file_repair::Source,
-    },
+    repair::{Repair, file_repair::Source},
     retention,
     root_collector::RootCollector,
     server::{self, Server},
@@ -35,7 +33,7 @@ use crate::{
     storage::Storage,
 };
 
-/// How often it prunes, and tells the sequencers what they may.
+/// How often it prunes, and tells the sequencers what they may prune.
 const RELEASE_PERIOD: Duration = Duration::from_secs(1);
 
 /// The archive role.
@@ -56,7 +54,7 @@ pub struct Archive {
     log_pruned: LogIndex,
     repair: Repair,
     history: HistoryService,
-    /// The latest that any poster has reported in this life.
+    /// The latest that any poster has reported since this archive started.
     settlement: Option<SettlementProgress>,
     /// Whether all that the sequencers' leader has committed is durable here.
     catch_up: CatchUp<LogIndex>,
@@ -77,7 +75,7 @@ impl Archive {
     ) -> io::Result<Self> {
         let mut files = Files::new(disk);
         let mut storage = Storage::open(&mut files, settings, Time::ZERO)?;
-        storage.batches.votes.expect(topology);
+        storage.batches.votes.note_sole_voters(topology);
         let mut repair = Repair::default();
         repair.find_short_files(&storage, &mut files)?;
         Ok(Self {
@@ -178,16 +176,9 @@ impl Archive {
             }
             ArchiveMessage::Status(status) => self.peers.hear(from, status, io.now()),
             ArchiveMessage::Manifest { index, offset, bytes, last } => {
-                let Some(bytes) =
-                    self.repair.receive_manifest_piece((from, index), (offset, &bytes), last, io)
-                else {
-                    return Ok(());
-                };
-                let turn = self.peers.others.iter().position(|&peer| peer == from).unwrap_or(0);
-                self.repair.receive_manifest(&self.storage, &mut self.files, &bytes, turn)?;
-                // At once, as a transfer that is given up deletes a file that the compactor may be writing.
-                if self.repair.is_transferring() {
-                    self.compactor.abandon()?;
+                let piece = (offset, &bytes[..]);
+                if let Some(manifest) = self.repair.receive_manifest_piece((from, index), piece, last, io) {
+                    self.on_manifest(from, &manifest)?;
                 }
             }
             ArchiveMessage::Records { file, bytes, .. } if bytes.is_empty() => {
@@ -203,6 +194,17 @@ impl Archive {
             | ArchiveMessage::GetManifest { .. }
             | ArchiveMessage::Lookup { .. } => self.server.enqueue(from, message, io.now()),
             _ => {}
+        }
+        Ok(())
+    }
+
+    /// Begins to copy the checkpoint that a peer's manifest describes, if it is wanted.
+    fn on_manifest(&mut self, peer: NodeId, manifest: &[u8]) -> Result<(), Fatal> {
+        let turn = self.peers.others.iter().position(|&other| other == peer).unwrap_or(0);
+        self.repair.receive_manifest(&self.storage, &mut self.files, manifest, turn)?;
+        // The compactor must stop at once, as a transfer that is given up deletes a file that it may be writing.
+        if self.repair.is_transferring() {
+            self.compactor.abandon()?;
         }
         Ok(())
     }
@@ -250,6 +252,12 @@ impl Archive {
         {
             self.storage.sweep(&mut self.files)?;
         }
+        self.release(now, io)?;
+        Ok(self.heartbeat.next().min(writing_due))
+    }
+
+    /// Prunes what is no longer needed here, and tells the sequencers how much of the log they may prune.
+    fn release(&mut self, now: Time, io: &mut dyn Io) -> Result<(), Fatal> {
         let limits = self.limits();
         if let Some(settlement) = &self.settlement
             && self.release_timer.due(now)
@@ -270,7 +278,7 @@ impl Archive {
                 }
             }
         }
-        Ok(self.heartbeat.next().min(writing_due))
+        Ok(())
     }
 
     /// Answers some requests, and says when there may be more.
@@ -308,91 +316,6 @@ impl Archive {
             Err(error) => self.repair.on_read_error(&self.storage, error)?,
         }
         Ok(self.compactor.due(now))
-    }
-
-    /// Adds to the backup, or begins to refill from it, and says when to look again.
-    fn back_up(&mut self, now: Time) -> io::Result<Time> {
-        let (stored, is_transferring) = (self.storage.position().index, self.repair.is_transferring());
-        let peer_is_ahead = is_transferring || self.peers.any(|peer| peer.stored.index > stored);
-        let has_source = stored >= self.log_pruned || (peer_is_ahead && !self.repair.doubts_peers());
-        // The earliest snapshot that would help. An archive that falls back keeps its checkpoint until it has that.
-        let wanted = match self.fallback() {
-            Some(Fallback::Snapshot) => Some(self.log_pruned),
-            _ => (!has_source).then_some(stored.next()),
-        };
-        let Some(backup) = &mut self.backup else { return Ok(Time::MAX) };
-        // A transfer that is under way may yet succeed, so a refill begins only between two of them.
-        if let Some(earliest) = backup.due_refill(wanted, now).filter(|_| !is_transferring) {
-            self.compactor.abandon()?;
-            self.files.block_writer.catch_up(self.files.disk.as_mut())?;
-            backup.start_refill(earliest, &self.files)?;
-            return Ok(now);
-        }
-        backup.advance(&self.storage, &self.files, &self.peers, now)
-    }
-
-    /// Repairs from the backup what no peer sends, and says when to look again.
-    fn restore(&mut self, now: Time) -> io::Result<Time> {
-        let Some(backup) = &mut self.backup else { return Ok(Time::MAX) };
-        let (restored, due) = backup.restore(self.repair.unanswered(self.peers.others.len()), now)?;
-        if let Some(restored) = restored {
-            let (file, offset) = (restored.file, restored.offset);
-            if !self.repair.follows_backup(file) {
-                tracing::info!(
-                    ?file,
-                    offset,
-                    "no peer sends a damaged record, so it is taken from the backup"
-                );
-            }
-            self.repair.receive_records(&mut self.files, file, offset, &restored.bytes, Source::Backup)?;
-        }
-        Ok(due)
-    }
-
-    /// Where to start over, if a damaged record can be had in no other way.
-    fn fallback(&self) -> Option<Fallback> {
-        // Until a sequencer has been heard, it is not known how much of the log is pruned.
-        if !self.catch_up.is_current() && !self.catch_up.is_behind() {
-            return None;
-        }
-        let backup = self.backup.as_ref().map(Backup::limits);
-        Fallback::choose(&self.repair, &self.storage, &self.peers, backup, self.log_pruned)
-    }
-
-    /// Starts over from a place that needs nothing from the store, if that is called for.
-    fn fall_back(&mut self, now: Time) -> Result<(), Fatal> {
-        let Some(to @ (Fallback::Checkpoint | Fallback::Genesis)) = self.fallback() else { return Ok(()) };
-        tracing::warn!(?to, "nobody sends a damaged record: falling back, so that it is made again");
-        self.compactor.abandon()?;
-        if to == Fallback::Genesis {
-            fallback::forget_after(LogIndex(0), &self.repair, &mut self.files)?;
-        }
-        self.reopen(now)
-    }
-
-    fn is_refilling(&self) -> bool {
-        self.backup.as_ref().is_some_and(Backup::is_refilling)
-    }
-
-    /// Starts over from a checkpoint of a peer's or of the store's, once all of it is here.
-    fn adopt_checkpoint(&mut self, now: Time) -> Result<(), Fatal> {
-        if let Some(manifest) = self.backup.as_mut().and_then(Backup::poll_refill) {
-            self.files.save(&manifest.name(), &manifest)?;
-            fallback::forget_after(manifest.position.index, &self.repair, &mut self.files)?;
-        } else if let Some(transfer) = self.repair.take_transfer() {
-            transfer.complete(&mut self.files)?;
-        } else {
-            return Ok(());
-        }
-        self.reopen(now)
-    }
-
-    fn reopen(&mut self, now: Time) -> Result<(), Fatal> {
-        self.storage = Storage::open(&mut self.files, self.storage.settings, now)?;
-        self.storage.batches.votes.expect(&self.topology);
-        // It may hold less than before, and must not pass for healthy on the strength of what it had.
-        self.catch_up = CatchUp::default();
-        self.repair.find_short_files(&self.storage, &mut self.files)
     }
 }
 
