@@ -2,6 +2,9 @@
 //!
 //! A refusal cannot do that: by then the request has been received and decoded, and the next is on its way. Not
 //! reading from a socket does, since the client's own system then holds it back.
+//!
+//! Each client has a token bucket of time. One that has used up half of its burst is *heavy*, and any other is *light*.
+//! A heavy client is charged its time multiplied by the number of heavy clients, so together they get one thread.
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
@@ -10,8 +13,8 @@ use std::{
 
 use tokio::time::{Instant, sleep_until};
 
-/// All who are heavy share one thread's time. A byte in either direction counts as this much, which makes 32 MB a
-/// second. That is twice what a broker needs for half the peak in JSON, with each transaction in a request of its own.
+/// A byte in either direction counts as this much time, so one thread's time is 32 MB a second.
+/// That is twice what a broker needs for half the peak in JSON, with each transaction in a request of its own.
 const BYTE_TIME: Duration = Duration::from_nanos(31);
 /// A client may be this far ahead of its share. Beyond half of that it is heavy.
 const BURST: Duration = Duration::from_millis(100);
@@ -25,7 +28,7 @@ pub struct Paces {
     /// Whether the heavy ones go as fast as they like while no light one is there.
     lends: bool,
     began: Instant,
-    /// The number of a period, with its count and that of the one before.
+    /// The number of the present period, and the clients that were counted in it and in the one before.
     counts: Mutex<(u64, [Count; 2])>,
 }
 
@@ -88,11 +91,11 @@ struct Account {
     /// The last periods in which it was counted at all, and as heavy.
     seen_in: Option<u64>,
     heavy_in: Option<u64>,
-    /// What the counts last said.
+    /// How many clients there were when it was last counted, and whether the heavy ones were held back then.
     sharers: Count,
     is_held: bool,
-    /// A stranger that has had no answer yet may be a broker about to show its key, so it pays for no crowd
-    /// unless it is heavy itself.
+    /// A stranger that has had no answer yet may be a broker about to show its key, so its charges are not
+    /// multiplied unless it is heavy itself.
     is_newcomer: bool,
 }
 
@@ -106,7 +109,8 @@ impl Pace {
         self.add(BYTE_TIME * bytes as u32, true);
     }
 
-    /// Counts a request of a client that can be many, as a stranger can. All who are there then share, heavy or not.
+    /// Counts a request of an unauthenticated client. One such could open many connections and keep each of them light,
+    /// so the charge is multiplied by the number of all clients, heavy or not.
     pub(crate) fn charge_request(&self, time: Duration) {
         let mut account = self.account();
         account.is_newcomer = false;
@@ -115,7 +119,7 @@ impl Pace {
         self.add(time * all.max(1) / heavy.max(1), true);
     }
 
-    /// A client is there while it has traffic. One whose calls only come through another's connection is not.
+    /// Charges time. A light client is counted as present only if this `is_traffic` on a connection of its own.
     fn add(&self, time: Duration, is_traffic: bool) {
         let (now, mut account) = (Instant::now(), self.account());
         let period = ((now - self.paces.began).as_millis() / PERIOD.as_millis()) as u64;

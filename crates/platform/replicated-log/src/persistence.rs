@@ -23,7 +23,7 @@ use crate::{
 /// first round trips. In pieces of about this size, the oldest entries do not wait for the youngest to cross it.
 const PIECE_BYTES: usize = 16 << 10;
 
-/// Proof that all which this replica may promise in this turn is on the disk: its term, its vote, and unless it leads,
+/// Proof that everything this replica may promise in this turn is on the disk: its term, its vote, and unless it leads,
 /// every entry.
 pub struct Durable(());
 
@@ -63,8 +63,8 @@ impl Persistence {
         Ok(Durable(()))
     }
 
-    /// A leader without followers has nothing to gain by it. One whose disk is too far behind waits for that, and is
-    /// replaced if it takes long.
+    /// Whether entries may be written on another thread. A leader without followers gains nothing by that. One whose
+    /// disk is too far behind waits for the disk, and is replaced if that takes long.
     fn may_write_behind(&self, member: &Member) -> bool {
         member.is_leader()
             && !member.peers.is_empty()

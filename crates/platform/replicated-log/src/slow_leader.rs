@@ -25,8 +25,8 @@ const SAMPLES: usize = 5;
 const SLOW_FACTOR: u32 = 4;
 /// A leader that answers within this time is not worth an election, however quick the others are.
 const ROUND_TRIP_TOLERATED: Duration = Duration::from_millis(10);
-/// It must be slow for one ping more, doubled for each leader that was lately complained of, as slowness that
-/// comes with leading is not cured by elections.
+/// A follower complains after more than 2^n slow answers in a row, where n counts the leaders that it has lately
+/// complained of, up to this. It backs off because elections do not cure a slowness that comes with leading.
 const DOUBLINGS_MAX: u32 = 9;
 /// Any leader that is well replicates at least this quickly.
 const BYTES_PER_SECOND_MIN: f64 = 40e6;
@@ -37,9 +37,9 @@ const QUICK_ANSWERS_TO_RELAX: u32 = 200;
 pub struct SlowLeaderDetector {
     period: Duration,
     ping: Periodic,
-    /// The clock in each ping that is yet to be answered.
+    /// The sender and the timestamp of each ping that is yet to be answered.
     unanswered: Vec<(Peer, Time)>,
-    /// The latest to each peer, newest first.
+    /// The latest round trips to each peer, newest first.
     round_trips: BTreeMap<Peer, [Duration; SAMPLES]>,
     /// What each peer has sent since its last pong.
     received_bytes: BTreeMap<Peer, usize>,
@@ -69,7 +69,7 @@ impl SlowLeaderDetector {
         }
     }
 
-    /// Answers this turn's pings, and sends its own if they are due. Returns the waking time of the next.
+    /// Answers this turn's pings, and sends its own if they are due. Returns when the next are due.
     pub fn advance(&mut self, _: &Durable, member: &Member, io: &mut dyn Io) -> Duration {
         for (peer, sent) in self.unanswered.drain(..) {
             member.send(peer, &PeerMessage::Pong(sent), io);

@@ -1,9 +1,10 @@
 //! Runs brokers' transactions before they are sequenced, so that a gateway can refuse those that take long.
 //!
 //! A call cannot be interrupted, so a slow one keeps this executor from its chunks, which the resolvers then send
-//! elsewhere. Its broker's trials fail unseen for a while after that, so that this stays rare.
+//! elsewhere. Its broker is then *barred* for a while: its trials fail without being run, so that this stays rare.
 //!
-//! All of a broker's trials come to one executor, which therefore also lets gateways take turns at its riskiest requests.
+//! All of a broker's trials come to one executor, which can therefore also serve as a lock: only one gateway at a time
+//! may send on a request of that broker's that would fill much of its window.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -32,6 +33,7 @@ pub(crate) struct Asker {
     pub gateway: NodeId,
     pub id: u64,
     pub broker: BrokerId,
+    /// For how long after the trial the gateway wants the broker's turn, or zero if it needs none.
     pub hold: Duration,
 }
 
@@ -39,7 +41,7 @@ pub(crate) struct Asker {
 pub(crate) struct Trials {
     pub open: VecDeque<(Asker, Job)>,
     barred_until: BTreeMap<BrokerId, Time>,
-    /// The gateway whose turn it is to send a broker's riskiest requests, and until when.
+    /// The gateway whose turn it is to send a broker's largest requests, and until when.
     turns: BTreeMap<BrokerId, (NodeId, Time)>,
     /// When a trial last ended a slice.
     pub ran_at: Time,
@@ -47,6 +49,7 @@ pub(crate) struct Trials {
 }
 
 impl Trials {
+    /// Queues a trial. If too many are open it is dropped, and its gateway times out.
     pub fn start(
         &mut self,
         asker: Asker,

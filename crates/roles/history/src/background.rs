@@ -1,4 +1,4 @@
-//! Keeps storing out of the way of the work that brokers wait for. It may lag and catch up.
+//! Throttles the storing of history, which may lag and catch up, so that it does not delay the work that brokers wait for.
 //!
 //! A low priority helps only against the archive's own threads, since Linux usually shares the cores equally among
 //! services first. So unless it is behind, a job also rests between its steps, which turns a burst on a whole core into

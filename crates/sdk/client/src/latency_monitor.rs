@@ -1,9 +1,9 @@
-//! Which gateways answer, but much later than the others.
+//! Finding the gateways that answer, but much later than the others.
 //!
 //! A gateway on a crowded machine, behind a slow link or in a distant site is never silent, yet it sets the wait of the
 //! slowest 1% for everybody. Late results prove nothing, as under overload all are late. Pings wait for no execution,
 //! so what is compared is the round trip to a gateway plus that gateway's own to the log. One that *lags* behind the
-//! middle one is *avoided* for a while.
+//! median is *avoided* for a while.
 //!
 //! Near the highest rate, pings queue at every gateway, and leaving one for its lag or its silence would only crowd the
 //! others and send all that is in flight twice. So both judgements grow more lenient with the pings' *queueing*, which
@@ -13,17 +13,17 @@ use std::time::{Duration, Instant};
 
 /// The mean is of about this many pings, which is a second's worth.
 const SAMPLES: u32 = 96;
-/// With fewer there is no verdict. Until there are all, the margin is wider in proportion.
+/// No gateway is judged on fewer pings than this. Until it has [`SAMPLES`], the margin is wider in proportion.
 const SAMPLES_MIN: u32 = 6;
 /// A round trip counts as this much at most, so that one hiccup moves nobody.
 const SAMPLE_MAX: Duration = Duration::from_millis(20);
-/// A gateway lags if it takes a quarter longer than the middle one, and this much more.
+/// A gateway lags if it takes a quarter longer than the median one, and this much more.
 const MARGIN: Duration = Duration::from_millis(1);
-/// Queueing up to this is the everyday jitter. Beyond it, the middle gateway's widens the margin by four times as much.
+/// Queueing up to this is the everyday jitter. Beyond it, the median gateway's widens the margin by four times as much.
 const QUEUEING_USUAL: Duration = Duration::from_micros(1_500);
-/// A silence means nothing until it is three times the longest recent queueing, which counts as this much at most,
+/// A silence means nothing until it is three times the longest recent queueing, which counts as this much at most.
 const QUEUEING_PEAK_MAX: Duration = Duration::from_millis(60);
-/// and fades by one part in so many with each ping: by half in under half a second.
+/// That peak decays by one part in so many with each ping, and so by half in under half a second.
 const QUEUEING_PEAK_FADE: u32 = 64;
 /// Moving sends all that is in flight again, so it must be rare, even if the lag goes with the load.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
@@ -84,12 +84,12 @@ impl LatencyMonitor {
     }
 }
 
-/// Shuns the gateways that lag, but never more than half of them.
+/// Avoids the gateways that lag, but never more than half of them.
 pub fn review<'a>(gateways: impl Iterator<Item = &'a mut LatencyMonitor>, now: Instant) {
     let mut known: Vec<_> = gateways.filter(|latency| latency.samples >= SAMPLES_MIN).collect();
     known.sort_by_key(|latency| latency.mean);
-    let Some(middle) = known.get(known.len().saturating_sub(1) / 2) else { return };
-    let tolerated = middle.mean * 5 / 4 + 4 * middle.queueing_mean.saturating_sub(QUEUEING_USUAL);
+    let Some(median) = known.get(known.len().saturating_sub(1) / 2) else { return };
+    let tolerated = median.mean * 5 / 4 + 4 * median.queueing_mean.saturating_sub(QUEUEING_USUAL);
     let mut room =
         (known.len() / 2).saturating_sub(known.iter().filter(|latency| latency.is_avoided(now)).count());
     for latency in known
@@ -122,9 +122,9 @@ mod tests {
 
         /// Pings each so many times, and says which are avoided then.
         fn ping(&mut self, times: u32, round_trips_ms: [u64; 4]) -> [bool; 4] {
-            let Self(lags, now) = self;
+            let Self(monitors, now) = self;
             for _ in 0..times {
-                for (latency, round_trip_ms) in lags.iter_mut().zip(round_trips_ms) {
+                for (latency, round_trip_ms) in monitors.iter_mut().zip(round_trips_ms) {
                     latency.hear_answer(
                         latency.ping_id(*now),
                         Duration::ZERO,
@@ -132,9 +132,9 @@ mod tests {
                     );
                 }
                 *now += PERIOD;
-                review(lags.iter_mut(), *now);
+                review(monitors.iter_mut(), *now);
             }
-            lags.each_ref().map(|latency| latency.is_avoided(*now))
+            monitors.each_ref().map(|latency| latency.is_avoided(*now))
         }
     }
 
@@ -166,13 +166,14 @@ mod tests {
     fn a_gateway_is_avoided_at_once_while_another_is_much_nearer_to_the_log() {
         let avoided = |to_log_ms: &[u64]| {
             let now = Instant::now();
-            let mut lags: Vec<LatencyMonitor> = to_log_ms.iter().map(|_| LatencyMonitor::new(now)).collect();
-            for (latency, &ms) in lags.iter_mut().zip(to_log_ms) {
+            let mut monitors: Vec<LatencyMonitor> =
+                to_log_ms.iter().map(|_| LatencyMonitor::new(now)).collect();
+            for (latency, &ms) in monitors.iter_mut().zip(to_log_ms) {
                 (0..SAMPLES_MIN)
                     .for_each(|_| latency.hear_answer(0, Duration::from_millis(ms), now + PERIOD / 10));
             }
-            review(lags.iter_mut(), now);
-            lags.iter().map(|latency| latency.is_avoided(now)).collect::<Vec<_>>()
+            review(monitors.iter_mut(), now);
+            monitors.iter().map(|latency| latency.is_avoided(now)).collect::<Vec<_>>()
         };
         assert_eq!(avoided(&[102, 2]), [true, false]);
         assert_eq!(avoided(&[2, 2]), [false, false]);
@@ -181,7 +182,7 @@ mod tests {
     }
 
     #[test]
-    fn a_lag_that_follows_the_load_never_shuns_more_than_half() {
+    fn a_lag_that_follows_the_load_never_avoids_more_than_half() {
         let mut gateways = Gateways::new();
         assert_eq!(gateways.ping(SAMPLES, [15, 15, 3, 3]), [true, true, false, false]);
         assert_eq!(gateways.ping(300, [3, 3, 15, 15]), [true, true, false, false]);

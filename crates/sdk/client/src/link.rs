@@ -29,9 +29,9 @@ const WITNESS_DELAY: Duration = Duration::from_millis(15);
 const SKEW_MAX: Duration = Duration::from_millis(30);
 /// A gateway that has just come back is busy with what piled up, and may go again.
 const PROBATION: Duration = Duration::from_millis(500);
-/// A gateway is swamped if it has refused for overload this lately,
+/// A refusal for overload is remembered for this long.
 const REFUSAL_MEMORY: Duration = Duration::from_millis(200);
-/// and what is sent to it waits this long even to be refused.
+/// A gateway is swamped if it has lately refused for overload, and what is sent to it waits this long even to be refused.
 const SWAMPED_QUEUEING: Duration = Duration::from_millis(40);
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 /// A connection that carries nothing for this long is probed, and after as long again is made anew.

@@ -36,6 +36,7 @@ struct Request {
     is_piece: bool,
 }
 
+/// A request that holds the stream's numbers from `first` on.
 struct Numbered {
     request: Request,
     first: u64,
@@ -60,7 +61,8 @@ pub struct Pipeline {
     next: u64,
     /// While some request stands rejected: when it may be sent again.
     retry_at: Option<Instant>,
-    /// No request is sent again while this many are in flight.
+    /// Only the first so many numbered requests may be sent again. A refusal for overload shrinks it, and each result
+    /// adds one.
     window: usize,
     /// The latest refusal, which explains a request that times out.
     refusal: Option<Failure>,
@@ -204,6 +206,7 @@ impl Pipeline {
         }
     }
 
+    /// Takes in a failure of the latest attempt at a request, and decides when the request may go again, if ever.
     fn reject(&mut self, place: usize, leads: bool, failure: Failure, now: Instant) {
         let entry = &mut self.numbered[place];
         if let Some(fits) =
@@ -237,9 +240,9 @@ impl Pipeline {
 
     /// Slows down, as the request in this place was refused for overload or an outage, and must be sent again.
     fn back_off(&mut self, place: usize, failure: &Failure) {
-        // The gateway took as many as stand before it.
+        // The gateway took the requests before this one, so that many is what it can bear.
         self.window = self.window.min(place.max(1));
-        // Sent behind it, the others would have been refused too. Held, they would be too late to be of use.
+        // The waiting requests would be refused too if they were sent now, and would be too late if they were held.
         if failure.code == Code::Overloaded {
             self.refuse_waiting(failure);
         }
@@ -275,7 +278,7 @@ impl Pipeline {
                 deadline: request.deadline,
                 is_piece: true,
             };
-            // This is how a request stands that only waits for its turn to be sent again.
+            // A request that was rejected as out of order is simply sent again in its turn, which is what a piece needs.
             let state = State::Rejected(Code::OutOfOrder.because("it was split"));
             self.numbered.push_back(Numbered { request, first, state, in_doubt });
         }

@@ -69,8 +69,8 @@ impl WriteBehind {
         self.queued.is_empty() && !self.worker.is_busy()
     }
 
-    /// Hands the queue to the worker, if that is free. Says whether it was, which means that all changes are made
-    /// that were queued before the last call that said so.
+    /// Hands the queue to the worker, if that is free. Returns true if it was free, in which case every change
+    /// that an earlier call handed over has been made.
     pub fn advance(&mut self) -> io::Result<bool> {
         let outcome = self.worker.poll();
         self.take_back(outcome)?;
@@ -109,7 +109,7 @@ impl WriteBehind {
         make_all(&self.take_queue(), &mut *self.disk)
     }
 
-    /// Makes all changes, if any is to this file.
+    /// Makes all changes if any of them is to this file, so that a read sees them.
     fn settle(&mut self, name: &str) -> io::Result<()> {
         let is_changing = self.changing.contains(name) || self.queued.iter().any(|(other, _)| other == name);
         if is_changing { self.drain() } else { Ok(()) }
