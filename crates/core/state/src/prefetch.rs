@@ -12,12 +12,13 @@ type Key = (AccountId, AssetId);
 /// link each, and the caller works on an earlier batch while those lines are on their way.
 pub struct Prefetcher<'a, Batches> {
     batches: Batches,
-    /// The batch whose own list is on its way, probably from another core.
+    /// The batch whose list of keys is being loaded, probably from another core.
     in_list: &'a [Key],
-    /// The one whose entries in the page table's directories are, and the one whose slots are.
+    /// The batch whose entries in the page table's directories are being loaded.
     in_directories: &'a [Key],
+    /// The batch whose slots are being loaded.
     in_slots: &'a [Key],
-    /// The balances whose spills' sizes are.
+    /// The spilled balances whose tables' sizes are being loaded.
     in_spills: Vec<Key>,
 }
 

@@ -45,8 +45,8 @@ assert_ascending!(READ_BARRIER_TIMEOUT, GATEWAY_CALL_TIMEOUT, API_RESPONSE_TIMEO
 pub const SEQUENCER_STATUS_PERIOD: Duration = millis(20);
 /// A sequencer is not counted on after three missed statuses.
 pub const SEQUENCER_TIMEOUT: Duration = missed(3, SEQUENCER_STATUS_PERIOD);
-/// A gateway gives a sequencer up sooner, once two pings are unanswered. It is cut off only if all are, and its clients
-/// must then have the time to move.
+/// A gateway gives a sequencer up sooner, once two pings are unanswered. The gateway counts as cut off only when it has
+/// given up all of them, and its clients must then still have the time to move.
 pub const SEQUENCER_PING_TIMEOUT: Duration = missed(2, SEQUENCER_STATUS_PERIOD);
 /// When a commit, or a committed entry, is this much overdue, it is sought through a second sequencer too. Doing so
 /// needlessly costs only a few messages.

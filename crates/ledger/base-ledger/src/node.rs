@@ -63,7 +63,7 @@ fn log_settings() -> keelhaul_replicated_log::Settings {
         heartbeat_ms: 50,
         election_ms: 300,
         tail_cache_bytes_max: 16 << 20,
-        // One entry in a slot gains nothing by it, and the saved state must not get ahead of the log on the disk.
+        // Writing behind gains nothing at one entry a slot, and would let the saved state get ahead of the log on disk.
         write_behind_bytes_max: 0,
         ..Default::default()
     }

@@ -75,7 +75,7 @@ impl Connection {
         }
     }
 
-    /// Has its traffic count towards a pace from when it is identified. Again the first counts.
+    /// Sets the pace that its traffic is charged to once it is identified. Only the first call has any effect.
     pub fn set_pace(&self, pace: &Arc<Pace>) {
         self.0.owners_pace.get_or_init(|| pace.clone());
     }

@@ -21,10 +21,11 @@ const PROOFS_WAITING_MAX: usize = 1024;
 /// An archive that lags gets old headers from its peers. If most of those that are up go on asking this long, nobody
 /// has them.
 const MISSING_ROOTS_TIMEOUT: Duration = Duration::from_secs(5);
-/// An archive that has been silent for this long is gone, and one that has not asked has got what it wanted.
+/// An archive that has been silent for this long is taken to be down. One that has not repeated a request for this long
+/// is taken to have the roots that it asked for.
 const SILENCE_MAX: Duration = HEALTHY_LAG_MAX;
 
-/// An archive's wish for the roots of a past batch that are not kept.
+/// An archive's request for the roots of a past batch, which this executor no longer has.
 struct Want {
     batch: BatchNumber,
     since: Time,

@@ -21,8 +21,8 @@ use crate::{
 
 /// Several times what a client has in doubt when its gateway dies.
 const WEIGHT_MAX: usize = 1_024;
-/// Once all brokers' lookups weigh this much, a request that is only being refused gets one only if its broker has
-/// hardly any. Else a flood of refusals would become a flood of reads, and keep the resolvers from answering at all.
+/// Once all brokers' lookups weigh this much, a request that is about to be refused is looked up only if its broker has
+/// hardly any lookups. Otherwise a flood of refusals would become a flood of reads, and overwhelm the resolvers.
 const CROWDED_WEIGHT: usize = 2 * WEIGHT_MAX;
 const CROWDED_WEIGHT_EACH: usize = 2;
 /// A request weighs 1, and 1 more for each so many bytes: what an archive reads at a time.
@@ -48,7 +48,7 @@ impl DuplicateLookups {
         has_room
     }
 
-    /// As [`Self::begin`], for a request that is about to be refused and is not known to be a repeat.
+    /// As [`Self::begin`], for a request that is about to be refused and is not known to be a duplicate.
     pub fn begin_for_refusal(&mut self, submission: &Submission) -> bool {
         let held = self.weights.get(&submission.broker).copied().unwrap_or(0);
         (self.total_weight < CROWDED_WEIGHT || held < CROWDED_WEIGHT_EACH) && self.begin(submission)

@@ -24,12 +24,12 @@ use crate::{
 
 /// Standbys wait for different times, so that one takes over and not all. Beyond this many, the times repeat.
 const RANKS: u32 = 4;
-/// With more files than this to write, which is under a minute of the close, storing no longer rests.
+/// With more files than this to write, which is under a minute of the close, storing is no longer throttled.
 const BEHIND_FILES: u64 = 16;
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
 
-/// What one visit to the store found and did.
+/// What one job of the worker found in the store, and did to it.
 struct Visit {
     catalog: Catalog,
     /// Whether another node is storing too.

@@ -43,8 +43,8 @@ struct Reader {
     pending: BTreeMap<(NodeId, u64), PendingRead>,
     /// When it will have earned the time that its reads have taken so far.
     paid_up_at: Time,
-    /// Its reads were all found not to be ready in this state, and none has come since.
-    looked_at: Option<(Seq, LogIndex)>,
+    /// The state in which none of its pending reads was ready, so that they need not be checked again until that changes.
+    none_ready_at: Option<(Seq, LogIndex)>,
 }
 
 #[derive(Default)]
@@ -58,7 +58,7 @@ impl ReadService {
         let reader = self.readers.entry(reader).or_default();
         if reader.pending.len() < PENDING_MAX {
             reader.pending.entry((gateway, id)).or_insert(pending);
-            reader.looked_at = None;
+            reader.none_ready_at = None;
         }
     }
 
@@ -83,7 +83,7 @@ impl Reader {
         io: &mut dyn Io,
     ) -> Time {
         let (seq, index) = (pipeline.executed(), pipeline.finished());
-        if self.pending.is_empty() || self.looked_at == Some((seq, index)) {
+        if self.pending.is_empty() || self.none_ready_at == Some((seq, index)) {
             return Time::MAX;
         }
         let divisor = if broker == BrokerId::VENUE { VENUE_TIME_DIVISOR } else { BROKER_TIME_DIVISOR };
@@ -92,7 +92,7 @@ impl Reader {
         let mut due = self.pending.extract_if(.., |_, pending| is_ready(pending) || is_expired(pending));
         while self.paid_up_at <= now + BURST {
             let Some(((gateway, id), pending)) = due.next() else {
-                self.looked_at = Some((seq, index));
+                self.none_ready_at = Some((seq, index));
                 return Time::MAX;
             };
             if !is_expired(&pending) {
@@ -212,7 +212,7 @@ mod tests {
     }
 
     /// Broker 1 carries accounts 1 to 1,000, each of which holds 200 assets. Broker 2 carries account 2,000.
-    fn dusted() -> Pipeline {
+    fn many_balances() -> Pipeline {
         let mut state = State::genesis(Shard::WHOLE);
         for (first, count, broker) in [(1, 1_000, 1), (2_000, 1, 2)] {
             let record = Account { broker: BrokerId(broker), ..Account::default() };
@@ -236,7 +236,7 @@ mod tests {
         for reader in 0..3 {
             ask(&mut service, reader, reader.into(), 1..1_001);
         }
-        service.serve(&dusted(), &mut io);
+        service.serve(&many_balances(), &mut io);
         let [(0, venue), (1, carrier), (2, other)] = &io.answers[..] else { panic!("{}", io.answers.len()) };
         assert!(matches!(venue, ReadResult::Accounts(found) if found.len() == 1_000));
         assert!(matches!((carrier, other), (ReadResult::TooLarge, ReadResult::NotCarried(AccountId(1)))));
@@ -244,7 +244,7 @@ mod tests {
 
     #[test]
     fn a_brokers_large_reads_wait_for_its_own_share_of_the_time_and_nobody_elses_do() {
-        let (pipeline, mut service, mut io) = (dusted(), ReadService::default(), Recorder::default());
+        let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
         (0..20).for_each(|id| ask(&mut service, 1, id, 1..401));
         ask(&mut service, 2, 99, 2_000..2_001);
         let mut wake = service.serve(&pipeline, &mut io);

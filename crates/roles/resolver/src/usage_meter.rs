@@ -10,9 +10,9 @@ use keelhaul_engine::{RuleCall, Source};
 use keelhaul_protocol::{results::Disposition, speculation::Traces, usage::RequestUsage};
 use keelhaul_rules::worst_case_time;
 
-/// An executor's work is taken to overlap with that of the others, unless one transaction takes longer than this,
+/// An executor's work is taken to overlap with that of the others, unless one transaction takes longer than this.
 const BLOCKING_MIN: Duration = Duration::from_millis(5);
-/// or its chunk takes this much longer than a nanosecond for each unit of the cost that it was expected to have.
+/// Nor does a chunk overlap if it takes this much longer than a nanosecond for each unit of its expected cost.
 const CHUNK_SLACK: Duration = Duration::from_millis(5);
 /// Far more chunks than can be waiting for their turn.
 const CHUNKS_MAX: usize = 4_096;
@@ -30,9 +30,9 @@ struct ChunkSpeed {
 /// The seconds that one transaction's rules took.
 #[derive(Clone, Copy, Default)]
 struct Spent {
-    /// While everything behind it waited.
+    /// Those in which everything behind it waited.
     serial: f32,
-    /// On one executor of many.
+    /// Those that passed on one executor of many.
     parallel: f32,
 }
 
@@ -84,7 +84,7 @@ impl UsageMeter {
             };
             let seconds = call.cost as f32 * chunk.unit_seconds;
             if chunk.is_blocking {
-                self.spent_by(call.seq).serial += seconds.min(explicable(call.cost));
+                self.spent_by(call.seq).serial += seconds.min(seconds_max(call.cost));
             } else {
                 self.spent_by(call.seq).parallel += seconds;
             }
@@ -97,7 +97,7 @@ impl UsageMeter {
         let unit_seconds =
             elapsed.as_secs_f32() / calls.iter().map(|&(_, cost)| cost).sum::<u64>().max(1) as f32;
         for (seq, cost) in calls.drain(..) {
-            self.spent_by(seq).serial += (cost as f32 * unit_seconds).min(explicable(cost));
+            self.spent_by(seq).serial += (cost as f32 * unit_seconds).min(seconds_max(cost));
         }
         self.run_here = calls;
     }
@@ -149,7 +149,7 @@ impl UsageMeter {
 }
 
 /// The most seconds that a call of this cost can take on a machine that is running.
-fn explicable(cost: u64) -> f32 {
+fn seconds_max(cost: u64) -> f32 {
     worst_case_time(u32::try_from(cost).unwrap_or(u32::MAX)).as_secs_f32()
 }
 

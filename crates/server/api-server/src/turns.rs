@@ -5,7 +5,8 @@
 //! the threads, and all brokers that have lately used much time share half. A call holds no turn while it waits for
 //! anything else.
 //!
-//! Long steps also count towards the broker's pace, with the bytes of its connections, and no turn comes while it is ahead.
+//! Long steps are also charged to the broker's pace, as the bytes of its connections are. A broker that is ahead of its
+//! pace gets no turn.
 
 use std::{
     future::poll_fn,

@@ -48,7 +48,7 @@ pub struct Entry {
 
 pub struct Log {
     disk: WriteBehind,
-    /// The last entry when the disk's worker was last free, which is durable when it next is.
+    /// The last entry that was handed to the disk's worker. It is durable once the worker is free again.
     handed_over: Option<Position>,
     segment_bytes: u64,
     metadata: Metadata,
@@ -104,7 +104,7 @@ impl Log {
         self.disk.stop_queueing()
     }
 
-    /// Keeps the writes going on their thread. Returns an entry up to which the log is durable, if there is news.
+    /// Keeps the writes going on their thread. Returns an entry up to which the log is durable, if the thread was free.
     pub fn advance_writes(&mut self) -> io::Result<Option<Position>> {
         let last = self.last();
         Ok(if self.disk.advance()? { self.handed_over.replace(last) } else { None })

@@ -45,10 +45,13 @@ use crate::{
 /// How far the three rules let the archive go.
 #[derive(Clone, Copy)]
 pub(crate) struct Limits {
+    /// The last batch whose header a poster may be given.
     pub anchorable: BatchNumber,
+    /// The last transaction that may be stored as Parquet.
     pub backed_up: Seq,
     /// The history files before this one are wholly in the backup.
     pub prunable_history: LogIndex,
+    /// The sequencers may prune the log as far as this entry.
     pub prunable_log: LogIndex,
 }
 

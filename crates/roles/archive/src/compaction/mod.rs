@@ -21,14 +21,14 @@ use crate::{
     storage::{Storage, checkpoint::Manifest},
 };
 
-/// Some tens of milliseconds, which is how long the archive waits if it has to give a compaction up.
+/// These take some tens of milliseconds, which is how long the archive waits if it has to give a compaction up.
 const STEPS_PER_JOB: usize = 64;
-/// A compaction that is not behind reads and writes this much a second, which takes about a tenth of a core,
+/// A compaction that is not behind reads and writes this much a second, which takes about a tenth of a core.
 const SPREAD_BYTES_PER_S: f64 = 32e6;
-/// in jobs of a millisecond or two.
+/// It does so in jobs of this size, which take a millisecond or two.
 const SPREAD_JOB_BYTES: u64 = 512 << 10;
 
-/// Sees one compaction after another through.
+/// Runs one compaction after another.
 pub(crate) struct Compactor {
     worker: Worker<JobResult>,
     /// The one under way, between two jobs.

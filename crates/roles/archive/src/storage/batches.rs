@@ -60,7 +60,7 @@ impl Digest {
         }
     }
 
-    /// The hash of all since the last.
+    /// The hash of all that it was given since this was last called.
     fn take(&mut self) -> Hash {
         let Self { mut hasher, gathered } = std::mem::take(self);
         hasher.update(&gathered).finalize().into()
@@ -173,7 +173,7 @@ impl Batches {
         save(files, &finished)
     }
 
-    /// Finishes the drafts that an earlier life finished.
+    /// Finishes the drafts whose headers were saved before a restart.
     pub fn recover(&mut self, files: &mut Files) -> io::Result<()> {
         while let Some(number) = self.unrooted()
             && let Some(batch) = records::decode::<Batch>(files.intact(slots(number, 1), u64::MAX)?).next()

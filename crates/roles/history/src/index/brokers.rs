@@ -1,4 +1,4 @@
-//! The table of brokers, which lets a feed or a page of the log pass over history that is none of its business.
+//! The table of brokers, which lets a feed or a page of the log skip the history in which its broker has no entry.
 //!
 //! The sequence is cut into *blocks* of equal length. The table has a row for each broker and each block in which
 //! that broker submitted a transaction, or carried an account that one named or touched.

@@ -54,11 +54,11 @@ impl Catalog {
                 Err(_) => Arc::new(unseal(&span.manifest_key(), &store.get(&span.manifest_key())?)?),
             });
         }
-        // Assets are only ever added, so as many are the same ones.
+        // Assets are only ever added, so if their number has not changed, neither have they.
         let listed = fresh.runs.iter().flat_map(|run| &run.listed);
         let is_same = listed.clone().count() == self.terms.len();
         fresh.terms = if is_same { self.terms.clone() } else { Arc::new(listed.copied().collect()) };
-        // So are accounts.
+        // The same holds for accounts.
         let opened = fresh.runs.iter().flat_map(|run| &run.opened);
         if opened.clone().count() == self.carriers.opening_count() {
             fresh.carriers = self.carriers.clone();
