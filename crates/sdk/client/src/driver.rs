@@ -9,6 +9,7 @@ use std::{
 
 use keelhaul_api_types::{Submission, SubmitRequest};
 use keelhaul_clearing::{Packed, Transaction};
+use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 
@@ -21,8 +22,6 @@ use crate::{
 
 /// How often gateways are pinged and timers looked at, while anything is in flight.
 const TICK: Duration = Duration::from_millis(10);
-/// A gateway answers within 5 s.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(5_500);
 /// A new session is pinged for this long, so that a distant gateway is known before the first request.
 const WARM_UP: Duration = Duration::from_millis(250);
 /// A move sends all that is in flight again, which can keep the next gateway silent for a moment. To move on from
@@ -186,7 +185,9 @@ impl Driver {
     }
 
     fn tick(&mut self, now: Instant) {
-        for (id, attempt) in self.attempts.extract_if(|_, attempt| now > attempt.sent_at + ATTEMPT_TIMEOUT) {
+        for (id, attempt) in
+            self.attempts.extract_if(|_, attempt| now > attempt.sent_at + CLIENT_ATTEMPT_TIMEOUT)
+        {
             if let Some(routed) = self.streams.get_mut(&attempt.routed) {
                 let failure = Code::OutcomeUnknown.because("the gateway did not answer");
                 routed.pipeline.answer(attempt.first, id, Err(failure), now);

@@ -13,6 +13,7 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Outcome, Packed, Seq, Status, Transaction, Write,
 };
 use keelhaul_public_types::BatchNumber;
+use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
 use tokio::time::timeout;
 use tonic::{Request, Response};
 
@@ -25,8 +26,6 @@ use crate::{
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(80);
 /// A large page, or a change of keys, takes longer and costs more to do twice.
 pub(crate) const SLOW_CALL_HEDGE_DELAY: Duration = Duration::from_millis(1_500);
-/// A gateway answers within 5 s.
-const CALL_TIMEOUT: Duration = Duration::from_millis(5_500);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A transaction in the log.
@@ -197,7 +196,8 @@ impl Client {
         let options = &self.shared.options;
         let ask = |gateway: usize| {
             let request = with_key(message.clone(), &self.key);
-            let call = timeout(CALL_TIMEOUT, method(self.shared.gateways[gateway].clone(), request));
+            let call =
+                timeout(CLIENT_ATTEMPT_TIMEOUT, method(self.shared.gateways[gateway].clone(), request));
             async move {
                 let result = call.await.map_err(|_| None);
                 (gateway, result.and_then(|result| result.map_err(|status| rpc::failure_of(&status))))
