@@ -11,7 +11,7 @@ cost only itself.
 | the archives, asked by each listener | no new mechanism: it is the log, polled | Each listener reads the whole log to find its two-hundredth, so 200 of them read 16,000,000 entries a second. |
 | **the archives, asked once by each gateway** | one path for past and present, and the cluster's cost does not depend on the listeners | It is one hop later than the result. |
 
-A gateway's [task](../crates/server/api-server/src/live_log.rs) asks for the next stretch of the log, and the archive holds the question until there is one. The gateway sorts the
+A gateway's [task](../crates/server/api-server/src/follower.rs) asks for the next stretch of the log, and the archive holds the question until there is one. The gateway sorts the
 stretch out by broker, once, and each feed takes its own entries when its socket has room. Nothing is queued for a listener, so one that stops reading holds one batch of memory.
 
 The archive keeps its newest bundles in memory for this. Reading them from its files would have meant waiting for the write that was under way.

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 };
 
 use crate::{
-    cluster_view::Overview,
+    overview::Overview,
     stages::Timing,
     state_export::{StateCursor, StatePage},
 };

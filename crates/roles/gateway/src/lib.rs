@@ -13,7 +13,7 @@
 //! | a submission | It is a `job`, which passes `admission` and goes to the `proposer`. `duplicates` deals with resends. |
 //! | where its time went | `stages` |
 //! | a read | `hedged_requests` asks the other nodes, and `state_export` pages through the whole state. |
-//! | what the gateway knows | the `keys`, its `cluster_view`, and which `sequencers` it reaches |
+//! | what the gateway knows | the `keys`, its `cluster_view`, of which callers get an `overview`, and which `sequencers` it reaches |
 
 mod admission;
 mod call;
@@ -24,6 +24,7 @@ mod gateway;
 mod hedged_requests;
 mod job;
 mod keys;
+mod overview;
 mod proposer;
 mod sequencers;
 mod settings;
@@ -31,8 +32,8 @@ mod stages;
 mod state_export;
 
 pub use call::{Call, Reply, Results, Submission};
-pub use cluster_view::{NodeView, Overview};
 pub use gateway::Gateway;
+pub use overview::{NodeView, Overview};
 pub use settings::Settings;
 pub use stages::{RequestId, Timing};
 pub use state_export::{StateCursor, StatePage};

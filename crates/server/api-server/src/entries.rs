@@ -1,4 +1,4 @@
-//! Entries of the log, fetched from an archive and shown to a broker as far as they are its business.
+//! Entries of the log, shown to each broker as far as it may see them.
 //!
 //! This is the one place that decides who sees what. A broker sees an entry if it submitted it, or carries an
 //! account that the entry names or that one of its legs touches. If it did not submit it, it sees only the legs that
@@ -7,8 +7,6 @@
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::{BrokerId, Seq, SettledLeg, json};
 use keelhaul_protocol::{
-    api::Failure,
-    archive::{Lookup, LookupResult},
     history::{Entry, ExecutedBundle, Reference},
     log::StreamId,
 };
@@ -17,7 +15,6 @@ use rustc_hash::FxHashMap;
 use crate::{
     caller::Form,
     directory::{Known, for_each_account},
-    service::{Service, wrong_reply_kind},
     typed,
 };
 
@@ -33,33 +30,14 @@ pub struct Stretch {
     visible: FxHashMap<BrokerId, Vec<u32>>,
 }
 
-/// Bundles from the one that holds `from` on. There is none only if `from` is after `min_seq`, and not executed.
-pub async fn bundles(
-    service: &Service,
-    from: Seq,
-    count: u64,
-    min_seq: Seq,
-) -> Result<Vec<ExecutedBundle>, Failure> {
-    let lookup = Lookup::Entries { from, limit: count.min(STRETCH_ENTRIES_MAX) as u32, min_seq };
-    let LookupResult::Entries(bundles) = service.look_up(lookup).await? else { wrong_reply_kind() };
-    Ok(bundles)
-}
-
 /// The entries of these bundles from one on.
 pub fn entries_from(bundles: &[ExecutedBundle], from: Seq) -> impl Iterator<Item = Entry<'_>> {
     bundles.iter().flat_map(ExecutedBundle::entries).skip_while(move |entry| entry.seq < from)
 }
 
 impl Stretch {
-    /// Up to `count` entries from one that is executed, and at least that one.
-    pub async fn fetch(service: &Service, from: Seq, count: u64) -> Result<Self, Failure> {
-        let bundles = bundles(service, from, count, from).await?;
-        Self::sort_out(service, entries_from(&bundles, from).take(count as usize).collect(), from).await
-    }
-
-    pub async fn sort_out(service: &Service, entries: Vec<Entry<'_>>, first: Seq) -> Result<Self, Failure> {
-        service.directory().learn(service, &entries).await?;
-        let known = service.directory().known();
+    /// Sorts out the entries from `first` on. All that they need must be `known`.
+    pub fn new(entries: Vec<Entry<'_>>, first: Seq, known: &Known) -> Self {
         let mut stretch =
             Self { first, entries: Vec::with_capacity(entries.len()), visible: FxHashMap::default() };
         for (place, entry) in (0..).zip(entries) {
@@ -73,16 +51,14 @@ impl Stretch {
                 }
             };
             admit(entry.transaction.by);
-            for_each_account(&entry, &known, |account| {
-                known.broker(account).into_iter().for_each(&mut admit)
-            });
+            for_each_account(&entry, known, |account| known.broker(account).into_iter().for_each(&mut admit));
             let Entry { seq, time, date, transaction, outcome, detail, reference } = entry;
             let owned =
                 |Reference { broker, stream, number }| (StreamId { broker, name: stream.to_owned() }, number);
             let entry = Entry { seq, time, date, transaction, outcome, detail, reference: None };
             stretch.entries.push((entry, reference.map(owned)));
         }
-        Ok(stretch)
+        stretch
     }
 
     pub fn len(&self) -> u64 {

@@ -5,8 +5,8 @@
 //! packed call crosses to the gateway's own thread, in [`GatewayNode`]. Costly work first waits for a permit from the
 //! `broker_quota`, and a broker's calls take `turns` on those threads.
 //!
-//! The past comes from the archives. `entries` says who sees what of it, with the help of the `directory`, and the
-//! `live_log` follows it as it grows.
+//! The past comes from the archives. `fetch` gets it, and `entries` says who sees what of it, with the help of the
+//! `directory`. A `follower` reads it as it grows, and all followers share the `live_log`.
 
 mod auth;
 mod broker_quota;
@@ -15,6 +15,8 @@ mod console;
 mod directory;
 mod entries;
 mod error_response;
+mod fetch;
+mod follower;
 mod gateway_node;
 mod grpc;
 mod grpc_health;

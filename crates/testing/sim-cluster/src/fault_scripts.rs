@@ -14,7 +14,7 @@ use rand::{
 use crate::{
     SeededRng,
     cluster::Cluster,
-    nemesis::{Action, Condition, Phase, UntrustedDisks},
+    fault_model::{Action, Condition, Phase, UntrustedDisks},
     scenario::pick,
 };
 

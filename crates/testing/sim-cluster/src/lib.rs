@@ -10,6 +10,7 @@
 mod clients;
 mod cluster;
 mod export;
+mod fault_model;
 mod fault_scripts;
 mod faulty_disk;
 mod fork_detector;

@@ -27,11 +27,12 @@ use keelhaul_protocol::{
 use crate::{
     admission::Admission,
     call::{Call, Reply, Results},
-    cluster_view::{ClusterView, Overview},
+    cluster_view::ClusterView,
     duplicates::{DuplicateLookups, StoreComparison},
     hedged_requests::{HedgedRequests, Query},
     job::{Job, Task},
     keys::Keys,
+    overview::Overview,
     proposer::Proposer,
     settings::Settings,
     stages::StageTimer,

@@ -12,7 +12,7 @@ use crate::{
     broker_quota::{Permit, Work},
     caller::{Caller, Form},
     entries::{Stretch, size_bytes},
-    live_log::Follower,
+    follower::Follower,
     service::Service,
 };
 

@@ -11,7 +11,7 @@ use keelhaul_protocol::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::{live_log::Follower, service::Service};
+use crate::{follower::Follower, service::Service};
 
 /// A wish for legs. It is made before the submission goes out, so that their stretch cannot pass unseen.
 pub struct LegsWanted {

@@ -13,7 +13,8 @@ use super::status::{executed, stage};
 use crate::{
     broker_quota::Work,
     caller::{Caller, Form},
-    entries::{self, STRETCH_ENTRIES_MAX, Stretch},
+    entries::{self, STRETCH_ENTRIES_MAX},
+    fetch,
     service::{Service, stream_id, wrong_reply_kind},
     skipper::Skipper,
 };
@@ -73,13 +74,13 @@ pub async fn log(
         let count = wanted.min(STRETCH_ENTRIES_MAX).min(end.0 - from.0 + 1);
         if broker == BrokerId::VENUE && request.brief {
             // Nothing is hidden and no leg is shown, so there is nothing to sort out.
-            let bundles = entries::bundles(service, from, count, from).await?;
+            let bundles = fetch::bundles(service, from, count, from).await?;
             entries::entries_from(&bundles, from)
                 .take(count as usize)
                 .all(|entry| page.add(entries::brief(&entry, form)));
             continue;
         }
-        let stretch = Stretch::fetch(service, from, count).await?;
+        let stretch = fetch::stretch(service, from, count).await?;
         skipper.note(&stretch);
         let known = service.directory().known();
         while !page.is_full {
@@ -98,7 +99,7 @@ pub async fn log(
 
 /// An executed transaction's entry, unless the caller may not see it.
 async fn entry(service: &Service, caller: &Caller, seq: Seq) -> Result<Option<rpc::LogEntry>, Failure> {
-    let stretch = Stretch::fetch(service, seq, 1).await?;
+    let stretch = fetch::stretch(service, seq, 1).await?;
     let visible = stretch.next_visible(caller.broker, seq);
     Ok(visible.map(|seq| stretch.show(seq, caller.broker, caller.form, &service.directory().known())))
 }

@@ -1,0 +1,74 @@
+//! What a gateway tells its callers about the whole cluster, for the status and the console.
+
+use keelhaul_clearing::{BrokerId, FeatureLevel, Seq};
+use keelhaul_protocol::{
+    NodeId, Report,
+    api::{Code, Failure},
+    results::Progress,
+    settlement::{BatchNumber, SettlementProgress},
+    usage::BrokerUsage,
+};
+
+/// The cluster, as one gateway sees it.
+#[derive(Clone, Debug)]
+pub struct Overview {
+    /// Every node.
+    pub nodes: Vec<NodeView>,
+    /// Whether the gateway has run for so long that every node which is up must have reported.
+    pub has_heard_all_reports: bool,
+    /// Whether the gateway is in touch with a leader and a resolver.
+    pub is_connected: bool,
+    /// Why it is not, if that has lasted longer than a failover.
+    pub outage: Option<String>,
+    /// The furthest that a resolver has come.
+    pub progress: Progress,
+    /// The latest view of the base ledger.
+    pub settled: SettlementProgress,
+    /// The last batch whose root is known.
+    pub rooted: BatchNumber,
+    /// The last transaction that is in the object store.
+    pub stored: Seq,
+    /// The size of what is not yet published.
+    pub backlog_bytes: u64,
+    /// The size past which new transactions are refused.
+    pub backlog_budget_bytes: u64,
+    /// What each broker has lately used, at all gateways together.
+    pub usage: Vec<(BrokerId, BrokerUsage)>,
+}
+
+impl Overview {
+    /// Refuses a feature level that would stop a node which is up. One that is down stops when it returns.
+    pub fn ensure_ready_for(&self, level: FeatureLevel) -> Result<(), Failure> {
+        // Such a request changes nothing, or is a duplicate, which must get its first answer.
+        if level <= self.progress.feature_level {
+            return Ok(());
+        }
+        let is_too_old = |node: &&NodeView| {
+            // A sequencer that leads is known to be up before it has reported.
+            node.is_up && !node.report.version.is_empty() && node.report.feature_level_max < level
+        };
+        let names: Vec<_> = self.nodes.iter().filter(is_too_old).map(|node| node.id.to_string()).collect();
+        if !names.is_empty() || level > FeatureLevel::SUPPORTED {
+            let names = if names.is_empty() { "this gateway".to_owned() } else { names.join(", ") };
+            return Err(Code::Forbidden
+                .because(format_args!("feature level {level} needs a later release on {names}")));
+        }
+        if !self.has_heard_all_reports || !self.is_connected {
+            return Err(Code::Unavailable.because("this gateway does not know just now which nodes are up"));
+        }
+        Ok(())
+    }
+}
+
+/// One node, as a gateway sees it.
+#[derive(Clone, Debug)]
+pub struct NodeView {
+    /// Its name.
+    pub id: NodeId,
+    /// Whether it has reported lately.
+    pub is_up: bool,
+    /// Its last report. One that is down is neither ready nor a leader.
+    pub report: Report,
+    /// For a gateway that has told of it: the number of changes to the keys that it knows.
+    pub keys_version: Option<u64>,
+}

@@ -1,0 +1,156 @@
+//! Following the log as it grows, for feeds and for submissions that ask for their legs.
+//!
+//! While anybody follows, one task asks the archives for each new stretch, sorts it out by broker, and keeps it for
+//! a moment. So two hundred feeds cost the cluster what one does. Nobody waits for a follower: one that falls
+//! behind, or starts in the past, fetches older stretches until it has caught up.
+//!
+//! Those stretches are shared too. Followers fall behind together, as when another gateway dies, and if each then
+//! read the log for itself, none would read it as fast as it grows.
+
+use std::{sync::Arc, time::Duration};
+
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    timing::FAILOVER_MAX,
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::{
+    broker_quota::Work,
+    entries::{STRETCH_ENTRIES_MAX, Stretch, entries_from},
+    fetch,
+    live_log::Shared,
+    service::Service,
+    skipper::Skipper,
+};
+
+/// How many of the newest entries are kept: about a second's at the close, in 20 MB.
+const NEWEST_ENTRIES: u64 = 80_000;
+/// How many of the older entries that were fetched last are kept, for other followers that are near.
+const FETCHED_ENTRIES: u64 = 160_000;
+/// Followers that are less far behind than this do not queue behind those that go through all of history.
+const NEAR_ENTRIES: u64 = 1_000_000;
+/// Each stretch costs a write to every feed, so they come no more often than this.
+const STRETCH_PERIOD: Duration = Duration::from_millis(4);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A failure is passed on to followers only once it has lasted this long, so that a failover ends no feed.
+const FAILURE_TIME_MAX: Duration = FAILOVER_MAX.saturating_mul(2);
+
+/// The one task that follows the log for everybody.
+async fn run(service: Service) {
+    let log = service.live_log();
+    loop {
+        // What happened while nobody followed is skipped.
+        let executed =
+            service.overview().await.map(|overview| overview.progress.executed).unwrap_or_default();
+        let mut next = log.shared().next.max(Seq(executed.0 + 1));
+        log.shared().next = next;
+        _ = log.news.send_replace(Ok(()));
+        while log.news.receiver_count() > 0 {
+            let began = Instant::now();
+            let outcome = with_retries(|| next_stretch(&service, next)).await.map(|stretch| {
+                next = stretch.end();
+                let mut shared = log.shared();
+                shared.next = next;
+                if stretch.len() > 0 {
+                    shared.newest.push(Arc::new(stretch), NEWEST_ENTRIES);
+                }
+            });
+            let pause = if outcome.is_ok() { STRETCH_PERIOD } else { RETRY_PAUSE };
+            _ = log.news.send_replace(outcome);
+            sleep_until(began + pause).await;
+        }
+        *log.shared() = Shared { next, ..Shared::default() };
+        log.has_followers.notified().await;
+    }
+}
+
+async fn with_retries<Attempt>(attempt: impl Fn() -> Attempt) -> Result<Stretch, Failure>
+where
+    Attempt: Future<Output = Result<Stretch, Failure>>,
+{
+    let deadline = Instant::now() + FAILURE_TIME_MAX;
+    loop {
+        match attempt().await {
+            Err(failure) if failure.code.is_retryable() && Instant::now() < deadline => {
+                sleep(RETRY_PAUSE).await
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn next_stretch(service: &Service, from: Seq) -> Result<Stretch, Failure> {
+    let bundles = fetch::bundles(service, from, STRETCH_ENTRIES_MAX, Seq(0)).await?;
+    // On the small side of a partition the log seems to stand still, and followers must go elsewhere.
+    if bundles.is_empty()
+        && let overview = service.overview().await?
+        && !overview.is_connected
+    {
+        overview.outage.map_or(Ok(()), |outage| Err(Code::Unavailable.because(outage)))?;
+    }
+    fetch::stretch_of(service, entries_from(&bundles, from).collect(), from).await
+}
+
+/// One broker's way through the log.
+pub struct Follower {
+    service: Service,
+    broker: BrokerId,
+    news: watch::Receiver<Result<(), Failure>>,
+    skipper: Skipper,
+}
+
+impl Follower {
+    /// Has the log followed from now on. The service must hold no permit.
+    pub fn new(service: &Service, broker: BrokerId) -> Self {
+        let log = service.live_log();
+        let news = log.news.subscribe();
+        if log.task.set(()).is_ok() {
+            tokio::spawn(run(service.clone()));
+        }
+        log.has_followers.notify_one();
+        Self { service: service.clone(), broker, news, skipper: Skipper::new(broker) }
+    }
+
+    /// A stretch that holds a transaction, once that is executed. Or else a later stretch, if the broker has no entry
+    /// in between.
+    pub async fn stretch_with(&mut self, seq: Seq) -> Result<Arc<Stretch>, Failure> {
+        let log = self.service.live_log();
+        while seq >= log.shared().next {
+            self.news.changed().await.expect("the service keeps the sender");
+            self.news.borrow_and_update().clone()?;
+        }
+        let stretch = match log.find(seq) {
+            Some(stretch) => stretch,
+            None => self.fetch(seq).await?,
+        };
+        self.skipper.note(&stretch);
+        Ok(stretch)
+    }
+
+    async fn fetch(&mut self, from: Seq) -> Result<Arc<Stretch>, Failure> {
+        // A broker's followers queue behind each other before they queue behind other brokers'.
+        let service = loop {
+            match self.service.with_permit(self.broker, Work::Lookup).await {
+                Ok(service) => break service,
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        };
+        let log = service.live_log();
+        let executed = Seq(log.shared().next.0 - 1);
+        let from = self.skipper.skip(&service, from, executed).await;
+        let behind = log.shared().next.0 - from.0;
+        let _turn = log.turns[usize::from(behind > NEAR_ENTRIES)].acquire().await;
+        // Those ahead in the queue have often just fetched it.
+        if let Some(stretch) = log.find(from) {
+            return Ok(stretch);
+        }
+        let stretch = Arc::new(with_retries(|| fetch::stretch(&service, from, behind)).await?);
+        log.shared().fetched.push(stretch.clone(), FETCHED_ENTRIES);
+        Ok(stretch)
+    }
+}
