@@ -1,4 +1,4 @@
-//! `keelhaul audit`.
+//! `keelhaul audit`: executes the batches on the base ledger again, and checks each one's results and state root.
 
 use std::{
     num::NonZeroUsize,

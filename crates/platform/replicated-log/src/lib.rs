@@ -5,6 +5,9 @@
 //! Raft's assumptions, that a disk remembers. A replica cannot tell an old disk from a good one, so after every
 //! start it goes through `recovery`: it takes no part in Raft until its peers have shown it all that it may have
 //! forgotten. `journal/restarting-without-trusting-the-disk.md` has the argument.
+//!
+//! Start reading at `replica`. It passes Raft's output through `persistence`, which syncs before anything is promised,
+//! and `slow_leader` replaces a leader that answers, but late.
 
 mod election;
 mod log;

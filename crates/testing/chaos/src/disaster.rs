@@ -16,12 +16,14 @@ use rand_chacha::ChaCha8Rng;
 use crate::{RECOVERY_TIMEOUT, damage::Damage};
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
-/// The first recovery is killed after about this long, and each further one is given half as long again, until one
+/// The first recovery is killed after about this long, and each further one runs 1.5 times as long, until one
 /// finishes. So some are interrupted in every part of their work, however long that takes.
 const FIRST_LIFE_MS: std::ops::Range<u64> = 5..15;
 
+/// Stops the cluster, empties the disks of the `lost` nodes, and recovers it.
+///
 /// The last second before a real disaster may be lost, which the checks would call a broken promise. So the gateways
-/// go first, and the rest only when the backup has all that they acknowledged.
+/// are killed first, and the rest only when the backup has all that they acknowledged.
 pub(crate) fn strike_and_recover(
     cluster: &mut LocalCluster,
     lost: &[NodeId],

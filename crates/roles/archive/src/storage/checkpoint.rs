@@ -1,8 +1,9 @@
-//! A checkpoint: the state at the end of a segment, and a manifest of all else that a restart needs.
+//! A checkpoint: the state at the end of a segment of the log, and a *manifest* of all else that a restart needs.
 //!
-//! The state file is a row of [`Chunk`]s of writes, which have nothing to do with an executor's chunks: first the
-//! catalog's, then each partition's, and last the registry's pages. It is the same on every archive, so a reader may get each page from a
-//! different one. The manifest is written last, and makes the checkpoint count.
+//! The state file is a sequence of records, here called [`Chunk`]s, which have nothing to do with an executor's. First
+//! come the writes that rebuild the catalog, then those of each partition, and last the registry of streams and keys.
+//! The file is the same on every archive, so a reader may get each *page* of it from a different one. The manifest is
+//! written last, and a checkpoint without one does not exist.
 
 use std::{io, time::Duration};
 
@@ -22,9 +23,11 @@ use crate::{
     records::{self, Extent, ReadError},
 };
 
-/// A page is the chunks that begin within this many bytes of a shard's chunks. No chunk is larger.
+/// The chunks that a shard needs are laid end to end and cut at every multiple of this. A page is the chunks that begin
+/// between two cuts. No chunk is larger than this, so no page is empty.
 const PAGE_BYTES: u64 = 1 << 20;
-/// Readers can keep a replaced checkpoint for this many periods of grace, but no slow one for ever.
+/// Each read of a replaced checkpoint keeps it for another grace period, up to this many in all, so that a slow reader
+/// cannot keep it for ever.
 const GRACES_MAX: u32 = 6;
 const MANIFEST: &str = "manifest";
 
@@ -107,6 +110,7 @@ impl Manifest {
         files.read_one(Extent { offset: chunk.offset, end: chunk.end, ..self.state() })
     }
 
+    /// Reads one page of a shard's part of the state.
     pub fn page(&self, files: &mut Files, shard: Shard, page: u32) -> Result<CheckpointPage, ReadError> {
         let is_wanted = |chunk: &&Chunk| match chunk.section {
             Section::Catalog => true,
@@ -155,7 +159,7 @@ impl Checkpoints {
         [&self.newest].into_iter().chain(self.replaced.as_ref().map(|replaced| &replaced.manifest))
     }
 
-    /// The one from which on writes are kept.
+    /// The writes of all blocks after this one are kept.
     pub fn oldest(&self) -> &Manifest {
         self.all().last().unwrap_or(&self.newest)
     }
@@ -165,7 +169,7 @@ impl Checkpoints {
         self.replaced = Some(Replaced { manifest, since: now, used_at: now });
     }
 
-    /// Whether the state at an entry can be rebuilt and moved on. If so, that lasts a while longer.
+    /// Whether the writes after an entry are still kept. If only the replaced checkpoint keeps them, its grace is renewed.
     pub fn claim(&mut self, index: LogIndex, now: Time) -> bool {
         let kept = index >= self.oldest().position.index;
         if let Some(replaced) = self.replaced.as_mut().filter(|_| kept && index < self.newest.position.index)

@@ -1,16 +1,18 @@
-//! The accounts that most transactions name, from a small sample.
+//! The accounts that most transactions name, from a small sample. They are only shown in the console.
 
 use std::cmp::Reverse;
 
 use keelhaul_clearing::{AccountId, Seq, Transaction};
 
-/// A prime, so as not to fall in step with any pattern in the traffic.
+/// One transaction in so many is sampled. It is a prime, so as not to fall in step with any pattern in the traffic.
 const SAMPLE_PERIOD: u64 = 31;
+/// The list is made anew from each so many samples, and holds so many accounts.
 const SAMPLE_SIZE: usize = 512;
 const SHOWN: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct HotAccounts {
+    /// The accounts in the first movement of each transaction that is sampled so far.
     named: Vec<AccountId>,
     sampled: usize,
     /// With each one's share in basis points, from the last full sample.
