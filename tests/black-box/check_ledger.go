@@ -38,6 +38,7 @@ func (c *checker) checkChain() {
 	c.counts["ledger: transactions published for good"] = int(reached.published.seq)
 	c.counts["ledger: first batch of the last segment"] = int(reached.segment.batch) + 1
 	c.hold("5 no poster diverges or halts", c.Peaks["stream_diverged"]+c.Peaks["halted_batch"] == 0, "%v", c.Peaks)
+	c.hold("2 no executor is contradicted on a root or a verdict", c.Peaks["roots_contradicted_total"]+c.Peaks["verdicts_contradicted_total"] == 0, "%v", c.Peaks)
 	c.checkFrames(stream, reached.published.seq == total)
 	c.checkRewritten(hashes, stream)
 	c.checkHeads(hashes)

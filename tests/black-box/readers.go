@@ -96,7 +96,7 @@ func (r *run) lookUp() {
 
 // These show which parts of the system a run has reached.
 var watchedMetrics = []string{"traces_validated_total", "reruns_balance_total", "checkpoints_total", "log_pruned_index",
-	"log_repairs_total", "damaged_files_total", "pruned_seq", "stream_diverged", "halted_batch", parallelMetric}
+	"log_repairs_total", "damaged_files_total", "pruned_seq", "stream_diverged", "halted_batch", "roots_contradicted_total", "verdicts_contradicted_total", parallelMetric}
 
 func (r *run) readStatus() Status {
 	var answer struct {
