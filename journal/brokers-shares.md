@@ -51,6 +51,18 @@ On separate machines the worst attacks were not rules. `small-bodies` sent 500 M
 made them wait 225 ms. A refusal comes after the bytes have been received, and turns on a quarter of the threads bound no bytes at all. So heavy brokers now share one thread's time,
 with bytes counted as time, and their sockets pause when they are ahead. That is also the share of feeds, statements and pages of the log. Strangers share another thread's time in the same way.
 
+**A broker's feeds starved its own trading.** At first a broker had one pace, and its whole socket stood still while it was ahead of that. The independent check then saw one call in 1,882,037
+take 5.13 s, and reproduced it with no fault: ten brokers read eight feeds each from the first transaction, and one of them submitted meanwhile. Of its 40 requests 21 timed out, and even the answer that said so
+waited behind the feeds, for up to 6.65 s. We had bounded each wait at a second, and overlooked that a call must win the race for the pace anew at every step.
+
+| option | |
+|---|---|
+| Let a call ignore the pace once it is old. | A broker with thousands of calls open would get them all served. |
+| Make feeds wait until the broker has more credit than calls need. | A socket cannot tell them apart, since HTTP/2 carries both on one connection. |
+| **A second pace for history, which is applied to each answer and not to the socket.** | An answer to a call is never held back, and its bytes are charged afterwards. A feed or a snapshot waits between pieces of 64 KiB. |
+
+Only the last was built. The same 40 requests then took at most 30 ms. The price is that one broker can take two shares of a gateway, although all heavy ones together still get one thread's time.
+
 ## The ledger and the state
 
 Equal parts of the backlog would give a broker 1/200 of it, and half the peak would not fit. A switch has the same problem with its buffer,

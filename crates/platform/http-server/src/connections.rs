@@ -58,11 +58,16 @@ struct Record {
     address: SocketAddr,
     owner: OnceLock<Owner>,
     strangers_pace: Arc<Pace>,
-    owners_pace: OnceLock<Arc<Pace>>,
+    owners_paces: OnceLock<OwnersPaces>,
     held_bytes: AtomicUsize,
     is_evicted: AtomicBool,
     evicted: Notify,
     table: Weak<Connections>,
+}
+
+struct OwnersPaces {
+    requests: Arc<Pace>,
+    downloads: Arc<Pace>,
 }
 
 impl Connection {
@@ -75,17 +80,26 @@ impl Connection {
         }
     }
 
-    /// Sets the pace that its traffic is charged to once it is identified. Only the first call has any effect.
-    pub fn set_pace(&self, pace: &Arc<Pace>) {
-        self.0.owners_pace.get_or_init(|| pace.clone());
+    /// Sets the paces that apply once it is identified: one for what the client sends, and one for every answer
+    /// that is not a [`PromptAnswer`](crate::PromptAnswer). Only the first call has any effect.
+    pub fn set_paces(&self, requests: &Arc<Pace>, downloads: &Arc<Pace>) {
+        self.0
+            .owners_paces
+            .get_or_init(|| OwnersPaces { requests: requests.clone(), downloads: downloads.clone() });
     }
 
-    pub(crate) fn pace(&self) -> Option<&Pace> {
-        if self.is_strangers() {
-            Some(&self.0.strangers_pace)
-        } else {
-            self.0.owners_pace.get().map(Arc::as_ref)
-        }
+    /// The pace of reading from the socket.
+    pub(crate) fn read_pace(&self) -> Option<&Pace> {
+        self.strangers_pace().or_else(|| Some(&self.0.owners_paces.get()?.requests))
+    }
+
+    /// A stranger's whole socket is paced. An owner's is always written to, since its answers are paced one by one.
+    pub(crate) fn strangers_pace(&self) -> Option<&Pace> {
+        self.is_strangers().then_some(&self.0.strangers_pace)
+    }
+
+    pub(crate) fn download_pace(&self) -> Option<&Pace> {
+        Some(&self.0.owners_paces.get()?.downloads)
     }
 
     pub(crate) fn is_strangers(&self) -> bool {
@@ -169,7 +183,7 @@ impl Connections {
             address,
             owner: OnceLock::new(),
             strangers_pace: self.strangers_paces.add(false),
-            owners_pace: OnceLock::new(),
+            owners_paces: OnceLock::new(),
             held_bytes: AtomicUsize::new(0),
             is_evicted: AtomicBool::new(false),
             evicted: Notify::new(),

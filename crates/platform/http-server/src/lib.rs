@@ -20,4 +20,5 @@ mod pace;
 pub use coalesced::Coalesced;
 pub use connections::{Budgets, Connection, Owner};
 pub use listener::serve;
+pub use metered::PromptAnswer;
 pub use pace::{Pace, Paces};

@@ -107,11 +107,12 @@ async fn serve_requests(
             if connection.is_evicted() {
                 return Err(io::Error::from(io::ErrorKind::ConnectionAborted));
             }
-            let Ok(response) = response.await;
-            if let (true, Some(pace)) = (connection.is_strangers(), connection.pace()) {
+            let Ok(mut response) = response.await;
+            if let Some(pace) = connection.strangers_pace() {
                 pace.charge_request(STRANGERS_REQUEST_TIME);
             }
-            Ok(response.map(|body| open_request.answer(body)))
+            let prompt = response.extensions_mut().remove();
+            Ok(response.map(|body| open_request.answer(body, prompt)))
         }
     });
     let mut server = Builder::new(TokioExecutor::new());

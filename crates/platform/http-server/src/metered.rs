@@ -4,7 +4,7 @@
 //! answer whole, so a few bytes sent would hold megabytes.
 
 use std::{
-    io,
+    io, mem,
     pin::Pin,
     sync::{
         Arc,
@@ -27,6 +27,8 @@ use crate::{Connection, Pace};
 const REQUEST_BYTES: usize = 8 << 10;
 /// About what is left of that while its answer's headers, or one piece of its body, wait to be written.
 const FRAME_BYTES: usize = 2 << 10;
+/// A download is handed on in pieces of this size, which count as 2 ms of its pace.
+const DOWNLOAD_PIECE_BYTES: usize = 64 << 10;
 
 /// The accounts of one connection.
 pub(crate) struct Meter {
@@ -69,9 +71,16 @@ impl OpenRequest {
         Self(meter.clone())
     }
 
-    pub fn answer(self, body: Body) -> MeteredAnswer {
+    pub fn answer(self, body: Body, prompt: Option<PromptAnswer>) -> MeteredAnswer {
         self.0.hold_in(&self.0.unflushed_bytes, FRAME_BYTES);
-        MeteredAnswer { body, request: self }
+        MeteredAnswer {
+            body,
+            request: self,
+            prompt,
+            rest: Bytes::new(),
+            has_begun: false,
+            pause: Pause::default(),
+        }
     }
 }
 
@@ -82,10 +91,22 @@ impl Drop for OpenRequest {
     }
 }
 
-/// A body of which each piece is counted until the library lets go of it.
+/// Put among a response's extensions, it has the answer sent at once, and its bytes charged to this pace afterwards.
+///
+/// Any other answer to an owner is a *download*, of which all but the first piece wait for the pace of downloads. So a
+/// long stream cannot delay the answer to a call, even on the same connection.
+#[derive(Clone)]
+pub struct PromptAnswer(pub Arc<Pace>);
+
+/// A body of which each piece is charged to a pace, and counted until the library lets go of it.
 pub(crate) struct MeteredAnswer {
     body: Body,
     request: OpenRequest,
+    prompt: Option<PromptAnswer>,
+    /// What has been taken from the body, and not yet handed on.
+    rest: Bytes,
+    has_begun: bool,
+    pause: Pause,
 }
 
 impl HttpBody for MeteredAnswer {
@@ -93,24 +114,56 @@ impl HttpBody for MeteredAnswer {
     type Error = axum::Error;
 
     fn poll_frame(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
-        let count = |piece: Bytes| {
-            let connection = self.request.0.connection.clone();
+        let Self { body, request, prompt, rest, has_begun, pause } = self.get_mut();
+        let connection = &request.0.connection;
+        if rest.is_empty() {
+            let piece = match ready!(Pin::new(body).poll_frame(context)?).map(Frame::into_data) {
+                Some(Ok(piece)) => piece,
+                Some(Err(trailers)) => return Poll::Ready(Some(Ok(trailers))),
+                None => return Poll::Ready(None),
+            };
             connection.hold(piece.len() + FRAME_BYTES);
-            Bytes::from_owner(UnsentPiece { piece, connection })
+            *rest = Bytes::from_owner(UnsentPiece { piece, connection: connection.clone() });
+        }
+        let pace = match &*prompt {
+            Some(PromptAnswer(pace)) => Some(&**pace),
+            None => connection.download_pace(),
         };
-        Poll::Ready(frame.map(|frame| frame.map(|frame| frame.map_data(count))))
+        if prompt.is_none() && *has_begun {
+            ready!(pause.poll(pace, context));
+        }
+        *has_begun = true;
+        // An empty remainder would keep the whole piece counted, so the last part is taken and not split off.
+        let is_last = prompt.is_some() || rest.len() <= DOWNLOAD_PIECE_BYTES;
+        let piece = if is_last { mem::take(rest) } else { rest.split_to(DOWNLOAD_PIECE_BYTES) };
+        pace.inspect(|pace| pace.charge_bytes(piece.len()));
+        Poll::Ready(Some(Ok(Frame::data(piece))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
+        self.rest.is_empty() && self.body.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+        let known = self.body.size_hint().exact();
+        known.map_or_else(SizeHint::default, |bytes| SizeHint::with_exact(bytes + self.rest.len() as u64))
+    }
+}
+
+/// The timer of a task that waits for a pace.
+#[derive(Default)]
+struct Pause(Option<Pin<Box<Sleep>>>);
+
+impl Pause {
+    fn poll(&mut self, pace: Option<&Pace>, context: &mut Context<'_>) -> Poll<()> {
+        while let Some(until) = pace.and_then(Pace::held_until) {
+            ready!(self.0.get_or_insert_with(|| Box::pin(sleep_until(until))).as_mut().poll(context));
+            self.0 = None;
+        }
+        Poll::Ready(())
     }
 }
 
@@ -131,31 +184,26 @@ impl Drop for UnsentPiece {
     }
 }
 
-/// A socket, above any TLS, that tells the meter what is read and when all is written. It stands still while
-/// its client is ahead of its pace.
+/// A socket, above any TLS, that tells the meter what is read and when all is written. It is not read while
+/// its client is ahead of its pace, and a stranger's is not written to either.
 pub(crate) struct MeteredSocket<S> {
     socket: S,
     meter: Arc<Meter>,
     /// One task both reads and writes, so one timer wakes it for either.
-    pause: Option<Pin<Box<Sleep>>>,
+    pause: Pause,
 }
 
 impl<S> MeteredSocket<S> {
     pub fn new(socket: S, meter: Arc<Meter>) -> Self {
-        Self { socket, meter, pause: None }
+        Self { socket, meter, pause: Pause::default() }
     }
 
-    fn poll_pace(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        while let Some(until) = self.meter.connection.pace().and_then(Pace::held_until) {
-            let pause = self.pause.get_or_insert_with(|| Box::pin(sleep_until(until)));
-            ready!(pause.as_mut().poll(context));
-            self.pause = None;
-        }
-        Poll::Ready(())
+    fn poll_write_pace(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.pause.poll(self.meter.connection.strangers_pace(), context)
     }
 
-    fn charge(&self, bytes: usize) -> usize {
-        self.meter.connection.pace().inspect(|pace| pace.charge_bytes(bytes));
+    fn charge_written(&self, bytes: usize) -> usize {
+        self.meter.connection.strangers_pace().inspect(|pace| pace.charge_bytes(bytes));
         bytes
     }
 }
@@ -166,12 +214,15 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        ready!(self.poll_pace(context));
+        let Self { socket, meter, pause } = &mut *self;
+        let pace = meter.connection.read_pace();
+        ready!(pause.poll(pace, context));
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        let bytes = self.charge(buffer.filled().len() - before);
-        if self.meter.connection.is_strangers() {
-            self.meter.hold_in(&self.meter.received_bytes, bytes);
+        ready!(Pin::new(socket).poll_read(context, buffer))?;
+        let bytes = buffer.filled().len() - before;
+        pace.inspect(|pace| pace.charge_bytes(bytes));
+        if meter.connection.is_strangers() {
+            meter.hold_in(&meter.received_bytes, bytes);
         }
         Poll::Ready(Ok(()))
     }
@@ -183,8 +234,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.poll_pace(context));
-        Pin::new(&mut self.socket).poll_write(context, bytes).map_ok(|written| self.charge(written))
+        ready!(self.poll_write_pace(context));
+        Pin::new(&mut self.socket).poll_write(context, bytes).map_ok(|written| self.charge_written(written))
     }
 
     fn poll_write_vectored(
@@ -192,8 +243,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.poll_pace(context));
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices).map_ok(|written| self.charge(written))
+        ready!(self.poll_write_pace(context));
+        Pin::new(&mut self.socket)
+            .poll_write_vectored(context, slices)
+            .map_ok(|written| self.charge_written(written))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -208,5 +261,49 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{future::poll_fn, time::Duration};
+
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::{Budgets, Paces, connections::Connections};
+
+    /// How long it takes to hand on a whole answer of so many bytes.
+    async fn time_to_send(meter: &Arc<Meter>, bytes: usize, prompt: Option<PromptAnswer>) -> Duration {
+        let (began, mut sent) = (Instant::now(), 0);
+        let mut answer = OpenRequest::new(meter).answer(vec![0; bytes].into(), prompt);
+        while let Some(frame) = poll_fn(|context| Pin::new(&mut answer).poll_frame(context)).await {
+            sent += frame.unwrap().into_data().unwrap().len();
+            assert_eq!(answer.size_hint().exact(), Some((bytes - sent) as u64));
+        }
+        assert_eq!(sent, bytes);
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_owners_downloads_are_paced_and_delay_neither_its_requests_nor_their_answers() {
+        let (connections, paces) = (Connections::new(Budgets::default()), Paces::strict());
+        let connection = connections.admit(([127, 0, 0, 1], 1).into());
+        let (requests, downloads) = (paces.add(false), paces.add(false));
+        connection.set_paces(&requests, &downloads);
+        connection.identify(1);
+        let meter = Meter::new(connection);
+
+        // One thread's time is 32 MB a second.
+        assert_eq!(time_to_send(&meter, 80_000_000, None).await.as_secs(), 2);
+        downloads.charge(Duration::from_secs(1));
+        assert_eq!(meter.connection.read_pace().unwrap().held_until(), None);
+        assert_eq!(time_to_send(&meter, 1_000, None).await, Duration::ZERO);
+
+        for _ in 0..2 {
+            let prompt = Some(PromptAnswer(requests.clone()));
+            assert_eq!(time_to_send(&meter, 10_000_000, prompt).await, Duration::ZERO);
+            assert!(meter.connection.read_pace().unwrap().held_until().is_some());
+        }
     }
 }

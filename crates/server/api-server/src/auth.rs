@@ -7,6 +7,7 @@ use std::sync::{
 };
 
 use axum::{
+    Extension,
     body::HttpBody,
     extract::{Request, State},
     http::{Method, header::AUTHORIZATION},
@@ -14,7 +15,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use keelhaul_api_types::{MESSAGE_BYTES_MAX, status_of};
-use keelhaul_http_server::Connection;
+use keelhaul_http_server::{Connection, PromptAnswer};
 use keelhaul_protocol::{
     api::{Code, Failure},
     keys::KeyProof,
@@ -35,6 +36,27 @@ const CALL_BYTES: usize = 64 << 10;
 /// or nearly 128 sessions, which count as this much in place of a body.
 const SESSION_BYTES: usize = 2 << 20;
 
+/// How a call is paced.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Session,
+    Feed,
+    /// A statement, or a page of the log.
+    History,
+    Other,
+}
+
+impl Kind {
+    fn of(path: &str) -> Self {
+        match path.split('/').collect::<Vec<_>>()[..] {
+            ["", _, "Session"] => Self::Session,
+            ["", _, "feed" | "Feed"] => Self::Feed,
+            ["", _, "log" | "GetLog" | "GetStatement"] | ["", _, "accounts", _, "statement"] => Self::History,
+            _ => Self::Other,
+        }
+    }
+}
+
 async fn identify(
     connection: Option<Connection>,
     service: &Service,
@@ -48,7 +70,7 @@ async fn identify(
     let broker = grant.broker;
     let quota = service.quota(broker);
     if let Some(connection) = connection {
-        connection.set_pace(&quota.turns.pace);
+        connection.set_paces(&quota.turns.pace, &quota.history_turns.pace);
         connection.identify(broker.0);
     }
     if body_bytes > MESSAGE_BYTES_MAX {
@@ -59,24 +81,22 @@ async fn identify(
 }
 
 /// Runs a call, and counts both its bodies against the caller. A session bounds its own.
-async fn serve(
-    caller: Caller,
-    mut request: Request,
-    next: Next,
-    is_session: bool,
-) -> Result<Response, Failure> {
+async fn serve(caller: Caller, mut request: Request, next: Next, kind: Kind) -> Result<Response, Failure> {
     request.extensions_mut().insert(caller.clone());
-    if is_session {
-        return Ok(next.run(request).await);
+    let quota = &caller.reservation.quota;
+    let turns = if matches!(kind, Kind::Feed | Kind::History) { &quota.history_turns } else { &quota.turns };
+    let prompt = (kind != Kind::Feed).then(|| Extension(PromptAnswer(turns.pace.clone())));
+    if kind == Kind::Session {
+        return Ok((prompt, next.run(request).await).into_response());
     }
     let was_cut = Arc::new(AtomicBool::new(false));
     let request =
         request.map(|body| metered_body::request(body, caller.reservation.clone(), was_cut.clone()));
-    let response = caller.reservation.quota.turns.run(next.run(request)).await;
+    let response = turns.run(next.run(request)).await;
     if was_cut.load(Ordering::Relaxed) {
         return Err(quota_exceeded());
     }
-    Ok(response.map(|body| metered_body::answer(body, caller.reservation.quota.clone())))
+    Ok((prompt, response.map(|body| metered_body::answer(body, quota.clone()))).into_response())
 }
 
 pub async fn authenticate(State(service): State<Service>, request: Request, next: Next) -> Response {
@@ -87,15 +107,16 @@ pub async fn authenticate(State(service): State<Service>, request: Request, next
     } else {
         request.method() != Method::GET && path != "/v1/query"
     };
-    let is_session = is_grpc && path.ends_with("/Session");
-    let body_bytes = if is_session { SESSION_BYTES } else { request.body().size_hint().lower() as usize };
+    let kind = Kind::of(path);
+    let body_bytes =
+        if kind == Kind::Session { SESSION_BYTES } else { request.body().size_hint().lower() as usize };
     let key = bearer(&request).map(KeyProof::of);
     let connection = request.extensions().get().cloned();
     let answer = async {
         match identify(connection, &service, key, body_bytes, if is_grpc { Form::Typed } else { Form::Json })
             .await
         {
-            Ok(caller) => serve(caller, request, next, is_session).await,
+            Ok(caller) => serve(caller, request, next, kind).await,
             Err(failure) if is_grpc => Err(failure),
             Err(failure) => {
                 discard(request.into_body().into_data_stream()).await;

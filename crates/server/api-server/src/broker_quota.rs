@@ -60,10 +60,7 @@ impl BrokerQuotas {
     pub fn of(&self, broker: BrokerId) -> Arc<BrokerQuota> {
         let factor = if broker == BrokerId::VENUE { VENUE_FACTOR } else { 1 };
         let mut quotas = self.0.lock().expect("nothing panics under this lock");
-        quotas
-            .entry(broker)
-            .or_insert_with(|| BrokerQuota::with_turns(factor, self.1.turns_of(broker)))
-            .clone()
+        quotas.entry(broker).or_insert_with(|| BrokerQuota::with_turns(factor, &self.1, broker)).clone()
     }
 }
 
@@ -74,16 +71,18 @@ pub struct BrokerQuota {
     threads: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
     pub turns: Turns,
+    /// Feeds, statements and pages of the log queue apart, so that a broker's back office cannot delay its trading.
+    pub history_turns: Turns,
     queued_calls: Arc<Semaphore>,
 }
 
 impl BrokerQuota {
     #[cfg(test)]
     pub fn new(factor: u32) -> Arc<Self> {
-        Self::with_turns(factor, SharedThreads::default().turns_of(BrokerId(1)))
+        Self::with_turns(factor, &SharedThreads::default(), BrokerId(1))
     }
 
-    fn with_turns(factor: u32, turns: Turns) -> Arc<Self> {
+    fn with_turns(factor: u32, threads: &SharedThreads, broker: BrokerId) -> Arc<Self> {
         let permits = |count: u32| Arc::new(Semaphore::new((count * factor) as usize));
         Arc::new(Self {
             reserved_bytes: AtomicUsize::new(0),
@@ -92,7 +91,8 @@ impl BrokerQuota {
             threads: permits(1),
             feeds: permits(FEEDS_MAX),
             queued_calls: permits(QUEUED_CALLS_MAX),
-            turns,
+            turns: threads.turns_of(broker),
+            history_turns: threads.turns_of(broker),
         })
     }
 
