@@ -94,7 +94,7 @@ With those bugs mended we ran 111,200 seeds at `2977a12`, and one failed. In see
 
 It was not. The traffic had come round to where it had been 15 s before, and both times requests had gone unanswered. A request of thirty, sent at 3.108 s and never sequenced, fitted places
 3278 to 3307, and the checker gave them to it because it was the longest. That left 3308 and 3309 to nobody. The places belong to requests of one, one and thirty, sent at 18.476, 18.506 and 18.510 s,
-which stand in the log in the order of their sending, as their neighbours do. Someone who had not changed the checker confirmed that from the seed's record, with a script of their own.
+which stand in the log in the order of their sending, as their neighbours do. A second reader confirmed that from the seed's record, with a script that shares nothing with the checker.
 
 After seed 1041757 we had only improved the guess, and no rule for guessing is always right. The checker now notes each place that requests of different lengths fit, and when an explanation fails it takes the latest
 such place another way. It tries 64 explanations at most. Each must account for every place and keep to real time, so giving up can fail a good log but cannot pass a bad one.
