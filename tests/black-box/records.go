@@ -36,7 +36,9 @@ func (r *run) readAccount() {
 	keep(r, &r.record.Looks, look)
 }
 
-func (r *run) readAssets() {
+func (r *run) readAssets() { r.readAssetsAs(r.anyGateway(), rand.Uint32N(brokers+1)) }
+
+func (r *run) readAssetsAs(gateway int, broker uint32) {
 	var answer struct {
 		Seq    uint64 `json:",string"`
 		Assets []struct {
@@ -45,7 +47,7 @@ func (r *run) readAssets() {
 			Supply, Price, Param string
 		}
 	}
-	look := Look{Call: r.ask(r.anyGateway(), rand.Uint32N(brokers+1), "/v1/assets", nil, &answer)}
+	look := Look{Call: r.ask(gateway, broker, "/v1/assets", nil, &answer)}
 	look.Seq = answer.Seq
 	for _, a := range answer.Assets {
 		look.Text += fmt.Sprintf("%d %s %s %s %d %s; ", a.Asset, a.Symbol, whole(a.Supply), whole(a.Price), a.Rule, whole(a.Param))
