@@ -63,6 +63,9 @@ waited behind the feeds, for up to 6.65 s. We had bounded each wait at a second,
 
 Only the last was built. The same 40 requests then took at most 30 ms. The price is that one broker can take two shares of a gateway, although all heavy ones together still get one thread's time.
 
+That moved the race to the broker's statements and pages of the log, which share the second pace with its feeds. Beside the same feeds, pages took up to 4.2 s and one in seven was refused.
+So a feed now stops 40 ms of credit before a call does, and the same pages took at most 40 ms.
+
 ## The ledger and the state
 
 Equal parts of the backlog would give a broker 1/200 of it, and half the peak would not fit. A switch has the same problem with its buffer,

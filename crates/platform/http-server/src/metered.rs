@@ -18,7 +18,7 @@ use bytes::Bytes;
 use http_body::{Frame, SizeHint};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    time::{Sleep, sleep_until},
+    time::{Instant, Sleep, sleep_until},
 };
 
 use crate::{Connection, Pace};
@@ -133,7 +133,7 @@ impl HttpBody for MeteredAnswer {
             None => connection.download_pace(),
         };
         if prompt.is_none() && *has_begun {
-            ready!(pause.poll(pace, context));
+            ready!(pause.poll(|| pace?.downloads_held_until(), context));
         }
         *has_begun = true;
         // An empty remainder would keep the whole piece counted, so the last part is taken and not split off.
@@ -158,8 +158,8 @@ impl HttpBody for MeteredAnswer {
 struct Pause(Option<Pin<Box<Sleep>>>);
 
 impl Pause {
-    fn poll(&mut self, pace: Option<&Pace>, context: &mut Context<'_>) -> Poll<()> {
-        while let Some(until) = pace.and_then(Pace::held_until) {
+    fn poll(&mut self, held_until: impl Fn() -> Option<Instant>, context: &mut Context<'_>) -> Poll<()> {
+        while let Some(until) = held_until() {
             ready!(self.0.get_or_insert_with(|| Box::pin(sleep_until(until))).as_mut().poll(context));
             self.0 = None;
         }
@@ -199,7 +199,7 @@ impl<S> MeteredSocket<S> {
     }
 
     fn poll_write_pace(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        self.pause.poll(self.meter.connection.strangers_pace(), context)
+        self.pause.poll(|| self.meter.connection.strangers_pace()?.held_until(), context)
     }
 
     fn charge_written(&self, bytes: usize) -> usize {
@@ -216,7 +216,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
     ) -> Poll<io::Result<()>> {
         let Self { socket, meter, pause } = &mut *self;
         let pace = meter.connection.read_pace();
-        ready!(pause.poll(pace, context));
+        ready!(pause.poll(|| pace?.held_until(), context));
         let before = buffer.filled().len();
         ready!(Pin::new(socket).poll_read(context, buffer))?;
         let bytes = buffer.filled().len() - before;
@@ -268,8 +268,6 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
 mod tests {
     use std::{future::poll_fn, time::Duration};
 
-    use tokio::time::Instant;
-
     use super::*;
     use crate::{Budgets, Paces, connections::Connections};
 
@@ -304,6 +302,20 @@ mod tests {
             let prompt = Some(PromptAnswer(requests.clone()));
             assert_eq!(time_to_send(&meter, 10_000_000, prompt).await, Duration::ZERO);
             assert!(meter.connection.read_pace().unwrap().held_until().is_some());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn downloads_leave_room_in_their_pace_for_calls() {
+        let connections = Connections::new(Budgets::default());
+        // Only a light client's presence holds a heavy one back where time is lent, and there is none here.
+        for (paces, seconds) in [(Paces::strict(), 2), (Paces::lending(), 0)] {
+            let (connection, pace) = (connections.admit(([127, 0, 0, 1], 1).into()), paces.add(false));
+            connection.set_paces(&paces.add(false), &pace);
+            connection.identify(1);
+            let meter = Meter::new(connection);
+            assert_eq!(time_to_send(&meter, 80_000_000, None).await.as_secs(), seconds);
+            assert_eq!(pace.held_until(), None);
         }
     }
 }

@@ -18,6 +18,9 @@ use tokio::time::{Instant, sleep_until};
 const BYTE_TIME: Duration = Duration::from_nanos(31);
 /// A client may be this far ahead of its share. Beyond half of that it is heavy.
 const BURST: Duration = Duration::from_millis(100);
+/// Downloads stop at this, which is enough to count as heavy. The rest of the burst is left for the client's calls,
+/// which would otherwise have to race its downloads for every step.
+const DOWNLOAD_BURST: Duration = Duration::from_millis(60);
 /// No client waits longer than this at once, so that its calls can still be answered in time.
 const WAIT_MAX: Duration = Duration::from_secs(1);
 /// Clients are counted over one to two such periods.
@@ -142,6 +145,13 @@ impl Pace {
     pub(crate) fn held_until(&self) -> Option<Instant> {
         let paid_up_at = self.account().paid_up_at;
         (paid_up_at > Instant::now() + BURST).then(|| paid_up_at - BURST)
+    }
+
+    /// Until when the client's downloads must wait, if they must.
+    pub(crate) fn downloads_held_until(&self) -> Option<Instant> {
+        let Account { paid_up_at, is_held, .. } = *self.account();
+        let is_ahead = paid_up_at > Instant::now() + DOWNLOAD_BURST;
+        (is_ahead && is_held && !self.is_trusted).then(|| paid_up_at - DOWNLOAD_BURST)
     }
 
     /// Waits until the client is within its share.
