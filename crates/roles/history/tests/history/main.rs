@@ -54,6 +54,24 @@ fn assert_tables_are_whole(rig: &Rig) {
 }
 
 #[test]
+fn sources_that_cut_history_into_different_bundles_repeat_no_line_or_row() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let mut rig = Rig::new(book(0, 3_000, rng), 1);
+    let mut other_bundles = book(0, 3_000, rng).bundles;
+    let (&account, lines) = rig.book.lines.iter().max_by_key(|(_, lines)| lines.len()).unwrap();
+    let seqs: Vec<_> = lines.iter().map(|line| line.seq).collect();
+    while rig.executed < rig.book.end() {
+        std::mem::swap(&mut rig.book.bundles, &mut other_bundles);
+        rig.execute(40);
+        let to = rig.executed;
+        let stated = statement(&mut rig, 0, whole(account, to)).unwrap().lines;
+        assert!(stated.iter().map(|line| line.seq).eq(seqs.iter().copied().filter(|&seq| seq <= to)));
+    }
+    rig.run_for(SLOT * 10);
+    assert_tables_are_whole(&rig);
+}
+
+#[test]
 fn every_answer_is_right_and_no_row_is_missing_or_repeated_whatever_fails() {
     let (mut contested, mut merges, mut pages) = (0, 0, 0);
     for seed in 0..8 {
