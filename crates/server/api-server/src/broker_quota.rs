@@ -25,7 +25,7 @@ use crate::turns::{SharedThreads, Turns};
 
 /// What one broker's calls, and the answers that it has not read yet, may hold of this gateway's memory.
 const RESERVED_BYTES_MAX: usize = 256 << 20;
-/// Accounts that one broker may be reading at once. A larger query goes alone.
+/// Accounts that one broker may be reading at once, in each of the two ways. A larger query goes alone.
 const ACCOUNTS_MAX: u32 = 1_024;
 /// Two, so that one long search of the log does not shut out the same broker's other lookups.
 const LOOKUPS_MAX: u32 = 2;
@@ -42,6 +42,9 @@ const WAIT_MAX: Duration = Duration::from_millis(1_500);
 pub enum Work {
     /// About as much as a resolver's reading of this many accounts.
     Reading(usize),
+    /// The same, but of the latest state. Such a read holds its permit while it waits for a majority of the sequencers,
+    /// so it must not take one from the reads that need none.
+    ReadingLatest(usize),
     /// Questions to the archives, one after another.
     Lookup,
     /// Keeping a thread busy.
@@ -67,6 +70,7 @@ impl BrokerQuotas {
 pub struct BrokerQuota {
     reserved_bytes: AtomicUsize,
     reading: Arc<Semaphore>,
+    reading_latest: Arc<Semaphore>,
     lookups: Arc<Semaphore>,
     threads: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
@@ -87,6 +91,7 @@ impl BrokerQuota {
         Arc::new(Self {
             reserved_bytes: AtomicUsize::new(0),
             reading: permits(ACCOUNTS_MAX),
+            reading_latest: permits(ACCOUNTS_MAX),
             lookups: permits(LOOKUPS_MAX),
             threads: permits(1),
             feeds: permits(FEEDS_MAX),
@@ -111,8 +116,10 @@ impl BrokerQuota {
     /// Waits behind this broker's other work of the kind. Large answers need a permit, so a broker that
     /// leaves too many unread gets none.
     pub async fn permit(&self, work: Work) -> Result<Permit, Failure> {
+        let count_for = |accounts: usize| accounts.clamp(1, ACCOUNTS_MAX as usize) as u32;
         let (permits, count) = match work {
-            Work::Reading(accounts) => (&self.reading, accounts.clamp(1, ACCOUNTS_MAX as usize) as u32),
+            Work::Reading(accounts) => (&self.reading, count_for(accounts)),
+            Work::ReadingLatest(accounts) => (&self.reading_latest, count_for(accounts)),
             Work::Lookup => (&self.lookups, 1),
             Work::Computing => (&self.threads, 1),
             Work::Listening => (&self.feeds, 1),
@@ -187,6 +194,14 @@ mod tests {
             drop(permits);
             assert!(matches!(flooder.permit(work).now_or_never(), Some(Ok(_))));
         }
+    }
+
+    #[tokio::test]
+    async fn reads_that_wait_for_a_majority_do_not_hold_up_those_that_need_none() {
+        let quota = BrokerQuota::new(1);
+        let _waiting = quota.permit(Work::ReadingLatest(usize::MAX)).await.unwrap();
+        assert!(quota.permit(Work::ReadingLatest(1)).now_or_never().is_none());
+        assert!(matches!(quota.permit(Work::Reading(usize::MAX)).now_or_never(), Some(Ok(_))));
     }
 
     #[tokio::test]

@@ -23,9 +23,9 @@ const LINES_DEFAULT: u64 = 10_000;
 /// So many fit in one message between nodes, and take about 7 MB of JSON.
 const LINES_MAX: u64 = 50_000;
 /// Listing the assets keeps a resolver as long as the largest query of an ordinary broker's does.
-const ASSETS_WORK: Work = Work::Reading(usize::MAX);
+const ASSETS_WORK: Work = Work::ReadingLatest(usize::MAX);
 /// An account may hold every asset, and have given every broker its authority.
-const ACCOUNT_WORK: Work = Work::Reading(128);
+const ACCOUNT_WORK: Work = Work::ReadingLatest(128);
 
 fn by_asset(balances: &[(AssetId, Amount)]) -> BTreeMap<u32, u64> {
     balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect()
@@ -128,7 +128,7 @@ pub async fn asset(
     caller: &Caller,
     rpc::AssetRequest { asset }: rpc::AssetRequest,
 ) -> Result<rpc::AssetRecord, Failure> {
-    let service = &service.with_permit(caller.broker, Work::Reading(1)).await?;
+    let service = &service.with_permit(caller.broker, Work::ReadingLatest(1)).await?;
     let (_, ReadResult::Assets(found)) = service.read(Read::Assets(vec![AssetId(asset)]), None).await? else {
         wrong_reply_kind()
     };

@@ -43,7 +43,8 @@ pub async fn query(
     let mut distinct: Vec<_> = request.accounts.iter().copied().map(AccountId).collect();
     distinct.sort_unstable();
     distinct.dedup();
-    let service = &service.with_permit(broker, Work::Reading(request.accounts.len())).await?;
+    let work = if request.min_seq.is_some() { Work::Reading } else { Work::ReadingLatest };
+    let service = &service.with_permit(broker, work(request.accounts.len())).await?;
     let read = service.read(Read::Accounts(distinct.clone()), request.min_seq.map(Seq));
     let balances_max = if broker == BrokerId::VENUE { QUERY_BALANCES_MAX } else { BROKER_QUERY_BALANCES_MAX };
     let too_large =
@@ -80,7 +81,7 @@ pub async fn stream(
 ) -> Result<rpc::StreamReply, Failure> {
     let broker = caller.broker;
     let read = Read::Stream(stream_id(broker, request.name)?);
-    let service = service.with_permit(broker, Work::Reading(1)).await?;
+    let service = service.with_permit(broker, Work::ReadingLatest(1)).await?;
     let (_, ReadResult::Stream(next)) = service.read(read, None).await? else { wrong_reply_kind() };
     Ok(rpc::StreamReply { next })
 }
