@@ -100,3 +100,6 @@ After seed 1041757 we had only improved the guess, and no rule for guessing is a
 such place another way. It tries 64 explanations at most. Each must account for every place and keep to real time, so giving up can fail a good log but cannot pass a bad one.
 The first version of this left the check of real time outside the search, and an older test of the checker caught that. On 20,000 small random histories without streams, 10,951 of them bad,
 the checker then gave the same verdicts as an exhaustive search. The seed's record passes.
+
+After that, seeds 5,000,000 to 5,026,999 all passed, with 213,339,666 transactions and 444,768 faults. They ran on [three commits](../benchmarks/results/reference/simulation.txt), as the last fixes came in.
+None of them could have found the overlapping bundles that stopped an archive in the independent check. That happened while it refilled a private store from a peer's, and the simulated archives always share one store.
