@@ -119,6 +119,8 @@ If you read only a few, read these, in this order:
 - [Where the time went](where-the-time-went.md)
 - [Making room on the resolver's thread](the-resolvers-thread.md)
 - [The first version's measurements](first-measurements.md)
+- [The first run of version 0.2 on the reference cluster](first-reference-run.md) (overtaken)
+- [The last run of version 0.2 on the reference cluster](last-reference-run.md)
 - [The first version's independent check](first-independent-check.md)
 
 ## Reading an entry

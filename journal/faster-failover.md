@@ -89,7 +89,7 @@ At 40,000 its p99 was 42 and 37 ms, against a target of 30. Killing every proces
 
 ## On the reference cluster
 
-On the full cluster, the leader's loss cost 211 to 340 ms, and once 17,411 refusals. Each election was over in
+[On the full cluster](first-reference-run.md#failures), the leader's loss cost 211 to 340 ms, and once 17,411 refusals. Each election was over in
 60 to 110 ms, but the slowest bundles were committed only after 150 to 270. So most of the time goes to a new leader of two cores working off what piled up.
 
 The logs showed two things that made it worse. In two of five failovers, the new leader resigned within 0.4 s because its followers found it slow, and its successor resigned too. And the refusals were all
