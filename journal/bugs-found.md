@@ -146,6 +146,11 @@ In version 0.1 one resolver was active, or *on duty*, and the *spare* stood by. 
   partition the status is old. The independent check met it in 1 of 29 exports, with the only other gateway paused, after many runs that had not. `balance` had the same line, and so could miss
   the `transfer` just before it. Both now ask as a query without `min_seq` does, and working without a majority is a flag.
   A search for more of the kind found two: that side also denied that a later batch existed, and an `export` that failed at once had emptied its file first.
+- **Bundles that overlap.** An archive that refills its private store from a peer's gets history cut into other bundles than its own. The tail of unstored history took an overlapping bundle whole,
+  so a statement could show a line twice, and an assertion then stopped the archive at every start. The check's long absence met it in both of its runs. The tail now notes where each bundle's new part begins.
+  The simulation could not see it, because its archives always share one store.
+- **Reads that need no majority waited behind those that do.** A read of the latest state held its broker's permits while it waited for a majority that was gone, so that broker's reads with `min_seq` were refused.
+  The two kinds now have permits of their own.
 
 ## Found by a long run of the simulation
 
