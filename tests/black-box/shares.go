@@ -119,8 +119,9 @@ func (r *run) openCalls() {
 }
 
 // flood overloads the cluster from one broker, beside one who asks for little.
+// That cannot be one of the forty, as each of them has its part of the load and of the bursts.
 func (o *operator) flood() {
-	const greedy, modest, floods, wavesMax, refusalsEnough = brokers, brokers - 1, 16, 6, 100
+	const greedy, modest, floods, wavesMax, refusalsEnough = brokers, modestBroker, 16, 6, 100
 	var greedyTally, modestTally struct{ sent, refused atomic.Int64 }
 	var calls sync.WaitGroup
 	var over, refusing atomic.Bool
