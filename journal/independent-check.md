@@ -9,7 +9,40 @@ This is the record of every run of [the black-box check](../tests/black-box/READ
 stop it. That check had played only a patient operator and polite brokers. Since then most of the system was rewritten, and it promises much more.
 So someone who had written neither the system nor the first check extended it, again from the documents and the public interface alone.
 
-## The last runs
+## The runs for the release
+
+They found three bugs, which the fixes up to `0275839` removed, and the whole check was then repeated. Nobody who ran it had written any of the product.
+To find the cause of a failure we did read the product's code, and the scenarios `catchup` and `stranded` were written after that, to aim at two of those causes.
+
+### On separate machines
+
+Both runs had 30 virtual machines with 63 cores: 5 sequencers, 2 resolvers, 3 archives, 3 gateways, 3 ledgers, 2 posters and 12 executors. One more ran the check,
+which was also the venue's S3. TLS was on, slots took 12 s, and the flags were `--rate 80000 --surges --accounts 200000`. A fault came about every 8 s, the hostile broker was
+at work throughout, and the last fault took the power from every node. Losses of power hit single nodes and whole roles, and some nodes came back with empty disks. In the longer run some faults overlapped.
+
+| program | seconds | transactions | losses of power | partitions | other faults | outcome |
+|---|---|---|---|---|---|---|
+| [`581fc9f`](../benchmarks/results/independent-check/581fc9f-machines.txt) | 1,200 | 123,423,599 | 53 | 38 | 22 | **failed: one answer took 5.13 s** |
+| [`0275839`](../benchmarks/results/independent-check/0275839-machines.txt) | 580 | 54,998,651 | 30 | 19 | 7 | all kept |
+
+The other faults were pauses, kills of the leader, lossy links and slow disks. The second run was as long as the machines could be had. Four of its partitions copied the one during which the late answer came.
+**So the aim of 100,000,000 transactions and 100 faults was reached before the last fixes, and about half of it after them.** One late answer in two million could well be missed by a run of that length, so it is `catchup` that shows the fix.
+
+### On one machine
+
+| program | runs | transactions | faults | failed |
+|---|---|---|---|---|
+| `581fc9f` | 46 | 91,123,575 | 2,291 | **5:** `absence`, as an archive kept stopping; `backlog` twice and `clients` once, for refused reads; `catchup`, for late answers |
+| `7806420` | 24 | 52,323,205 | 1,102 | **2:** `absence` again; `stranded`, for refused reads. `pruning` was not run, as the next program had come. |
+| `0275839`, [every scenario](../benchmarks/results/independent-check/0275839.txt) | 24 | 54,859,932 | 1,113 | none, and all 47 forgeries were caught |
+| `0275839`, other seeds, with those that had failed | 27 | 69,178,436 | 1,517 | **1:** `absence`, in a test of fairness that was wrong |
+| `0275839`, with that test mended | 4 | 20,185,316 | 91 | none |
+
+[Each run is listed](../benchmarks/results/independent-check/all-runs.txt), with its broken claims. Several clusters ran at once on a shared machine of 32 cores, some with their disks in memory. `cuts` played all 114.
+A rehearsal of the `remote` mode at `581fc9f`, with 2,543,224 transactions, was kept too.
+**The aim of 1,000 faults was reached, and that of 1,000,000,000 transactions was missed:** the last program had 144,223,684, under 2,721 faults.
+
+## The runs before that
 
 **On separate machines, at `11782a2`, all was kept: 14,536,451 transactions at 90,852 a second, under 39 faults.** It was run once, on 85 machines with
 TLS and 12 s slots, by the `remote` mode with `--rate 80000 --seconds 160`. The faults came one after another. There were 21 losses of power, twice on
@@ -40,9 +73,8 @@ In `sites`, the ten nodes of the site that was paused all ended in the same inst
 the shell that had launched the run ended, so a signal from outside is the likely cause. It is not proven, and the run was not repeated. The request without an outcome is
 [a finding](#what-it-found) of its own.
 
-The aims were 100,000,000 transactions and 100 faults on separate machines, and 1,000,000,000 and 1,000 on one. **All four were missed**, for lack of time.
-`pruning` and `absence` were not run at that commit, and `absence` not at all against this version. Changes after `11782a2`, to the archives' repair
-and to the gateway, have not been through this check.
+The aims were 100,000,000 transactions and 100 faults on separate machines, and 1,000,000,000 and 1,000 on one. These runs missed all four, for lack of time.
+`pruning` and `absence` were not run at that commit.
 
 ## Choices
 
@@ -68,8 +100,12 @@ A cut stays in force until the venue has served and settled in spite of it, or 3
 | `ca88307` | `disasters` | After an earlier copy was put back, repeats got their results although `/health` said that the ledger held more, and reads with `min_seq` were answered before the comparison was made. The answers were true, but after a fork they would not be. | The system was wrong. Fixed in `06e6986`. |
 | `1e477a7` | `backlog` | For a quarter of a second after a restart of everything with a full backlog, repeats got `settlement_backlog`, which reads as "not applied". The fix above had brought this in. | The system was wrong. They now get `unavailable`, since `320702e`. |
 | `1e477a7` | `pruning` | Twice, a gateway that had run for under 20 ms answered a repeat with `too_large`. Nothing was lost or applied twice. | The system was wrong. At `9a5e1c3` a gateway whose site was cut off did the same. Fixed in `11782a2`, and not seen since. |
-| `11782a2` | `backlog` | With the budget about 98% full of others' bytes, the modest broker, which held under 1% of it, was told ten times that it was over its share of the ledger. That is what the table in [shares](../docs/shares.md) says, but not its promise that nobody else is refused. | **Open.** The floor of that share is below an equal part. Only the blame is wrong, and it appeared in one run of five. |
-| `11782a2` | `sites` | A request got no answer from a gateway that died, and then `too_large` 901 times from the other. The API's page said to keep sending it until its results come, which they never do. | **Open.** The page was incomplete: such a request has to go in pieces under the same numbers. The check's own writers do not do that yet. |
+| `11782a2` | `backlog` | With the budget about 98% full of others' bytes, the modest broker, which held under 1% of it, was told ten times that it was over its share of the ledger. That is what the table in [shares](../docs/shares.md) says, but not its promise that nobody else is refused. | The system was wrong. A broker may now [always hold an eighth of what the others do](brokers-shares.md#the-ledger-and-the-state), and it has not been seen since. |
+| `11782a2` | `sites` | A request got no answer from a gateway that died, and then `too_large` 901 times from the other. The API's page said to keep sending it until its results come, which they never do. | The page was incomplete: such a request has to go in pieces under the same numbers. The check's writers now do that. |
+| `581fc9f` | separate machines | A gateway that had no fault answered one request after 5.13 s. With no record of that size, we reproduced the same answer on one machine: a broker that is slowed down for its feeds could wait without bound. The new scenario `catchup` had 15 such calls. | The system was wrong. [Fixed](brokers-shares.md#a-gateways-threads-and-bandwidth) in `7806420`. |
+| `581fc9f`, `7806420` | `absence` | In a venue without a store, an archive that returned after its peers had pruned stopped on an assertion, in one run 17 times. History that it took from its peers overlapped. | The system was wrong. Fixed in `2eacecf`. |
+| `581fc9f`, `7806420` | `backlog`, `clients` | Without a majority, queries with `min_seq` were refused as `overloaded`. Each time, a list of the assets had been asked for at the moment of the loss, and held its broker's permits for 3.8 s. The new scenario `stranded` had 95 such refusals. | The system was wrong. Fixed in `0275839`. |
+| `0275839` | separate machines | As a partition healed, a poster that had been cut off with one archive logged that the ledger held transactions which the venue lacked. It took that back 0.25 s later, and no gateway acted on it. | **Open.** No claim was broken, but the message is a false alarm. |
 
 ## Where the check was wrong
 
@@ -89,6 +125,7 @@ Each of these failed a run. None was mended by changing a seed, a rate or a limi
 | flooded a gateway with requests of 4,000 transactions | They are now `too_large`, so nothing was overloaded. | As many transactions go in smaller requests. |
 | forbade `too_large` for a repeat while both resolvers were dead | A repeat is promised its results only with a resolver in reach. | The claim has that condition. |
 | had two forgeries that could pick an unfit target | One needs a request with two results, and one a batch that changes the root. | Mended. |
+| took one of the forty ordinary brokers for the one that asks for little during a flood | In `absence` that broker also sends 900 a second, and once it drew two bursts of 3,127 transactions. It was refused 10 times in 20, like its peers, while the cast's modest broker was never refused at that gateway. | The modest broker sends those requests. The flood and the threshold are the same. |
 
 ## The runs on the way
 
