@@ -88,6 +88,14 @@ Four cores treble `plain` for no more processor time than one spends. Eight add 
 In a third run on 8 cores, `close` made 2,282,000 and `flat` 2,127,000, so a hot account still costs nothing. `scarce` made 4,162,000, and `close` at 80,000 a second waited 5.1 ms at the median and 10.8 at p99,
 against 5.2 and 11.3 before. `one-core` ran 5,707 of `storm` there, so the cluster is 2.4 times that.
 
+The other workloads were run later, six times each at `0275839`. The table has [the least and the most](../benchmarks/results/parallel-execution/other-workloads.txt).
+
+| thousands a second | one core | 2 | 4 | 8 |
+|---|---|---|---|---|
+| `scarce`, where the hot account is nearly empty | 1,554 to 1,858 | 2,447 to 2,719 | 4,268 to 4,569 | 3,906 to 4,606 |
+| `flat` | 840 to 1,053 | 1,338 to 1,656 | 2,069 to 2,360 | 2,009 to 2,172 |
+| `heavy`, which its ten executors limit | 54 to 58 | 53 to 59 | 56 to 60 | 54 to 62 |
+
 ## On separate machines
 
 One run each of 3 or 4 s, at default settings, with `benchmarks/cost-by-role.py`. The columns were measured over an hour and a half, in which the other tenants' load changed greatly, and other roles changed too.
