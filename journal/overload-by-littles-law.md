@@ -39,6 +39,7 @@ Shares above 1 count what was sent in a second and answered just after it. Stall
 | 64 transactions may always be in flight | 1,359 of 2,000 refused when results take 250 ms to come | none |
 | refusing what follows a refusal in its stream | it goes through the whole queue, only to be `out_of_order` | refused in the same instant |
 | [lending](../docs/shares.md#what-is-lent) to a broker's window | a broker with half the peak has 15,680 of 50,000 refused while results are slow | none |
+| sparing a broker that asks for little (added later) | at a fortieth of the average broker's rate, 71 of 200 refused in a general overload | none. At a quarter of the average it is not spared. |
 | one window for all heavy brokers | beside five floods, 91.6% of the others are answered within 50 ms, and the longest wait is 126 ms | 99.7%, and 59 ms |
 | dividing the idle time among heavy brokers | an honest broker with half the peak has 2,520 refused, in a run with a failover and an attack | none |
 

@@ -67,6 +67,17 @@ fn a_flooding_broker_does_not_starve_the_rest() {
 }
 
 #[test]
+fn when_the_whole_market_overloads_the_venue_a_broker_that_asks_for_little_is_still_served() {
+    let little = Load { brokers: 1..2, ..market(20) };
+    let others = Load { brokers: 2..BROKERS, ..market(160_000) };
+    let [little, others] =
+        offer(&mut Scene::new(1, 80_000, Settings::default()), [little, others], |_, _| {});
+    println!("the small broker: {little:?}\nthe others: {others:?}");
+    assert!(others.refused > others.confirmed() / 2, "{others:?}");
+    assert!(little.refused == 0 && little.confirmed() > 0, "{little:?}");
+}
+
+#[test]
 fn the_largest_request_is_taken_by_the_slowest_cluster_when_it_is_idle() {
     let mut scene = Scene::new(1, 5_000, Settings::default());
     for _ in 0..4 {
