@@ -150,7 +150,8 @@ In version 0.1 one resolver was active, or *on duty*, and the *spare* stood by. 
   so a statement could show a line twice, and an assertion then stopped the archive at every start. The check's long absence met it in both of its runs. The tail now notes where each bundle's new part begins.
   The simulation could not see it, because its archives always share one store.
 - **Reads that need no majority waited behind those that do.** A read of the latest state held its broker's permits while it waited for a majority that was gone, so that broker's reads with `min_seq` were refused.
-  The two kinds now have permits of their own.
+  The two kinds now have permits of their own, so a broker can have twice as many accounts being read. Waiting for the majority first, and taking the permit
+  afterwards, would have avoided that. We did not build it, since it adds a step to every read of the latest state, and leaves that step without a limit.
 
 ## Found by a long run of the simulation
 

@@ -2,6 +2,8 @@
 //!
 //! HTTP/2 lets a client ask on a thousand streams at once and read none of the answers. The library then keeps each
 //! answer whole, so a few bytes sent would hold megabytes.
+//!
+//! The same wrappers see every byte, so they also enforce the client's [`Pace`], which limits its bandwidth.
 
 use std::{
     io, mem,

@@ -112,7 +112,7 @@ impl Tail {
         }
     }
 
-    /// The bundles that begin at or before a transaction, for a worker.
+    /// The bundles up to the one that brought a transaction, for a worker.
     pub fn through(&self, last: Seq) -> Vec<Arc<Unstored>> {
         self.bundles.iter().take_while(|unstored| unstored.first_new <= last).cloned().collect()
     }

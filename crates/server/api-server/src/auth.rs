@@ -38,7 +38,7 @@ const SESSION_BYTES: usize = 2 << 20;
 
 /// How a call is paced.
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+enum CallKind {
     Session,
     Feed,
     /// A statement, or a page of the log.
@@ -46,7 +46,7 @@ enum Kind {
     Other,
 }
 
-impl Kind {
+impl CallKind {
     fn of(path: &str) -> Self {
         match path.split('/').collect::<Vec<_>>()[..] {
             ["", _, "Session"] => Self::Session,
@@ -81,12 +81,18 @@ async fn identify(
 }
 
 /// Runs a call, and counts both its bodies against the caller. A session bounds its own.
-async fn serve(caller: Caller, mut request: Request, next: Next, kind: Kind) -> Result<Response, Failure> {
+async fn serve(
+    caller: Caller,
+    mut request: Request,
+    next: Next,
+    kind: CallKind,
+) -> Result<Response, Failure> {
     request.extensions_mut().insert(caller.clone());
     let quota = &caller.reservation.quota;
-    let turns = if matches!(kind, Kind::Feed | Kind::History) { &quota.history_turns } else { &quota.turns };
-    let prompt = (kind != Kind::Feed).then(|| Extension(PromptAnswer(turns.pace.clone())));
-    if kind == Kind::Session {
+    let turns =
+        if matches!(kind, CallKind::Feed | CallKind::History) { &quota.history_turns } else { &quota.turns };
+    let prompt = (kind != CallKind::Feed).then(|| Extension(PromptAnswer(turns.pace.clone())));
+    if kind == CallKind::Session {
         return Ok((prompt, next.run(request).await).into_response());
     }
     let was_cut = Arc::new(AtomicBool::new(false));
@@ -107,9 +113,9 @@ pub async fn authenticate(State(service): State<Service>, request: Request, next
     } else {
         request.method() != Method::GET && path != "/v1/query"
     };
-    let kind = Kind::of(path);
+    let kind = CallKind::of(path);
     let body_bytes =
-        if kind == Kind::Session { SESSION_BYTES } else { request.body().size_hint().lower() as usize };
+        if kind == CallKind::Session { SESSION_BYTES } else { request.body().size_hint().lower() as usize };
     let key = bearer(&request).map(KeyProof::of);
     let connection = request.extensions().get().cloned();
     let answer = async {
@@ -138,4 +144,24 @@ pub async fn authenticate(State(service): State<Service>, request: Request, next
 fn bearer(request: &Request) -> Option<&str> {
     let (scheme, key) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(key.trim())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::CallKind;
+
+    #[test]
+    fn only_feeds_statements_and_pages_of_the_log_are_paced_as_history() {
+        let grpc = |method| format!("/keelhaul.v1.Keelhaul/{method}");
+        for (kind, paths, methods) in [
+            (CallKind::Session, &[][..], &["Session"][..]),
+            (CallKind::Feed, &["/v1/feed"], &["Feed"]),
+            (CallKind::History, &["/v1/log", "/v1/accounts/7/statement"], &["GetLog", "GetStatement"]),
+            (CallKind::Other, &["/v1/transactions", "/v1/query", "/v1/streams/feed"], &["Submit", "Query"]),
+        ] {
+            for path in paths.iter().map(|&path| path.to_owned()).chain(methods.iter().map(grpc)) {
+                assert!(CallKind::of(&path) == kind, "{path}");
+            }
+        }
+    }
 }

@@ -25,7 +25,7 @@ use crate::turns::{SharedThreads, Turns};
 
 /// What one broker's calls, and the answers that it has not read yet, may hold of this gateway's memory.
 const RESERVED_BYTES_MAX: usize = 256 << 20;
-/// Accounts that one broker may be reading at once, in each of the two ways. A larger query goes alone.
+/// Accounts that one broker may be reading at once with `min_seq`, and as many again without. A larger query goes alone.
 const ACCOUNTS_MAX: u32 = 1_024;
 /// Two, so that one long search of the log does not shut out the same broker's other lookups.
 const LOOKUPS_MAX: u32 = 2;

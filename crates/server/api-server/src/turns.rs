@@ -5,8 +5,9 @@
 //! the threads, and all brokers that have lately used much time share half. A call holds no turn while it waits for
 //! anything else.
 //!
-//! Long steps are also charged to the broker's pace, as the bytes of its connections are. A broker that is ahead of its
-//! pace gets no turn.
+//! Long steps are also charged to the broker's pace, which is its rate limit, as the bytes of its calls are. A broker
+//! that is ahead of its pace gets no turn. Its reads of history have turns and a pace of their own, and so count as a
+//! second broker here.
 
 use std::{
     future::poll_fn,
