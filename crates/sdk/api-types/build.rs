@@ -28,9 +28,9 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     AssetRecord.cash AssetRecord.issuer AssetRecord.band_bps AssetRecord.fee_bps AssetRecord.rule
     AssetRecord.cost_max AssetRecord.coupon_bps AssetRecord.frequency AssetRecord.maturity
     AssetRecord.end_of_month AssetRecord.dated AssetRecord.day_count
-    Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
+    LogEntry.id Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
 
-const FIELDS: [(&str, &str); 8] = [
+const FIELDS: [(&str, &str); 9] = [
     (
         OPTIONAL_DECIMALS,
         r#"#[serde(serialize_with = "crate::json::optional_decimal", skip_serializing_if = "Option::is_none")]
@@ -42,6 +42,10 @@ const FIELDS: [(&str, &str); 8] = [
            #[schema(value_type = Option<Vec<Leg>>)]"#,
     ),
     (DECIMALS, r#"#[serde(serialize_with = "crate::json::decimal")] #[schema(value_type = String)]"#),
+    (
+        "SubmitReply.replayed",
+        r#"#[serde(skip_serializing_if = "std::ops::Not::not")] #[schema(required = false)]"#,
+    ),
     (BINARY, "#[serde(skip)]"),
     (OPTIONAL, r#"#[serde(skip_serializing_if = "Option::is_none")]"#),
     ("LogEntry.tx", r#"#[serde(serialize_with = "crate::json::raw")] #[schema(value_type = Transaction)]"#),

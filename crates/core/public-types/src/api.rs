@@ -36,6 +36,8 @@ pub enum Code {
     OutOfOrder,
     StreamConflict,
     AlreadyApplied,
+    IdConflict,
+    Expired,
     Overloaded,
     SettlementBacklog,
     Unavailable,
@@ -43,7 +45,7 @@ pub enum Code {
     OutcomeUnknown,
 }
 
-const CODES: [(Code, &str, u16); 14] = [
+const CODES: [(Code, &str, u16); 16] = [
     (Code::Malformed, "malformed", 400),
     (Code::TooLarge, "too_large", 413),
     (Code::Unauthenticated, "unauthenticated", 401),
@@ -53,6 +55,8 @@ const CODES: [(Code, &str, u16); 14] = [
     (Code::OutOfOrder, "out_of_order", 409),
     (Code::StreamConflict, "stream_conflict", 409),
     (Code::AlreadyApplied, "already_applied", 409),
+    (Code::IdConflict, "id_conflict", 409),
+    (Code::Expired, "expired", 410),
     (Code::Overloaded, "overloaded", 429),
     (Code::SettlementBacklog, "settlement_backlog", 429),
     (Code::Unavailable, "unavailable", 503),

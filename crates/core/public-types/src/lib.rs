@@ -3,8 +3,10 @@
 //! They are kept apart from the messages between nodes, so that a broker's client builds none of those.
 
 pub mod api;
+mod request_id;
 mod role;
 
+pub use request_id::RequestId;
 pub use role::Role;
 use serde::{Deserialize, Serialize};
 

@@ -49,7 +49,9 @@ pub fn status_of(failure: Failure) -> Status {
         Code::Forbidden => tonic::Code::PermissionDenied,
         Code::NotFound => tonic::Code::NotFound,
         Code::Pruned => tonic::Code::OutOfRange,
-        Code::OutOfOrder | Code::StreamConflict | Code::Halted => tonic::Code::FailedPrecondition,
+        Code::OutOfOrder | Code::StreamConflict | Code::IdConflict | Code::Expired | Code::Halted => {
+            tonic::Code::FailedPrecondition
+        }
         Code::AlreadyApplied => tonic::Code::AlreadyExists,
         Code::Overloaded | Code::SettlementBacklog => tonic::Code::ResourceExhausted,
         Code::Unavailable => tonic::Code::Unavailable,

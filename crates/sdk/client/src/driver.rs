@@ -223,11 +223,10 @@ impl Driver {
                 self.attempts_made += 1;
                 self.attempts.insert(self.attempts_made, Attempt { routed: id, first, sent_at: now });
                 let request = SubmitRequest {
-                    legs: None,
                     stream: Some(routed.name.clone()),
                     first: Some(first),
-                    txs: Vec::new(),
                     packed: transactions.bytes().clone(),
+                    ..SubmitRequest::default()
                 };
                 let key = routed.key.to_string();
                 link.outbox.push(Submission { id: self.attempts_made, key, request: Some(request) });

@@ -93,6 +93,7 @@ serve! {
     get_stream: reads::stream(StreamRequest) -> StreamReply;
     get_log: log::log(LogRequest) -> LogReply;
     get_stream_entry: log::by_reference(ReferenceRequest) -> LogEntry;
+    get_request: log::by_id(RequestLookup) -> RequestEntries;
     get_statement: books::statement(StatementRequest) -> Statement;
     get_account: books::account(AccountRequest) -> AccountRecord;
     get_asset: books::asset(AssetRequest) -> AssetRecord;

@@ -148,3 +148,7 @@ pub async fn by_reference(
         found.ok_or_else(|| Code::NotFound.because(format_args!("this stream has no number {number}")))?;
     Ok(entry(service, caller, seq).await?.expect("a broker sees what was submitted with its key"))
 }
+
+pub async fn by_id(_: &Service, _: &Caller, _: rpc::RequestLookup) -> Result<rpc::RequestEntries, Failure> {
+    Err(Code::Unavailable.because("ids are not looked up yet"))
+}
