@@ -53,10 +53,5 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = args.dir.display();
     say!("\nCopy {dir}/config/NAME.toml to each node's machine, and run `keelhaul node --config NAME.toml`.");
     say!("Clients take --cluster {dir}/cluster.json. Keep {dir}/plan.json secret, and keep a copy of it.");
-    if plan.store().is_none() {
-        say!(
-            "\nWithout --store there is no backup, so the sequencers keep their whole log, which grows for ever."
-        );
-    }
     Ok(())
 }

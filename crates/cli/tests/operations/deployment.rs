@@ -49,7 +49,9 @@ fn the_guides_commands_work_on_its_list_of_machines() {
     std::os::unix::fs::symlink(format!("{REPOSITORY}/deploy"), dir.path().join("deploy")).unwrap();
     let guide = fs::read_to_string(format!("{REPOSITORY}/docs/operations.md")).unwrap();
     let lines = guide.lines().filter_map(|line| line.strip_prefix("$ keelhaul "));
-    lines.filter(|line| line.contains("venue")).for_each(|line| succeed(keelhaul(dir.path(), line)));
+    let lines =
+        lines.filter(|line| line.contains("venue")).map(|line| line.replace("file:///mnt/", "file://"));
+    lines.for_each(|line| succeed(keelhaul(dir.path(), &line)));
 
     assert_eq!(Manifest::read(&dir.path().join("venue/cluster.json")).unwrap().nodes.len(), 82);
     assert!(failure(&mut keelhaul(dir.path(), "up --dir venue")).contains("for other machines"));
@@ -68,7 +70,10 @@ fn nodes_run_from_their_own_files_and_follow_a_second_init() {
              {network}.13 archive ledger"
         );
         fs::write(dir.path().join("machines"), machines).unwrap();
-        succeed(keelhaul(dir.path(), &format!("init machines --dir . --slot-ms {SLOT_MS}")));
+        succeed(keelhaul(
+            dir.path(),
+            &format!("init machines --dir . --store file://store --slot-ms {SLOT_MS}"),
+        ));
         Manifest::read(&dir.path().join("cluster.json")).unwrap()
     };
     let start = |node: &NodeEntry, data_dir: &str| {

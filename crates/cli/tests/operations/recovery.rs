@@ -219,7 +219,7 @@ fn one_archive_and_one_sequencer_are_enough_without_a_snapshot_and_the_old_nodes
     let has_logged =
         |words| fs::read_to_string(venue.path("old-archive-0.log")).is_ok_and(|log| log.contains(words));
     until("the cluster refuses it", || has_logged("does not know the cluster's secret"));
-    until("the store refuses it", || has_logged("the store belongs to"));
+    until("the store refuses it", || has_logged("the venue was recovered"));
 }
 
 #[test]
@@ -237,7 +237,7 @@ fn it_refuses_to_contradict_the_ledger_and_changes_nothing() {
     venue.trade_and_die();
     venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
     fs::remove_dir_all(venue.path("store")).unwrap();
-    assert!(venue.recovery_fails().contains("only those up to 0 survive"));
+    assert!(venue.recovery_fails().contains("cannot read the store"));
     copy(&elsewhere.path().join("store"), &venue.path("store"));
     assert!(venue.recovery_fails().contains("the base ledger has the headers of transactions up to"));
 }

@@ -94,6 +94,8 @@ fn a_folder_is_refused_to_whoever_does_not_own_it() {
     assert!(node("sequencer-0", older.path()).contains("another format"));
     assert!(failure(up_command(dir.path()).args(["--sequencers", "5"])).contains("has 3 sequencers"));
     fs::remove_file(dir.path().join("plan.json")).unwrap();
+    assert!(failure(&mut up_command(dir.path())).contains("the store belongs to another venue"));
+    fs::remove_dir_all(dir.path().join("store")).unwrap();
     assert!(failure(&mut up_command(dir.path())).contains("belongs to another node or cluster"));
 }
 

@@ -29,27 +29,20 @@ use crate::{
 const RETRIES_MAX: usize = 2;
 const RETRY_TIME_MAX: Duration = Duration::from_secs(3);
 
-/// How much of a file system a folder leaves free: a fraction of its size, up to a limit.
-#[derive(Clone, Copy)]
-struct Reserve {
-    divisor: u64,
-    bytes_max: u64,
-}
-
-/// The nodes' own files may share the disk, and they matter more: the store can wait, but the log cannot.
-const SHARED_RESERVE: Reserve = Reserve { divisor: 20, bytes_max: 1 << 30 };
-/// A private store certainly shares its disk with a node, which may need room for a day's backlog.
-const PRIVATE_RESERVE: Reserve = Reserve { divisor: 2, bytes_max: 16 << 30 };
+/// A folder leaves a twentieth of its file system free, up to a limit. The nodes' own files may share the disk, and
+/// they matter more: the store can wait, but the log cannot.
+const RESERVE_DIVISOR: u64 = 20;
+const RESERVE_BYTES_MAX: u64 = 1 << 30;
 
 struct Backend {
     objects: Arc<dyn ObjectStore>,
-    folder: Option<(PathBuf, Reserve)>,
+    folder: Option<PathBuf>,
 }
 
 /// Opens a store. Nothing is read or written yet, so this succeeds while the store is away.
 pub fn open(location: &Location) -> io::Result<SharedStore> {
     let (bucket, prefix, endpoint, region) = match location {
-        Location::Folder(path) => return open_folder(path, SHARED_RESERVE),
+        Location::Folder(path) => return open_folder(path),
         Location::S3 { bucket, prefix, endpoint, region } => (bucket, prefix, endpoint, region),
     };
 
@@ -71,18 +64,20 @@ pub fn open(location: &Location) -> io::Result<SharedStore> {
     Ok(Arc::new(Backend { objects: Arc::new(PrefixStore::new(bucket, prefix.as_str())), folder: None }))
 }
 
-/// Opens the folder that a node keeps beside its own files when the venue was given no store.
-pub fn open_private_folder(path: &Path) -> io::Result<SharedStore> {
-    open_folder(&std::path::absolute(path)?, PRIVATE_RESERVE)
+/// As [`open`], but first makes the store's folder, if it is one and is missing.
+pub fn make(location: &Location) -> io::Result<SharedStore> {
+    if let Location::Folder(path) = location {
+        fs::create_dir_all(path)?;
+        path.ancestors().for_each(|folder| _ = folder::sync(folder));
+    }
+    open(location)
 }
 
-fn open_folder(path: &Path, reserve: Reserve) -> io::Result<SharedStore> {
-    // A folder that cannot be made now is reported by each call, for as long as that lasts.
-    _ = fs::create_dir_all(path);
+fn open_folder(path: &Path) -> io::Result<SharedStore> {
     let path = path.canonicalize().unwrap_or_else(|_| path.to_owned());
     let prefix = Key::from_absolute_path(&path).map_err(io::Error::other)?;
     let objects = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
-    Ok(Arc::new(Backend { objects: Arc::new(objects), folder: Some((path, reserve)) }))
+    Ok(Arc::new(Backend { objects: Arc::new(objects), folder: Some(path) }))
 }
 
 /// The threads that do all stores' I/O. They are started when they are first needed.
@@ -128,7 +123,7 @@ impl Backend {
     /// A folder that is gone is a store that is away. To make it again would start a second, empty store.
     fn check_folder(&self) -> io::Result<()> {
         match &self.folder {
-            Some((path, _)) if !path.is_dir() => {
+            Some(path) if !path.is_dir() => {
                 Err(io::Error::other(format!("the store's folder {} is missing", path.display())))
             }
             _ => Ok(()),
@@ -136,10 +131,10 @@ impl Backend {
     }
 
     fn check_room(&self, size: usize) -> io::Result<()> {
-        let Some((path, reserve)) = &self.folder else { return Ok(()) };
+        let Some(path) = &self.folder else { return Ok(()) };
         self.check_folder()?;
         let disk = rustix::fs::statvfs(path).map_err(io::Error::other)?;
-        let reserved = (disk.f_blocks * disk.f_frsize / reserve.divisor).min(reserve.bytes_max);
+        let reserved = (disk.f_blocks * disk.f_frsize / RESERVE_DIVISOR).min(RESERVE_BYTES_MAX);
         if disk.f_bavail * disk.f_frsize >= reserved + size as u64 {
             return Ok(());
         }
@@ -151,14 +146,14 @@ impl Backend {
 
 impl Store for Backend {
     fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
-        if let Some((root, _)) = &self.folder {
+        if let Some(root) = &self.folder {
             return self.write_in_folder(root, key, &bytes, IfPresent::Replace).map(drop);
         }
         self.run(key, async |objects, key| objects.put(&key, bytes.into()).await.map(drop))
     }
 
     fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool> {
-        if let Some((root, _)) = &self.folder {
+        if let Some(root) = &self.folder {
             return self.write_in_folder(root, key, &bytes, IfPresent::Keep);
         }
         self.run(key, async |objects, key| {

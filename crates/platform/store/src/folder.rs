@@ -60,6 +60,6 @@ fn create_draft(path: &Path) -> io::Result<(File, PathBuf)> {
     }
 }
 
-fn sync(folder: &Path) -> io::Result<()> {
+pub fn sync(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }

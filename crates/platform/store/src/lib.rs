@@ -1,7 +1,8 @@
 //! The object store, which keeps what must outlive the cluster: all history, and what recovery needs.
 //!
 //! A role reaches it only through [`Store`], so the same code runs on a folder or on S3 (see [`open`]) and on
-//! a [`MemoryStore`], which a simulation can take away or fill up.
+//! a [`MemoryStore`], which a simulation can take away or fill up. Whoever writes, or reads what is private, goes
+//! through a [`VenueStore`], which keeps other venues and older generations out.
 //!
 //! Every call blocks, for seconds if the store is in trouble. So a role calls it from a worker's thread, never
 //! from its own, and treats every error as passing: it tries again later, and goes on with its other work.
@@ -10,13 +11,15 @@ mod backend;
 mod folder;
 mod location;
 mod memory;
+mod venue;
 
 use std::{io, ops::Range, sync::Arc};
 
-pub use backend::{open, open_private_folder};
+pub use backend::{make, open};
 use bytes::Bytes;
 pub use location::Location;
 pub use memory::{Condition, MemoryStore};
+pub use venue::{Owner, Proof, Standing, VenueStore};
 
 /// The object that says which venue a store belongs to.
 const OWNER_KEY: &str = "venue";
@@ -74,17 +77,4 @@ pub fn claim(store: &dyn Store, venue: &str) -> io::Result<()> {
     let owner = String::from_utf8_lossy(&owner);
     let reason = format!("the store belongs to venue {owner}, not to {venue}; give this venue an empty one");
     Err(io::Error::new(io::ErrorKind::PermissionDenied, reason))
-}
-
-/// The venue that a store belongs to, if it has been claimed.
-pub fn owner(store: &dyn Store) -> io::Result<Option<String>> {
-    match store.get(OWNER_KEY) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        other => Ok(Some(String::from_utf8_lossy(&other?).into_owned())),
-    }
-}
-
-/// Gives a store to another owner, so that every later [`claim`] of the one before fails.
-pub fn hand_over(store: &dyn Store, venue: &str) -> io::Result<()> {
-    store.put(OWNER_KEY, Bytes::copy_from_slice(venue.as_bytes()))
 }

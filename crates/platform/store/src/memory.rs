@@ -48,6 +48,11 @@ impl MemoryStore {
         self.contents().condition = condition;
     }
 
+    /// Adds an empty object, whatever the condition.
+    pub(crate) fn plant(&self, key: String) {
+        self.contents().objects.insert(key, Bytes::new());
+    }
+
     fn contents(&self) -> MutexGuard<'_, Contents> {
         self.contents.lock().expect("nothing panics while it holds the store")
     }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelhaul_store::{Condition, Location, MemoryStore, Store, claim, open};
+use keelhaul_store::{Condition, Location, MemoryStore, Store, VenueStore, make};
 
 fn keeps_the_contract(store: &dyn Store) {
     assert_eq!(store.list("a").unwrap(), []);
@@ -30,10 +30,6 @@ fn keeps_the_contract(store: &dyn Store) {
     store.delete("a/0").unwrap();
     store.delete("a/0").unwrap();
     assert_eq!(store.list("a").unwrap().len(), 1);
-
-    claim(store, "ours").unwrap();
-    claim(store, "ours").unwrap();
-    assert_eq!(claim(store, "theirs").unwrap_err().kind(), ErrorKind::PermissionDenied);
 }
 
 #[test]
@@ -42,16 +38,24 @@ fn memory_keeps_the_contract() {
 }
 
 #[test]
+fn each_view_of_a_venues_store_keeps_the_contract() {
+    let store = || VenueStore::simulated(&MemoryStore::default());
+    keeps_the_contract(&store());
+    keeps_the_contract(&*store().private());
+    keeps_the_contract(&*store().backup());
+}
+
+#[test]
 fn a_folder_keeps_the_contract() {
     let folder = tempfile::tempdir().unwrap();
-    keeps_the_contract(&*open(&Location::Folder(folder.path().join("a store"))).unwrap());
+    keeps_the_contract(&*make(&Location::Folder(folder.path().join("a store"))).unwrap());
 }
 
 #[test]
 fn a_folder_that_is_gone_is_away_and_not_empty() {
     let folder = tempfile::tempdir().unwrap();
     let (path, elsewhere) = (folder.path().join("store"), folder.path().join("elsewhere"));
-    let store = open(&Location::Folder(path.clone())).unwrap();
+    let store = make(&Location::Folder(path.clone())).unwrap();
     store.put("a/1", "kept".into()).unwrap();
     std::fs::rename(&path, &elsewhere).unwrap();
     assert_ne!(store.get("a/1").unwrap_err().kind(), ErrorKind::NotFound);
@@ -64,7 +68,7 @@ fn a_folder_that_is_gone_is_away_and_not_empty() {
 fn a_folder_that_goes_away_during_a_call_is_not_made_again_nor_taken_to_be_empty() {
     let folder = tempfile::tempdir().unwrap();
     let (path, elsewhere) = (folder.path().join("store"), folder.path().join("elsewhere"));
-    let store = open(&Location::Folder(path.clone())).unwrap();
+    let store = make(&Location::Folder(path.clone())).unwrap();
     store.put("a/0", "kept".into()).unwrap();
     for round in 0..100 {
         let start = Barrier::new(4);

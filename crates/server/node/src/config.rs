@@ -15,7 +15,7 @@ use keelhaul_protocol::{
     keys::{HaltKey, KeyGrant, Keyring},
 };
 use keelhaul_runtime::{ClusterView, Faults, Identity, Tls};
-use keelhaul_store::{Location, SharedStore};
+use keelhaul_store::{Location, Owner, SharedStore, VenueStore};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// A sixth of a slot is the batch period, and timers count in milliseconds.
@@ -45,8 +45,10 @@ pub struct Config {
     /// How many times the venue has been recovered. Nodes of different generations have nothing to do with each other.
     #[serde(default)]
     pub generation: u32,
-    /// The object store's URL. Without one, a node that needs a store keeps its own in its data folder.
-    pub store: Option<String>,
+    /// The object store's URL.
+    pub store: String,
+    /// For an archive or a sequencer: the secret by which the store's objects prove that they are this venue's.
+    pub store_key: Option<String>,
     /// The settings of the node's role.
     #[serde(default)]
     pub settings: toml::Table,
@@ -213,32 +215,23 @@ impl Config {
         from_hex(&self.secret).context("secret")
     }
 
-    /// The name under which this generation of the venue claims the shared store.
-    pub(crate) fn store_owner(&self) -> String {
-        match self.generation {
-            // A private store is never handed over.
-            generation if generation > 0 && self.store.is_some() => format!("{}.{generation}", self.venue),
-            _ => self.venue.clone(),
-        }
+    pub(crate) fn store_location(&self) -> anyhow::Result<Location> {
+        self.store.parse().map_err(anyhow::Error::msg).context("store")
     }
 
-    fn store_location(&self) -> anyhow::Result<Option<Location>> {
-        self.store.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg).context("store")
+    pub(crate) fn store_owner(&self) -> anyhow::Result<Owner> {
+        let key = from_hex(self.store_key.as_deref().unwrap_or_default()).context("store_key")?;
+        Ok(Owner { venue: self.venue.clone(), generation: self.generation, key })
     }
 
-    /// Opens the store that all of the venue's nodes share, if it was given one.
-    pub fn open_shared_store(&self) -> anyhow::Result<Option<SharedStore>> {
-        self.store_location()?.as_ref().map(keelhaul_store::open).transpose().context("cannot open the store")
+    /// Opens the store as anyone might, to read what is public.
+    pub fn open_public_store(&self) -> anyhow::Result<SharedStore> {
+        keelhaul_store::open(&self.store_location()?).context("cannot open the store")
     }
 
-    /// Opens the venue's store, or else this node's private one, which lies in its data folder.
-    pub fn open_store(&self, data_dir: &Path) -> anyhow::Result<SharedStore> {
-        match self.open_shared_store()? {
-            Some(store) => Ok(store),
-            None => {
-                keelhaul_store::open_private_folder(&data_dir.join("store")).context("cannot open the store")
-            }
-        }
+    /// Opens the store as this generation of the venue, which takes the store's key.
+    pub fn open_store(&self) -> anyhow::Result<VenueStore> {
+        Ok(VenueStore::new(self.open_public_store()?, self.store_owner()?))
     }
 
     pub(crate) fn keys(&self) -> anyhow::Result<Keyring> {

@@ -71,6 +71,9 @@ impl LocalCluster {
         reaper::kill_all(&dir);
         let mut ports = Ports::new(options.base_port);
         options.apply(&mut plan, &mut ports)?;
+        if plan.is_new() {
+            plan.found_store()?;
+        }
         plan.write()?;
         for folder in ["logs", LOCKS_FOLDER] {
             fs::create_dir_all(dir.join(folder))?;

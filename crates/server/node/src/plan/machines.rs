@@ -31,12 +31,21 @@ pub fn init(machines: &Path, dir: &Path, base_port: u16, tuning: &Tuning) -> any
     let text = fs::read_to_string(machines).with_context(|| format!("cannot read {}", machines.display()))?;
     let list = parse(&text).with_context(|| format!("{} is wrong", machines.display()))?;
     let mut plan = Plan::open(&std::path::absolute(dir)?)?;
+    ensure!(
+        tuning.store.is_some() || !plan.is_new(),
+        "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
+    );
+    let store_before = (!plan.is_new()).then(|| plan.store());
     let executors = list.nodes.iter().filter(|(_, role)| *role == Role::Executor).count();
     let shards = tuning.shards.unwrap_or(plan.shards_for(executors as u16));
     let endpoints = assign(&list, plan.endpoints(), base_port, shards.max(1))?;
     plan.sites = list.sites.members(endpoints.iter().map(|(&id, place)| (id, place.host.as_str())))?;
     plan.place(endpoints)?;
     plan.tune(tuning)?;
+    // A venue's store that seems empty is more likely to be unmounted than to be lost.
+    if store_before != Some(plan.store()) {
+        plan.found_store()?;
+    }
     plan.write()?;
     plan.write_manifest(&plan.manifest())?;
     Ok(plan)

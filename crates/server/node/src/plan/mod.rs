@@ -22,6 +22,7 @@ use keelhaul_clearing::BrokerId;
 use keelhaul_manifest::{Manifest, NodeEntry};
 use keelhaul_protocol::{NodeId, Role, keys::KeyProof};
 use keelhaul_runtime::Faults;
+use keelhaul_store::VenueStore;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -84,6 +85,8 @@ pub struct Plan {
     #[serde(default)]
     pub(crate) generation: u32,
     store: Option<String>,
+    /// It outlives every rotation, as the objects that it proves are kept for ever.
+    store_key: String,
     is_store_beside: bool,
     settings: BTreeMap<Role, toml::Table>,
     secrets: Secrets,
@@ -101,7 +104,9 @@ impl Plan {
         let path = dir.join("plan.json");
         let plan = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Self::blank(),
-            text => text.map_err(anyhow::Error::from).and_then(|text| Ok(serde_json::from_slice(&text)?)),
+            text => text.map_err(anyhow::Error::from).and_then(|text| {
+                serde_json::from_slice(&text).context("it is damaged, or a version before 0.3 wrote it")
+            }),
         };
         Ok(Self { dir: dir.to_owned(), ..plan.with_context(|| format!("cannot read {}", path.display()))? })
     }
@@ -117,6 +122,7 @@ impl Plan {
             venue: hex::encode(rand::random::<[u8; 8]>()),
             generation: 0,
             store: None,
+            store_key: hex::encode(rand::random::<[u8; 32]>()),
             is_store_beside: false,
             settings: BTreeMap::new(),
             secrets: Secrets::generate()?,
@@ -165,12 +171,37 @@ impl Plan {
         Ok(())
     }
 
-    /// Writes the plan and every node's file, or nothing if any of them would be wrong.
-    pub(crate) fn write(&self) -> anyhow::Result<()> {
+    /// Whether it has never been written, so that its venue does not exist yet.
+    pub(crate) fn is_new(&self) -> bool {
+        !self.dir.join("plan.json").exists()
+    }
+
+    /// The nodes that have a role.
+    pub(crate) fn nodes(&self, role: Role) -> impl Iterator<Item = NodeId> {
+        self.members.keys().copied().filter(move |id| id.role == role)
+    }
+
+    /// Makes the venue's store, unless the plan is wrong or the store holds something else.
+    pub(crate) fn found_store(&self) -> anyhow::Result<()> {
+        let configs = self.checked_configs()?;
+        let config = configs.iter().find(|it| it.store_key.is_some()).expect("there is an archive");
+        let (location, owner) = (config.store_location()?, config.store_owner()?);
+        keelhaul_store::make(&location)
+            .and_then(|objects| VenueStore::new(objects, owner).found())
+            .with_context(|| format!("cannot make the venue's store at {location}"))
+    }
+
+    fn checked_configs(&self) -> anyhow::Result<Vec<Config>> {
         ensure!(!self.members.is_empty(), "the cluster has no nodes");
         let configs: Vec<Config> = self.members.keys().map(|&id| self.config(id)).collect();
         configs.iter().try_for_each(Config::check)?;
         sites::check_survives_any_loss(&configs[0].topology(), &self.sites)?;
+        Ok(configs)
+    }
+
+    /// Writes the plan and every node's file, or nothing if any of them would be wrong.
+    pub(crate) fn write(&self) -> anyhow::Result<()> {
+        let configs = self.checked_configs()?;
         write_private(&self.dir.join("plan.json"), &serde_json::to_string_pretty(self)?)?;
         // The secrets cannot be made again, so their file's name must be durable too.
         fs::File::open(&self.dir)?.sync_all()?;
@@ -201,6 +232,7 @@ impl Plan {
             venue: self.venue.clone(),
             generation: self.generation,
             store: self.store(),
+            store_key: matches!(id.role, Role::Archive | Role::Sequencer).then(|| self.store_key.clone()),
             settings: self.settings.get(&id.role).cloned().unwrap_or_default(),
             nodes: self.members.iter().map(|(&id, member)| (id, member.place.peer_address())).collect(),
             sites: self.sites.clone(),

@@ -16,7 +16,9 @@ const MACHINES: &str = "
 fn try_init(dir: &TempDir, machines: &str, settings: &[&str]) -> Result<Plan, String> {
     let list = dir.path().join("machines.txt");
     fs::write(&list, machines).unwrap();
-    let tuning = Tuning { settings: settings.iter().map(|&text| text.into()).collect(), ..Tuning::default() };
+    let store = Some(keelhaul_store::Location::Folder(dir.path().join("store")));
+    let settings = settings.iter().map(|&text| text.into()).collect();
+    let tuning = Tuning { settings, store, ..Tuning::default() };
     init(&list, dir.path(), 7400, &tuning).map_err(|error| format!("{error:#}"))
 }
 

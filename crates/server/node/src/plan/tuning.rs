@@ -25,8 +25,8 @@ pub struct Tuning {
     /// Use TLS even on loopback
     #[arg(long)]
     pub tls: bool,
-    /// Where history and backups go: file:///FOLDER or s3://BUCKET/PREFIX [default: for `up`, the folder
-    /// DIR/store; for `init`, a folder on each archive, which is no backup]
+    /// Where history and backups go: file:///FOLDER or s3://BUCKET/PREFIX. A new venue's `init` needs it
+    /// [default for `up`: the folder DIR/store]
     #[arg(long, value_name = "URL")]
     pub store: Option<Location>,
     /// Change one of a role's settings; may be repeated
@@ -64,10 +64,9 @@ impl Plan {
         self.is_store_beside = true;
     }
 
-    /// The URL of the store, if the venue has one that its nodes share.
-    pub fn store(&self) -> Option<String> {
-        let beside = || Location::Folder(self.dir.join("store")).to_string();
-        self.store.clone().or_else(|| self.is_store_beside.then(beside))
+    /// The URL of the store.
+    pub fn store(&self) -> String {
+        self.store.clone().unwrap_or_else(|| Location::Folder(self.dir.join("store")).to_string())
     }
 
     pub(super) fn shards(&self) -> u16 {

@@ -52,10 +52,6 @@ impl DataDir {
         Ok(())
     }
 
-    pub fn path(&self) -> &Path {
-        &self.path
-    }
-
     /// The role's own part of the folder.
     pub fn disk(&self) -> anyhow::Result<Box<dyn Disk>> {
         let path = self.path.join("disk");

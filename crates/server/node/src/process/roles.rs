@@ -18,7 +18,7 @@ use super::Process;
 pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let Process { config, data, .. } = process;
     let (id, topology) = (config.name, config.topology());
-    let shared_store = config.open_shared_store()?;
+    let shared_store = Some(config.open_public_store()?);
     match id.role {
         Role::Gateway => {
             let (host, keys) =
@@ -39,16 +39,12 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         Role::Executor => process.host(move || Ok(Executor::new(id, &topology)), no_api),
         Role::Archive => {
             let (settings, disk) = (config.settings()?, data.disk()?);
-            let store = config.open_store(data.path())?;
-            let destination = Destination { store, venue: config.store_owner(), sizes: Default::default() };
-            let venue = config.store_owner();
+            let store = config.open_store()?;
+            let (store, venue) = (std::sync::Arc::new(store), config.venue.clone());
+            let destination =
+                Destination { store: store.clone(), venue: venue.clone(), sizes: Default::default() };
             let open = move || {
-                let archive = Archive::new(id, &topology, settings, disk, destination)?;
-                // A backup in a private store would be of use to nobody.
-                Ok(match shared_store {
-                    Some(store) => archive.with_backup(store, venue),
-                    None => archive,
-                })
+                Ok(Archive::new(id, &topology, settings, disk, destination)?.with_backup(store, venue))
             };
             process.host(open, no_api)
         }

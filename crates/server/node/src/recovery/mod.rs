@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use keelhaul_archive::{Downloaded, discard_backup_from, download_backup};
 use keelhaul_audit::{LedgerSource, RemoteLedger};
 use keelhaul_base_ledger::http::Client;
@@ -95,7 +95,7 @@ pub(crate) fn ensure_none_is_unfinished(dir: &Path) -> anyhow::Result<()> {
 }
 
 fn nodes(plan: &Plan, role: Role) -> Vec<NodeId> {
-    plan.endpoints().into_keys().filter(|id| id.role == role).collect()
+    plan.nodes(role).collect()
 }
 
 fn data_dir(dir: &Path, id: NodeId) -> PathBuf {
@@ -123,10 +123,12 @@ fn prepare(dir: &Path, plan: &Plan) -> anyhow::Result<Decision> {
         authorizer: Authorizer::new(plan.config(nodes(plan, Role::Resolver)[0]).keys()?),
     };
     let mut ledger = open_ledger(dir, plan, &config)?;
-    let mut damaged_key = None;
-    if let Some(store) = config.open_shared_store()? {
+    let damaged_key;
+    {
+        let store: SharedStore = std::sync::Arc::new(config.open_store()?);
         let disk = FileDisk::open(dir.join(WORK_FOLDER).join("download"))?;
-        let Downloaded { end, damaged } = download(&store, &config, disk.share())?;
+        let Downloaded { end, damaged } =
+            download_backup(&store, disk.share()).context("cannot read the store")?;
         damaged.iter().try_for_each(|key| writeln!(report, "Left out {key} of the store: it is damaged."))?;
         damaged_key = damaged.into_iter().next();
         survivors.backup_end = end;
@@ -162,14 +164,6 @@ fn ensure_stopped(plan: &Plan, config: &Config) -> anyhow::Result<()> {
         ensure!(!is_listening, "{id} is running at {address}: stop the venue first");
     }
     Ok(())
-}
-
-fn download(store: &SharedStore, config: &Config, disk: Box<dyn Disk>) -> anyhow::Result<Downloaded> {
-    let owner = keelhaul_store::owner(&**store).context("cannot read the store")?;
-    if let Some(owner) = owner.filter(|owner| *owner != config.store_owner()) {
-        bail!("the store belongs to {owner}, not to {}: is plan.json the latest copy?", config.store_owner());
-    }
-    download_backup(store, disk).context("cannot read the store")
 }
 
 /// A node's disk, if its folder has one. It stays locked while it is open.
@@ -265,8 +259,9 @@ fn carry_out(dir: &Path, plan: &mut Plan, decision: &Decision) -> anyhow::Result
     plan.generation = decision.generation;
     plan.write()?;
     let config = plan.config(nodes(plan, Role::Archive)[0]);
-    if let Some(store) = config.open_shared_store()? {
-        keelhaul_store::hand_over(&*store, &config.store_owner())?;
+    {
+        config.open_store()?.take_over()?;
+        let store = config.open_public_store()?;
         discard_lost_snapshots(&store, decision.end)?;
         decision.damaged_key.as_ref().map_or(Ok(()), |key| discard_backup_from(&store, key))?;
     }
@@ -277,8 +272,6 @@ fn carry_out(dir: &Path, plan: &mut Plan, decision: &Decision) -> anyhow::Result
         if !new.exists() {
             continue;
         }
-        // Without a shared store, an archive keeps the older history in a store of its own.
-        move_if_present(&current.join("store"), &new.join("store"))?;
         move_if_present(&current, &records.join(id.to_string()))?;
         fs::rename(new, current)?;
     }

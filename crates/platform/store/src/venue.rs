@@ -1,0 +1,324 @@
+//! A store as one generation of one venue sees it.
+//!
+//! Keys are made of sequence numbers, so two histories in one store would take each other's objects for their own.
+//! Three things keep them apart, and all rest on a key that the store never holds:
+//!
+//! - Empty objects under `owner/` say, by their names alone, whose store it is and which generation is the newest.
+//! - A private object ends with a proof of its name and its venue, so none can stand in for another.
+//! - Each generation has a folder of its own for its backup, which the late writes of an older one cannot reach.
+
+use std::{
+    fmt, io,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+
+use crate::{MemoryStore, Object, SharedStore, Store};
+
+pub(crate) const OWNER_FOLDER: &str = "owner";
+/// A generation is marked this many times, so that the loss of one object does not disown the store.
+const MARK_COPIES: u32 = 2;
+
+/// Shows that bytes were stored under a name by someone who holds the venue's key.
+pub type Proof = [u8; 32];
+
+/// The generation of a venue that uses a store. It has no `Debug`, so that its key cannot slip into a log.
+#[derive(Clone)]
+pub struct Owner {
+    /// The venue's name, which is no secret.
+    pub venue: String,
+    /// How many times it has been recovered.
+    pub generation: u32,
+    /// The venue's secret for its store, which all generations share.
+    pub key: [u8; 32],
+}
+
+/// Whose a store is, to one that would use it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It is this generation's.
+    Ours,
+    /// No venue has marked it, as when a folder is not mounted yet.
+    Empty,
+    /// It is the store of the venue with this name.
+    Foreign(String),
+    /// It is this venue's, but from before a recovery: it ends with this generation.
+    Outdated(u32),
+    /// A recovery has given it to this later generation.
+    Superseded(u32),
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Ours => write!(formatter, "the store is this venue's"),
+            Self::Empty => write!(formatter, "the store is empty; mount it, or put it back"),
+            Self::Foreign(venue) => write!(formatter, "the store belongs to another venue, {venue}"),
+            Self::Outdated(generation) => write!(
+                formatter,
+                "the store is a copy from before a recovery, of generation {generation}; put the current one back"
+            ),
+            Self::Superseded(generation) => write!(
+                formatter,
+                "the venue was recovered, and the store has gone to its generation {generation}"
+            ),
+        }
+    }
+}
+
+/// The store, held to its owner. As a [`Store`] it keeps objects as they are given, for others to read.
+///
+/// A write succeeds only if the store was the owner's both before and after it. So a recovery, which takes the store
+/// before it reads, sees every object that an older generation was told it had written. Nor does an object seem to be
+/// missing merely because the store is the wrong one. Such calls fail with [`io::ErrorKind::PermissionDenied`].
+#[derive(Clone)]
+pub struct VenueStore {
+    objects: SharedStore,
+    owner: Owner,
+    /// Once it is known, nothing more is read: the same keys may now hold another history.
+    successor: Arc<OnceLock<u32>>,
+}
+
+impl VenueStore {
+    /// Nothing is read or written yet, so this succeeds while the store is away.
+    pub fn new(objects: SharedStore, owner: Owner) -> Self {
+        Self { objects, owner, successor: Arc::default() }
+    }
+
+    /// A venue's store in memory, for simulations and tests. It is marked as that venue's in any condition.
+    pub fn simulated(memory: &MemoryStore) -> Self {
+        let owner = Owner { venue: "simulated".to_owned(), generation: 0, key: [0; 32] };
+        let store = Self::new(Arc::new(memory.clone()), owner);
+        store.marks(0).for_each(|key| memory.plant(key));
+        store
+    }
+
+    /// The generation that this is the view of.
+    pub fn generation(&self) -> u32 {
+        self.owner.generation
+    }
+
+    /// The same store, as another generation of the venue sees it.
+    pub fn of_generation(&self, generation: u32) -> Self {
+        Self::new(self.objects.clone(), Owner { generation, ..self.owner.clone() })
+    }
+
+    /// The view for objects that only the venue reads, and that stay true through a recovery.
+    ///
+    /// An object that is damaged, or was written under another name or by anyone else, fails with
+    /// [`io::ErrorKind::InvalidData`]. To read a range reads the whole object.
+    pub fn private(&self) -> SharedStore {
+        Arc::new(Private { store: self.clone(), folder: String::new() })
+    }
+
+    /// As [`Self::private`], but inside this generation's own folder, `backup/GENERATION/`. It is for all that
+    /// depends on the entries of the log, which a recovery may number anew.
+    pub fn backup(&self) -> SharedStore {
+        Arc::new(Private { store: self.clone(), folder: format!("backup/{}/", self.owner.generation) })
+    }
+
+    /// The proof for bytes that must stay in a public format, such as a Parquet file's footer.
+    pub fn prove(&self, name: &str, bytes: &[u8]) -> Proof {
+        let mut hasher = blake3::Hasher::new_keyed(&self.owner.key);
+        for text in [&self.owner.venue, name] {
+            hasher.update(&(text.len() as u64).to_le_bytes()).update(text.as_bytes());
+        }
+        hasher.update(bytes).finalize().into()
+    }
+
+    /// Fails with [`io::ErrorKind::InvalidData`] unless `proof` is that of these bytes under this name.
+    pub fn verify(&self, name: &str, bytes: &[u8], proof: &[u8]) -> io::Result<()> {
+        // Hashes are compared in constant time.
+        if blake3::Hash::from(self.prove(name, bytes)) == *proof {
+            return Ok(());
+        }
+        let reason = format!("{name} is damaged, or is not what this venue stored under that name");
+        Err(io::Error::new(io::ErrorKind::InvalidData, reason))
+    }
+
+    /// Asks the store whose it is. An error means that it is away.
+    pub fn standing(&self) -> io::Result<Standing> {
+        if let Some(&successor) = self.successor.get() {
+            return Ok(Standing::Superseded(successor));
+        }
+        let (mut newest, mut other) = (None, None);
+        for Object { key, .. } in self.objects.list(OWNER_FOLDER)? {
+            let mut parts = key[OWNER_FOLDER.len() + 1..].split('.');
+            let (venue, generation) = (parts.next(), parts.next().and_then(|it| it.parse().ok()));
+            match generation.filter(|&it| self.marks(it).any(|mark| mark == key)) {
+                None => other = venue.map(str::to_owned),
+                proven => newest = newest.max(proven),
+            }
+        }
+        Ok(match newest {
+            None => other.map_or(Standing::Empty, Standing::Foreign),
+            Some(newest) if newest < self.owner.generation => Standing::Outdated(newest),
+            Some(newest) if newest == self.owner.generation => Standing::Ours,
+            Some(newest) => Standing::Superseded(*self.successor.get_or_init(|| newest)),
+        })
+    }
+
+    /// Makes a store that holds nothing the venue's. It may be repeated.
+    pub fn found(&self) -> io::Result<()> {
+        match self.standing()? {
+            Standing::Ours => {}
+            Standing::Empty => {
+                if let Some(object) = self.objects.list("")?.first() {
+                    return Err(denied(format!("the store is not empty: it holds {}", object.key)));
+                }
+            }
+            other => return Err(denied(other)),
+        }
+        self.mark()
+    }
+
+    /// Takes the store from the venue's older generations, which can write nothing that counts from then on.
+    pub fn take_over(&self) -> io::Result<()> {
+        match self.standing()? {
+            Standing::Ours | Standing::Outdated(_) => self.mark(),
+            other => Err(denied(other)),
+        }
+    }
+
+    fn mark(&self) -> io::Result<()> {
+        self.marks(self.owner.generation).try_for_each(|key| self.objects.put(&key, Bytes::new()))?;
+        self.check()
+    }
+
+    fn marks(&self, generation: u32) -> impl Iterator<Item = String> {
+        (0..MARK_COPIES).map(move |copy| {
+            let name = format!("{OWNER_FOLDER}/{}.{generation}.{copy}", self.owner.venue);
+            format!("{name}.{}", blake3::Hash::from(self.prove(&name, &[])))
+        })
+    }
+
+    fn check(&self) -> io::Result<()> {
+        match self.standing()? {
+            Standing::Ours => Ok(()),
+            other => Err(denied(other)),
+        }
+    }
+
+    fn write<T>(&self, call: impl FnOnce(&dyn Store) -> io::Result<T>) -> io::Result<T> {
+        self.check()?;
+        let answer = call(&*self.objects)?;
+        self.check().map(|()| answer)
+    }
+
+    fn read<T>(&self, call: impl FnOnce(&dyn Store) -> io::Result<T>) -> io::Result<T> {
+        let answer = call(&*self.objects);
+        let is_missing = answer.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+        if is_missing || self.successor.get().is_some() {
+            self.check()?;
+        }
+        answer
+    }
+}
+
+fn denied(reason: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, reason.to_string())
+}
+
+impl Store for VenueStore {
+    fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        self.write(|objects| objects.put(key, bytes))
+    }
+
+    fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool> {
+        self.write(|objects| objects.create(key, bytes))
+    }
+
+    fn get(&self, key: &str) -> io::Result<Bytes> {
+        self.read(|objects| objects.get(key))
+    }
+
+    fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.read(|objects| objects.get_range(key, range))
+    }
+
+    fn size(&self, key: &str) -> io::Result<u64> {
+        self.read(|objects| objects.size(key))
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
+        let objects = self.objects.list(folder)?;
+        self.check().map(|()| objects)
+    }
+
+    fn delete(&self, key: &str) -> io::Result<()> {
+        self.write(|objects| objects.delete(key))
+    }
+
+    fn is_simulated(&self) -> bool {
+        self.objects.is_simulated()
+    }
+}
+
+/// Objects that each end with their proof, which callers never see.
+struct Private {
+    store: VenueStore,
+    /// What every key begins with in the store.
+    folder: String,
+}
+
+impl Private {
+    fn name(&self, key: &str) -> String {
+        format!("{}{key}", self.folder)
+    }
+
+    fn with_proof(&self, key: &str, bytes: &[u8]) -> Bytes {
+        [bytes, &self.store.prove(&self.name(key), bytes)].concat().into()
+    }
+}
+
+fn without_proof(size: u64) -> u64 {
+    size.saturating_sub(size_of::<Proof>() as u64)
+}
+
+impl Store for Private {
+    fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        self.store.put(&self.name(key), self.with_proof(key, &bytes))
+    }
+
+    fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool> {
+        self.store.create(&self.name(key), self.with_proof(key, &bytes))
+    }
+
+    fn get(&self, key: &str) -> io::Result<Bytes> {
+        let name = self.name(key);
+        let mut bytes = self.store.get(&name)?;
+        let proof = bytes.split_off(without_proof(bytes.len() as u64) as usize);
+        // Another venue's object is not damage to be mended, but a sign of the wrong store.
+        self.store.verify(&name, &bytes, &proof).or_else(|damage| self.store.check().and(Err(damage)))?;
+        Ok(bytes)
+    }
+
+    fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let bytes = self.get(key)?;
+        let part = bytes.get(range.start as usize..range.end as usize).ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok(bytes.slice_ref(part))
+    }
+
+    fn size(&self, key: &str) -> io::Result<u64> {
+        self.store.size(&self.name(key)).map(without_proof)
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
+        let objects = self.store.list(self.name(folder).trim_end_matches('/'))?.into_iter();
+        let inside = |Object { key, size }| Object {
+            key: key[self.folder.len()..].to_owned(),
+            size: without_proof(size),
+        };
+        Ok(objects.map(inside).collect())
+    }
+
+    fn delete(&self, key: &str) -> io::Result<()> {
+        self.store.delete(&self.name(key))
+    }
+
+    fn is_simulated(&self) -> bool {
+        self.store.is_simulated()
+    }
+}
