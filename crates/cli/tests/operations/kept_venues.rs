@@ -1,17 +1,28 @@
-//! The folders of small venues that earlier builds wrote, kept in tests/golden. Every later build must open them all.
+//! The folders of small venues that earlier builds wrote, kept in tests/golden. Every later build must open them all,
+//! but for that of 0.2, which had no hash chain. That folder must be refused, and its chain must still be audited.
 
 use std::{fs, path::Path, process::Command};
 
+use keelhaul_audit::{Audit, Error, LedgerSource};
 use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
 use keelhaul_node::{LocalCluster, Options};
-use keelhaul_protocol::Role;
+use keelhaul_protocol::{
+    Role,
+    ledger::{Entry, Head, Reply, Request, Response},
+};
 use keelhaul_workload::conflict;
 use tempfile::TempDir;
 
-use crate::{broker::Connection, process::keelhaul, start, until};
+use crate::{
+    PROGRAM,
+    broker::Connection,
+    process::{failure, keelhaul},
+    start, until,
+};
 
 /// What `keelhaul export` gave before the venue was stopped.
 const EXPORTS: [&str; 4] = ["log", "results", "balances", "legs"];
+const VENUE_0_2: &str = "venue-0.2.0.tar.gz";
 
 fn tar(dir: &TempDir, mode: &str, archive: &Path, members: &[&str]) {
     assert!(
@@ -85,8 +96,9 @@ fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
         make(&folder.join(concat!("venue-", env!("CARGO_PKG_VERSION"), ".tar.gz")));
     }
     let files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
-    let archives: Vec<_> = files.filter(|path| path.extension().is_some_and(|end| end == "gz")).collect();
-    assert!(!archives.is_empty());
+    let archives: Vec<_> = files
+        .filter(|path| path.extension().is_some_and(|end| end == "gz") && !path.ends_with(VENUE_0_2))
+        .collect();
     for archive in archives {
         let [whole, ruined] = [(); 2].map(|()| TempDir::new().unwrap());
         tar(&whole, "-xzf", &archive, &[]);
@@ -104,4 +116,59 @@ fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
         keelhaul(&ruined, "recover --dir .");
         assert_resumes(&ruined);
     }
+}
+
+#[test]
+fn the_folders_of_0_2_are_refused_and_left_as_they_are() {
+    let [old, new] = [(); 2].map(|()| TempDir::new().unwrap());
+    let archive = keelhaul_golden::folder().join(VENUE_0_2);
+    tar(&old, "-xzf", &archive, &[]);
+    let assert_refuses = |command: &mut Command| {
+        let said = failure(command.current_dir(&old));
+        assert!(said.contains("was written by a release of Keelhaul whose format"), "{said}");
+    };
+    for command in ["up", "recover"] {
+        assert_refuses(Command::new(PROGRAM).args([command, "--dir", "."]));
+    }
+    drop(start(&new, Options::default()));
+    for name in ["sequencer-0", "archive-0", "ledger-0"] {
+        let (config, data) = (new.path().join(format!("config/{name}.toml")), format!("data/{name}"));
+        assert_refuses(Command::new(PROGRAM).args(["node", "--data-dir", &data, "--config"]).arg(config));
+    }
+    let mut compare = Command::new("tar");
+    let differences = compare.arg("-dzf").arg(archive).current_dir(&old).output().unwrap().stdout;
+    let differences = String::from_utf8(differences).unwrap();
+    assert!(
+        !differences.contains("Contents differ") && !differences.contains("Size differs"),
+        "{differences}"
+    );
+}
+
+/// A base ledger on which these entries are all final.
+struct KeptChain(Vec<Entry>);
+
+impl LedgerSource for KeptChain {
+    fn ask(&mut self, request: Request) -> Result<Response, Error> {
+        let finalized = self.0.last().unwrap().link();
+        let reply = match request {
+            Request::Entries { from, limit, .. } => {
+                let entries = self.0.iter().filter(|entry| entry.height >= from);
+                Reply::Entries(entries.take(limit as usize).cloned().collect())
+            }
+            _ => Reply::Head,
+        };
+        Ok(Response { head: Head { finalized, slot: finalized.slot, ..Head::default() }, reply })
+    }
+}
+
+/// The entries are those that 0.2's ledger served for its kept venue, and the root is what its own audit found.
+#[test]
+fn the_chain_that_0_2_made_is_audited() {
+    let lines = fs::read_to_string(keelhaul_golden::folder().join("chain-0.2.0.jsonl")).unwrap();
+    let mut chain = KeptChain(lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect());
+    let mut audit = Audit::start(&mut chain).unwrap();
+    while audit.step().unwrap().is_some() {}
+    let summary = audit.summary();
+    assert_eq!((summary.batches, summary.transactions), (334, 1_000));
+    assert_eq!(summary.root, "90564d4e1640111fa353212e55057f619e8775bc3b3d8d313ee3067683850349");
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash, Shard,
+    chain::{ChainHash, Link},
     history::{ExecutedBundle, Particulars, Statement, StatementQuery},
     log::{Command, LogIndex, Request, StreamId},
     settlement::{BatchNumber, Header},
@@ -21,6 +22,8 @@ use crate::{
 pub struct Block {
     /// Its place in the log.
     pub index: LogIndex,
+    /// Its place in the hash chain.
+    pub link: Link,
     /// The entry.
     pub command: Command,
     /// One for each transaction that was sequenced.
@@ -51,7 +54,7 @@ impl Block {
     }
 }
 
-/// A point in the log, in all three of its measures.
+/// A point in the log, in all three of its measures, and the history that leads there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
     /// Entries so far.
@@ -60,6 +63,8 @@ pub struct Position {
     pub seq: Seq,
     /// Batches sealed so far.
     pub batch: BatchNumber,
+    /// The hash of the log so far.
+    pub hash: ChainHash,
 }
 
 /// A stretch of the log's effect on one shard. It ends at the first seal that makes a batch, if not sooner.

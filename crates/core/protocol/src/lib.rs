@@ -5,6 +5,7 @@
 //! reordered, so whoever needs an answer asks again.
 
 pub mod archive;
+pub mod chain;
 pub mod history;
 pub mod keys;
 pub mod ledger;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash, NodeId, Time, Timestamp,
+    chain::Link,
     keys::{HaltOrder, KeyGrant, KeyProof},
     settlement::BatchNumber,
 };
@@ -24,6 +25,15 @@ impl LogIndex {
 }
 
 /// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    /// Its place in the hash chain. An entry that consensus made for itself has none, and leaves the hash as it is.
+    pub link: Option<Link>,
+    /// What it says.
+    pub command: Command,
+}
+
+/// What an entry of the log says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// A no-op that consensus needed for itself.
@@ -226,7 +236,7 @@ pub enum LogMessage {
         /// The index of the first.
         first: LogIndex,
         /// The entries.
-        commands: Vec<Command>,
+        entries: Vec<LogEntry>,
     },
     /// From the leader to a subscriber: entries that are being replicated, and may never be committed.
     Tentative {
@@ -235,7 +245,7 @@ pub enum LogMessage {
         /// The index of the first.
         first: LogIndex,
         /// The entries.
-        commands: Vec<Command>,
+        entries: Vec<LogEntry>,
     },
     /// From the leader to a subscriber: tentative entries are committed now.
     Confirm {

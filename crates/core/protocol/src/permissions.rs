@@ -181,7 +181,7 @@ mod tests {
     #[test]
     fn only_a_sequencer_feeds_entries_and_a_halt_comes_from_a_poster_or_is_relayed() {
         assert_eq!(
-            senders(LogMessage::Entries { first: LogIndex(1), commands: vec![] }, Resolver),
+            senders(LogMessage::Entries { first: LogIndex(1), entries: vec![] }, Resolver),
             [Sequencer]
         );
         assert_eq!(

@@ -4,6 +4,7 @@ use keelhaul_clearing::{Detail, Outcome, Seq, Transaction, Write};
 use keelhaul_golden::Schema;
 use keelhaul_protocol::{
     Message,
+    chain::Link,
     log::Command,
     speculation::{Cell, Key, Trace},
 };
@@ -14,7 +15,7 @@ fn the_formats_are_pinned() {
         .with::<Transaction>("a transaction")
         .with::<Outcome>("a result")
         .assert_pinned("transactions");
-    Schema::default().with::<Command>("an entry of the log").assert_pinned("log");
+    Schema::default().with::<(Link, Command)>("an entry of the log").assert_pinned("log");
     Schema::default().with::<Write>("a write").with::<(u32, Detail)>("a detail").assert_pinned("blocks");
     Schema::default()
         .with::<Message>("a message")

@@ -16,6 +16,7 @@ use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Hash, Timestamp,
     archive::Position,
+    chain::{Fork, Link},
     keys::KeyGrant,
     log::{Bundle, Command, KeyChange, LogIndex, Request, StreamId},
     results::Disposition,
@@ -81,14 +82,15 @@ pub struct Registry {
 }
 
 impl Registry {
-    /// Takes in the next entry of the log.
+    /// Takes in the next entry of the log, unless that follows another history.
     ///
     /// # Panics
     /// If it is not the next.
-    pub fn admit(&mut self, index: LogIndex, command: &Command) -> Admitted {
+    pub fn admit(&mut self, index: LogIndex, link: Link, command: &Command) -> Result<Admitted, Fork> {
         assert_eq!(index, self.position.index.next(), "the log is read in order, without gaps");
-        self.position.index = index;
-        match command {
+        self.position.hash.ensure_same(link.previous, self.position.index)?;
+        (self.position.index, self.position.hash) = (index, link.hash);
+        Ok(match command {
             Command::Bundle(bundle) => self.admit_bundle(index, bundle),
             Command::Seal if self.position.seq > self.sealed => {
                 self.sealed = self.position.seq;
@@ -101,7 +103,7 @@ impl Registry {
                 Admitted::Nothing
             }
             Command::Seal | Command::Nothing => Admitted::Nothing,
-        }
+        })
     }
 
     fn admit_bundle(&mut self, index: LogIndex, bundle: &Bundle) -> Admitted {

@@ -32,7 +32,7 @@ impl Venue {
             Bundle { channel, number: index.0, requests: vec![request], time: self.time, key_proofs };
         Authorizer::new(keys.into()).authorize(&mut bundle, &submitters, &self.registry);
         assert_eq!(bundle.key_proofs, [], "a proof would reach the archives");
-        self.registry.admit(index.next(), &Command::Bundle(bundle))
+        self.registry.admit(index.next(), Default::default(), &Command::Bundle(bundle)).unwrap()
             != Admitted::Bundle(vec![Disposition::Unauthorized])
     }
 }

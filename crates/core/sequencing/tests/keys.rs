@@ -29,7 +29,7 @@ fn apply<const N: usize>(changes: [(u8, u8, Option<BrokerId>); N]) -> Vec<Dispos
         time: Default::default(),
         key_proofs: Vec::new(),
     };
-    match Registry::default().admit(LogIndex(1), &Command::Bundle(bundle)) {
+    match Registry::default().admit(LogIndex(1), Default::default(), &Command::Bundle(bundle)).unwrap() {
         Admitted::Bundle(dispositions) => dispositions,
         other => panic!("a new channel's first bundle gave {other:?}"),
     }

@@ -10,7 +10,7 @@ use keelhaul_protocol::{
 use keelhaul_sequencing::{Admitted, Registry, STREAMS_PER_BROKER_MAX, TEMPORARY_STREAMS_PER_BROKER_MAX};
 
 fn admit(registry: &mut Registry, command: &Command) -> Admitted {
-    registry.admit(registry.position().index.next(), command)
+    registry.admit(registry.position().index.next(), Default::default(), command).unwrap()
 }
 
 fn submit(registry: &mut Registry, broker: u16, first: u64, count: usize) -> Disposition {

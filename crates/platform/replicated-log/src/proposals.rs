@@ -52,11 +52,15 @@ impl Proposals {
     /// Queues an entry however much is waiting, and says which index it will have.
     pub fn enqueue(&mut self, member: &Member, data: Bytes) -> u64 {
         assert!(member.is_leader(), "only a leader gives out indexes");
-        let index = member.raft.raft_log.last_index() + self.queued.len() as u64 + 1;
+        let index = self.next_index(member);
         self.uncommitted_bytes += weight(&data);
         self.uncommitted.push_back((index, data.clone()));
         self.queued.push(Entry { data, ..Entry::default() });
         index
+    }
+
+    pub fn next_index(&self, member: &Member) -> u64 {
+        member.raft.raft_log.last_index() + self.queued.len() as u64 + 1
     }
 
     /// The payloads of this leader's proposals from index `first` on. There are none if it no longer holds that one.

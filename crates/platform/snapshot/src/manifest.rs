@@ -5,6 +5,8 @@ use std::io;
 use bytes::Bytes;
 use keelhaul_protocol::{
     Hash,
+    archive::Position,
+    chain::ChainHash,
     log::LogIndex,
     settlement::{BatchNumber, Header},
     text,
@@ -14,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::invalid;
 
 /// The version of the manifest's fields and of the parts' encoding.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// Manifests are grouped in folders of this many batches, which is 23 days. So a search lists one or two
 /// folders, however old the chain is.
 const BATCHES_PER_FOLDER: u64 = 1_000_000;
@@ -29,6 +31,8 @@ pub struct Manifest {
     pub header: Header,
     /// The entry of the log that sealed that batch.
     pub log_index: LogIndex,
+    /// The hash of the log up to that entry.
+    pub log_hash: ChainHash,
     /// The canonical size of all transactions up to there, from which archives reckon the backlog.
     pub total_bytes: u64,
     /// The parts that hold the catalog and the accounts.
@@ -49,13 +53,26 @@ pub struct Part {
 
 impl Manifest {
     /// The manifest of a snapshot that has no parts yet.
-    pub fn new(header: Header, log_index: LogIndex, total_bytes: u64) -> Self {
-        Self { version: VERSION, header, log_index, total_bytes, state: Vec::new(), registry: Vec::new() }
+    pub fn new(header: Header, log_index: LogIndex, log_hash: ChainHash, total_bytes: u64) -> Self {
+        Self {
+            version: VERSION,
+            header,
+            log_index,
+            log_hash,
+            total_bytes,
+            state: Vec::new(),
+            registry: Vec::new(),
+        }
     }
 
     /// The batch after which the snapshot was taken.
     pub fn batch(&self) -> BatchNumber {
         self.header.number
+    }
+
+    /// Where in the log it was taken.
+    pub fn position(&self) -> Position {
+        Position { index: self.log_index, seq: self.header.last, batch: self.batch(), hash: self.log_hash }
     }
 
     /// Its JSON.

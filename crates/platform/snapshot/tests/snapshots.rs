@@ -22,7 +22,7 @@ fn write(store: &SharedStore, batch: u64, chunks: &[Chunk]) -> Manifest {
         transactions_hash: [4; 32],
         results_hash: [5; 32],
     };
-    let mut writer = Writer::new(Manifest::new(header, LogIndex(7), 8));
+    let mut writer = Writer::new(Manifest::new(header, LogIndex(7), Default::default(), 8));
     chunks.iter().for_each(|chunk| writer.push(&**store, chunk).unwrap());
     writer.finish(&**store).unwrap()
 }

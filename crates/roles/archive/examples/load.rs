@@ -83,7 +83,14 @@ struct Log {
 impl Log {
     fn block(&mut self, command: Command, outcomes: Packed<Outcome>, writes: Packed<Write>) -> Block {
         self.length += 1;
-        Block { index: LogIndex(self.length), command, outcomes, particulars: Default::default(), writes }
+        Block {
+            index: LogIndex(self.length),
+            link: Default::default(),
+            command,
+            outcomes,
+            particulars: Default::default(),
+            writes,
+        }
     }
 
     fn set_up(&mut self) -> Block {

@@ -9,6 +9,7 @@ use keelhaul_clearing::{Packed, Seq, Shard, Write};
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     archive::{ArchiveFile, Position},
+    chain::Link,
     log::{Command, LogIndex},
     settlement::{BatchNumber, Header},
 };
@@ -169,7 +170,7 @@ impl Salvage {
     pub fn read_log(
         &mut self,
         after: LogIndex,
-        mut visit: impl FnMut(&str, LogIndex, Command),
+        mut visit: impl FnMut(&str, LogIndex, Link, Command),
     ) -> io::Result<()> {
         let (mut segment, mut last) = (after, after);
         loop {
@@ -180,7 +181,7 @@ impl Salvage {
                     match postcard::from_bytes::<HistoryRecord>(value) {
                         Ok(record) if record.end.index == last.next() => {
                             last = record.end.index;
-                            visit(source, last, record.command);
+                            visit(source, last, record.link(), record.command);
                         }
                         // This is the footer.
                         _ => break 'file,

@@ -57,10 +57,12 @@ impl Upload {
             None => {
                 let last = self.last_snapshot()?;
                 if !self.is_due(last.as_ref()) {
-                    return Ok(Step::NotDue(last.as_ref().map(position_of).unwrap_or_default()));
+                    return Ok(Step::NotDue(
+                        last.as_ref().map(snapshot::Manifest::position).unwrap_or_default(),
+                    ));
                 }
-                let index = self.checkpoint.position.index;
-                Writer::new(snapshot::Manifest::new(batch.header, index, batch.total_bytes))
+                let Position { index, hash, .. } = self.checkpoint.position;
+                Writer::new(snapshot::Manifest::new(batch.header, index, hash, batch.total_bytes))
             }
         };
         for chunk in self.checkpoint.chunks.iter().skip(self.chunks_done).take(CHUNKS_PER_JOB) {
@@ -98,7 +100,8 @@ impl Upload {
     }
 
     fn is_due(&self, last: Option<&snapshot::Manifest>) -> bool {
-        let (position, before) = (self.checkpoint.position, last.map(position_of).unwrap_or_default());
+        let (position, before) =
+            (self.checkpoint.position, last.map(snapshot::Manifest::position).unwrap_or_default());
         let total_bytes = self.checkpoint.batch.map_or(0, |batch| batch.total_bytes);
         let bytes_since = total_bytes.saturating_sub(last.map_or(0, |last| last.total_bytes));
         let interval_bytes = self.checkpoint.state().end * self.intervals;
@@ -108,10 +111,6 @@ impl Upload {
             || position.index.0.saturating_sub(before.index.0) >= INTERVAL_ENTRIES * self.intervals
             || position.batch.0 - before.batch.0 >= INTERVAL_BATCHES * self.intervals
     }
-}
-
-fn position_of(snapshot: &snapshot::Manifest) -> Position {
-    Position { index: snapshot.log_index, seq: snapshot.header.last, batch: snapshot.batch() }
 }
 
 /// Looks at each new checkpoint, and uploads it if a snapshot is due. No failure of the store stops the archive.
@@ -158,7 +157,7 @@ impl SnapshotUploader {
             Some(Ok(Step::Stored(manifest))) => {
                 let bytes: u64 = manifest.state.iter().chain(&manifest.registry).map(|part| part.bytes).sum();
                 tracing::info!(batch = manifest.batch().0, bytes, "stored a snapshot");
-                self.newest = position_of(&manifest);
+                self.newest = snapshot::Manifest::position(&manifest);
                 self.stored_count += 1;
                 self.backoff.reset();
             }

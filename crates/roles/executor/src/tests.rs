@@ -193,7 +193,8 @@ fn source_of_reload(live: &[u16], stuck: &[(u16, u32)]) -> Option<u16> {
     let nodes = vec![EXECUTOR, archive(0), archive(1), archive(2)];
     let mut executor = Executor::new(EXECUTOR, &Topology { nodes, shards: 1, ..Topology::default() });
     let io = &mut TestIo::default();
-    let position = Position { index: LogIndex(90), seq: Seq(900), batch: BatchNumber(9) };
+    let position =
+        Position { index: LogIndex(90), seq: Seq(900), batch: BatchNumber(9), ..Position::default() };
     let page =
         CheckpointPage { position, page: 0, last: true, writes: Packed::default(), registry: Vec::new() };
     executor.receive(ARCHIVE, ArchiveMessage::Checkpoint(Shard::WHOLE, page).into(), io).unwrap();

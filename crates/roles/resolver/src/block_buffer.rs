@@ -190,7 +190,14 @@ mod tests {
         for index in (1..=11).map(LogIndex) {
             let (outcomes, particulars) = Default::default();
             buffer.push(
-                Block { index, command: Command::Seal, outcomes, particulars, writes: writes.clone() },
+                Block {
+                    index,
+                    link: Default::default(),
+                    command: Command::Seal,
+                    outcomes,
+                    particulars,
+                    writes: writes.clone(),
+                },
                 Time::ZERO,
             );
         }

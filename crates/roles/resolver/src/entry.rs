@@ -2,11 +2,15 @@
 
 use keelhaul_clearing::Seq;
 use keelhaul_engine::Executed;
-use keelhaul_protocol::log::{Command, LogIndex};
+use keelhaul_protocol::{
+    chain::{Fork, Link},
+    log::{Command, LogIndex},
+};
 use keelhaul_sequencing::{Admitted, Registry};
 
 pub(crate) struct Entry {
     pub index: LogIndex,
+    pub link: Link,
     pub command: Command,
     pub admitted: Admitted,
     /// The last sequence number given out, this entry's included.
@@ -19,10 +23,15 @@ pub(crate) struct Entry {
 
 impl Entry {
     /// Gives the registry its next entry, which numbers the transactions that are new.
-    pub fn admit(registry: &mut Registry, index: LogIndex, command: Command) -> Self {
+    pub fn admit(
+        registry: &mut Registry,
+        index: LogIndex,
+        link: Link,
+        command: Command,
+    ) -> Result<Self, Fork> {
         let before = registry.position().seq;
-        let admitted = registry.admit(index, &command);
+        let admitted = registry.admit(index, link, &command)?;
         let last = registry.position().seq;
-        Self { index, command, admitted, last, length: (last.0 - before.0) as usize, fetched: None }
+        Ok(Self { index, link, command, admitted, last, length: (last.0 - before.0) as usize, fetched: None })
     }
 }

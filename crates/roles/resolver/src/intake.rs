@@ -9,8 +9,9 @@ use std::collections::VecDeque;
 use keelhaul_engine::{Job, WAVE_MAX};
 use keelhaul_protocol::{
     Time,
+    chain::{Fork, Link},
     keys::Keyring,
-    log::{Command, LogIndex, Request},
+    log::{Command, LogEntry, LogIndex, Request},
     timing::LogLimiter,
 };
 use keelhaul_sequencing::{Authorizer, Registry, Submitter};
@@ -31,10 +32,13 @@ pub(crate) struct Intake {
     /// The total weight of both lists.
     weight: usize,
     key_check: KeyCheck,
+    /// Where the log turned out not to continue this resolver's history. Nothing beyond that is admitted.
+    pub fork: Option<Fork>,
 }
 
 struct Waiting {
     index: LogIndex,
+    link: Option<Link>,
     command: Command,
     /// How much work it is: 1 for each transaction, and [`REQUEST_WEIGHT`] for each request.
     weight: usize,
@@ -52,15 +56,15 @@ impl Intake {
     pub fn new(initial_keys: Keyring) -> Self {
         let authorizer = Authorizer::new(initial_keys);
         let key_check = KeyCheck { authorizer, requests_unauthorized: 0, log: LogLimiter::default() };
-        Self { received: VecDeque::new(), examined: Vec::new(), weight: 0, key_check }
+        Self { received: VecDeque::new(), examined: Vec::new(), weight: 0, key_check, fork: None }
     }
 
     /// Takes entries that follow [`Self::last`].
-    pub fn push(&mut self, entries: Vec<(LogIndex, Command)>) {
-        for (index, command) in entries {
+    pub fn push(&mut self, entries: Vec<(LogIndex, LogEntry)>) {
+        for (index, LogEntry { link, command }) in entries {
             let (weight, submitters) = (weight(&command), vec![Submitter::Nobody; requests(&command).len()]);
             self.weight += weight;
-            self.received.push_back(Waiting { index, command, weight, submitters });
+            self.received.push_back(Waiting { index, link, command, weight, submitters });
         }
     }
 
@@ -93,14 +97,19 @@ impl Intake {
     ) -> Vec<Job<'a>> {
         let mut jobs: Vec<Job> = Vec::new();
         let (examined, key_check) = (std::mem::take(&mut self.examined), &mut self.key_check);
+        let fork = &mut self.fork;
         if !examined.is_empty() {
             self.weight -= examined.iter().map(|entry| entry.weight).sum::<usize>();
             jobs.push(Box::new(move || {
-                for Waiting { index, command, submitters, .. } in examined {
+                for Waiting { index, link, command, submitters, .. } in examined {
                     // A block may have brought the entry meanwhile.
                     if index == registry.position().index.next() {
                         let command = key_check.authorize(command, &submitters, registry, now);
-                        admitted.push(Entry::admit(registry, index, command));
+                        let link = link.unwrap_or(Link::unchanged(registry.position().hash));
+                        match Entry::admit(registry, index, link, command) {
+                            Ok(entry) => admitted.push(entry),
+                            Err(found) => *fork = Some(found),
+                        }
                     }
                 }
             }));

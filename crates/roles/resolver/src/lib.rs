@@ -190,7 +190,7 @@ impl Resolver {
         }
     }
 
-    fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, now: Time) {
+    fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, now: Time) -> Result<(), Fatal> {
         match message {
             ArchiveMessage::Status(holding) => self.block_fetcher.on_archive_status(from, holding, now),
             ArchiveMessage::Checkpoint(shard, page) => self.on_page(from, shard, &page, now),
@@ -205,10 +205,15 @@ impl Resolver {
             }
             ArchiveMessage::Blocks(blocks) => {
                 self.block_fetcher.on_blocks();
-                blocks.into_iter().for_each(|block| self.pipeline.push_block(Arc::unwrap_or_clone(block)));
+                for block in blocks {
+                    self.pipeline
+                        .push_block(Arc::unwrap_or_clone(block))
+                        .map_err(|fork| fork.met_in(from))?;
+                }
             }
             _ => {}
         }
+        Ok(())
     }
 
     fn on_speculation(&mut self, from: NodeId, message: SpeculationMessage, io: &mut dyn Io) {
@@ -276,7 +281,7 @@ impl Node for Resolver {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Log(message) => self.on_log(from, message, io.now()),
-            Message::Archive(message) => self.on_archive(from, message, io.now()),
+            Message::Archive(message) => self.on_archive(from, message, io.now())?,
             Message::Speculation(message) => self.on_speculation(from, message, io),
             Message::Results(message) => self.on_gateway(from, message, io),
             _ => {}
@@ -285,6 +290,9 @@ impl Node for Resolver {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        if let Some(fork) = self.intake.fork {
+            return Err(fork.met_in("the sequencers' log"));
+        }
         Ok(match &mut self.readiness {
             Readiness::Loading(loader)
                 if loader.has_stalled(io.now()) && self.pipeline.finished() > LogIndex(0) =>

@@ -13,6 +13,7 @@ use keelhaul_engine::{Engine, Executed, Job, WAVE_MAX};
 use keelhaul_protocol::{
     Time,
     archive::Block,
+    chain::Fork,
     history::Particulars,
     log::{Command, LogIndex},
     results::BundleResult,
@@ -109,16 +110,18 @@ impl Pipeline {
     }
 
     /// Takes a block that another node has made. It may bring its entry with it, if that comes next.
-    pub fn push_block(&mut self, block: Block) {
+    pub fn push_block(&mut self, block: Block) -> Result<(), Fork> {
         if block.index == self.taken().next() {
-            self.entries.push_back(Entry::admit(&mut self.registry, block.index, block.command));
+            self.entries.push_back(Entry::admit(&mut self.registry, block.index, block.link, block.command)?);
         }
         let place = block.index.0.checked_sub(self.finished.next().0);
         if let Some(entry) = place.and_then(|place| self.entries.get_mut(place as usize)) {
+            entry.link.hash.ensure_same(block.link.hash, block.index)?;
             let Block { outcomes, particulars, writes, .. } = block;
             entry.fetched =
                 Some(Executed { outcomes, details: particulars.details, writes, ..Executed::default() });
         }
+        Ok(())
     }
 
     /// A transaction that is sequenced and not yet executed. All entries up to its own are decoded, if they were not.
@@ -246,7 +249,7 @@ impl Pipeline {
             };
         let particulars = Particulars { date: self.date, details };
         self.date = new_date.unwrap_or(self.date);
-        let Entry { index, command, admitted, last, .. } = self.entries.pop_front()?;
+        let Entry { index, link, command, admitted, last, .. } = self.entries.pop_front()?;
         self.finished = index;
         self.decoded = self.decoded.max(index);
         let answer = match (&command, admitted) {
@@ -265,7 +268,7 @@ impl Pipeline {
             }
             _ => None,
         };
-        Some((Block { index, command, outcomes, particulars, writes }, answer))
+        Some((Block { index, link, command, outcomes, particulars, writes }, answer))
     }
 }
 

@@ -12,7 +12,7 @@ use std::{
 
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Topology,
-    log::{Command, LogIndex, LogMessage, SequencerStatus},
+    log::{Command, LogEntry, LogIndex, LogMessage, SequencerStatus},
     timing::{
         FAILOVER_MAX, LOG_HEDGE_DELAY, LOG_SUBSCRIPTION_PERIOD, LOG_SUBSCRIPTION_TIMEOUT, SEQUENCER_TIMEOUT,
     },
@@ -57,7 +57,7 @@ impl Source {
 #[derive(Default)]
 struct Tentative {
     term: u64,
-    entries: VecDeque<(LogIndex, Command)>,
+    entries: VecDeque<(LogIndex, LogEntry)>,
 }
 
 pub(crate) struct Subscription {
@@ -101,7 +101,7 @@ impl Subscription {
     /// The entries after `have` that are likely to be committed next. Nothing may be decided by them.
     pub fn tentative(&self, have: LogIndex) -> impl Iterator<Item = (LogIndex, &Command)> + Clone {
         let taken = self.tentative.entries.partition_point(|&(index, _)| index <= have);
-        self.tentative.entries.range(taken..).map(|(index, command)| (*index, command))
+        self.tentative.entries.range(taken..).map(|(index, entry)| (*index, &entry.command))
     }
 
     pub fn on_status(&mut self, from: NodeId, status: &SequencerStatus, now: Time) {
@@ -127,11 +127,11 @@ impl Subscription {
         push: LogMessage,
         have: LogIndex,
         now: Time,
-    ) -> Vec<(LogIndex, Command)> {
+    ) -> Vec<(LogIndex, LogEntry)> {
         let entries = match push {
-            LogMessage::Entries { first, commands } => following(first, commands, have),
-            LogMessage::Tentative { term, first, commands } => {
-                self.hold(term, first, commands, have).map(|()| Vec::new())
+            LogMessage::Entries { first, entries } => following(first, entries, have),
+            LogMessage::Tentative { term, first, entries } => {
+                self.hold(term, first, entries, have).map(|()| Vec::new())
             }
             LogMessage::Confirm { term, through } => self.confirm(term, through, have),
             _ => return Vec::new(),
@@ -193,18 +193,18 @@ impl Subscription {
     }
 
     /// `None` if there is a gap before them.
-    fn hold(&mut self, term: u64, first: LogIndex, commands: Vec<Command>, have: LogIndex) -> Option<()> {
+    fn hold(&mut self, term: u64, first: LogIndex, entries: Vec<LogEntry>, have: LogIndex) -> Option<()> {
         if term != self.tentative.term {
             self.tentative = Tentative { term, entries: VecDeque::new() };
         }
         let end = self.trim(have);
-        let new = following(first, commands, end)?;
+        let new = following(first, entries, end)?;
         self.tentative.entries.extend(new);
         Some(())
     }
 
     /// `None` if not all of the confirmed entries are here.
-    fn confirm(&mut self, term: u64, through: LogIndex, have: LogIndex) -> Option<Vec<(LogIndex, Command)>> {
+    fn confirm(&mut self, term: u64, through: LogIndex, have: LogIndex) -> Option<Vec<(LogIndex, LogEntry)>> {
         if through <= have {
             return Some(Vec::new());
         }
@@ -228,7 +228,7 @@ impl Subscription {
 }
 
 /// Those of the entries that come after `have`, with their indexes, or `None` if there is a gap before them.
-fn following(first: LogIndex, commands: Vec<Command>, have: LogIndex) -> Option<Vec<(LogIndex, Command)>> {
-    let numbered = (first.0..).map(LogIndex).zip(commands);
+fn following(first: LogIndex, entries: Vec<LogEntry>, have: LogIndex) -> Option<Vec<(LogIndex, LogEntry)>> {
+    let numbered = (first.0..).map(LogIndex).zip(entries);
     (first <= have.next()).then(|| numbered.filter(|&(index, _)| index > have).collect())
 }

@@ -10,9 +10,12 @@ use std::{
 
 use keelhaul_protocol::{
     Io, NodeId, Time, Timestamp,
+    chain::{ChainHash, ChainKey},
     log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal},
 };
 use keelhaul_replicated_log::Replica;
+
+use crate::payload;
 
 /// What the leader knows of one gateway's current channel.
 struct OpenChannel {
@@ -57,8 +60,23 @@ impl OpenChannel {
     }
 }
 
+/// The end of the hash chain, to which the leader links each entry that it appends.
+pub struct ChainEnd {
+    pub key: ChainKey,
+    pub hash: ChainHash,
+}
+
+impl ChainEnd {
+    /// Appends a command, unless the replica's queue is full.
+    pub fn append(&mut self, command: &Command, replica: &mut Replica) -> Option<LogIndex> {
+        let (link, payload) = payload::encode_next(&self.key, self.hash, replica.next_index(), command);
+        replica.propose(payload).inspect(|_| self.hash = link.hash)
+    }
+}
+
 pub struct Leadership {
     term: u64,
+    pub chain: ChainEnd,
     batch_period: Duration,
     seal_at: Time,
     /// Whether a bundle may follow the last seal. A new leader does not know, so it assumes one does.
@@ -67,8 +85,8 @@ pub struct Leadership {
 }
 
 impl Leadership {
-    pub fn new(term: u64, now: Time, batch_period: Duration) -> Self {
-        Self { term, batch_period, seal_at: now, is_unsealed: true, channels: BTreeMap::new() }
+    pub fn new(term: u64, chain: ChainEnd, now: Time, batch_period: Duration) -> Self {
+        Self { term, chain, batch_period, seal_at: now, is_unsealed: true, channels: BTreeMap::new() }
     }
 
     pub fn term(&self) -> u64 {
@@ -101,7 +119,7 @@ impl Leadership {
             open.is_news_due |= open.committed.is_some_and(|news| number <= news.through);
             // After a gap, or when the queue is full, the gateway's timeout brings the bundle again.
             if number == open.next
-                && let Some(index) = append(&Command::Bundle(Bundle { time, ..bundle }), replica)
+                && let Some(index) = self.chain.append(&Command::Bundle(Bundle { time, ..bundle }), replica)
             {
                 open.next += 1;
                 open.uncommitted
@@ -115,7 +133,8 @@ impl Leadership {
 
     /// Ends the batch, if its period is over. A seal that finds the queue full is tried in the next turn.
     pub fn seal(&mut self, replica: &mut Replica, now: Time) {
-        if now >= self.seal_at && (!self.is_unsealed || append(&Command::Seal, replica).is_some()) {
+        if now >= self.seal_at && (!self.is_unsealed || self.chain.append(&Command::Seal, replica).is_some())
+        {
             self.is_unsealed = false;
             self.seal_at = now + self.batch_period;
         }
@@ -126,9 +145,4 @@ impl Leadership {
     pub fn acknowledge(&mut self, committed: LogIndex, io: &mut dyn Io) {
         self.channels.values_mut().for_each(|open| open.acknowledge(committed, io));
     }
-}
-
-/// Appends a command, unless the replica does not lead or its queue is full.
-pub fn append(command: &Command, replica: &mut Replica) -> Option<LogIndex> {
-    replica.propose(crate::payload::encode(command))
 }

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    chain::ChainKey,
     keys::HaltKeys,
     log::{Command, LogIndex, LogMessage, Proposal, SequencerStatus},
     timing::LogLimiter,
@@ -22,13 +23,18 @@ use keelhaul_protocol::{
 use keelhaul_replicated_log::Replica;
 pub use keelhaul_replicated_log::Settings;
 
-use crate::{clocks::Clocks, leadership::Leadership, subscribers::Subscribers};
+use crate::{
+    clocks::Clocks,
+    leadership::{ChainEnd, Leadership},
+    subscribers::Subscribers,
+};
 
 /// One of the nodes that keep the log.
 pub struct Sequencer {
     id: NodeId,
     topology: Topology,
     replica: Replica,
+    chain_key: ChainKey,
     halt_keys: HaltKeys,
     forged_halts: LogLimiter,
     /// Present while this node leads.
@@ -53,6 +59,7 @@ impl Sequencer {
         id: NodeId,
         topology: &Topology,
         settings: Settings,
+        venue: &str,
         halt_keys: impl Into<HaltKeys>,
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
@@ -60,6 +67,7 @@ impl Sequencer {
             id,
             topology: topology.clone(),
             replica: Replica::open(id, topology, settings, disk)?,
+            chain_key: ChainKey::of(venue),
             halt_keys: halt_keys.into(),
             forged_halts: LogLimiter::default(),
             leadership: None,
@@ -76,7 +84,7 @@ impl Sequencer {
     }
 
     fn on_log_message(&mut self, from: NodeId, message: LogMessage, io: &mut dyn Io) -> Result<(), Fatal> {
-        self.track_leadership(io.now());
+        self.track_leadership(io.now())?;
         match message {
             LogMessage::Propose(proposal) => self.on_proposal(from, proposal, io),
             LogMessage::ProposeHalt(order) if !self.halt_keys.has_signed(&order) => {
@@ -86,7 +94,11 @@ impl Sequencer {
             }
             LogMessage::ProposeHalt(order) => match self.relay_target(from) {
                 Some(leader) => io.send(leader, message.into()),
-                None => drop(leadership::append(&Command::Halt(order.batch), &mut self.replica)),
+                None => {
+                    if let Some(leadership) = &mut self.leadership {
+                        leadership.chain.append(&Command::Halt(order.batch), &mut self.replica);
+                    }
+                }
             },
             LogMessage::Committed(news) => io.send(news.channel.gateway, message.into()),
             LogMessage::Ping(sent) => io.send(from, LogMessage::Pong(sent, self.status()).into()),
@@ -131,15 +143,27 @@ impl Sequencer {
             archives.map(|id| self.released.get(&id).copied().unwrap_or_default()).collect();
         released.sort_unstable();
         let by_majority = released.get(released.len().saturating_sub(1) / 2);
-        by_majority.map_or(Ok(()), |&through| self.replica.prune(through))
+        // The last entry that has a link is kept, as the next leader goes on from its hash.
+        let Some((&through, (linked, _))) =
+            by_majority.zip(self.replica.last_proposed(self.replica.committed())?)
+        else {
+            return Ok(());
+        };
+        self.replica.prune(through.min(LogIndex(linked.0.saturating_sub(1))))
     }
 
-    /// A new leader takes proposals at once. They are committed together with its first entry.
-    fn track_leadership(&mut self, now: Time) {
+    /// A new leader takes proposals at once. They are committed together with its first entry. Only if the last
+    /// link in its log is damaged does it wait, for the repair.
+    fn track_leadership(&mut self, now: Time) -> Result<(), Fatal> {
         let term = (self.replica.leader() == Some(self.id)).then(|| self.replica.term());
-        if term != self.leadership.as_ref().map(Leadership::term) {
-            self.leadership = term.map(|term| Leadership::new(term, now, self.topology.batch_period()));
+        self.leadership.take_if(|leadership| Some(leadership.term()) != term);
+        if let (Some(term), None) = (term, &self.leadership)
+            && let Some(hash) = payload::hash_through(&mut self.replica, LogIndex(u64::MAX))?
+        {
+            let chain = ChainEnd { key: self.chain_key, hash };
+            self.leadership = Some(Leadership::new(term, chain, now, self.topology.batch_period()));
         }
+        Ok(())
     }
 
     fn status(&self) -> SequencerStatus {
@@ -194,7 +218,7 @@ impl Node for Sequencer {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        self.track_leadership(io.now());
+        self.track_leadership(io.now())?;
         if let Some(leadership) = &mut self.leadership {
             leadership.seal(&mut self.replica, io.now());
         }

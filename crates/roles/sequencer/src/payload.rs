@@ -1,18 +1,54 @@
-//! A command as an entry of the replicated log.
+//! An entry as the replicated log holds it: the two hashes of its link, and then its command.
 
 use bytes::Bytes;
-use keelhaul_protocol::{Fatal, log::Command};
+use keelhaul_protocol::{
+    Fatal,
+    chain::{ChainHash, ChainKey, Link},
+    log::{Command, LogEntry, LogIndex},
+};
+use keelhaul_replicated_log::Replica;
 
-/// A command's bytes in the log.
-pub fn encode(command: &Command) -> Bytes {
-    postcard::to_stdvec(command).expect("encoding into memory cannot fail").into()
+const LINK_BYTES: usize = size_of::<Link>();
+
+/// The bytes of an entry that has its link already, as one has that is taken from a block.
+pub fn encode(link: Link, command: &Command) -> Bytes {
+    encode_with(command, |_| link).1
 }
 
-/// The command in an entry. The entries that consensus makes for itself are empty.
-pub fn decode(payload: &[u8]) -> Result<Command, Fatal> {
+/// Links a new entry to the one before, and gives its bytes.
+pub(crate) fn encode_next(
+    key: &ChainKey,
+    previous: ChainHash,
+    index: LogIndex,
+    command: &Command,
+) -> (Link, Bytes) {
+    encode_with(command, |encoded| key.link(previous, index, encoded))
+}
+
+fn encode_with(command: &Command, link_of: impl FnOnce(&[u8]) -> Link) -> (Link, Bytes) {
+    let mut bytes =
+        postcard::to_extend(command, vec![0; LINK_BYTES]).expect("encoding into memory cannot fail");
+    let link = link_of(&bytes[LINK_BYTES..]);
+    bytes[..LINK_BYTES].copy_from_slice([link.previous.0, link.hash.0].as_flattened());
+    (link, bytes.into())
+}
+
+/// Reads an entry. Those that consensus makes for itself are empty.
+pub fn decode(payload: &[u8]) -> Result<LogEntry, Fatal> {
     if payload.is_empty() {
-        return Ok(Command::Nothing);
+        return Ok(LogEntry { link: None, command: Command::Nothing });
     }
-    postcard::from_bytes(payload)
-        .map_err(|error| Fatal::other(format!("the log was written by another version of Keelhaul: {error}")))
+    let (link, command) = postcard::from_bytes(payload).map_err(|error| {
+        Fatal::other(format!("the log was written by another version of Keelhaul: {error}"))
+    })?;
+    Ok(LogEntry { link: Some(link), command })
+}
+
+/// The hash of a replica's log up to an entry, committed or not. It is unknown if the entry that says is pruned or damaged.
+pub(crate) fn hash_through(replica: &mut Replica, index: LogIndex) -> Result<Option<ChainHash>, Fatal> {
+    Ok(match replica.last_proposed(index)? {
+        Some((LogIndex(0), _)) => Some(ChainHash::default()),
+        Some((_, payload)) => decode(&payload)?.link.map(|link| link.hash),
+        None => None,
+    })
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use keelhaul_protocol::{
     Fatal, Io, NodeId, Time,
-    log::{Command, LogIndex, LogMessage},
+    log::{LogEntry, LogIndex, LogMessage},
     timing::LOG_SUBSCRIPTION_TIMEOUT,
 };
 use keelhaul_replicated_log::Replica;
@@ -102,29 +102,29 @@ impl Subscriber {
                 self.confirmed, self.pushed,
                 "tentative entries are confirmed before later ones are pushed"
             );
-            let commands = self.take(&replica.read(first, PUSH_BYTES_MAX)?)?;
+            let entries = self.take(&replica.read(first, PUSH_BYTES_MAX)?)?;
             self.confirmed = self.pushed;
             // There are none while the entry is damaged and being repaired.
-            if !commands.is_empty() {
-                io.send(id, LogMessage::Entries { first, commands }.into());
+            if !entries.is_empty() {
+                io.send(id, LogMessage::Entries { first, entries }.into());
                 return Ok(true);
             }
         } else if let Some(term) = replica.leading() {
-            let commands = self.take(&replica.read_proposed(first, PUSH_BYTES_MAX))?;
-            if !commands.is_empty() {
+            let entries = self.take(&replica.read_proposed(first, PUSH_BYTES_MAX))?;
+            if !entries.is_empty() {
                 self.term = term;
-                io.send(id, LogMessage::Tentative { term, first, commands }.into());
+                io.send(id, LogMessage::Tentative { term, first, entries }.into());
             }
         }
         Ok(false)
     }
 
     /// Decodes as many of the next entries as the window allows, and counts them as pushed.
-    fn take(&mut self, payloads: &[Bytes]) -> Result<Vec<Command>, Fatal> {
+    fn take(&mut self, payloads: &[Bytes]) -> Result<Vec<LogEntry>, Fatal> {
         let room = usize::try_from(self.limit.0 - self.pushed.0).unwrap_or(usize::MAX);
-        let commands =
+        let entries =
             payloads.iter().take(room).map(|payload| decode(payload)).collect::<Result<Vec<_>, _>>()?;
-        self.pushed.0 += commands.len() as u64;
-        Ok(commands)
+        self.pushed.0 += entries.len() as u64;
+        Ok(entries)
     }
 }

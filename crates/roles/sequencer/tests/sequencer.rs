@@ -38,7 +38,10 @@ impl Scene {
         let (mut world, heard) = (World::new(0), Rc::<RefCell<Vec<_>>>::default());
         for id in three(Role::Sequencer) {
             let disk = Box::new(SimulatedDisk::new());
-            world.start(id, Sequencer::new(id, &topology, Settings::default(), HALT_KEY, disk).unwrap());
+            world.start(
+                id,
+                Sequencer::new(id, &topology, Settings::default(), "venue", HALT_KEY, disk).unwrap(),
+            );
         }
         let record = heard.clone();
         world.set_filter(move |from, _, message| {
@@ -111,10 +114,10 @@ fn acknowledgements(heard: Vec<(NodeId, LogMessage)>) -> Vec<(NodeId, Committed)
 /// What was pushed, tentatively or not.
 fn entries(heard: Vec<(NodeId, LogMessage)>) -> Vec<Command> {
     let pushed = |(_, said)| match said {
-        LogMessage::Entries { commands, .. } | LogMessage::Tentative { commands, .. } => commands,
+        LogMessage::Entries { entries, .. } | LogMessage::Tentative { entries, .. } => entries,
         _ => Vec::new(),
     };
-    heard.into_iter().flat_map(pushed).collect()
+    heard.into_iter().flat_map(pushed).map(|entry| entry.command).collect()
 }
 
 /// The same, in a word for each entry.

@@ -136,7 +136,7 @@ impl Cluster {
                 );
             }
             Role::Sequencer => {
-                world.start(id, Sequencer::new(id, topology, scenario.sequencer, HALT_KEY, disk)?)
+                world.start(id, Sequencer::new(id, topology, scenario.sequencer, "venue", HALT_KEY, disk)?)
             }
             Role::Resolver => world.start(
                 id,

@@ -9,16 +9,16 @@ use keelhaul_protocol::{
     Hash, Message, NodeId,
     archive::{ArchiveMessage, Block},
     ledger::{Height, LedgerMessage},
-    log::{Command, LogIndex, LogMessage},
+    log::{LogEntry, LogIndex, LogMessage},
     settlement::BatchNumber,
 };
 use keelhaul_sim_world::{Delivery, World};
 
 #[derive(Default)]
 pub(crate) struct ForkDetector {
-    entries: BTreeMap<LogIndex, (NodeId, Command)>,
+    entries: BTreeMap<LogIndex, (NodeId, LogEntry)>,
     /// By term and index. They are held to the committed ones once a leader confirms them.
-    tentative: BTreeMap<(u64, LogIndex), (NodeId, Command)>,
+    tentative: BTreeMap<(u64, LogIndex), (NodeId, LogEntry)>,
     blocks: BTreeMap<LogIndex, (NodeId, Block)>,
     /// By batch and partition. The catalog has none.
     roots: BTreeMap<(BatchNumber, Option<u16>), (NodeId, Hash)>,
@@ -42,14 +42,14 @@ impl ForkDetector {
 
     fn hear(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {
         match message {
-            Message::Log(LogMessage::Entries { first, commands }) => {
-                let mut entries = (first.0..).map(LogIndex).zip(commands);
+            Message::Log(LogMessage::Entries { first, entries }) => {
+                let mut entries = (first.0..).map(LogIndex).zip(entries);
                 entries.try_for_each(|(index, entry)| {
                     agree(&mut self.entries, from, index, entry, Check::Durable)
                 })
             }
-            Message::Log(LogMessage::Tentative { term, first, commands }) => {
-                let mut entries = (first.0..).map(|index| (*term, LogIndex(index))).zip(commands);
+            Message::Log(LogMessage::Tentative { term, first, entries }) => {
+                let mut entries = (first.0..).map(|index| (*term, LogIndex(index))).zip(entries);
                 entries.try_for_each(|(place, entry)| {
                     agree(&mut self.tentative, from, place, entry, Check::Durable)
                 })

@@ -28,7 +28,7 @@ use crate::{
 };
 
 fn write_snapshot(store: &SharedStore, header: Header, writes: impl Iterator<Item = Write>) {
-    let mut writer = Writer::new(Manifest::new(header, LogIndex(0), 0));
+    let mut writer = Writer::new(Manifest::new(header, LogIndex(0), Default::default(), 0));
     writer.push(&**store, &Chunk::Catalog(writes.collect())).unwrap();
     writer.finish(&**store).unwrap();
 }

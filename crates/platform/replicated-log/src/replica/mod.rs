@@ -186,6 +186,24 @@ impl Replica {
         self.proposals.payloads_from(first.0).take_while(fits).cloned().collect()
     }
 
+    /// The index that the next proposal will have, if this replica leads.
+    pub fn next_index(&self) -> LogIndex {
+        LogIndex(self.proposals.next_index(&self.member))
+    }
+
+    /// The last saved entry up to `through` that is not one of consensus's own, whether or not it is committed. If the
+    /// log never had one, that is an empty entry 0. There is no answer if it is pruned or damaged.
+    pub fn last_proposed(&mut self, through: LogIndex) -> Result<Option<(LogIndex, Bytes)>, Fatal> {
+        let mut log = self.member.log_mut();
+        for index in (1..=through.0.min(log.last().index)).rev() {
+            match log.read(index, index, 0)?.pop() {
+                Some(entry) if entry.payload.is_empty() => {}
+                entry => return Ok(entry.map(|entry| (LogIndex(index), entry.payload))),
+            }
+        }
+        Ok(Some(Default::default()))
+    }
+
     /// The last entry that is gone.
     pub fn pruned(&self) -> LogIndex {
         LogIndex(self.member.log().pruned().index)

@@ -17,9 +17,9 @@ use crate::{
 };
 
 /// Raise it in each release that adds a message. docs/formats.md says what else such a release must keep to.
-const WIRE_VERSION: u32 = 3;
-/// A release works with the one before and the one after, so that nodes can be upgraded one at a time. But no release
-/// before this one pinned its formats.
+const WIRE_VERSION: u32 = 5;
+/// A release works with the one before and the one after, so that nodes can be upgraded one at a time. But 0.2, which
+/// spoke version 3 and accepted 4, has no hash chain. So it and this release refuse each other.
 const WIRE_VERSIONS_ACCEPTED: RangeInclusive<u32> = WIRE_VERSION..=WIRE_VERSION + 1;
 /// Room for the longest host name, and all that a stranger can make a node hold.
 const HANDSHAKE_BYTES_MAX: usize = 512;
@@ -92,7 +92,7 @@ impl Handshake {
         let Hello { version, from, address, .. } = hello;
         if !WIRE_VERSIONS_ACCEPTED.contains(version) {
             return Err(invalid(format!(
-                "{from} speaks version {version}, which is too far from {WIRE_VERSION}"
+                "{from} runs a release of Keelhaul that cannot work with this one: it speaks version {version}, not {WIRE_VERSION}"
             )));
         }
         if *from == self.ours.from || self.dialed.is_some_and(|dialed| dialed != *from) {

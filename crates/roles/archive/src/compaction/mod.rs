@@ -142,7 +142,14 @@ mod tests {
         let (outcomes, particulars) = Default::default();
         storage.append(
             files,
-            vec![Block { index, command: Command::Seal, outcomes, particulars, writes }],
+            vec![Block {
+                index,
+                link: Default::default(),
+                command: Command::Seal,
+                outcomes,
+                particulars,
+                writes,
+            }],
             Time::ZERO,
         )?;
         while storage.durable < index {

@@ -19,6 +19,7 @@ use std::{collections::VecDeque, io, time::Duration};
 use keelhaul_protocol::{
     Time,
     archive::{ArchiveFile, Block, Position},
+    chain::Fork,
     log::{Command, LogIndex},
     results::Disposition,
 };
@@ -120,7 +121,8 @@ impl Storage {
         let entries = files.intact(beyond(segment.history()), REPLAY_BYTES)?;
         // The changes come first, so that the history's footer is never read as an entry.
         for (change, entry) in records::decode(changes).zip(records::decode(entries)) {
-            let ends_segment = self.take(join(entry, change), now);
+            let ends_segment =
+                self.take(join(entry, change), now).map_err(|fork| fork.met_in("one of its files"))?;
             self.tail.assume_flushed();
             if ends_segment {
                 self.finish_segment(files, now)?;
@@ -169,7 +171,7 @@ impl Storage {
     /// Stores blocks, the first of which must be the next.
     pub fn append(&mut self, files: &mut Files, blocks: Vec<Block>, now: Time) -> io::Result<()> {
         for block in blocks {
-            if self.take(block, now) {
+            if self.take(block, now).map_err(|fork| fork.met_in("a block that it was sent"))? {
                 self.finish_segment(files, now)?;
             }
         }
@@ -177,16 +179,24 @@ impl Storage {
     }
 
     /// Adds a block to the tail, and says whether the segment ends with it.
-    fn take(&mut self, Block { index, command, outcomes, particulars, writes }: Block, now: Time) -> bool {
+    fn take(&mut self, block: Block, now: Time) -> Result<bool, Fork> {
+        let Block { index, link, command, outcomes, particulars, writes } = block;
         let before = self.position();
-        let admitted = self.registry.admit(index, &command);
+        let admitted = self.registry.admit(index, link, &command)?;
         let end = self.position();
         assert_eq!(end.seq.0 - before.seq.0, outcomes.len() as u64, "each transaction has one outcome");
         let dispositions =
             if let Admitted::Bundle(dispositions) = &admitted { &dispositions[..] } else { &[] };
         let sequenced = dispositions.iter().map(|one| matches!(one, Disposition::Sequenced { .. })).collect();
-        let entry =
-            HistoryRecord { end, time: self.registry.time(), command, sequenced, outcomes, particulars };
+        let entry = HistoryRecord {
+            end,
+            previous: link.previous,
+            time: self.registry.time(),
+            command,
+            sequenced,
+            outcomes,
+            particulars,
+        };
         let sealed = end.batch > before.batch;
         let (change, bytes_before) = (WritesRecord { end, sealed, writes }, self.tail.segment.block_bytes());
         self.tail.push(&entry, &change);
@@ -195,9 +205,9 @@ impl Storage {
         self.recent_bundles.push(&entry);
         self.batches.take(&entry, sealed, now);
         let segment = &self.tail.segment;
-        entry.command == Command::Seal
+        Ok(entry.command == Command::Seal
             && (segment.block_bytes() >= self.settings.segment_bytes
-                || end.batch.0 - segment.start.batch.0 >= self.settings.segment_batches)
+                || end.batch.0 - segment.start.batch.0 >= self.settings.segment_batches))
     }
 
     fn remember(&mut self, change: WritesRecord) {
@@ -258,6 +268,7 @@ pub(crate) fn join(entry: HistoryRecord, change: WritesRecord) -> Block {
     assert_eq!(entry.end, change.end, "the history and the writes keep in step");
     Block {
         index: entry.end.index,
+        link: entry.link(),
         command: entry.command,
         outcomes: entry.outcomes,
         particulars: entry.particulars,

@@ -11,6 +11,7 @@ use keelhaul_clearing::{Outcome, Packed, Seq, Transaction, Write};
 use keelhaul_protocol::{
     Time, Timestamp,
     archive::{ArchiveFile, Position},
+    chain::{ChainHash, Link},
     history::Particulars,
     log::{Command, LogIndex, Request, StreamId},
 };
@@ -38,6 +39,8 @@ const BUCKETS: usize = 64;
 pub(crate) struct HistoryRecord {
     /// The log's position after it.
     pub end: Position,
+    /// The log's hash before it.
+    pub previous: ChainHash,
     /// When it was sequenced.
     pub time: Timestamp,
     pub command: Command,
@@ -55,6 +58,11 @@ pub(crate) struct Submission<'a> {
 }
 
 impl HistoryRecord {
+    /// Its place in the hash chain.
+    pub fn link(&self) -> Link {
+        Link { previous: self.previous, hash: self.end.hash }
+    }
+
     /// The number of its first transaction, if it has any.
     pub fn first(&self) -> Seq {
         Seq(self.end.seq.0 + 1 - self.outcomes.len() as u64)

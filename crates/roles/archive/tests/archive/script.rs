@@ -8,6 +8,7 @@ use keelhaul_clearing::{
 use keelhaul_protocol::{
     Role,
     archive::{Block, Position, ShardRoots},
+    chain::ChainKey,
     log::{Bundle, Channel, Command, LogIndex, Request, StreamId},
     settlement::Header,
 };
@@ -65,7 +66,8 @@ impl Script {
                 3 if bundles > 0 => script.bundle(bundles - 1, &mut rng),
                 _ => script.bundle(bundles, &mut rng),
             };
-            let admitted = registry.admit(index, &command);
+            let link = ChainKey::of("venue").link(registry.position().hash, index, &seed.to_le_bytes());
+            let admitted = registry.admit(index, link, &command).unwrap();
             bundles += u64::from(matches!(admitted, Admitted::Bundle(_)));
             let opening = script.history.is_empty().then_some(&extra);
             let outcomes = script.record(&command, &admitted);
@@ -80,7 +82,14 @@ impl Script {
                 script.seal(ShardRoots { batch, shard: Shard::WHOLE, partitions, catalog });
             }
             script.positions.push(registry.position());
-            script.blocks.push(Block { index, command, outcomes, particulars: Default::default(), writes });
+            script.blocks.push(Block {
+                index,
+                link,
+                command,
+                outcomes,
+                particulars: Default::default(),
+                writes,
+            });
         }
         script
     }
@@ -163,7 +172,7 @@ impl Script {
     pub fn registry(&self, index: LogIndex) -> Registry {
         let mut registry = Registry::default();
         for block in &self.blocks[..index.0 as usize] {
-            registry.admit(block.index, &block.command);
+            registry.admit(block.index, block.link, &block.command).unwrap();
         }
         registry
     }

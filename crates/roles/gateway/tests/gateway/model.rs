@@ -94,7 +94,7 @@ impl Model {
     pub fn append(&mut self, command: &Command) {
         let index = self.registry.position().index.next();
         let (Admitted::Bundle(dispositions), Command::Bundle(bundle)) =
-            (self.registry.admit(index, command), command)
+            (self.registry.admit(index, Default::default(), command).unwrap(), command)
         else {
             return;
         };

@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     NodeId, Topology,
     archive::Block,
     keys::{KeyGrant, KeyProof},
-    log::{Bundle, Channel, Command, KeyChange, Request},
+    log::{Bundle, Channel, Command, KeyChange, LogEntry, Request},
 };
 
 use super::*;
@@ -40,10 +40,10 @@ impl Io for Gateway {
 }
 
 /// The entry with this index, which holds one request of the venue's.
-fn entry(index: u64, request: Request) -> Vec<(LogIndex, Command)> {
+fn entry(index: u64, request: Request) -> Vec<(LogIndex, LogEntry)> {
     let channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
     let bundle = Bundle::new(channel, index - 1, [(request, KeyProof::of("venue"))]);
-    vec![(LogIndex(index), Command::Bundle(bundle))]
+    vec![(LogIndex(index), LogEntry { link: None, command: Command::Bundle(bundle) })]
 }
 
 #[test]
@@ -68,7 +68,14 @@ fn a_key_is_revoked_while_a_planned_wave_waits_for_the_archives() {
     // No archive takes this block, so the resolver may execute nothing more.
     let writes = Packed::from_parts(0, vec![0; FULL_BYTES].into());
     let (outcomes, particulars) = Default::default();
-    let block = Block { index: LogIndex(1), command: Command::Seal, outcomes, particulars, writes };
+    let block = Block {
+        index: LogIndex(1),
+        link: Default::default(),
+        command: Command::Seal,
+        outcomes,
+        particulars,
+        writes,
+    };
     resolver.block_buffer.push(block, gateway.now);
     let executed = resolver.pipeline.executed();
 

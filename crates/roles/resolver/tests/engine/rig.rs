@@ -149,9 +149,10 @@ impl Rig {
     pub fn start(&mut self, id: NodeId) {
         let (topology, disk) = (&self.topology, Box::new(SimulatedDisk::new()));
         match id.role {
-            Role::Sequencer => self
-                .world
-                .start(id, Sequencer::new(id, topology, Default::default(), HaltKey([0; 32]), disk).unwrap()),
+            Role::Sequencer => self.world.start(
+                id,
+                Sequencer::new(id, topology, Default::default(), "venue", HaltKey([0; 32]), disk).unwrap(),
+            ),
             Role::Archive => {
                 self.world.start(
                     id,

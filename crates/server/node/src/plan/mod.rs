@@ -37,6 +37,8 @@ use rotation::{Rotation, Secrets};
 pub use rotation::{RotationStep, rotate};
 pub use tuning::Tuning;
 
+/// The plans of 0.2 named no format.
+const FORMAT: u32 = 3;
 /// The venue and this many brokers start with a key. More can be added while the cluster runs.
 const BROKERS_WITH_KEYS: u16 = 200;
 
@@ -78,6 +80,7 @@ pub struct Plan {
     dir: PathBuf,
     #[serde(skip)]
     pub(crate) faults: Faults,
+    format: u32,
     tls: bool,
     shards: Option<u16>,
     slot_ms: Option<u64>,
@@ -104,11 +107,19 @@ impl Plan {
         let path = dir.join("plan.json");
         let plan = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Self::blank(),
-            text => text.map_err(anyhow::Error::from).and_then(|text| {
-                serde_json::from_slice(&text).context("it is damaged, or a version before 0.3 wrote it")
-            }),
+            text => text.map_err(anyhow::Error::from).and_then(|text| Self::parse(&text)),
         };
         Ok(Self { dir: dir.to_owned(), ..plan.with_context(|| format!("cannot read {}", path.display()))? })
+    }
+
+    fn parse(text: &[u8]) -> anyhow::Result<Self> {
+        let json: serde_json::Value = serde_json::from_slice(text)?;
+        ensure!(
+            json["format"] == FORMAT,
+            "it was written by a release of Keelhaul whose format {} cannot read; run that release, or use a new folder",
+            env!("CARGO_PKG_VERSION")
+        );
+        Ok(serde_json::from_value(json)?)
     }
 
     fn blank() -> anyhow::Result<Self> {
@@ -116,6 +127,7 @@ impl Plan {
         Ok(Self {
             dir: PathBuf::new(),
             faults: Faults::default(),
+            format: FORMAT,
             tls: false,
             shards: None,
             slot_ms: None,

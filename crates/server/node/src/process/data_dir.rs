@@ -14,7 +14,7 @@ use crate::{Config, files::lock_folder};
 /// The stamp is an empty file whose name says it all, so that no torn write can leave it half made.
 const STAMP_PREFIX: &str = "owner.";
 /// Change it whenever the same log would give other files, as replicas repair each other byte for byte.
-const FORMAT: &str = ".format-2";
+const FORMAT: &str = ".format-3";
 
 pub struct DataDir {
     path: PathBuf,
@@ -40,8 +40,9 @@ impl DataDir {
             {
                 ensure!(
                     other.ends_with(FORMAT),
-                    "{} was written by a version with another format; run that version, or give this node an empty folder",
-                    path.display()
+                    "{} was written by a release of Keelhaul whose format {} cannot read; run that release, or give this node an empty folder",
+                    path.display(),
+                    env!("CARGO_PKG_VERSION")
                 );
                 bail!(
                     "{} belongs to another node or cluster, or predates a recovery ({other}, not {owner}); give this node an empty folder",

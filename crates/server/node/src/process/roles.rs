@@ -28,7 +28,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         Role::Sequencer => {
             let (settings, disk) = (config.settings()?, data.disk()?);
             let halt_keys = process.watcher.halt_keys()?;
-            process.host(move || Sequencer::new(id, &topology, settings, halt_keys, disk), no_api)
+            let venue = config.venue.clone();
+            process.host(move || Sequencer::new(id, &topology, settings, &venue, halt_keys, disk), no_api)
         }
         Role::Resolver => {
             let settings: keelhaul_resolver::Settings = config.settings()?;

@@ -12,7 +12,8 @@ use keelhaul_clearing::Seq;
 use keelhaul_disk::{Disk, OverlayDisk};
 use keelhaul_protocol::{
     archive::Position,
-    log::{Command, LogIndex, Request, StreamId},
+    chain::{ChainHash, Link},
+    log::{Command, LogEntry, LogIndex, Request, StreamId},
     settlement::BatchNumber,
 };
 use keelhaul_replicated_log::StoppedLog;
@@ -53,7 +54,7 @@ pub struct Rebuilt {
 /// The log from some entry on, as far as it is known.
 struct Log {
     after: LogIndex,
-    commands: Vec<Command>,
+    commands: Vec<(Link, Command)>,
     /// Each source that added to it, and the last entry that it added.
     sources: Vec<(String, LogIndex)>,
 }
@@ -63,12 +64,12 @@ impl Log {
         LogIndex(self.after.0 + self.commands.len() as u64)
     }
 
-    fn since(&self, after: LogIndex) -> &[Command] {
+    fn since(&self, after: LogIndex) -> &[(Link, Command)] {
         &self.commands[(after.0 - self.after.0) as usize..]
     }
 
-    fn push(&mut self, source: &str, command: Command) {
-        self.commands.push(command);
+    fn push(&mut self, source: &str, link: Link, command: Command) {
+        self.commands.push((link, command));
         self.sources.pop_if(|(last, _)| last == source);
         self.sources.push((source.to_owned(), self.end()));
     }
@@ -92,27 +93,20 @@ impl Log {
             }
             index.0 += u64::from(payloads.is_empty());
             for payload in payloads.iter().take((limit.0 - index.0) as usize) {
-                let command = payload::decode(payload)?;
+                let LogEntry { link, command } = payload::decode(payload)?;
+                let end = self.commands.last().map(|(link, _)| link.hash).unwrap_or_default();
                 match self.since(index).first() {
-                    None => self.push(name, command),
-                    Some(known) if is_same_entry(known, &command) => {}
-                    Some(_) => return Ok(Some("its log differs from the one that was executed")),
+                    None if link.is_none_or(|link| link.previous == end) => {
+                        self.push(name, link.unwrap_or(Link::unchanged(end)), command)
+                    }
+                    Some((known, _)) if known.hash == link.map_or(known.previous, |link| link.hash) => {}
+                    _ => return Ok(Some("its log differs from the one that was executed")),
                 }
                 index = index.next();
             }
         }
         Ok(None)
     }
-}
-
-/// Whether two sources have the same entry, although one may show it as it was after its keys were checked.
-fn is_same_entry(one: &Command, other: &Command) -> bool {
-    let (Command::Bundle(one) | Command::Recovered(one), Command::Bundle(other) | Command::Recovered(other)) =
-        (one, other)
-    else {
-        return one == other;
-    };
-    (one.channel, one.number, one.time) == (other.channel, other.number, other.time)
 }
 
 /// Writes an archive's files and a sequencer's to two empty disks.
@@ -144,8 +138,8 @@ pub fn rebuild(
         writeln!(account, "The log up to entry {} came from {source}.", last.0)?;
     }
     let mut commands = log.commands.split_off((start.index.0 - log.after.0) as usize);
-    authorize(&mut commands, archived_count, checkpoint.registry.clone(), &survivors.authorizer);
-    commands.iter().for_each(|command| note_streams(command, &mut streams));
+    authorize(&mut commands, archived_count, checkpoint.registry.clone(), &survivors.authorizer)?;
+    commands.iter().for_each(|(_, command)| note_streams(command, &mut streams));
 
     let registry = check_against_ledger(checkpoint.registry, &commands, &mut salvage, ledger, &mut account)?;
     ensure!(
@@ -155,18 +149,18 @@ pub fn rebuild(
         survivors.backup_end.seq.max(survivors.last_in_tables),
         registry.position().seq
     );
-    write_log(sequencer, start.index, commands)?;
+    write_log(sequencer, start.index, start.hash, commands)?;
     Ok(Rebuilt { registry, streams, account })
 }
 
 /// Makes the entries that came from sequencers what their blocks would hold, as the first `archived_count` are already.
 fn authorize(
-    commands: &mut [Command],
+    commands: &mut [(Link, Command)],
     archived_count: usize,
     mut registry: Registry,
     authorizer: &Authorizer,
-) {
-    for (place, command) in commands.iter_mut().enumerate() {
+) -> anyhow::Result<()> {
+    for (place, (link, command)) in commands.iter_mut().enumerate() {
         match command {
             Command::Bundle(bundle) if place >= archived_count => {
                 let submitters: Vec<_> = bundle.requests.iter().map(Submitter::of).collect();
@@ -175,8 +169,9 @@ fn authorize(
             Command::Recovered(bundle) => *command = Command::Bundle(bundle.clone()),
             _ => {}
         }
-        registry.admit(registry.position().index.next(), command);
+        registry.admit(registry.position().index.next(), *link, command)?;
     }
+    Ok(())
 }
 
 fn note_streams(command: &Command, streams: &mut BTreeSet<StreamId>) {
@@ -197,10 +192,10 @@ fn read_archives(
     streams: &mut BTreeSet<StreamId>,
 ) -> anyhow::Result<Log> {
     let mut log = Log { after: checkpoint.last_segment, commands: Vec::new(), sources: Vec::new() };
-    salvage.read_log(checkpoint.floor.index, |source, index, command| {
+    salvage.read_log(checkpoint.floor.index, |source, index, link, command| {
         note_streams(&command, streams);
         if index > log.after {
-            log.push(source, command);
+            log.push(source, link, command);
         }
     })?;
     assert!(
@@ -236,7 +231,7 @@ fn read_sequencers(disks: Vec<NamedDisk>, log: &mut Log, account: &mut String) -
 /// the very headers that the ledger has. Returns the registry at the end of the log.
 fn check_against_ledger(
     mut registry: Registry,
-    commands: &[Command],
+    commands: &[(Link, Command)],
     salvage: &mut Salvage,
     ledger: &mut dyn LedgerSource,
     account: &mut String,
@@ -250,8 +245,8 @@ fn check_against_ledger(
         ensure!(salvage.header(batch)? == Some(*header), differs(batch));
     }
     let mut transactions = blake3::Hasher::new();
-    for command in commands {
-        let admitted = registry.admit(registry.position().index.next(), command);
+    for (link, command) in commands {
+        let admitted = registry.admit(registry.position().index.next(), *link, command)?;
         admitted.sequenced(command).for_each(|(_, packed)| _ = transactions.update(packed.bytes()));
         if let Admitted::Sealed(batch) = admitted {
             let hash = std::mem::take(&mut transactions).finalize();
@@ -278,13 +273,20 @@ fn check_against_ledger(
     Ok(registry)
 }
 
-fn write_log(disk: Box<dyn Disk>, pruned: LogIndex, commands: Vec<Command>) -> anyhow::Result<()> {
-    let mut log = StoppedLog::create(disk, pruned)?;
+fn write_log(
+    disk: Box<dyn Disk>,
+    start: LogIndex,
+    hash: ChainHash,
+    commands: Vec<(Link, Command)>,
+) -> anyhow::Result<()> {
+    // A leader goes on from the last link in its log, so the checkpoint's own entry is there for its hash.
+    let first = (start > LogIndex(0)).then_some((Link::unchanged(hash), Command::Seal));
+    let mut log = StoppedLog::create(disk, LogIndex(start.0.saturating_sub(1)))?;
     let (mut payloads, mut size_bytes) = (Vec::new(), 0);
-    for command in commands {
+    for (link, command) in first.into_iter().chain(commands) {
         let payload = match command {
-            Command::Bundle(bundle) => payload::encode(&Command::Recovered(bundle)),
-            other => payload::encode(&other),
+            Command::Bundle(bundle) => payload::encode(link, &Command::Recovered(bundle)),
+            other => payload::encode(link, &other),
         };
         size_bytes += payload.len();
         payloads.push(payload);
