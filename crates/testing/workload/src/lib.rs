@@ -10,11 +10,14 @@
 //! let transactions: Vec<_> = workload.setup().chain(workload.traffic().take(1000)).collect();
 //! ```
 
+mod arrivals;
 pub mod conflict;
 mod market;
+mod market_rules;
 mod params;
 mod rules;
 mod setup;
+mod shape;
 mod traffic;
 mod zipf;
 
@@ -24,6 +27,7 @@ use keelhaul_clearing::{AccountId, BrokerId, Transaction};
 
 use market::Market;
 pub use params::{BadParams, Name, Params};
+pub use shape::{Shape, ShapeFlags};
 pub use traffic::{Lane, Traffic};
 
 /// A venue and its traffic. Clones share their tables.
@@ -42,11 +46,12 @@ impl Workload {
 
     /// The transactions that open, list and fund everything. All succeed on an empty venue.
     pub fn setup(&self) -> impl Iterator<Item = Transaction> + use<> {
-        let rule = rules::of(self.0.params.name).map(|_| setup::rule(&self.0));
+        let has_rules = !matches!(self.0.params.name, Name::Plain | Name::Chain);
+        let rule = has_rules.then(|| setup::rule(&self.0));
         self.funding().into_iter().chain(rule.into_iter().flatten())
     }
 
-    /// The set-up without its rule. It is the same for every workload but `flat`.
+    /// The set-up without its rule. It depends on the brokers' sizes, and `flat` has its own.
     pub fn funding(&self) -> Vec<Transaction> {
         setup::funding(&self.0)
     }
@@ -64,6 +69,11 @@ impl Workload {
     /// One lane of the traffic that `seed` gives. The set-up does not depend on that seed.
     pub fn lane(&self, lane: Lane, seed: u64) -> Traffic {
         Traffic::new(self.0.clone(), lane, seed)
+    }
+
+    /// How the market departs from `close`.
+    pub fn shape(&self) -> &Shape {
+        &self.0.shape
     }
 
     /// The broker that carries one of the accounts from 1 on.

@@ -2,11 +2,17 @@
 //!
 //! Asset 1 is cash, the bonds follow from 2, and the funds after them. Every account from 3 on is a *client*.
 
+use std::ops::Range;
+
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Coupon, Date, Price, Security};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Name, Params, zipf::Zipf};
+use crate::{
+    Name, Params, Shape,
+    market_rules::{self, Terms},
+    zipf::Zipf,
+};
 
 /// 2027-01-04.
 pub(crate) const TODAY: Date = Date(20_822);
@@ -25,10 +31,17 @@ pub(crate) struct Portfolio {
 
 pub(crate) struct Market {
     pub params: Params,
+    pub shape: Shape,
     /// From [`FIRST_SECURITY`] on.
     pub securities: Vec<Security>,
     /// One for each run of accounts.
     pub portfolios: Vec<Portfolio>,
+    /// One for each bond, in the markets.
+    pub terms: Vec<Terms>,
+    /// A bond that only the largest broker's clients hold. It is the first of each one's two.
+    pub private_bond: Option<AssetId>,
+    /// The last account of each broker.
+    range_ends: Vec<u32>,
     clients: Shuffle,
     activity: Zipf,
 }
@@ -39,10 +52,31 @@ impl Market {
         let clients = Shuffle::new(params.accounts - FIRST_CLIENT + 1, random);
         let activity = Zipf::new(clients.count, params.client_skew);
         let runs = params.accounts.div_ceil(params.run_accounts());
-        let portfolios = (0..runs).map(|_| portfolio(&params, random)).collect();
-        let mut market = Self { params, securities: Vec::new(), portfolios, clients, activity };
+        let shape = Shape::of(&params);
+        let range_ends = range_ends(params.accounts, &shape);
+        let common_bonds = params.bonds() - u32::from(shape.private_rule && params.bonds() > 2);
+        let private_bond = (common_bonds < params.bonds()).then_some(AssetId(FIRST_SECURITY + common_bonds));
+        let mut portfolios: Vec<_> = (0..runs).map(|_| portfolio(&params, common_bonds, random)).collect();
+        for portfolio in &mut portfolios[..(range_ends[0] / params.run_accounts()) as usize] {
+            portfolio.bonds[0] = private_bond.unwrap_or(portfolio.bonds[0]);
+        }
+        let (securities, terms) = Default::default();
+        let mut market = Self {
+            params,
+            shape,
+            securities,
+            portfolios,
+            terms,
+            private_bond,
+            range_ends,
+            clients,
+            activity,
+        };
         let securities = market.params.bonds() + market.params.funds();
         market.securities = (0..securities).map(|index| market.security(index, random)).collect();
+        if market.params.name.is_market() {
+            market.terms = market_rules::draw_terms(&market, random);
+        }
         market
     }
 
@@ -69,9 +103,18 @@ impl Market {
     }
 
     pub fn carrier(&self, account: AccountId) -> BrokerId {
-        let share =
-            u64::from(account.0 - 1) * u64::from(self.params.brokers()) / u64::from(self.params.accounts);
-        BrokerId(share as u16 + 1)
+        BrokerId(self.range_ends.partition_point(|&end| end < account.0) as u16 + 1)
+    }
+
+    pub fn clients_of(&self, broker: BrokerId) -> Range<u32> {
+        let index = usize::from(broker.0) - 1;
+        let before = index.checked_sub(1).map_or(0, |previous| self.range_ends[previous]);
+        (before + 1).max(FIRST_CLIENT)..self.range_ends[index] + 1
+    }
+
+    /// One of the two bonds that a client was issued.
+    pub fn bond_of(&self, client: AccountId, random: &mut impl Rng) -> AssetId {
+        self.portfolio(client).bonds[usize::from(random.random::<bool>())]
     }
 
     pub fn portfolio(&self, account: AccountId) -> Portfolio {
@@ -88,14 +131,25 @@ impl Market {
     }
 }
 
-fn portfolio(params: &Params, random: &mut impl Rng) -> Portfolio {
+/// Every broker has one account, and the rest are dealt out by size.
+fn range_ends(accounts: u32, shape: &Shape) -> Vec<u32> {
+    let (brokers, size) = (u32::from(shape.brokers), |rank| f64::from(rank).powf(-shape.broker_skew));
+    let (whole, mut so_far) = ((1..=brokers).map(size).sum::<f64>(), 0.0);
+    let end = |rank| {
+        so_far += size(rank);
+        (rank + (so_far * f64::from(accounts - brokers) / whole).ceil() as u32).min(accounts)
+    };
+    (1..=brokers).map(end).collect()
+}
+
+fn portfolio(params: &Params, bonds: u32, random: &mut impl Rng) -> Portfolio {
     let mut draw = |first: u32, count: u32| {
         AssetId(first + random.sample(Zipf::new(count, params.asset_skew)).min(count) - 1)
     };
     let fund = draw(FIRST_SECURITY + params.bonds(), params.funds());
-    let first = draw(FIRST_SECURITY, params.bonds());
+    let first = draw(FIRST_SECURITY, bonds);
     loop {
-        let second = draw(FIRST_SECURITY, params.bonds());
+        let second = draw(FIRST_SECURITY, bonds);
         if second != first {
             return Portfolio { bonds: [first, second], fund };
         }

@@ -2,9 +2,17 @@
 
 use clap::{Parser, ValueEnum};
 
+use crate::{Shape, ShapeFlags};
+
 /// Which workload it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
 pub enum Name {
+    /// `close` as brokers really send it: uneven brokers, Poisson arrivals, baskets and compiled rules
+    Market,
+    /// `market` with rules of 1,900,000 instructions on average
+    MarketHeavy,
+    /// A whole honest market, drawn from the seed
+    Random,
     /// The market close: every bond has a rule of about 200,000 instructions a trade
     #[default]
     Close,
@@ -20,6 +28,13 @@ pub enum Name {
     Storm,
     /// `heavy`, and every rule depends on the market maker's exact balance in the bond traded
     StormGroups,
+}
+
+impl Name {
+    /// Whether its bonds have the rules of rules/market/.
+    pub(crate) fn is_market(self) -> bool {
+        matches!(self, Self::Market | Self::MarketHeavy | Self::Random)
+    }
 }
 
 /// A workload's parameters.
@@ -117,6 +132,9 @@ pub struct Params {
     /// The sweeps in each run of chain
     #[arg(long, default_value_t = 500)]
     pub chain_length: u32,
+    /// How the market departs from `close`.
+    #[command(flatten)]
+    pub shape: ShapeFlags,
 }
 
 /// A parameter that makes no sense.
@@ -145,12 +163,13 @@ impl Params {
         let holdings_fit = self.issued > 0 && self.house_holding > 0 && supply <= i64::MAX as u128;
         let mix_adds_up =
             self.mix.iter().all(|&weight| within(weight, 1e9)) && self.mix.iter().sum::<f64>() > 0.0;
+        let shape = Shape::of(self);
         let demands = [
             ("accounts", "from 10 to 1,000,000,000", (10..=1_000_000_000).contains(&self.accounts)),
             (
                 "brokers",
                 "from 1 to the number of accounts",
-                (1..=self.accounts).contains(&self.brokers().into()),
+                (1..=self.accounts).contains(&shape.brokers.into()),
             ),
             ("bonds", "from 2 to 1,000,000", (2..=1_000_000).contains(&self.bonds())),
             ("funds", "from 1 to 1,000,000", (1..=1_000_000).contains(&self.funds())),
@@ -181,11 +200,8 @@ impl Params {
         ];
         demands
             .into_iter()
+            .chain(shape.demands())
             .try_for_each(|(flag, demand, met)| met.then_some(()).ok_or(BadParams { flag, demand }))
-    }
-
-    pub(crate) fn brokers(&self) -> u16 {
-        self.brokers.unwrap_or((self.accounts / 10).clamp(1, 200) as u16)
     }
 
     pub(crate) fn bonds(&self) -> u32 {
@@ -211,6 +227,6 @@ impl Params {
     }
 }
 
-fn is_range<T: Copy + Ord>(ends: &[T], least: T, greatest: T) -> bool {
+pub(crate) fn is_range<T: Copy + Ord>(ends: &[T], least: T, greatest: T) -> bool {
     matches!(*ends, [low, high] if least <= low && low <= high && high <= greatest)
 }

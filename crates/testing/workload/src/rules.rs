@@ -14,10 +14,10 @@ pub(crate) fn assemble(text: &str) -> Box<Module> {
     Box::new(Module(wat::parse_str(text).expect("the rules in rules/ assemble").into()))
 }
 
-/// The rule that a workload puts on every bond. Each has its own id, so that one venue can hold them all.
+/// The one rule that a workload puts on every bond. Each has its own id, so that one venue can hold them all.
 pub(crate) fn of(name: Name) -> Option<(RuleId, Box<Module>)> {
     Some(match name {
-        Name::Plain | Name::Chain => return None,
+        Name::Plain | Name::Chain | Name::Market | Name::MarketHeavy | Name::Random => return None,
         Name::Close | Name::Heavy | Name::Flat => (RuleId(1), assemble(STRESS_CHARGE)),
         Name::Storm => (RuleId(2), assemble(&storm(&format!("(i64.const {CASH})")))),
         Name::StormGroups => (RuleId(3), assemble(&storm("(local.get $asset)"))),

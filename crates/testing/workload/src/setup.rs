@@ -7,7 +7,7 @@ use keelhaul_clearing::{
 
 use crate::{
     market::{CASH, FIRST_CLIENT, FIRST_SECURITY, ISSUER, MARKET_MAKER, Market, TODAY},
-    rules,
+    market_rules, rules,
 };
 
 /// The class of the market maker and the issuer. Clients are class 0.
@@ -16,7 +16,7 @@ const HOUSE_CLASS: u8 = 2;
 pub(crate) fn funding(market: &Market) -> Vec<Transaction> {
     let operations = [vec![Operation::SetDate { date: TODAY }], accounts(market), assets(market)];
     let mut transactions: Vec<_> = operations.into_iter().flatten().map(by_venue).collect();
-    transactions.extend((1..=market.params.brokers()).map(|broker| Transaction {
+    transactions.extend((1..=market.shape.brokers).map(|broker| Transaction {
         by: market.carrier(MARKET_MAKER),
         operation: Operation::set_authority(MARKET_MAKER, BrokerId(broker), true),
     }));
@@ -26,6 +26,9 @@ pub(crate) fn funding(market: &Market) -> Vec<Transaction> {
 
 /// Installs the workload's rule and puts it on every bond. With no rule, it takes off whatever is there.
 pub(crate) fn rule(market: &Market) -> Vec<Transaction> {
+    if market.params.name.is_market() {
+        return market_rules::set_up(market).into_iter().map(by_venue).collect();
+    }
     let Some((rule, module)) = rules::of(market.params.name) else {
         let take_off = |(asset, _)| by_venue(Operation::set_rule(asset, RuleId::NONE, Amount(0)));
         return market.bonds().map(take_off).collect();
@@ -64,11 +67,8 @@ fn accounts(market: &Market) -> Vec<Operation> {
         Operation::OpenAccounts { first, count, broker: market.carrier(first), class }
     };
     let mut operations = vec![open(MARKET_MAKER.0, 1, HOUSE_CLASS), open(ISSUER.0, 1, HOUSE_CLASS)];
-    let (accounts, brokers) = (u64::from(market.params.accounts), u64::from(market.params.brokers()));
-    let range_start = |broker: u64| ((broker * accounts).div_ceil(brokers) as u32 + 1).max(FIRST_CLIENT);
-    for broker in 0..brokers {
-        let end = range_start(broker + 1);
-        let firsts = (range_start(broker)..end).step_by(RANGE_ACCOUNTS_MAX as usize);
+    for clients in (1..=market.shape.brokers).map(|broker| market.clients_of(BrokerId(broker))) {
+        let (end, firsts) = (clients.end, clients.step_by(RANGE_ACCOUNTS_MAX as usize));
         operations.extend(firsts.map(|first| open(first, (end - first).min(RANGE_ACCOUNTS_MAX), 0)));
     }
     operations

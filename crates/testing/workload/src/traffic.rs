@@ -12,6 +12,7 @@ use rand_distr::{Geometric, LogNormal};
 
 use crate::{
     Name,
+    arrivals::{Arrival, Arrivals},
     market::{CASH, FIRST_CLIENT, FIRST_SECURITY, MARKET_MAKER, Market},
     setup::by_venue,
 };
@@ -42,6 +43,11 @@ const KINDS: [fn(&mut Traffic, AccountId) -> Transaction; 8] = [
     Traffic::switch,
 ];
 
+/// The one of [`KINDS`] that the venue submits.
+const VENUES_KIND: usize = 1;
+/// Once accounts have been opened, one cash transfer in this many pays into them.
+const TRANSFERS_PER_NEWCOMER: u32 = 50;
+
 /// An iterator that never ends.
 pub struct Traffic {
     market: Arc<Market>,
@@ -54,6 +60,9 @@ pub struct Traffic {
     lots: LogNormal<f64>,
     marks: Marks,
     chain: Option<Chain>,
+    arrivals: Arrivals,
+    /// Who submits the latest basket.
+    basket_by: BrokerId,
 }
 
 /// A run of sweeps under way.
@@ -67,15 +76,30 @@ impl Iterator for Traffic {
     type Item = Transaction;
 
     fn next(&mut self) -> Option<Transaction> {
+        let arrival = self.arrivals.next(&self.market);
         if self.market.params.name == Name::Chain {
             return Some(self.link());
         }
+        let in_basket = match arrival {
+            Arrival::Administration(transaction) => return Some(transaction),
+            Arrival::Single => false,
+            Arrival::InBasket { is_first } => {
+                if is_first {
+                    self.basket_by = self.any_submitter();
+                }
+                true
+            }
+        };
         let change = self.marks.advance_to(self.place, &self.market);
         self.place += self.lanes;
-        Some(change.map(by_venue).unwrap_or_else(|| {
-            let client = self.market.client(&mut self.random);
-            KINDS[self.random.sample(&self.mix)](self, client)
-        }))
+        Some(match change {
+            Some(change) => by_venue(change),
+            None if in_basket => self.basket_member(),
+            None => {
+                let client = self.market.client(&mut self.random);
+                KINDS[self.random.sample(&self.mix)](self, client)
+            }
+        })
     }
 }
 
@@ -98,7 +122,38 @@ impl Traffic {
             lots: log_normal(params.lots_median, params.lots_sigma),
             marks: Marks::new(&market, stream(1)),
             chain: None,
+            arrivals: Arrivals::new(&market, lane, seed, stream((1 << 32) + u64::from(lane.index))),
+            basket_by: BrokerId::VENUE,
             market,
+        }
+    }
+
+    /// When the latest transaction is due, as the number of transactions that all lanes together have sent by then
+    /// on average. It never decreases, and the members of a basket share one.
+    pub fn position(&self) -> f64 {
+        self.arrivals.position
+    }
+
+    /// Each is drawn as often as it submits, so that baskets leave the brokers' sizes and the mix as they are.
+    fn any_submitter(&mut self) -> BrokerId {
+        match self.random.sample(&self.mix) {
+            VENUES_KIND => BrokerId::VENUE,
+            _ => self.market.carrier(self.market.client(&mut self.random)),
+        }
+    }
+
+    /// A broker's basket is spread evenly over its clients.
+    fn basket_member(&mut self) -> Transaction {
+        if self.basket_by == BrokerId::VENUE {
+            let seller = self.market.client(&mut self.random);
+            return self.trade_between_clients(seller);
+        }
+        let client = AccountId(self.random.random_range(self.market.clients_of(self.basket_by)));
+        loop {
+            let kind = self.random.sample(&self.mix);
+            if kind != VENUES_KIND {
+                return KINDS[kind](self, client);
+            }
         }
     }
 
@@ -114,12 +169,18 @@ impl Traffic {
     }
 
     fn trade_between_clients(&mut self, seller: AccountId) -> Transaction {
-        let (buyer, bond) = (self.other_than(seller), self.bond_of(seller));
+        let (buyer, mut bond) = (self.other_than(seller), self.bond_of(seller));
+        if Some(bond) == self.market.private_bond {
+            bond = self.market.portfolio(seller).bonds[1];
+        }
         by_venue(Operation::Move(self.trade(buyer, seller, bond)))
     }
 
     fn cash_transfer(&mut self, from: AccountId) -> Transaction {
-        let (to, amount) = (self.other_than(from), self.cash_amount());
+        let (mut to, amount) = (self.other_than(from), self.cash_amount());
+        if !self.arrivals.newcomers.is_empty() && self.random.random_ratio(1, TRANSFERS_PER_NEWCOMER) {
+            to = AccountId(self.random.random_range(self.arrivals.newcomers.clone()));
+        }
         self.by_carrier(from, Movement::Transfer { from, to, asset: CASH, amount })
     }
 
@@ -149,9 +210,15 @@ impl Traffic {
             Name::Flat => (BrokerId::VENUE, self.neighbour(client)),
             _ => (self.market.carrier(client), MARKET_MAKER),
         };
-        let trades =
-            vec![self.trade(dealer, client, bonds[sold]), self.trade(client, dealer, bonds[1 - sold])];
-        Transaction { by, operation: Operation::Atomic(trades) }
+        let count = match self.market.shape.group_max {
+            2 => 2,
+            most => self.random.random_range(2..=most),
+        };
+        let trades = (0..count).map(|member| match member % 2 {
+            0 => self.trade(dealer, client, bonds[sold]),
+            _ => self.trade(client, dealer, bonds[1 - sold]),
+        });
+        Transaction { by, operation: Operation::Atomic(trades.collect()) }
     }
 
     /// The next sweep of `chain`. A run ends where it began, so that balances stay as they were issued. The
@@ -204,7 +271,7 @@ impl Traffic {
     }
 
     fn bond_of(&mut self, client: AccountId) -> AssetId {
-        bond_of(client, &self.market, &mut self.random)
+        self.market.bond_of(client, &mut self.random)
     }
 
     fn cash_amount(&mut self) -> Amount {
@@ -217,10 +284,6 @@ impl Traffic {
         let lots = (self.random.sample(self.lots) as u64).saturating_add(1);
         Amount(lots.saturating_mul(self.market.params.lot.into())).min(Amount::MAX)
     }
-}
-
-fn bond_of(client: AccountId, market: &Market, random: &mut impl Rng) -> AssetId {
-    market.portfolio(client).bonds[usize::from(random.random::<bool>())]
 }
 
 fn moved(price: Price, step: i64) -> Price {
@@ -250,7 +313,7 @@ impl Marks {
     fn advance_to(&mut self, place: u64, market: &Market) -> Option<Operation> {
         while self.next_change <= place {
             // A bond is drawn as for a trade, so that it changes as often as it is traded.
-            let asset = bond_of(market.client(&mut self.random), market, &mut self.random);
+            let asset = market.bond_of(market.client(&mut self.random), &mut self.random);
             let step_max = i64::from(market.params.price_step);
             let price = moved(*self.of(asset), self.random.random_range(-step_max..=step_max));
             *self.of(asset) = price;

@@ -10,7 +10,8 @@ use keelhaul_rules::Arguments;
 use keelhaul_state::Serial;
 use keelhaul_workload::{Lane, Params, Workload, conflict};
 
-const NAMES: [&str; 7] = ["close", "heavy", "plain", "flat", "chain", "storm", "storm-groups"];
+const NAMES: [&str; 10] =
+    ["market", "market-heavy", "random", "close", "heavy", "plain", "flat", "chain", "storm", "storm-groups"];
 
 fn execute(venue: &mut Serial, transaction: &Transaction) -> Outcome {
     transaction.check().unwrap();
