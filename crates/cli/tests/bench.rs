@@ -72,6 +72,17 @@ fn every_step_offers_its_rate_and_a_later_workload_shares_the_cluster() {
 }
 
 #[test]
+fn a_market_is_answered_as_the_log_says_over_every_protocol() {
+    let bench = Bench::start();
+    let market = "--workload market --accounts 500 --instructions 20000 --basket 5,20 --seconds 1";
+    for load in ["--protocol http", "--protocol grpc", "--protocol http --shared-connections", "--retries 1"]
+    {
+        assert!((200..400).contains(&bench.checked(&format!("{market} --rate 300 {load}")).0), "{load}");
+    }
+    assert!(bench.checked(&format!("{market} --in-flight 10 --shared-connections")).0 > 10);
+}
+
+#[test]
 fn a_files_set_up_is_applied_once_and_not_counted() {
     let bench = Bench::start();
     let file = bench.keelhaul("workload plain --accounts 500 --txs 300");

@@ -10,20 +10,23 @@ use std::{
 use anyhow::{Context, ensure};
 use clap::{ArgGroup, value_parser};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use keelhaul_bench::{Prepared, Record, Report, Schedule, Source, Trial};
+use keelhaul_bench::{Prepared, Protocol, Record, Report, Schedule, Source, Trial};
 use keelhaul_clearing::files;
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
 use keelhaul_workload::{Lane, Name, Params, Workload};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// What one thread offers with time to spare.
 const LANE_RATE: u32 = 400_000;
+/// What one thread carries with time to spare, if nearly every transaction is a message of its own.
+const WORKER_RATE: u32 = 20_000;
 /// A tick lasts a millisecond for each so many a second: high rates need full requests, and low ones short waits.
 const RATE_PER_TICK_MS: u32 = 100_000;
 
 /// Offers a cluster open-loop load, and reports how long each transaction waited from when it was due
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("source").required(true).args(["workload", "file", "merge"])))]
-#[command(group(ArgGroup::new("pace").required(true).args(["rate", "max", "merge"])))]
+#[command(group(ArgGroup::new("pace").required(true).args(["rate", "max", "in_flight", "merge"])))]
 pub struct Args {
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE", default_value = DEFAULT_PATH)]
@@ -40,6 +43,9 @@ pub struct Args {
     /// Find the highest rate with p99 <= 200 ms
     #[arg(long)]
     max: bool,
+    /// Find the capacity, by keeping this many transactions in flight
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    in_flight: Option<u32>,
     /// How long each rate is offered
     #[arg(long, required_unless_present = "merge", value_parser = value_parser!(u32).range(1..))]
     seconds: Option<u32>,
@@ -59,6 +65,15 @@ pub struct Args {
 
 #[derive(clap::Args)]
 struct Load {
+    /// How requests travel
+    #[arg(long, value_enum, default_value_t)]
+    protocol: Protocol,
+    /// Have all brokers use the same connections, and not each its own
+    #[arg(long)]
+    shared_connections: bool,
+    /// Send a refused request again at once, up to this many times
+    #[arg(long, default_value_t = 0)]
+    retries: u32,
     /// Reads a second, alongside
     #[arg(long, default_value_t = 2000)]
     reads: u32,
@@ -68,9 +83,12 @@ struct Load {
     /// Seeds the traffic alone [default: --seed on an empty cluster, and a new one for each later run]
     #[arg(long)]
     traffic_seed: Option<u64>,
-    /// Threads [default: one for every 400,000 a second]
+    /// Threads that make traffic [default: one for every 400,000 a second]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     lanes: Option<u32>,
+    /// Threads that run the connections [default: one for every 20,000 a second, and half the cores at most]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
+    workers: Option<u32>,
     /// How often a thread sends what has come due [default: 1, rising to 16 at 1,600,000 a second]
     #[arg(long, value_parser = value_parser!(u64).range(1..=1000))]
     tick_ms: Option<u64>,
@@ -113,6 +131,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// The record of the trial that counts, and with `--max` a summary of every trial.
 fn offer(args: &Args, seconds: u32) -> anyhow::Result<(Record, Vec<keelhaul_bench::Summary>)> {
+    // Each connection is an open file. If the limit cannot be raised, the calls that it fails are counted as misses.
+    let files = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
     let (source, manifest) = (source(args)?, Manifest::read(&args.cluster)?);
     let Prepared { executed_before, failed } =
         keelhaul_bench::prepare(&manifest, &source, &bar("setting up"))?;
@@ -128,7 +149,9 @@ fn offer(args: &Args, seconds: u32) -> anyhow::Result<(Record, Vec<keelhaul_benc
         trial(args, &manifest, &source, Schedule { rates, step_seconds }, seed).run(&bar("offering"))
     };
     if !args.max {
-        return Ok((run(args.rate.clone(), seconds, seed)?, Vec::new()));
+        // The threads are chosen for the rate that so many in flight would give, if each took 50 ms.
+        let rates = args.in_flight.map_or(args.rate.clone(), |in_flight| vec![in_flight.saturating_mul(20)]);
+        return Ok((run(rates, seconds, seed)?, Vec::new()));
     }
 
     let (mut latest, mut trials) = (None::<Record>, Vec::new());
@@ -154,13 +177,24 @@ fn trial<'a>(
     let Args { load, split, .. } = args;
     let (part, rate) = (split.part.unwrap_or(Lane::WHOLE), schedule.peak_rate());
     let tick_ms = load.tick_ms.unwrap_or(rate.div_ceil(RATE_PER_TICK_MS).clamp(1, 16).into());
+    let lanes = load.lanes.unwrap_or(rate.div_ceil(LANE_RATE * part.count));
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    let workers = match load.protocol {
+        Protocol::Session if load.shared_connections => lanes,
+        _ => rate.div_ceil(WORKER_RATE * part.count).min(cores.div_ceil(2)),
+    };
     Trial {
         manifest,
         source,
         schedule,
+        in_flight: args.in_flight,
+        protocol: load.protocol,
+        shares_connections: load.shared_connections,
+        retries: load.retries,
         traffic_seed: seed,
         part,
-        lanes: load.lanes.unwrap_or(rate.div_ceil(LANE_RATE * part.count)),
+        lanes,
+        workers: load.workers.unwrap_or(workers),
         tick: Duration::from_millis(tick_ms),
         read_rate: load.reads,
         reads_latest: load.read_latest,

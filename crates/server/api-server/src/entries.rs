@@ -4,7 +4,7 @@
 //! account that the entry names or that one of its legs touches. If it did not submit it, it sees only the legs that
 //! touch its accounts. The venue sees everything.
 
-use keelhaul_api_types as rpc;
+use keelhaul_api_types::{self as rpc, typed};
 use keelhaul_clearing::{BrokerId, Seq, SettledLeg, json};
 use keelhaul_protocol::{
     history::{Entry, ExecutedBundle, Reference},
@@ -15,7 +15,6 @@ use rustc_hash::FxHashMap;
 use crate::{
     caller::Form,
     directory::{Known, for_each_account},
-    typed,
 };
 
 /// An archive is asked for this many at a time, which take a few milliseconds to sort out.

@@ -29,7 +29,6 @@ mod service;
 mod session;
 mod skipper;
 mod turns;
-mod typed;
 
 use axum::{Router, middleware};
 pub use gateway_node::{GatewayNode, KeyWatch};

@@ -3,12 +3,14 @@
 //! A [`Schedule`] fixes when every transaction is *due*, whatever the cluster does, and each wait counts from
 //! then. So a slow cluster, or a slow load, shows as long waits and never as less load.
 //!
-//! A *trial* offers one schedule. Each of its *lanes* is a thread with a client, and a stream for every broker.
+//! A *trial* offers one schedule. Each of its *lanes* is a thread that makes a part of every broker's traffic.
 //! What came back is kept in a [`Record`], which can be merged with those of other machines, summed up in a
 //! [`Report`], and held against the log by [`check`].
 
+mod broker;
 mod check;
 mod load_thread;
+mod plain_calls;
 mod record;
 mod report;
 mod schedule;
@@ -17,6 +19,7 @@ mod setup;
 mod source;
 mod trial;
 
+pub use broker::Protocol;
 pub use check::{Checked, check};
 pub use record::Record;
 pub use report::{Report, Summary};
@@ -28,7 +31,7 @@ pub use trial::Trial;
 
 use std::time::Duration;
 
-use keelhaul_client::{Client, OnRefusal, Options, rpc::StatusReply};
+use keelhaul_client::{Client, OnRefusal, Options, Stream, rpc::StatusReply};
 use keelhaul_manifest::Manifest;
 
 /// A cluster that gives no status in this time is taken to be down.
@@ -38,6 +41,11 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn status(manifest: &Manifest) -> anyhow::Result<StatusReply> {
     as_venue(manifest, STATUS_TIMEOUT, async |client| Ok(client.status().await?))
+}
+
+/// A stream keeps its requests in order, and every version of Keelhaul has them.
+fn new_stream(client: &Client) -> Stream {
+    client.stream(&format!("bench-{:016x}", rand::random::<u64>()), 1)
 }
 
 /// Does untimed work as the venue, with a client that waits out refusals.

@@ -1,20 +1,29 @@
 //! One thread of the load.
 //!
-//! At each *tick* it sends all that has come due: one request for each broker that has any, and some reads.
-//! Its client runs on the same thread, and so finds the whole tick's requests waiting, and writes them to
-//! each gateway at once.
+//! At each *tick* it hands all that has come due to the brokers' connections, which run on other threads. So it never
+//! waits for the cluster, or for a socket. On a session, what a broker has in one tick is one request. With plain
+//! calls, each transaction or basket is a request of its own.
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard},
+    iter::Peekable,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
     time::{Duration, Instant},
 };
 
-use keelhaul_clearing::{AccountId, BrokerId, Packer, Transaction};
-use keelhaul_client::{Client, Options, Stream};
+use keelhaul_clearing::{AccountId, BrokerId, Packed, Packer, Transaction};
+use keelhaul_client::Code;
 use keelhaul_workload::Lane;
-use tokio::sync::mpsc;
 
-use crate::{Record, Schedule, Trial, record::Receipt, report::MISS_LATENCY};
+use crate::{
+    Protocol, Record, Schedule, Trial,
+    broker::{Broker, Connections},
+    record::Receipt,
+    source::Arrivals,
+};
 
 /// A lane that has fallen behind catches up in ticks of this many, which any request may hold.
 const TICK_TRANSACTIONS_MAX: usize = 8_000;
@@ -23,6 +32,9 @@ const TICK_TRANSACTIONS_MAX: usize = 8_000;
 pub(crate) struct Log {
     pub start: Instant,
     pub record: Mutex<Record>,
+    /// The transactions and the reads that have no answer yet.
+    pub writes_awaited: AtomicUsize,
+    pub reads_awaited: AtomicUsize,
 }
 
 impl Log {
@@ -31,150 +43,191 @@ impl Log {
     }
 }
 
+/// A request, from its first attempt to its last.
+struct Request {
+    broker: Arc<Broker>,
+    log: Arc<Log>,
+    transactions: Packed<Transaction>,
+    due: Vec<Duration>,
+    retries_left: u32,
+    keeps_receipt: bool,
+    /// How long its last attempt began after its first was due, and the longest that a refusal has taken.
+    retried_after: Duration,
+    slowest_refusal: Duration,
+}
+
+impl Request {
+    fn attempt(mut self) {
+        self.broker.clone().submit(self.transactions.clone(), move |answer| {
+            let now = self.log.start.elapsed();
+            let wait = now.saturating_sub(self.due[0]);
+            self.slowest_refusal = self.slowest_refusal.max(wait - self.retried_after);
+            let will_pass = |code| matches!(code, Code::Overloaded | Code::Unavailable);
+            if self.retries_left > 0 && answer.as_ref().is_err_and(|failure| will_pass(failure.code)) {
+                (self.retries_left, self.retried_after) = (self.retries_left - 1, wait);
+                return self.attempt();
+            }
+            let results = answer.as_ref().ok().filter(|_| self.keeps_receipt);
+            let receipts = results.map(|results| Receipt::of_request(&self.transactions, results));
+            let mut record = self.log.record();
+            // Each attempt is to be refused promptly, and that is what the time of a refusal says.
+            let answered_at = if answer.is_ok() { now } else { self.due[0] + self.slowest_refusal };
+            record.answer(&self.due, answered_at, answer.as_deref());
+            record.receipts.extend(receipts.into_iter().flatten());
+            self.log.writes_awaited.fetch_sub(self.due.len(), Relaxed);
+        });
+    }
+}
+
 /// One broker, and its next request.
-struct BrokerSession {
-    client: Client,
-    stream: Stream,
+struct Desk {
+    broker: Arc<Broker>,
     transactions: Packer<Transaction>,
     due: Vec<Duration>,
-}
-
-/// The places of a schedule that fall to one lane.
-struct DueTimes<'a> {
-    schedule: &'a Schedule,
-    place: u64,
-    lanes: u32,
-}
-
-impl<'a> DueTimes<'a> {
-    fn new(schedule: &'a Schedule, lane: Lane) -> Self {
-        Self { schedule, place: lane.index.into(), lanes: lane.count }
-    }
-
-    fn next_due(&self) -> Option<Duration> {
-        self.schedule.due(self.place)
-    }
-
-    fn take_if_due(&mut self, now: Duration) -> Option<Duration> {
-        self.next_due().filter(|&due| due <= now).inspect(|_| self.place += u64::from(self.lanes))
-    }
 }
 
 struct Sender<'a> {
     trial: &'a Trial<'a>,
     log: Arc<Log>,
-    sessions: Vec<BrokerSession>,
-    /// For each broker, the place of its session. The venue submits for any that has no key.
-    session_places: Vec<u16>,
-    /// Every request holds a clone, so the channel closes once all are answered.
-    awaited: mpsc::Sender<()>,
+    desks: Vec<Desk>,
+    /// For each broker, the place of its desk. The venue submits for any that has no key.
+    desk_places: Vec<u16>,
+    /// The places of the desks that have something to send.
+    ready: Vec<u16>,
+    /// Accounts that were just dealt in, which the reads ask about.
+    accounts: Vec<AccountId>,
 }
 
-/// Offers one lane's share of the trial, and waits for every answer.
-pub(crate) async fn run(trial: &Trial<'_>, lane: Lane, log: Arc<Log>) -> anyhow::Result<()> {
-    let client = Client::new(Options {
-        timeout: MISS_LATENCY,
-        linger: Duration::ZERO,
-        ..Options::of(trial.manifest)
-    })?;
-    let session = |key: &str| {
-        let client = client.with_key(key);
-        BrokerSession {
-            stream: client.new_stream(),
-            client,
-            transactions: Packer::default(),
-            due: Vec::new(),
-        }
+/// Offers one lane's share of the trial. Its answers may come after this has returned.
+pub(crate) fn run(trial: &Trial<'_>, lane: Lane, connections: Vec<Connections>, log: Arc<Log>) {
+    let desk = |connections| Desk {
+        broker: Arc::new(Broker::new(connections)),
+        transactions: Packer::default(),
+        due: Vec::new(),
     };
-    let sessions = trial.manifest.keys.values().map(|key| session(key)).collect();
     // The venue is the first of the brokers, and the set-up needed its key.
-    let mut session_places = vec![0; usize::from(u16::MAX) + 1];
-    for (&broker, place) in trial.manifest.keys.keys().zip(0..=u16::MAX) {
-        session_places[usize::from(broker)] = place;
+    let mut desk_places = vec![0; usize::from(u16::MAX) + 1];
+    for (&broker, place) in trial.manifest.keys.keys().zip(0..=u16::MAX).take(connections.len()) {
+        desk_places[usize::from(broker)] = place;
     }
-    let (awaited, mut all_answered) = mpsc::channel(1);
-    let mut sender = Sender { trial, log, sessions, session_places, awaited };
-    sender.offer(lane).await;
-    drop(sender.awaited);
-    all_answered.recv().await;
-    Ok(())
+    let desks = connections.into_iter().map(desk).collect();
+    Sender { trial, log, desks, desk_places, ready: Vec::new(), accounts: Vec::new() }.offer(lane);
 }
 
 impl Sender<'_> {
-    async fn offer(&mut self, lane: Lane) {
-        let Trial { source, schedule, traffic_seed, read_rate, .. } = self.trial;
+    fn offer(&mut self, lane: Lane) {
+        let Trial { source, schedule, traffic_seed, read_rate, tick, .. } = self.trial;
         let read_schedule = Schedule { rates: vec![*read_rate; schedule.rates.len()], ..schedule.clone() };
-        let (mut writes, mut reads) = (DueTimes::new(schedule, lane), DueTimes::new(&read_schedule, lane));
+        let places = (lane.index..).step_by(lane.count as usize);
+        let mut reads = places.map_while(|place| read_schedule.due(place.into())).peekable();
         let mut traffic = source.lane(lane, *traffic_seed).peekable();
         // The lanes take turns, as brokers would, rather than all send in the same instant.
-        let (mut tick, mut accounts) = (self.trial.tick * lane.index / lane.count, vec![]);
-        while traffic.peek().is_some() && writes.next_due().or(reads.next_due()).is_some() {
-            self.wait_until(tick).await;
-            let (now, oldest) = (self.log.start.elapsed(), writes.next_due());
-            let due = std::iter::from_fn(|| writes.take_if_due(now)).take(TICK_TRANSACTIONS_MAX);
-            let read_times: Vec<_> = std::iter::from_fn(|| reads.take_if_due(now)).collect();
-            for (due, transaction) in due.zip(&mut traffic) {
-                if accounts.len() <= read_times.len() {
-                    accounts.extend(transaction.movements().iter().flat_map(|each| each.accounts()).max());
-                }
-                let session = self.session(transaction.by);
-                session.transactions.push(&transaction);
-                session.due.push(due);
+        let mut tick_at = self.log.start + *tick * lane.index / lane.count;
+        while traffic.peek().is_some() {
+            thread::sleep(tick_at.saturating_duration_since(Instant::now()));
+            let now = self.log.start.elapsed();
+            let read_times = std::iter::from_fn(|| reads.next_if(|&due| due <= now.as_secs_f64()));
+            let read_times: Vec<_> = read_times.map(Duration::from_secs_f64).collect();
+            let next_due = self.send_what_is_due(&mut traffic, lane, now, read_times.len());
+            for (due, &account) in read_times.into_iter().zip(self.accounts.iter().cycle()) {
+                self.read(account, due);
             }
-            self.submit(oldest);
-            // Reads are of accounts that were just dealt in. One is kept for ticks that have no transaction.
-            read_times
-                .into_iter()
-                .zip(accounts.iter().cycle())
-                .for_each(|(due, &account)| self.read(account, due));
-            accounts.drain(..accounts.len().saturating_sub(1));
-
-            let caught_up = writes.next_due().is_none_or(|due| due > now);
-            tick = if caught_up { (tick + self.trial.tick).max(now) } else { now };
+            // One account is kept for ticks that have no transaction.
+            self.accounts.drain(..self.accounts.len().saturating_sub(1));
+            match next_due {
+                None if reads.peek().is_none() => return,
+                Some(due) if due < now => {}
+                _ => tick_at = (tick_at + *tick).max(self.log.start + now),
+            }
         }
     }
 
-    /// Even when it is late, it lets the client work.
-    async fn wait_until(&self, time: Duration) {
-        if self.log.start + time > Instant::now() {
-            tokio::time::sleep_until((self.log.start + time).into()).await;
-        } else {
-            tokio::task::yield_now().await;
+    /// When the transaction at this position is due, unless the trial ends before.
+    fn due(&self, position: f64, now: Duration) -> Option<Duration> {
+        let Trial { schedule, source, in_flight, .. } = self.trial;
+        match in_flight {
+            Some(_) => (now.as_secs() < schedule.seconds()).then_some(now),
+            None => schedule.due(position).map(|even| Duration::from_secs_f64(source.with_bursts(even))),
         }
     }
 
-    fn session(&mut self, broker: BrokerId) -> &mut BrokerSession {
-        &mut self.sessions[usize::from(self.session_places[usize::from(broker.0)])]
-    }
-
-    fn submit(&mut self, oldest_due: Option<Duration>) {
-        for session in self.sessions.iter_mut().filter(|session| !session.due.is_empty()) {
-            let transactions = session.transactions.take_copy();
-            let due: Vec<_> = session.due.drain(..).collect();
-            let to_check = self.trial.keeps_receipts.then(|| transactions.clone());
-            let (log, awaited) = (self.log.clone(), self.awaited.clone());
-            session.stream.submit_then(transactions, move |answer| {
-                let mut record = log.record();
-                record.answer(&due, log.start.elapsed(), answer.as_deref());
-                if let (Some(transactions), Ok(results)) = (to_check, answer) {
-                    record.receipts.push(Receipt::new(&transactions, &results));
-                }
-                drop(awaited);
-            });
+    /// Returns when the next transaction is due, if there is one.
+    fn send_what_is_due(
+        &mut self,
+        traffic: &mut Peekable<Arrivals<'_>>,
+        lane: Lane,
+        now: Duration,
+        reads: usize,
+    ) -> Option<Duration> {
+        let room = self.trial.in_flight.map_or(usize::MAX, |in_flight| {
+            (in_flight.div_ceil(lane.count) as usize).saturating_sub(self.log.writes_awaited.load(Relaxed))
+        });
+        let (mut taken, mut last_position, mut oldest) = (0, None, None);
+        let next_due = loop {
+            let Some(&(position, _)) = traffic.peek() else { break None };
+            let due = self.due(position, now);
+            let is_new_arrival = last_position.replace(position) != Some(position);
+            let is_full = taken == TICK_TRANSACTIONS_MAX || (taken >= room && is_new_arrival);
+            let Some(due) = due.filter(|&due| due <= now && !is_full) else { break due };
+            if is_new_arrival && self.trial.protocol != Protocol::Session {
+                self.submit();
+            }
+            let (_, transaction) = traffic.next().expect("it was just seen");
+            if self.accounts.len() <= reads {
+                self.accounts.extend(transaction.movements().iter().flat_map(|each| each.accounts()).max());
+            }
+            self.push(&transaction, due);
+            oldest.get_or_insert(due);
+            taken += 1;
+        };
+        self.submit();
+        if let Some(oldest) = oldest {
+            let mut record = self.log.record();
+            record.send_delay_max = record.send_delay_max.max(self.log.start.elapsed() - oldest);
         }
-        let delay = oldest_due.map_or(Duration::ZERO, |due| self.log.start.elapsed().saturating_sub(due));
-        let mut record = self.log.record();
-        record.send_delay_max = record.send_delay_max.max(delay);
+        next_due
     }
 
-    fn read(&mut self, account: AccountId, due: Duration) {
-        let client = self.session(self.trial.source.reader(account)).client.clone();
-        let min_seq = (!self.trial.reads_latest).then(|| client.seen());
-        let (log, awaited) = (self.log.clone(), self.awaited.clone());
+    fn place(&self, broker: BrokerId) -> u16 {
+        self.desk_places[usize::from(broker.0)]
+    }
+
+    fn push(&mut self, transaction: &Transaction, due: Duration) {
+        let place = self.place(transaction.by);
+        let desk = &mut self.desks[usize::from(place)];
+        if desk.due.is_empty() {
+            self.ready.push(place);
+        }
+        desk.transactions.push(transaction);
+        desk.due.push(due);
+    }
+
+    fn submit(&mut self) {
+        for place in self.ready.drain(..) {
+            let desk = &mut self.desks[usize::from(place)];
+            self.log.writes_awaited.fetch_add(desk.due.len(), Relaxed);
+            let request = Request {
+                broker: desk.broker.clone(),
+                log: self.log.clone(),
+                transactions: desk.transactions.take_copy(),
+                due: desk.due.drain(..).collect(),
+                retries_left: self.trial.retries,
+                keeps_receipt: self.trial.keeps_receipts,
+                retried_after: Duration::ZERO,
+                slowest_refusal: Duration::ZERO,
+            };
+            request.attempt();
+        }
+    }
+
+    fn read(&self, account: AccountId, due: Duration) {
+        let broker = self.desks[usize::from(self.place(self.trial.source.reader(account)))].broker.clone();
+        let (log, is_latest) = (self.log.clone(), self.trial.reads_latest);
+        log.reads_awaited.fetch_add(1, Relaxed);
         tokio::spawn(async move {
-            let answer = client.query_at(&[account], min_seq).await;
+            let answer = broker.read(account, is_latest).await;
             log.record().reads.count(log.start.elapsed().saturating_sub(due), answer.as_ref().err());
-            drop(awaited);
+            log.reads_awaited.fetch_sub(1, Relaxed);
         });
     }
 }

@@ -51,6 +51,20 @@ pub(crate) struct Receipt {
 }
 
 impl Receipt {
+    /// A request that the client had to split may lie in several stretches of the log, and each gets a receipt.
+    pub fn of_request(transactions: &Packed<Transaction>, results: &[(Seq, Outcome)]) -> Vec<Self> {
+        let stretches: Vec<_> = results.chunk_by(|before, after| before.0.0 + 1 == after.0.0).collect();
+        if stretches.len() <= 1 || results.len() != transactions.len() {
+            return vec![Self::new(transactions, results)];
+        }
+        let mut transactions = transactions.iter();
+        let receipt = |results: &[_]| {
+            let stretch: Vec<_> = transactions.by_ref().take(results.len()).collect();
+            Self::new(&stretch.iter().collect(), results)
+        };
+        stretches.into_iter().map(receipt).collect()
+    }
+
     pub fn new(transactions: &Packed<Transaction>, results: &[(Seq, Outcome)]) -> Self {
         let results_packed: Packed<(Seq, Outcome)> = results.iter().collect();
         let hash =

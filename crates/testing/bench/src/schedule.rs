@@ -1,10 +1,8 @@
 //! When each transaction is due.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
-/// Steps of equal length, each with its transactions evenly spaced.
+/// Steps of equal length, each with its own rate.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule {
     /// Each step's transactions a second.
@@ -14,15 +12,14 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// How long after the start the transaction in this place is due, unless the schedule ends before it.
-    pub fn due(&self, mut place: u64) -> Option<Duration> {
-        let step_seconds = u64::from(self.step_seconds);
-        for (rate, step) in self.rates.iter().map(|&rate| u64::from(rate)).zip(0..) {
-            if place < rate * step_seconds {
-                let nanos = place % rate * 1_000_000_000 / rate;
-                return Some(Duration::new(step * step_seconds + place / rate, nanos as u32));
+    /// How many seconds it takes to offer this many transactions, unless the schedule ends before.
+    pub fn due(&self, mut position: f64) -> Option<f64> {
+        let step_seconds = f64::from(self.step_seconds);
+        for (rate, step) in self.rates.iter().map(|&rate| f64::from(rate)).zip(0..) {
+            if position < rate * step_seconds {
+                return Some(f64::from(step) * step_seconds + position / rate);
             }
-            place -= rate * step_seconds;
+            position -= rate * step_seconds;
         }
         None
     }
@@ -41,7 +38,7 @@ impl Schedule {
 #[test]
 fn each_step_spaces_its_transactions_evenly() {
     let schedule = Schedule { rates: vec![1, 0, 2], step_seconds: 2 };
-    let due_ms: Vec<_> = (0..).map_while(|place| schedule.due(place)).map(|due| due.as_millis()).collect();
-    assert_eq!(due_ms, [0, 1000, 4000, 4500, 5000, 5500]);
+    let due: Vec<_> = (0..).map_while(|place| schedule.due(place.into())).collect();
+    assert_eq!(due, [0.0, 1.0, 4.0, 4.5, 5.0, 5.5]);
     assert_eq!(schedule.seconds(), 6);
 }

@@ -3,6 +3,9 @@
 use keelhaul_clearing::{AccountId, BrokerId, Transaction};
 use keelhaul_workload::{Lane, Workload};
 
+/// Transactions, each after its [position](keelhaul_workload::Traffic::position) in the schedule.
+pub(crate) type Arrivals<'a> = Box<dyn Iterator<Item = (f64, Transaction)> + 'a>;
+
 /// Set-up, and the traffic that is timed.
 pub enum Source {
     /// Generated as it is sent.
@@ -30,14 +33,33 @@ impl Source {
         Ok(Self::File { setup, traffic: transactions, repeats })
     }
 
-    pub(crate) fn lane(&self, lane: Lane, seed: u64) -> Box<dyn Iterator<Item = Transaction> + '_> {
+    pub(crate) fn lane(&self, lane: Lane, seed: u64) -> Arrivals<'_> {
         match self {
-            Self::Workload(workload) => Box::new(workload.lane(lane, seed)),
+            Self::Workload(workload) => {
+                let mut traffic = workload.lane(lane, seed);
+                Box::new(std::iter::from_fn(move || traffic.next().map(|each| (traffic.position(), each))))
+            }
             Self::File { traffic, repeats, .. } => {
                 let places = (lane.index as usize..).step_by(lane.count as usize);
                 let places = places.take_while(|&place| *repeats || place < traffic.len());
-                Box::new(places.map(|place| traffic[place % traffic.len()].clone()))
+                Box::new(places.map(|place| (place as f64, traffic[place % traffic.len()].clone())))
             }
+        }
+    }
+
+    /// When a transaction is due that would be due after `seconds` at a steady rate.
+    pub(crate) fn with_bursts(&self, seconds: f64) -> f64 {
+        match self {
+            Self::Workload(workload) => workload.shape().with_bursts(seconds),
+            Self::File { .. } => seconds,
+        }
+    }
+
+    /// The highest number of a broker that submits anything.
+    pub(crate) fn last_broker(&self) -> u16 {
+        match self {
+            Self::Workload(workload) => workload.shape().brokers,
+            Self::File { traffic, .. } => traffic.iter().map(|each| each.by.0).max().unwrap_or(0),
         }
     }
 
@@ -56,7 +78,7 @@ fn a_files_traffic_begins_at_its_first_movement_and_is_dealt_to_the_lanes() {
     let traffic: Vec<_> = workload.traffic().take(5).collect();
     let second_lane = |repeats| {
         let source = Source::file(workload.setup().chain(traffic.clone()).collect(), repeats).unwrap();
-        source.lane(Lane { index: 1, count: 2 }, 0).take(4).collect::<Vec<_>>()
+        source.lane(Lane { index: 1, count: 2 }, 0).take(4).map(|(_, each)| each).collect::<Vec<_>>()
     };
     assert_eq!(second_lane(false), [1, 3].map(|place| traffic[place].clone()));
     assert_eq!(second_lane(true), [1, 3, 0, 2].map(|place| traffic[place].clone()));

@@ -1,7 +1,7 @@
 //! Runs one schedule on several threads, and watches the cluster's counters meanwhile.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::{Duration, Instant, SystemTime},
 };
@@ -14,15 +14,16 @@ use keelhaul_manifest::Manifest;
 use keelhaul_workload::Lane;
 
 use crate::{
-    Record, Schedule, Source, Summary,
+    Protocol, Record, Schedule, Source, Summary,
+    broker::Connections,
     load_thread::{self, Log},
     record::Counts,
 };
 
 /// Nodes report twice a second, so after this long their counters are up to date.
 const REPORT_DELAY: Duration = Duration::from_millis(600);
-/// Time for the lanes to connect.
-const LEAD_IN: Duration = Duration::from_millis(300);
+/// Time for every broker's sessions to open.
+const LEAD_IN: Duration = Duration::from_millis(600);
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
 
 /// One run of the load.
@@ -33,12 +34,22 @@ pub struct Trial<'a> {
     pub source: &'a Source,
     /// When to send it, for all parts together.
     pub schedule: Schedule,
+    /// If given, the schedule's rates are ignored, and this many transactions are kept in flight.
+    pub in_flight: Option<u32>,
+    /// How it travels.
+    pub protocol: Protocol,
+    /// Whether all brokers use the same connections.
+    pub shares_connections: bool,
+    /// How many times a refused request is sent again, at once.
+    pub retries: u32,
     /// Seeds a workload's traffic.
     pub traffic_seed: u64,
     /// The part of the load that this process offers.
     pub part: Lane,
-    /// How many threads each part has.
+    /// How many threads of each part make traffic.
     pub lanes: u32,
+    /// How many run the connections.
+    pub workers: u32,
     /// How often each thread sends what has come due.
     pub tick: Duration,
     /// Reads a second, for all parts together.
@@ -56,8 +67,11 @@ impl Trial<'_> {
     pub fn run(&self, progress: &ProgressBar) -> anyhow::Result<Record> {
         let before = self.status()?;
         let start = self.start()?;
-        let logs: Vec<_> =
-            (0..self.lanes).map(|_| Arc::new(Log { start, record: Default::default() })).collect();
+        let log = |_| {
+            let (record, writes_awaited, reads_awaited) = Default::default();
+            Arc::new(Log { start, record, writes_awaited, reads_awaited })
+        };
+        let logs: Vec<_> = (0..self.lanes).map(log).collect();
         self.run_lanes(&logs, progress)?;
 
         // The figures are worth having even if the load has brought the cluster down.
@@ -70,6 +84,10 @@ impl Trial<'_> {
             ..Record::default()
         };
         logs.iter().for_each(|log| record.merge(std::mem::take(&mut log.record())));
+        if self.in_flight.is_some() {
+            // A second in which nothing could be sent counts towards the rate too.
+            record.seconds.resize_with(self.schedule.seconds() as usize, Counts::default);
+        }
         Ok(record)
     }
 
@@ -89,24 +107,31 @@ impl Trial<'_> {
     }
 
     fn run_lanes(&self, logs: &[Arc<Log>], progress: &ProgressBar) -> anyhow::Result<()> {
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime =
+            runtime.worker_threads(self.workers as usize).thread_name("connections").enable_all().build()?;
+        let _context = runtime.enter();
+        let connections = Connections::of_lanes(self)?;
         thread::scope(|scope| {
-            let spawn = |(log, index): (&Arc<Log>, u32)| {
+            let spawn = |((log, connections), index): ((&Arc<Log>, _), u32)| {
                 let lane =
                     Lane { index: self.part.index * self.lanes + index, count: self.part.count * self.lanes };
-                let log = log.clone();
+                let (log, runtime) = (log.clone(), &runtime);
                 scope.spawn(move || {
-                    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                    runtime.block_on(load_thread::run(self, lane, log))
+                    let _context = runtime.enter();
+                    load_thread::run(self, lane, connections, log);
                 })
             };
-            let threads: Vec<_> = logs.iter().zip(0..).map(spawn).collect();
+            let threads: Vec<_> = logs.iter().zip(connections).zip(0..).map(spawn).collect();
             progress.set_length(self.schedule.seconds());
-            while !threads.iter().all(|thread| thread.is_finished()) {
+            let awaits =
+                |log: &Arc<Log>| log.writes_awaited.load(Relaxed) + log.reads_awaited.load(Relaxed) > 0;
+            while !threads.iter().all(|thread| thread.is_finished()) || logs.iter().any(awaits) {
                 show(logs, progress);
                 thread::sleep(PROGRESS_PERIOD);
             }
-            threads.into_iter().try_for_each(|thread| thread.join().expect("no lane panics"))
-        })
+        });
+        Ok(())
     }
 }
 

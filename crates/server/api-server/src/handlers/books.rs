@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_api_types as rpc;
+use keelhaul_api_types::{self as rpc, typed};
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
@@ -16,7 +16,6 @@ use crate::{
     broker_quota::Work,
     caller::Caller,
     service::{Service, wrong_reply_kind},
-    typed,
 };
 
 const LINES_DEFAULT: u64 = 10_000;

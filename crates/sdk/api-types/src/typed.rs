@@ -1,8 +1,10 @@
 //! Transactions and assets, as the API's typed messages.
 
-use keelhaul_api_types::{self as rpc, movement::Operation as Moving, transaction::Operation as Typed};
 use keelhaul_clearing::{Asset, AssetId, Listing, Movement, Operation, Transaction};
 
+use crate::{self as rpc, movement::Operation as Moving, transaction::Operation as Typed};
+
+/// A transaction, with every optional field stated.
 pub fn transaction(transaction: &Transaction) -> rpc::Transaction {
     let operation = match transaction.operation {
         Operation::Move(single) => match movement(single) {
@@ -113,6 +115,7 @@ fn list_asset(asset: AssetId, Listing { symbol, security }: &Listing) -> rpc::Li
     }
 }
 
+/// An asset's terms, mark, supply and rule.
 pub fn asset_record(asset: AssetId, record: &Asset) -> rpc::AssetRecord {
     let listed = list_asset(asset, &record.listing);
     let has_rule = record.listing.security.is_some();
