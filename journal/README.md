@@ -59,6 +59,7 @@ If you read only a few, read these, in this order:
 
 **Security**
 
+- [One budget for what a broker makes a gateway hold](counting-answers.md)
 - [Brokers' shares](brokers-shares.md)
 - [An outsider's attacks](an-outsiders-attacks.md)
 - [Strangers: a budget for each kind of caller, enforced by closing connections](strangers.md)

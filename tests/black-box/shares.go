@@ -17,12 +17,12 @@ import (
 )
 
 func (r *run) sessionCount() {
-	const claim, broker = "a broker has 124 sessions at a gateway, and others are served meanwhile", 60
-	for i := range 125 {
+	const claim, broker = "a broker has 127 sessions at a gateway, and others are served meanwhile", 60
+	for i := range 128 {
 		session := r.open(0, broker, "Session", time.Minute, number(2, 1))
 		defer session.end("ok", "")
 		session.receive()
-		r.expect(claim, map[bool]string{true: "ok", false: "overloaded"}[i < 124], session.Call)
+		r.expect(claim, map[bool]string{true: "ok", false: "overloaded"}[i < 127], session.Call)
 	}
 	r.expectCall(claim, "ok", broker+1, "Submit", packedRequest("", 0, marker(0, broker+1)))
 }
@@ -108,11 +108,11 @@ func (r *run) holdCalls(claim string, broker uint32, count, sentBytes int) int64
 }
 
 func (r *run) openCalls() {
-	const claim = "a broker has 4,096 open calls or 256 MiB of bodies at a gateway, and others are served meanwhile"
+	const claim = "a broker has 32,768 open calls or 256 MiB of bodies at a gateway, and others are served meanwhile"
 	for i, trial := range []struct {
 		count, sentBytes int
 		refused          bool
-	}{{4096, 0, false}, {4097, 0, true}, {7, 31 * mebibyte, false}, {9, 31 * mebibyte, true}} {
+	}{{32768, 0, false}, {32769, 0, true}, {7, 31 * mebibyte, false}, {9, 31 * mebibyte, true}} {
 		refused := r.holdCalls(claim, uint32(70+i), trial.count, trial.sentBytes)
 		r.observe(claim, refused > 0 == trial.refused, "%d were refused of %+v", refused, trial)
 	}

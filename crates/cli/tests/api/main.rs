@@ -8,6 +8,7 @@ mod faults;
 mod floods;
 #[path = "../common/gateways.rs"]
 mod gateways;
+mod memory;
 #[path = "../common/programs.rs"]
 mod programs;
 mod refusals;

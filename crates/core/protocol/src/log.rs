@@ -89,6 +89,9 @@ impl Bundle {
     }
 }
 
+/// The longest name of a stream.
+pub const STREAM_NAME_BYTES_MAX: usize = 128;
+
 /// One of a broker's streams.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId {

@@ -4,6 +4,8 @@
 //! propose an entry, nor a gateway pose as a sequencer. The runtime drops whatever the table does not list before
 //! any role sees it, and the simulation fails if an honest node sends such a thing.
 //!
+//! A gateway faces the public, so its rows also bound every size that it states.
+//!
 //! No match here may have a wildcard for a message, so that a new one does not compile until it has been entered.
 //! docs/security.md says what each role can still do within its rows.
 
@@ -12,9 +14,11 @@ use std::fmt;
 use crate::{
     Message, NodeId,
     Role::{self, Archive, Executor, Gateway, Ledger, Poster, Referee, Resolver, Sequencer},
-    archive::ArchiveMessage,
+    api::REQUEST_BYTES_MAX,
+    archive::{ArchiveMessage, Lookup},
+    history::STATEMENT_LINES_MAX,
     ledger::LedgerMessage,
-    log::LogMessage,
+    log::{Bundle, LogMessage, STREAM_NAME_BYTES_MAX},
     results::ResultMessage,
     speculation::{SpeculationMessage, Traces},
 };
@@ -78,7 +82,7 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
     match message {
         // A gateway that wrote into another's channel could take the numbers of that one's bundles.
         LogMessage::Propose(proposal) if link.is(&[Gateway], &[Sequencer]) => {
-            proposal.bundles.iter().all(|bundle| bundle.channel.gateway == link.from)
+            proposal.bundles.iter().all(|bundle| bundle.channel.gateway == link.from && is_modest(bundle))
         }
         // A follower relays only what passed that check.
         LogMessage::Propose(_) => link.is(&[Sequencer], &[Sequencer]),
@@ -97,13 +101,20 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
     }
 }
 
+/// A bundle is committed before anybody looks inside it, and must then fit in a message together with its results.
+fn is_modest(bundle: &Bundle) -> bool {
+    bundle.requests.len() == bundle.key_proofs.len()
+        && bundle.number < u64::MAX
+        && postcard::experimental::serialized_size(bundle).is_ok_and(|bytes| bytes <= 2 * REQUEST_BYTES_MAX)
+}
+
 fn permits_results(message: &ResultMessage, link: Link) -> bool {
     match message {
         ResultMessage::Results(_) | ResultMessage::ReadResult { .. } => link.is(&[Resolver], &[Gateway]),
         ResultMessage::Resend { channel, .. } => {
             link.is(&[Gateway], &[Resolver]) && channel.gateway == link.from
         }
-        ResultMessage::Read { .. } => link.is(&[Gateway], &[Resolver]),
+        ResultMessage::Read { read, .. } => link.is(&[Gateway], &[Resolver]) && read.size().is_some(),
         ResultMessage::Progress(_) => link.is(&[Resolver], &[Gateway, Archive, Poster]),
     }
 }
@@ -148,7 +159,17 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::GetRoots(_) => link.is(&[Archive], &[Executor]),
         ArchiveMessage::GetProof { .. } => link.is(&[Gateway], &[Executor]),
         ArchiveMessage::Proof { .. } => link.is(&[Executor], &[Gateway]),
-        ArchiveMessage::Lookup { .. } => link.is(&[Gateway, Archive, Poster], &[Archive]),
+        ArchiveMessage::Lookup { lookup, .. } => {
+            // An archive cuts every other answer short by itself.
+            let is_modest = match lookup {
+                Lookup::Statement(query) => query.limit <= STATEMENT_LINES_MAX,
+                Lookup::StreamRange { stream, .. } | Lookup::Reference { stream, .. } => {
+                    stream.name.len() <= STREAM_NAME_BYTES_MAX
+                }
+                _ => true,
+            };
+            link.is(&[Gateway, Archive, Poster], &[Archive]) && is_modest
+        }
         ArchiveMessage::LookupResult { .. } => link.is(&[Archive], &[Gateway, Archive, Poster]),
         ArchiveMessage::Status(_) => link.is(&[Archive], &[Gateway, Resolver, Executor, Archive]),
         ArchiveMessage::GetRecords { .. }
@@ -170,8 +191,12 @@ fn permits_ledger(message: &LedgerMessage, link: Link) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use keelhaul_clearing::{AccountId, BrokerId, Seq};
+
     use super::*;
-    use crate::{keys::HaltKey, log::LogIndex, settlement::BatchNumber};
+    use crate::{
+        history::StatementQuery, keys::HaltKey, log::LogIndex, results::Read, settlement::BatchNumber,
+    };
 
     fn senders(message: impl Into<Message>, to: Role) -> Vec<Role> {
         let message = message.into();
@@ -188,6 +213,21 @@ mod tests {
             senders(LogMessage::ProposeHalt(HaltKey([0; 32]).sign(BatchNumber(1))), Sequencer),
             [Sequencer, Poster]
         );
+    }
+
+    #[test]
+    fn a_gateway_may_not_ask_for_more_than_a_client_can() {
+        let read = |count| ResultMessage::Read {
+            id: 0,
+            reader: BrokerId::VENUE,
+            min_seq: Seq(0),
+            min_index: LogIndex(0),
+            read: Read::Brokers(vec![(AccountId(0), count); 2]),
+        };
+        assert_eq!([4_096, 4_097, u32::MAX].map(|count| senders(read(count), Resolver).len()), [1, 0, 0]);
+        let query =
+            StatementQuery { account: AccountId(1), from: Seq(1), to: Seq(9), date: None, limit: u32::MAX };
+        assert_eq!(senders(ArchiveMessage::Lookup { id: 0, lookup: Lookup::Statement(query) }, Archive), []);
     }
 
     #[test]

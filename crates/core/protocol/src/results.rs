@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash,
     keys::KeyGrant,
-    log::{Channel, LogIndex, StreamId},
+    log::{Channel, LogIndex, STREAM_NAME_BYTES_MAX, StreamId},
     settlement::BatchNumber,
     usage::RequestUsage,
 };
@@ -72,6 +72,11 @@ pub struct ResolverTiming {
     pub executors_us: u32,
 }
 
+/// The most accounts in one query of the venue's, which keeps a resolver for tens of milliseconds.
+pub const VENUE_QUERY_ACCOUNTS_MAX: usize = 200_000;
+/// The most records in any other read. A page of assets has one more, to show whether the list goes on.
+pub const READ_RECORDS_MAX: usize = 8_192;
+
 /// What can be asked of a resolver.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Read {
@@ -98,6 +103,23 @@ pub enum Read {
     },
     /// Where accounts are open.
     OpenRanges,
+}
+
+impl Read {
+    /// How many accounts, assets or bytes of a name it asks about, or `None` if that is more than a gateway may ask.
+    pub fn size(&self) -> Option<usize> {
+        let (size, most) = match self {
+            Self::Accounts(accounts) => (accounts.len(), VENUE_QUERY_ACCOUNTS_MAX),
+            Self::Brokers(ranges) => {
+                (ranges.iter().map(|range| range.1.max(1) as usize).sum(), READ_RECORDS_MAX)
+            }
+            Self::Assets(assets) => (assets.len(), READ_RECORDS_MAX),
+            Self::AssetsFrom { limit, .. } => (*limit as usize, READ_RECORDS_MAX + 1),
+            Self::Stream(stream) => (stream.name.len(), STREAM_NAME_BYTES_MAX),
+            Self::Keys | Self::CallTimes | Self::Account(_) | Self::OpenRanges => (1, 1),
+        };
+        (size <= most).then_some(size)
+    }
 }
 
 /// An account with its balances above 0, sorted by asset.

@@ -88,6 +88,13 @@ impl Connection {
             .get_or_init(|| OwnersPaces { requests: requests.clone(), downloads: downloads.clone() });
     }
 
+    /// Closes it, whatever is still to be sent on it.
+    pub fn close(&self, cause: &str) {
+        if let Some(table) = self.0.table.upgrade() {
+            table.lock().evict(self.0.number, cause);
+        }
+    }
+
     /// The pace of reading from the socket.
     pub(crate) fn read_pace(&self) -> Option<&Pace> {
         self.strangers_pace().or_else(|| Some(&self.0.owners_paces.get()?.requests))

@@ -15,6 +15,8 @@ use tracing::warn;
 use crate::{snapshot::Snapshot, statement::statement};
 
 const WORKERS: usize = 3;
+/// An answer from the store stops at this many transactions, whatever was asked for.
+const ENTRIES_MAX: u32 = 8_192;
 const WAITING_MAX: usize = 4096;
 /// A gateway asks again for as long as it cares, so a question that has waited this long is dropped.
 const WAIT_MAX: Duration = GATEWAY_CALL_TIMEOUT.checked_div(2).expect("two is not zero");
@@ -44,9 +46,9 @@ pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
 
 fn answer(snapshot: &Snapshot, lookup: &Lookup) -> io::Result<LookupResult> {
     Ok(match *lookup {
-        Lookup::Entries { from, limit, .. } if from <= snapshot.catalog.stored() => {
-            LookupResult::Entries(snapshot.stored_entries(from.max(Seq(1)), limit.max(1) as usize)?)
-        }
+        Lookup::Entries { from, limit, .. } if from <= snapshot.catalog.stored() => LookupResult::Entries(
+            snapshot.stored_entries(from.max(Seq(1)), limit.clamp(1, ENTRIES_MAX) as usize)?,
+        ),
         Lookup::Entries { .. } => LookupResult::Entries(
             snapshot.tail.last().map(|unstored| unstored.bundle.clone()).into_iter().collect(),
         ),

@@ -2,16 +2,21 @@
 //!
 //! A *bundle* is the requests that a gateway proposed as one entry of the log.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use keelhaul_protocol::{
-    Io, NodeId,
+    Io, NodeId, Time,
     log::Channel,
     results::{BundleResult, ResultMessage},
 };
 
 /// Results are kept for a gateway that asks again, up to about this many bytes a gateway.
 const KEPT_BYTES: usize = 8 << 20;
+/// A few bytes can ask for all of those, so a gateway that is sent some again must then wait this long for each byte.
+const RESEND_BYTE_TIME: Duration = Duration::from_nanos(16);
 
 #[derive(Default)]
 struct Outbox {
@@ -19,6 +24,7 @@ struct Outbox {
     bytes: usize,
     /// How many of the newest results are yet to be sent.
     unsent: usize,
+    resend_at: Time,
 }
 
 #[derive(Default)]
@@ -45,9 +51,16 @@ impl GatewayService {
     }
 
     /// Sends again what is kept of a channel's results, from bundle number `from` on.
-    pub fn resend(&self, channel: Channel, from: u64, io: &mut dyn Io) {
-        let kept = self.outboxes.get(&channel.gateway).into_iter().flat_map(|outbox| &outbox.results);
+    pub fn resend(&mut self, channel: Channel, from: u64, io: &mut dyn Io) {
+        let now = io.now();
+        let Some(outbox) = self.outboxes.get_mut(&channel.gateway).filter(|it| now >= it.resend_at) else {
+            return;
+        };
+        let kept = outbox.results.iter();
         let results: Vec<_> = kept.filter(|it| it.channel == channel && it.number >= from).cloned().collect();
+        // Passing over a result is as much work as sending a byte or two.
+        let work = outbox.results.len() * 2 + results.iter().map(size).sum::<usize>();
+        outbox.resend_at = now + RESEND_BYTE_TIME * work as u32;
         if !results.is_empty() {
             io.send(channel.gateway, ResultMessage::Results(results).into());
         }

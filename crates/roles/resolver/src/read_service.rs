@@ -2,9 +2,13 @@
 //!
 //! They are served between two transactions, from the one exact state, so they always show a prefix. But execution
 //! stands still meanwhile. So no read is long, a broker's right to it is checked before anything is copied, and each
-//! broker's reads get only a small part of this thread's time, whichever gateways they come through.
+//! broker's reads get only a small part of this thread's time, whichever gateways they come through. A stolen
+//! gateway could ask in the name of every broker, so what each gateway has waiting, and its time, are bounded too.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
 
 use keelhaul_clearing::{AccountId, BrokerId, Seq, View};
 use keelhaul_protocol::{
@@ -27,14 +31,31 @@ const BURST: Duration = Duration::from_millis(30);
 const READ_TIME: Duration = Duration::from_micros(1);
 const ACCOUNT_TIME: Duration = Duration::from_nanos(100);
 const BALANCE_TIME: Duration = Duration::from_nanos(50);
-/// A gateway lets a broker have about a thousand reads under way. Beyond this, they are dropped and asked again.
-const PENDING_MAX: usize = 16_384;
+/// The most that one gateway may have waiting, in accounts and assets, and what a read counts for besides. That is
+/// 80,000 small reads, in about 30 MB. Beyond it they are dropped, and asked again.
+const PENDING_SIZE_MAX: usize = 4 << 20;
+const READ_SIZE: usize = 50;
+/// A gateway's reads are dropped likewise while they are this far ahead of two thirds of the time.
+const GATEWAY_BURST: Duration = Duration::from_millis(250);
 
 pub(crate) struct PendingRead {
     pub min_seq: Seq,
     pub min_index: LogIndex,
     pub read: Read,
     pub asked_at: Time,
+}
+
+impl PendingRead {
+    fn size(&self) -> usize {
+        READ_SIZE + self.read.size().unwrap_or(PENDING_SIZE_MAX)
+    }
+}
+
+/// What one gateway has asked for, in whosever name.
+#[derive(Default)]
+struct GatewayLoad {
+    pending_size: usize,
+    paid_up_at: Time,
 }
 
 #[derive(Default)]
@@ -50,14 +71,19 @@ struct Reader {
 #[derive(Default)]
 pub(crate) struct ReadService {
     readers: BTreeMap<BrokerId, Reader>,
+    gateways: BTreeMap<NodeId, GatewayLoad>,
     call_times: CallTimes,
 }
 
 impl ReadService {
     pub fn push(&mut self, reader: BrokerId, gateway: NodeId, id: u64, pending: PendingRead) {
+        let load = self.gateways.entry(gateway).or_default();
+        if load.pending_size + pending.size() > PENDING_SIZE_MAX {
+            return;
+        }
         let reader = self.readers.entry(reader).or_default();
-        if reader.pending.len() < PENDING_MAX {
-            reader.pending.entry((gateway, id)).or_insert(pending);
+        if let Entry::Vacant(place) = reader.pending.entry((gateway, id)) {
+            load.pending_size += place.insert(pending).size();
             reader.none_ready_at = None;
         }
     }
@@ -66,7 +92,8 @@ impl ReadService {
     pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
         let (now, mut wake) = (io.now(), Time::MAX);
         self.readers.retain(|&broker, reader| {
-            wake = wake.min(reader.serve(broker, pipeline, &mut self.call_times, now, io));
+            wake =
+                wake.min(reader.serve(broker, pipeline, &mut self.gateways, &mut self.call_times, now, io));
             !reader.pending.is_empty() || reader.paid_up_at > now
         });
         wake
@@ -78,6 +105,7 @@ impl Reader {
         &mut self,
         broker: BrokerId,
         pipeline: &Pipeline,
+        gateways: &mut BTreeMap<NodeId, GatewayLoad>,
         call_times: &mut CallTimes,
         now: Time,
         io: &mut dyn Io,
@@ -95,9 +123,13 @@ impl Reader {
                 self.none_ready_at = Some((seq, index));
                 return Time::MAX;
             };
-            if !is_expired(&pending) {
+            let load = gateways.get_mut(&gateway).expect("it was noted when it asked");
+            load.pending_size -= pending.size();
+            if !is_expired(&pending) && load.paid_up_at <= now + GATEWAY_BURST {
                 let found = find(broker, &pending.read, pipeline, call_times);
-                self.paid_up_at = self.paid_up_at.max(now) + time_taken(&pending.read, &found) * divisor;
+                let time = time_taken(&pending.read, &found);
+                self.paid_up_at = self.paid_up_at.max(now) + time * divisor;
+                load.paid_up_at = load.paid_up_at.max(now) + time * 3 / 2;
                 io.send(gateway, ResultMessage::ReadResult { id, seq, found }.into());
             }
         }
@@ -106,7 +138,11 @@ impl Reader {
 }
 
 fn time_taken(read: &Read, found: &ReadResult) -> Duration {
-    let asked = if let Read::Accounts(accounts) = read { accounts.len() } else { 0 };
+    let asked = match read {
+        Read::Accounts(accounts) => accounts.len(),
+        Read::Assets(assets) => assets.len() / 8,
+        _ => 0,
+    };
     let (records, balances) = match found {
         ReadResult::Accounts(found) => (0, found.iter().flatten().map(|held| held.balances.len()).sum()),
         ReadResult::TooLarge => (0, BROKER_QUERY_BALANCES_MAX),
@@ -118,6 +154,7 @@ fn time_taken(read: &Read, found: &ReadResult) -> Duration {
             (found.iter().map(|(first, last)| 1 + (last.0 - first.0) as usize / 1_000).sum(), 0)
         }
         ReadResult::Assets(found) => (2 * found.len(), 0),
+        ReadResult::Keys(_, found) => (found.len(), 0),
         _ => (0, 0),
     };
     READ_TIME + ACCOUNT_TIME * (asked + records) as u32 + BALANCE_TIME * balances as u32
@@ -240,6 +277,21 @@ mod tests {
         let [(0, venue), (1, carrier), (2, other)] = &io.answers[..] else { panic!("{}", io.answers.len()) };
         assert!(matches!(venue, ReadResult::Accounts(found) if found.len() == 1_000));
         assert!(matches!((carrier, other), (ReadResult::TooLarge, ReadResult::NotCarried(AccountId(1)))));
+    }
+
+    #[test]
+    fn a_gateway_that_asks_in_every_brokers_name_gets_a_bounded_part_of_the_time_and_the_memory() {
+        let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
+        for reader in 0..=u16::MAX {
+            let read = Read::Brokers(vec![(AccountId(1), 8_192)]);
+            let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
+            service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, 0, pending);
+            assert!(service.readers.len() < 3_000);
+            if reader % 1_000 == 0 {
+                service.serve(&pipeline, &mut io);
+            }
+        }
+        assert!((1_000..2_000).contains(&io.answers.len()), "{}", io.answers.len());
     }
 
     #[test]

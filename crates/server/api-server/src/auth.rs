@@ -1,10 +1,7 @@
 //! What every call passes before its body is read: whose key it shows, whether that broker has too many calls open,
 //! and the timeout that ends it within 5 s.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
+use std::sync::atomic::Ordering;
 
 use axum::{
     Extension,
@@ -24,16 +21,17 @@ use keelhaul_protocol::{
 use tokio::time::timeout;
 
 use crate::{
-    broker_quota::quota_exceeded,
     caller::{Caller, Form},
     error_response::ErrorResponse,
+    memory::out_of_memory,
     metered_body::{self, body_too_large, discard},
+    open_call::OpenCall,
     service::Service,
 };
 
-/// A call counts as its body and this much more, so a broker can have 4,096 open,
-const CALL_BYTES: usize = 64 << 10;
-/// or nearly 128 sessions, which count as this much in place of a body.
+/// What a call's task and stream take, besides its body.
+const CALL_BYTES: usize = 8 << 10;
+/// A session counts as at least this much, which its client may send before any of it is read.
 const SESSION_BYTES: usize = 2 << 20;
 
 /// How a call is paced.
@@ -69,18 +67,25 @@ async fn identify(
     let grant = service.authenticate(&key)?;
     let broker = grant.broker;
     let quota = service.quota(broker);
-    if let Some(connection) = connection {
+    if let Some(connection) = &connection {
         connection.set_paces(&quota.turns.pace, &quota.history_turns.pace);
         connection.identify(broker.0);
     }
     if body_bytes > MESSAGE_BYTES_MAX {
         return Err(body_too_large());
     }
-    let reservation = Arc::new(quota.reserve(CALL_BYTES + body_bytes));
-    reservation.quota.ensure_space().map(|()| Caller { broker, key, grant, form, reservation })
+    let call = OpenCall {
+        key,
+        connection,
+        request: quota.memory.reserve(body_bytes)?,
+        answer: quota.memory.reserve(CALL_BYTES)?,
+        arrived_bytes: 0.into(),
+        was_cut: false.into(),
+    };
+    Ok(Caller { broker, key, grant, form, call: quota.calls.add(call, service), quota })
 }
 
-/// Runs a call, and counts both its bodies against the caller. A session bounds its own.
+/// Runs a call, and counts both its bodies against the caller.
 async fn serve(
     caller: Caller,
     mut request: Request,
@@ -88,21 +93,23 @@ async fn serve(
     kind: CallKind,
 ) -> Result<Response, Failure> {
     request.extensions_mut().insert(caller.clone());
-    let quota = &caller.reservation.quota;
+    let quota = &caller.quota;
     let turns =
         if matches!(kind, CallKind::Feed | CallKind::History) { &quota.history_turns } else { &quota.turns };
     let prompt = (kind != CallKind::Feed).then(|| Extension(PromptAnswer(turns.pace.clone())));
-    if kind == CallKind::Session {
-        return Ok((prompt, next.run(request).await).into_response());
+    let request = request.map(|body| metered_body::request(body, caller.call.clone()));
+    let respond = async {
+        let (head, body) = next.run(request).await.into_parts();
+        let is_stream = matches!(kind, CallKind::Session | CallKind::Feed);
+        let body = if is_stream { body } else { metered_body::encode_now(body, &caller.call).await };
+        (prompt, Response::from_parts(head, metered_body::answer(body, caller.call.clone()))).into_response()
+    };
+    let response = turns.run(respond).await;
+    // A session says so itself, after the answers that it owes.
+    if kind != CallKind::Session && caller.call.was_cut.load(Ordering::Relaxed) {
+        return Err(out_of_memory());
     }
-    let was_cut = Arc::new(AtomicBool::new(false));
-    let request =
-        request.map(|body| metered_body::request(body, caller.reservation.clone(), was_cut.clone()));
-    let response = turns.run(next.run(request)).await;
-    if was_cut.load(Ordering::Relaxed) {
-        return Err(quota_exceeded());
-    }
-    Ok((prompt, response.map(|body| metered_body::answer(body, quota.clone()))).into_response())
+    Ok(response)
 }
 
 pub async fn authenticate(State(service): State<Service>, request: Request, next: Next) -> Response {

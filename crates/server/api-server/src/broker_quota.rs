@@ -6,10 +6,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -21,10 +18,12 @@ use tokio::{
     time::timeout,
 };
 
-use crate::turns::{SharedThreads, Turns};
+use crate::{
+    memory::Memory,
+    open_call::OpenCalls,
+    turns::{SharedThreads, Turns},
+};
 
-/// What one broker's calls, and the answers that it has not read yet, may hold of this gateway's memory.
-const RESERVED_BYTES_MAX: usize = 256 << 20;
 /// Accounts that one broker may be reading at once with `min_seq`, and as many again without. A larger query goes alone.
 const ACCOUNTS_MAX: u32 = 1_024;
 /// Two, so that one long search of the log does not shut out the same broker's other lookups.
@@ -68,7 +67,8 @@ impl BrokerQuotas {
 }
 
 pub struct BrokerQuota {
-    reserved_bytes: AtomicUsize,
+    pub memory: Memory,
+    pub calls: OpenCalls,
     reading: Arc<Semaphore>,
     reading_latest: Arc<Semaphore>,
     lookups: Arc<Semaphore>,
@@ -89,7 +89,8 @@ impl BrokerQuota {
     fn with_turns(factor: u32, threads: &SharedThreads, broker: BrokerId) -> Arc<Self> {
         let permits = |count: u32| Arc::new(Semaphore::new((count * factor) as usize));
         Arc::new(Self {
-            reserved_bytes: AtomicUsize::new(0),
+            memory: Memory::default(),
+            calls: OpenCalls::default(),
             reading: permits(ACCOUNTS_MAX),
             reading_latest: permits(ACCOUNTS_MAX),
             lookups: permits(LOOKUPS_MAX),
@@ -101,20 +102,7 @@ impl BrokerQuota {
         })
     }
 
-    /// Counts memory that is in use, whether or not there is space for it.
-    pub fn reserve(self: &Arc<Self>, bytes: usize) -> Reservation {
-        let reservation = Reservation { quota: self.clone(), bytes: AtomicUsize::new(0) };
-        reservation.grow_to(bytes);
-        reservation
-    }
-
-    pub fn ensure_space(&self) -> Result<(), Failure> {
-        let has_space = self.reserved_bytes.load(Relaxed) <= RESERVED_BYTES_MAX;
-        has_space.then_some(()).ok_or_else(quota_exceeded)
-    }
-
-    /// Waits behind this broker's other work of the kind. Large answers need a permit, so a broker that
-    /// leaves too many unread gets none.
+    /// Waits behind this broker's other work of the kind.
     pub async fn permit(&self, work: Work) -> Result<Permit, Failure> {
         let count_for = |accounts: usize| accounts.clamp(1, ACCOUNTS_MAX as usize) as u32;
         let (permits, count) = match work {
@@ -127,7 +115,7 @@ impl BrokerQuota {
         let permit =
             timeout(WAIT_MAX, permits.clone().acquire_many_owned(count)).await.ok().and_then(Result::ok);
         let permit = permit.ok_or_else(|| Code::Overloaded.because("too many costly calls are under way"))?;
-        self.ensure_space().map(|()| Arc::new(permit))
+        Ok(Arc::new(permit))
     }
 
     /// Waits for places in the queue of the gateway's own thread, for at most [`QUEUED_CALLS_MAX`] calls.
@@ -150,30 +138,6 @@ impl BrokerQuota {
             result
         };
         spawn_blocking(timed).await.expect("bad input never panics")
-    }
-}
-
-pub fn quota_exceeded() -> Failure {
-    Code::Overloaded.because("this broker has too many calls open, or answers unread")
-}
-
-/// Memory that counts against a broker until this is dropped.
-pub struct Reservation {
-    pub quota: Arc<BrokerQuota>,
-    bytes: AtomicUsize,
-}
-
-impl Reservation {
-    pub fn grow_to(&self, bytes: usize) {
-        self.quota
-            .reserved_bytes
-            .fetch_add(bytes.saturating_sub(self.bytes.fetch_max(bytes, Relaxed)), Relaxed);
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.quota.reserved_bytes.fetch_sub(*self.bytes.get_mut(), Relaxed);
     }
 }
 
@@ -202,16 +166,5 @@ mod tests {
         let _waiting = quota.permit(Work::ReadingLatest(usize::MAX)).await.unwrap();
         assert!(quota.permit(Work::ReadingLatest(1)).now_or_never().is_none());
         assert!(matches!(quota.permit(Work::Reading(usize::MAX)).now_or_never(), Some(Ok(_))));
-    }
-
-    #[tokio::test]
-    async fn a_full_quota_gives_no_permit_until_its_memory_is_let_go() {
-        let quota = BrokerQuota::new(1);
-        let reservation = quota.reserve(1);
-        reservation.grow_to(RESERVED_BYTES_MAX + 1);
-        assert_eq!(quota.permit(Work::Lookup).await.unwrap_err().code, Code::Overloaded);
-        drop(reservation);
-        assert_eq!(quota.reserved_bytes.load(Relaxed), 0);
-        quota.permit(Work::Lookup).await.unwrap();
     }
 }

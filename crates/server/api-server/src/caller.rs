@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     keys::{KeyGrant, KeyProof},
 };
 
-use crate::broker_quota::Reservation;
+use crate::{broker_quota::BrokerQuota, memory::ITEM_BYTES, open_call::OpenCall};
 
 /// How a transaction is written in an entry.
 #[derive(Clone, Copy, PartialEq)]
@@ -29,7 +29,8 @@ pub struct Caller {
     pub grant: KeyGrant,
     /// How its transport carries a transaction.
     pub form: Form,
-    pub reservation: Arc<Reservation>,
+    pub quota: Arc<BrokerQuota>,
+    pub call: Arc<OpenCall>,
 }
 
 /// A broker whose key may change things, and the proof of that key.
@@ -51,6 +52,11 @@ impl Writer {
 impl Caller {
     pub fn writer(&self) -> Result<Writer, Failure> {
         Writer::new(self.key, self.grant)
+    }
+
+    /// Reserves the memory for so many more items of the answer, before they are built.
+    pub fn expect_items(&self, count: usize) -> Result<(), Failure> {
+        self.call.answer.add(count * ITEM_BYTES)
     }
 
     pub fn require_venue(&self) -> Result<(), Failure> {

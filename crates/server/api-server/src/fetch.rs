@@ -6,7 +6,7 @@ use keelhaul_protocol::{
     api::Failure,
     archive::{Lookup, LookupResult},
     history::{Entry, ExecutedBundle},
-    results::{Read, ReadResult},
+    results::{READ_RECORDS_MAX, Read, ReadResult},
 };
 use rustc_hash::FxHashSet;
 
@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// A read of either size keeps a resolver busy for well under a millisecond.
-const READ_ACCOUNTS_MAX: usize = 8192;
+const READ_ACCOUNTS_MAX: usize = READ_RECORDS_MAX;
 const READ_ASSETS_MAX: usize = 2048;
 const READS_AT_ONCE: usize = 8;
 

@@ -7,9 +7,9 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Time, Topology, api::Failure, keys::Keyring,
 };
 use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::broker_quota::Permit;
+use crate::{broker_quota::Permit, memory::Reservation};
 
 /// The keys in force, for other threads. There are none until the gateway has learnt of revocations.
 pub type KeyWatch = watch::Receiver<Option<Arc<Keyring>>>;
@@ -17,14 +17,15 @@ pub type KeyWatch = watch::Receiver<Option<Arc<Keyring>>>;
 /// The replies for one session that became ready together.
 pub type Replies = Vec<(SessionTicket, Result<Reply, Failure>)>;
 
-/// Where a session's replies go. Credit bounds it.
+/// Where a session's replies go. The broker's memory bounds it.
 pub type SessionSender = Arc<mpsc::UnboundedSender<Replies>>;
 
 /// What must be remembered of a submission to answer it.
 pub struct SessionTicket {
     pub id: u64,
     pub packed: bool,
-    pub _credit: Option<OwnedSemaphorePermit>,
+    /// For the submission and then its answer, until the transport takes that.
+    pub memory: Reservation,
 }
 
 /// Where a reply goes.

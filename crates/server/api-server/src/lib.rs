@@ -3,7 +3,7 @@
 //! A request passes `auth`, which finds its `caller`; a transport (`http` or `grpc`), which only translates; and one
 //! of the `handlers`, which decides what that broker may do. All this runs on tokio's threads. Only a checked and
 //! packed call crosses to the gateway's own thread, in [`GatewayNode`]. Costly work first waits for a permit from the
-//! `broker_quota`, and a broker's calls take `turns` on those threads.
+//! `broker_quota`, and a broker's calls take `turns` on those threads. All that they hold counts against its `memory`.
 //!
 //! The past comes from the archives. `fetch` gets it, and `entries` says who sees what of it, with the help of the
 //! `directory`. A `follower` reads it as it grows, and all followers share the `live_log`.
@@ -23,8 +23,10 @@ mod grpc_health;
 mod handlers;
 mod http;
 mod live_log;
+mod memory;
 mod metered_body;
 mod metrics;
+mod open_call;
 mod service;
 mod session;
 mod skipper;

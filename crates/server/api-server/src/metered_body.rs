@@ -1,11 +1,9 @@
-//! Bodies that count against a broker's quota: a request's as it arrives, an answer's until it is sent.
+//! Bodies that count against a broker's memory: a request's as it arrives, an answer's until it is sent.
 
 use std::{
+    future,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -13,38 +11,41 @@ use std::{
 use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
 use futures_util::StreamExt;
 use http_body::{Frame, SizeHint};
+use http_body_util::{BodyExt, Full};
 use keelhaul_protocol::api::{Code, Failure};
 use tokio::time::timeout;
 
-use crate::broker_quota::{BrokerQuota, Reservation};
+use crate::open_call::OpenCall;
 
 /// A client that is still sending would miss an early answer, so its body is read away for this long.
 const DISCARD_TIME_MAX: Duration = Duration::from_secs(2);
-/// A smaller piece of an answer fits in the socket's buffer, or waits there alone.
-const COUNTED_BYTES_MIN: usize = 16 << 10;
 
-/// Grows `reservation` with what arrives, whatever length was stated. Once the quota is full, sets `was_cut` and fails.
-pub fn request(body: Body, reservation: Arc<Reservation>, was_cut: Arc<AtomicBool>) -> Body {
-    let mut arrived_bytes = 0;
+/// Reserves what arrives, whatever length was stated. If there is no room, it notes that the call was cut, and fails.
+pub fn request(body: Body, call: Arc<OpenCall>) -> Body {
     let count = move |piece: Bytes| {
-        arrived_bytes += piece.len();
-        reservation.grow_to(arrived_bytes);
-        reservation
-            .quota
-            .ensure_space()
-            .inspect_err(|_| was_cut.store(true, Ordering::Relaxed))
-            .map(|()| piece)
+        let arrived_bytes = call.arrived_bytes.fetch_add(piece.len(), Relaxed) + piece.len();
+        call.request.grow_to(arrived_bytes).inspect_err(|_| call.was_cut.store(true, Relaxed)).map(|()| piece)
     };
     Body::new(MeteredBody { body, count })
 }
 
-/// Ties each large piece to a reservation, which ends when the transport lets go of the bytes.
-pub fn answer(body: Body, quota: Arc<BrokerQuota>) -> Body {
+/// Counts a whole answer. The gRPC library would encode it only when the client is ready to read, and until then keep
+/// a message of unknown size.
+pub async fn encode_now(mut body: Body, call: &OpenCall) -> Body {
+    if body.size_hint().exact().is_none() {
+        let whole = body.collect().await.expect("the library reports a failure in the trailers");
+        let trailers = whole.trailers().cloned().map(Ok);
+        body = Body::new(Full::new(whole.to_bytes()).with_trailers(future::ready(trailers)));
+    }
+    call.answer.cover(body.size_hint().lower() as usize);
+    body
+}
+
+/// Keeps the call open until the transport has let go of every piece.
+pub fn answer(body: Body, call: Arc<OpenCall>) -> Body {
     let count = move |piece: Bytes| {
-        Ok(match piece.len() {
-            ..COUNTED_BYTES_MIN => piece,
-            bytes => Bytes::from_owner(Unsent { piece, _reservation: quota.reserve(bytes) }),
-        })
+        call.answer.cover(piece.len());
+        Ok(Bytes::from_owner(Unsent { piece, _call: call.clone() }))
     };
     Body::new(MeteredBody { body, count })
 }
@@ -60,7 +61,7 @@ pub async fn discard(mut chunks: BodyDataStream) {
 
 struct Unsent {
     piece: Bytes,
-    _reservation: Reservation,
+    _call: Arc<OpenCall>,
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -103,30 +104,47 @@ mod tests {
     use axum::body::to_bytes;
     use futures_util::stream;
 
+    use keelhaul_protocol::keys::KeyProof;
+
     use super::*;
+    use crate::memory::Memory;
 
-    /// 512 MiB that take 1 MiB, and state no length.
-    fn flood() -> Body {
-        Body::from_stream(stream::repeat(Ok::<_, Failure>(Bytes::from(vec![0; 1 << 20]))).take(512))
+    fn call(memory: &Memory) -> Arc<OpenCall> {
+        Arc::new(OpenCall {
+            key: KeyProof::of("key"),
+            connection: None,
+            request: memory.reserve(0).unwrap(),
+            answer: memory.reserve(0).unwrap(),
+            arrived_bytes: 0.into(),
+            was_cut: false.into(),
+        })
+    }
+
+    /// So many MiB, which take 1 MiB and state no length.
+    fn flood(count: usize) -> Body {
+        Body::from_stream(stream::repeat(Ok::<_, Failure>(Bytes::from(vec![0; 1 << 20]))).take(count))
     }
 
     #[tokio::test]
-    async fn a_request_of_unstated_length_is_cut_when_the_quota_is_full() {
-        let (quota, was_cut) = (BrokerQuota::new(1), Arc::new(AtomicBool::new(false)));
-        let pieces = request(flood(), Arc::new(quota.reserve(0)), was_cut.clone()).into_data_stream();
-        assert_eq!(pieces.take_while(|piece| std::future::ready(piece.is_ok())).count().await, 256);
-        assert!(was_cut.load(Ordering::Relaxed));
-        quota.ensure_space().unwrap();
-        let small = request(Body::from("{}"), Arc::new(quota.reserve(0)), was_cut);
-        assert_eq!(to_bytes(small, 2).await.unwrap(), "{}");
+    async fn a_request_of_unstated_length_is_cut_when_the_budget_is_spent() {
+        let memory = Memory::default();
+        let flooding = call(&memory);
+        let pieces = request(flood(512), flooding.clone()).into_data_stream();
+        assert_eq!(pieces.take_while(|piece| future::ready(piece.is_ok())).count().await, 256);
+        assert!(flooding.was_cut.load(Relaxed));
+        drop(flooding);
+        assert_eq!(to_bytes(request(Body::from("{}"), call(&memory)), 2).await.unwrap(), "{}");
     }
 
     #[tokio::test]
-    async fn an_answer_counts_until_its_bytes_are_let_go() {
-        let quota = BrokerQuota::new(1);
-        let unsent: Vec<_> = answer(flood(), quota.clone()).into_data_stream().collect().await;
-        quota.ensure_space().unwrap_err();
+    async fn an_answer_counts_from_before_it_is_asked_for_until_its_bytes_are_let_go() {
+        let memory = Memory::default();
+        let call = call(&memory);
+        let body = answer(encode_now(flood(2), &call).await, call);
+        assert!(memory.reserve(255 << 20).is_err());
+        let unsent: Vec<_> = StreamExt::collect(body.into_data_stream()).await;
+        assert!(memory.reserve(255 << 20).is_err());
         drop(unsent);
-        quota.ensure_space().unwrap();
+        assert!(memory.reserve(256 << 20).is_ok());
     }
 }

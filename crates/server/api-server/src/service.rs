@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{Lookup, LookupResult},
     keys::{KeyGrant, KeyProof, Keyring},
-    log::StreamId,
+    log::{STREAM_NAME_BYTES_MAX, StreamId},
     results::{Read, ReadResult},
     timing::LogLimiter,
 };
@@ -32,7 +32,6 @@ use crate::{
 
 /// A gateway that has just started learns the keys within this time, if it can reach a resolver.
 const KEYS_WAIT_MAX: Duration = Duration::from_millis(1_500);
-const STREAM_NAME_BYTES_MAX: usize = 128;
 /// How far a client's clock may be ahead when it names a temporary stream.
 const CLOCK_SKEW_MAX: Duration = Duration::from_secs(5 * 60);
 

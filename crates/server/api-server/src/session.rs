@@ -1,16 +1,19 @@
 //! A gRPC session: many submissions in each message, admitted in order and answered as they finish.
 //!
-//! Each submission holds some of the session's credit until its answer is taken by the transport. So a
-//! client that stops reading is soon no longer read from.
+//! Each submission holds some of its broker's memory until its answer is taken by the transport. A session takes no
+//! more once that memory is spent or its key has ended. It then answers what it has taken, and ends with the cause.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures_util::{Stream, StreamExt, stream};
-use keelhaul_api_types::{Answer, Answers, Submission, Submissions, answer};
+use keelhaul_api_types::{Answer, Answers, Submission, Submissions, answer, status_of};
 use keelhaul_gateway::{Call, Reply};
-use keelhaul_protocol::api::Code;
+use keelhaul_protocol::api::{Code, Failure};
 use keelhaul_protocol::keys::KeyProof;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::sleep,
+};
 use tonic::{Status, Streaming};
 
 use crate::{
@@ -18,13 +21,13 @@ use crate::{
     caller::{Caller, Writer},
     gateway_node::{Replies, SessionSender, SessionTicket, Ticket},
     handlers::{legs::LegsWanted, submit},
+    memory::out_of_memory,
+    open_call::KEY_CHECK_PERIOD,
     service::{Service, wrong_reply_kind},
 };
 
-/// In transactions: a second's worth at a gateway's highest rate, and some.
-const CREDIT: usize = 500_000;
-/// What a submission or a ping takes of that, besides its transactions.
-const ENVELOPE_CREDIT: usize = 4;
+/// What a submission or a ping takes besides its transactions, be its answer a refusal.
+const ENVELOPE_BYTES: usize = 512;
 /// The most bursts of replies that go in one message.
 const BURSTS_MAX: usize = 16;
 /// One message can hold 160,000 submissions. They go to the gateway's thread in pieces, with others' calls between.
@@ -34,33 +37,26 @@ struct Session {
     service: Service,
     caller: Caller,
     sender: SessionSender,
-    /// For the answers that come later, with their legs. Credit bounds it.
+    /// For the answers that come later, with their legs.
     late_sender: mpsc::UnboundedSender<(Answer, SessionTicket)>,
-    credit: Arc<Semaphore>,
 }
 
 /// Serves a session, until the client has stopped sending and has all its answers.
 pub fn open(
     service: Service,
     caller: Caller,
-    mut messages: Streaming<Submissions>,
+    messages: Streaming<Submissions>,
 ) -> impl Stream<Item = Result<Answers, Status>> {
     let (sender, replies) = mpsc::unbounded_channel();
     let (late_sender, mut late) = mpsc::unbounded_channel();
-    let session = Session {
-        service,
-        caller,
-        sender: Arc::new(sender),
-        late_sender,
-        credit: Arc::new(Semaphore::new(CREDIT)),
-    };
-    let quota = session.caller.reservation.quota.clone();
-    let take_all = async move {
-        while let Ok(Some(message)) = messages.message().await {
-            session.take(message).await;
+    let session = Session { service, caller, sender: Arc::new(sender), late_sender };
+    let taking = tokio::spawn(async move {
+        tokio::select! {
+            end = session.caller.quota.turns.run(session.take_all(messages)) => end,
+            end = session.key_end() => end,
         }
-    };
-    tokio::spawn(async move { quota.turns.run(take_all).await });
+    });
+    let cause = stream::once(taking).filter_map(async |end| Some(Err(status_of(end.ok()?.err()?))));
     let prompt = stream::unfold(replies, |mut replies| async move {
         let mut bursts = Vec::new();
         let is_open = replies.recv_many(&mut bursts, BURSTS_MAX).await > 0;
@@ -71,13 +67,33 @@ pub fn open(
         prompt,
         late.map(|(answer, _ticket)| Ok(Answers { answers: vec![answer], ..Answers::default() })),
     )
+    .chain(cause)
 }
 
 impl Session {
-    async fn take(&self, message: Submissions) {
+    async fn key_end(&self) -> Result<(), Failure> {
+        loop {
+            sleep(KEY_CHECK_PERIOD).await;
+            self.service.authenticate(&self.caller.key)?;
+        }
+    }
+
+    async fn take_all(&self, mut messages: Streaming<Submissions>) -> Result<(), Failure> {
+        while let Ok(Some(message)) = messages.message().await {
+            self.caller.call.arrived_bytes.store(0, Relaxed);
+            self.take(message).await?;
+        }
+        if self.caller.call.was_cut.load(Relaxed) { Err(out_of_memory()) } else { Ok(()) }
+    }
+
+    async fn take(&self, message: Submissions) -> Result<(), Failure> {
+        let requests = message.submissions.iter().filter_map(|submission| submission.request.as_ref());
+        let decoded_bytes = message.submissions.capacity() * size_of::<Submission>()
+            + requests.map(submit::decoded_bytes).sum::<usize>();
+        let _decoded = self.caller.quota.memory.reserve(decoded_bytes)?;
         let mut calls = Vec::with_capacity(PIECE_CALLS_MAX.min(message.submissions.len() + 1));
         if message.ping {
-            let ticket = self.ticket(message.ping_id, false, 0, &mut calls).await;
+            let ticket = self.ticket(message.ping_id, false, 0)?;
             calls.push((Ticket::Session(self.sender.clone(), ticket), Call::Ping));
         }
         for Submission { id, key, request } in message.submissions {
@@ -90,8 +106,9 @@ impl Session {
                 submit::check_message(&self.service, writer, request).await
             };
             let checked = checked.await;
-            let count = checked.as_ref().map_or(0, |submission| submission.transactions.len());
-            let ticket = self.ticket(id, packed, count, &mut calls).await;
+            let bytes =
+                checked.as_ref().map_or(0, |submission| submit::held_bytes(submission, packed && !legs));
+            let ticket = self.ticket(id, packed, bytes)?;
             match checked {
                 Ok(submission) if legs => calls.push(self.submit_with_legs(ticket, submission)),
                 Ok(submission) => {
@@ -99,8 +116,11 @@ impl Session {
                 }
                 Err(failure) => drop(self.sender.send(vec![(ticket, Err(failure))])),
             }
+            if calls.len() == PIECE_CALLS_MAX {
+                self.hand_over(std::mem::take(&mut calls)).await?;
+            }
         }
-        self.hand_over(calls).await;
+        self.hand_over(calls).await
     }
 
     /// The call keeps its place among the session's others, and a task of its own waits for the rest.
@@ -115,7 +135,7 @@ impl Session {
         tokio::spawn(async move {
             let reply = match reply.await {
                 Ok(Ok(Reply::Results(results, timing))) => {
-                    legs.add_to(submit::acknowledge(&results, timing, false)).await
+                    legs.add_to(submit::acknowledge(&results, timing, false), &ticket.memory).await
                 }
                 Ok(Ok(_)) => wrong_reply_kind(),
                 Ok(Err(failure)) => Err(failure),
@@ -128,39 +148,22 @@ impl Session {
         (Ticket::Call(sender, None), Call::Submit(submission))
     }
 
-    /// Takes credit. First it hands over the calls so far, if they are many or hold credit that it must wait for.
-    async fn ticket(
-        &self,
-        id: u64,
-        packed: bool,
-        count: usize,
-        calls: &mut Vec<(Ticket, Call)>,
-    ) -> SessionTicket {
-        let needed = count + ENVELOPE_CREDIT;
-        if self.credit.available_permits() < needed || calls.len() == PIECE_CALLS_MAX {
-            self.hand_over(std::mem::take(calls)).await;
-        }
-        SessionTicket {
-            id,
-            packed,
-            _credit: self.credit.clone().acquire_many_owned(needed as u32).await.ok(),
-        }
+    fn ticket(&self, id: u64, packed: bool, bytes: usize) -> Result<SessionTicket, Failure> {
+        Ok(SessionTicket { id, packed, memory: self.caller.quota.memory.reserve(ENVELOPE_BYTES + bytes)? })
     }
 
-    async fn hand_over(&self, calls: Vec<(Ticket, Call)>) {
-        let places = self.caller.reservation.quota.places_in_queue(calls.len()).await;
+    async fn hand_over(&self, calls: Vec<(Ticket, Call)>) -> Result<(), Failure> {
+        let places = self.caller.quota.places_in_queue(calls.len()).await;
         let ids = calls.iter().filter_map(|call| match call {
             (Ticket::Session(_, ticket), Call::Submit(_)) => Some(ticket.id),
             _ => None,
         });
         let ids: Vec<_> = ids.collect();
         if let Err(failure) = self.service.send_calls(calls, Some(places)) {
-            let refuse = |id| {
-                let credit = self.credit.clone().try_acquire_many_owned(ENVELOPE_CREDIT as u32).ok();
-                (SessionTicket { id, packed: false, _credit: credit }, Err(failure.clone()))
-            };
-            drop(self.sender.send(ids.into_iter().map(refuse).collect()));
+            let refuse = |id| Ok((self.ticket(id, false, 0)?, Err(failure.clone())));
+            drop(self.sender.send(ids.into_iter().map(refuse).collect::<Result<_, Failure>>()?));
         }
+        Ok(())
     }
 }
 

@@ -7,8 +7,8 @@ use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{Lookup, LookupResult},
-    history::{Line, StatementQuery},
-    results::{AccountDetails, Read, ReadResult},
+    history::{Line, STATEMENT_LINES_MAX, StatementQuery},
+    results::{AccountDetails, READ_RECORDS_MAX, Read, ReadResult},
 };
 
 use super::{reads::not_carried, status::executed};
@@ -19,8 +19,6 @@ use crate::{
 };
 
 const LINES_DEFAULT: u64 = 10_000;
-/// So many fit in one message between nodes, and take about 7 MB of JSON.
-const LINES_MAX: u64 = 50_000;
 /// Listing the assets keeps a resolver as long as the largest query of an ordinary broker's does.
 const ASSETS_WORK: Work = Work::ReadingLatest(usize::MAX);
 /// An account may hold every asset, and have given every broker its authority.
@@ -48,7 +46,7 @@ pub async fn statement(
 ) -> Result<rpc::Statement, Failure> {
     let date = request.date.as_deref().map(str::parse).transpose();
     let date = date.map_err(|problem| Code::Malformed.because(format_args!("`date` {problem}")))?;
-    let limit = request.limit.unwrap_or(LINES_DEFAULT).clamp(1, LINES_MAX) as u32;
+    let limit = request.limit.unwrap_or(LINES_DEFAULT).clamp(1, STATEMENT_LINES_MAX.into()) as u32;
     let (account, from) = (AccountId(request.account), Seq(request.from.unwrap_or(1).max(1)));
     let wanted = Seq(request.to.unwrap_or(u64::MAX));
 
@@ -62,6 +60,7 @@ pub async fn statement(
     };
     check_carrier(caller, request.account, carriers[0])?;
 
+    caller.expect_items(limit as usize)?;
     let query = StatementQuery { account, from, to: wanted.min(end), date, limit };
     let LookupResult::Statement(page) = service.look_up(Lookup::Statement(query)).await? else {
         wrong_reply_kind()
@@ -140,8 +139,9 @@ pub async fn assets(
     caller: &Caller,
     request: rpc::AssetsRequest,
 ) -> Result<rpc::AssetsReply, Failure> {
-    const PAGE_ASSETS: u32 = 8_192;
+    const PAGE_ASSETS: u32 = READ_RECORDS_MAX as u32;
     let service = &service.with_permit(caller.broker, ASSETS_WORK).await?;
+    caller.expect_items(PAGE_ASSETS as usize)?;
     let read = Read::AssetsFrom { first: AssetId(request.from), limit: PAGE_ASSETS + 1 };
     let (seq, ReadResult::Assets(found)) = service.read(read, None).await? else { wrong_reply_kind() };
     let mut assets = found.iter().map(|(asset, record)| typed::asset_record(*asset, record));

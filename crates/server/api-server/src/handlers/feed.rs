@@ -13,11 +13,12 @@ use crate::{
     caller::{Caller, Form},
     entries::{Stretch, size_bytes},
     follower::Follower,
+    open_call::KEY_CHECK_PERIOD,
     service::Service,
 };
 
-/// A quiet feed says this often that it is alive, which is also how soon it notices that its key was revoked.
-const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// A quiet feed says this often that it is alive, and checks its key whenever it says anything.
+const HEARTBEAT_PERIOD: Duration = KEY_CHECK_PERIOD;
 /// A batch is made only when the last has been taken, so this is about what a listener that stops reading holds.
 const BATCH_BYTES_MAX: usize = 256 << 10;
 

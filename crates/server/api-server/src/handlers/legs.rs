@@ -11,7 +11,11 @@ use keelhaul_protocol::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::{follower::Follower, service::Service};
+use crate::{
+    follower::Follower,
+    memory::{ITEM_BYTES, Reservation},
+    service::Service,
+};
 
 /// A wish for legs. It is made before the submission goes out, so that their stretch cannot pass unseen.
 pub struct LegsWanted {
@@ -28,12 +32,17 @@ impl LegsWanted {
     }
 
     /// The transactions are sequenced by now, so a failure can only say to send the request again.
-    pub async fn add_to(mut self, mut reply: rpc::SubmitReply) -> Result<rpc::SubmitReply, Failure> {
+    pub async fn add_to(
+        mut self,
+        mut reply: rpc::SubmitReply,
+        memory: &Reservation,
+    ) -> Result<rpc::SubmitReply, Failure> {
         let first = reply.results.first().map_or(0, |result| result.seq);
         let add = async {
             for result in &mut reply.results {
                 let stretch = self.follower.stretch_with(Seq(result.seq)).await.ok()?;
                 let legs = stretch.legs(Seq(result.seq), self.broker, &self.service.directory().known());
+                memory.add(legs.len() * ITEM_BYTES).ok()?;
                 result.legs = Some(rpc::Legs { legs });
             }
             Some(())
@@ -41,7 +50,7 @@ impl LegsWanted {
         match timeout_at(self.deadline, add).await {
             Ok(Some(())) => Ok(reply),
             _ => Err(Code::OutcomeUnknown.because(format_args!(
-                "the transactions were sequenced from {first} on, but no archive gave their legs in time"
+                "the transactions were sequenced from {first} on, but their legs did not come in time, or found no room"
             ))),
         }
     }
@@ -51,9 +60,10 @@ impl LegsWanted {
 pub async fn add_legs(
     wanted: Option<LegsWanted>,
     reply: rpc::SubmitReply,
+    memory: &Reservation,
 ) -> Result<rpc::SubmitReply, Failure> {
     match wanted {
-        Some(wanted) => wanted.add_to(reply).await,
+        Some(wanted) => wanted.add_to(reply, memory).await,
         None => Ok(reply),
     }
 }

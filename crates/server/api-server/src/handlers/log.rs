@@ -61,6 +61,8 @@ pub async fn log(
     let service = &service.with_permit(broker, Work::Lookup).await?;
     let limit = request.limit.unwrap_or(LIMIT_DEFAULT).min(PAGE_ENTRIES_MAX) as usize;
     let reply = rpc::LogReply { entries: Vec::new(), next: start };
+    // Most pages are far from full, so once it is made only its real size counts.
+    let _room = caller.quota.memory.reserve(PAGE_BYTES_MAX)?;
     let mut page = Page { reply, limit, size_bytes: 0, is_full: limit == 0 };
     // A page that does not move says that the log ends here, so the first stretch is read however late it is.
     let has_time = |next| next == start || began.elapsed() < SEARCH_TIME_MAX;

@@ -6,7 +6,7 @@ use keelhaul_gateway::{Call, Reply};
 use keelhaul_protocol::{
     api::{BROKER_QUERY_BALANCES_MAX, Code, Failure, QUERY_BALANCES_MAX},
     archive::{Lookup, LookupResult},
-    results::{Read, ReadResult},
+    results::{Read, ReadResult, VENUE_QUERY_ACCOUNTS_MAX},
 };
 use keelhaul_state::BalanceProof;
 use rustc_hash::FxHashMap;
@@ -20,8 +20,6 @@ use crate::{
 
 /// A resolver reads between two transactions, so a query must not keep it long.
 const QUERY_ACCOUNTS_MAX: usize = 10_000;
-/// The venue may keep it for tens of milliseconds.
-const VENUE_QUERY_ACCOUNTS_MAX: usize = 200_000;
 /// A proof is asked of every executor.
 const PROOF_WORK: Work = Work::Reading(128);
 
@@ -40,6 +38,7 @@ pub async fn query(
     if request.accounts.len() > most {
         return Err(Code::TooLarge.because(format_args!("field `accounts` holds at most {most}")));
     }
+    caller.expect_items(request.accounts.len())?;
     let mut distinct: Vec<_> = request.accounts.iter().copied().map(AccountId).collect();
     distinct.sort_unstable();
     distinct.dedup();
@@ -67,6 +66,8 @@ pub async fn query(
         if balances_shown > balances_max {
             return Err(too_large());
         }
+        // A balance is two numbers, in a map.
+        caller.expect_items(balances.len() / 4)?;
         let balances = balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect();
         Ok(rpc::AccountBalances { account, balances })
     };

@@ -5,13 +5,16 @@ use std::time::Duration;
 use keelhaul_api_types::{
     self as rpc, PackedResults, RequestTiming, SubmitReply, SubmitRequest, TransactionResult,
 };
-use keelhaul_clearing::{BrokerId, FeatureLevel, Malformed, Operation, Packer, Transaction, json::Draft};
+use keelhaul_clearing::{
+    BrokerId, FeatureLevel, Malformed, Operation, Outcome, Packer, Seq, Transaction, json::Draft,
+};
 use keelhaul_gateway::{Call, Reply, Results, Submission, Timing};
 use keelhaul_protocol::api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
 
 use super::legs::{LegsWanted, add_legs};
 use crate::{
     caller::{Caller, Writer},
+    memory::ITEM_BYTES,
     service::{Service, stream_id, wrong_reply_kind},
 };
 
@@ -183,11 +186,7 @@ pub async fn check_message(
     let checked = if parts <= QUICK_TYPED_PARTS_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX {
         pack_message(writer, request)
     } else {
-        // The body was counted as it arrived, but what waits for the thread can be a hundred times larger.
-        let quota = service.quota(writer.broker);
-        let _decoded = quota.reserve(parts * size_of::<rpc::Transaction>());
-        quota.ensure_space()?;
-        quota.compute(move || pack_message(writer, request)).await
+        service.quota(writer.broker).compute(move || pack_message(writer, request)).await
     };
     Ok(Submission { wants_legs, ..check(service, checked?).await? })
 }
@@ -199,6 +198,17 @@ fn typed_parts(request: &SubmitRequest) -> usize {
         _ => 0,
     };
     request.txs.len() + request.txs.iter().map(members).sum::<usize>()
+}
+
+/// What a request's typed transactions take once decoded, which can be a hundred times what they took on the wire.
+pub fn decoded_bytes(request: &SubmitRequest) -> usize {
+    typed_parts(request) * size_of::<rpc::Transaction>()
+}
+
+/// What a submission takes while it waits, and then its results.
+pub fn held_bytes(submission: &Submission, packed: bool) -> usize {
+    let result_bytes = if packed { 2 * size_of::<(Seq, Outcome)>() } else { ITEM_BYTES };
+    submission.transactions.bytes().len() + submission.transactions.len() * result_bytes
 }
 
 pub async fn submit(service: &Service, submission: Submission) -> Result<(Results, Option<Timing>), Failure> {
@@ -216,6 +226,10 @@ pub async fn submit_message(
 ) -> Result<SubmitReply, Failure> {
     let legs = request.legs().then(|| LegsWanted::new(service, caller.broker));
     let packed = !request.packed.is_empty() && legs.is_none();
-    let (results, timing) = submit(service, check_message(service, caller.writer()?, request).await?).await?;
-    add_legs(legs, acknowledge(&results, timing, packed)).await
+    let decoded = caller.quota.memory.reserve(decoded_bytes(&request))?;
+    let submission = check_message(service, caller.writer()?, request).await?;
+    drop(decoded);
+    caller.call.answer.add(held_bytes(&submission, packed))?;
+    let (results, timing) = submit(service, submission).await?;
+    add_legs(legs, acknowledge(&results, timing, packed), &caller.call.answer).await
 }

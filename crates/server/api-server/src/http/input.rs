@@ -41,7 +41,7 @@ impl<T: DeserializeOwned + Send + 'static, State: Send + Sync> FromRequest<State
     async fn from_request(request: Request, _: &State) -> Result<Self, ErrorResponse> {
         let caller: &Caller =
             request.extensions().get().expect("every call with a body has been authenticated");
-        let quota = caller.reservation.quota.clone();
+        let quota = caller.quota.clone();
         let (mut chunks, mut bytes) = (request.into_body().into_data_stream(), Vec::new());
         while let Some(chunk) = chunks.next().await {
             bytes.extend_from_slice(&chunk.map_err(malformed)?);

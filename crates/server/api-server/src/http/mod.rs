@@ -112,8 +112,11 @@ async fn submit(
     let mut submission = submit::check(&service, checked).await.map_err(ErrorResponse)?;
     submission.wants_legs = body.legs == Some(true);
     let legs = submission.wants_legs.then(|| LegsWanted::new(&service, caller.broker));
+    caller.call.answer.add(submit::held_bytes(&submission, false)).map_err(ErrorResponse)?;
     let (results, timing) = submit::submit(&service, submission).await.map_err(ErrorResponse)?;
-    let reply = add_legs(legs, submit::acknowledge(&results, None, false)).await.map_err(ErrorResponse)?;
+    let reply = add_legs(legs, submit::acknowledge(&results, None, false), &caller.call.answer)
+        .await
+        .map_err(ErrorResponse)?;
     Ok((timing.map(submit::timing_headers), Json(reply)))
 }
 
