@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,7 +39,7 @@ type node struct {
 type clusterFile struct {
 	Gateways, Ledgers []string
 	Keys              map[uint32]string
-	LedgerToken       string `json:"ledger_token"`
+	LedgerToken       string `json:"-"` // from the plan.json beside it, if there is one
 	Nodes             []*node
 }
 
@@ -69,6 +70,15 @@ func newRun(path string) (*run, error) {
 		return nil, err
 	}
 	r := &run{path: path, program: *program, store: *store}
+	var plan struct {
+		Secrets struct {
+			LedgerToken string `json:"ledger_token"`
+		}
+	}
+	if secrets, err := os.ReadFile(filepath.Join(filepath.Dir(path), "plan.json")); err == nil {
+		must(json.Unmarshal(secrets, &plan))
+		r.LedgerToken = plan.Secrets.LedgerToken
+	}
 	var fields map[string]any
 	if err := errors.Join(json.Unmarshal(text, &r.clusterFile), json.Unmarshal(text, &fields)); err != nil {
 		return nil, err

@@ -52,7 +52,7 @@ impl Venue {
         let client =
             runtime.block_on(async { Client::new(keelhaul_client::Options::of(&manifest)) }).unwrap();
         let ledger =
-            RemoteLedger::new(http::Client::new(&manifest.ledgers).with_token(&manifest.ledger_token))
+            RemoteLedger::new(http::Client::new(&manifest.ledgers).with_token(cluster.ledger_token()))
                 .unwrap();
         Self { cluster, client, runtime, ledger, serial: Serial::new(), submitted: 0, folder }
     }
@@ -200,9 +200,10 @@ fn an_upheld_challenge_halts_the_venue_after_the_halt_key_was_replaced() {
         let has_taken = |id| log(id).matches("took new credentials").count() == step;
         until("every node has taken its file", || venue.cluster.nodes().into_iter().all(has_taken));
     }
-    let manifest = keelhaul_manifest::Manifest::read(&venue.cluster.manifest_path()).unwrap();
+    let plan = keelhaul_node::Plan::open(&venue.folder.path().join("venue")).unwrap();
     venue.ledger =
-        RemoteLedger::new(http::Client::new(&manifest.ledgers).with_token(&manifest.ledger_token)).unwrap();
+        RemoteLedger::new(http::Client::new(&plan.manifest().ledgers).with_token(plan.ledger_token()))
+            .unwrap();
     // This referee has never seen the old key, and the sequencers began with it.
     venue.cluster.restart(NodeId { role: Role::Referee, index: 0 }).unwrap();
     venue.wait_until_final();

@@ -17,8 +17,9 @@ Each line of the list is a host, or a range of hosts, and the roles that it runs
   10.0.1.[1-3]          archive ledger
   10.0.2.1              referee executor*4
 
-A line may also name its site, as in `site=east`. Then every machine must have one, and the
-list is refused if the loss of any one site would stop the venue.")]
+A line may also name its site, as in `site=east`. Then every machine must have one, and a new
+venue's list is refused if the loss of any one site would stop it. A later list only gets a
+warning, so that the nodes of a site that is lost can be replaced in another.")]
 pub struct Args {
     /// The list of machines
     machines: PathBuf,
@@ -53,5 +54,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = args.dir.display();
     say!("\nCopy {dir}/config/NAME.toml to each node's machine, and run `keelhaul node --config NAME.toml`.");
     say!("Clients take --cluster {dir}/cluster.json. Keep {dir}/plan.json secret, and keep a copy of it.");
+    if let Err(weakness) = plan.check_sites() {
+        eprintln!("keelhaul: warning: {weakness:#}");
+    }
     Ok(())
 }

@@ -34,7 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ),
         RotationStep::UseNew => say!(
             "Step 2 of 3: the new secrets are used, and the old ones still accepted.\n\
-             {copy}. The ledger's new token is in {dir}/cluster.json.\n{wait}"
+             {copy}. The ledger's new token is in {dir}/plan.json.\n{wait}"
         ),
         RotationStep::DropOld => say!(
             "Step 3 of 3: the old secrets are no longer accepted.\n\

@@ -42,14 +42,19 @@ async fn an_api_key_means_nothing_to_the_base_ledger(venue: &Venue) {
         Some(answer.await.unwrap().status().as_u16()).filter(|&status| status != 503)
     };
     assert_eq!(until(async || rewrite(&operator.key).await).await, 403);
-    assert_eq!(until(async || rewrite(&venue.manifest.ledger_token).await).await, 200);
+    assert_eq!(until(async || rewrite(venue.cluster.ledger_token()).await).await, 200);
 }
 
 fn no_secret_is_logged(venue: &Venue) {
     for id in venue.cluster.nodes() {
         let config = Config::read(&venue.dir.path().join(format!("config/{id}.toml"))).unwrap();
         let log = fs::read_to_string(venue.cluster.log_path(id)).unwrap();
-        let mut secrets = venue.manifest.keys.values().chain([&venue.manifest.ledger_token, &config.secret]);
+        let mut secrets = venue
+            .manifest
+            .keys
+            .values()
+            .map(String::as_str)
+            .chain([venue.cluster.ledger_token(), &config.secret]);
         assert!(!log.is_empty() && !log.contains("PRIVATE KEY"), "{id}");
         assert!(secrets.all(|secret| !log.contains(secret)), "{id}");
     }

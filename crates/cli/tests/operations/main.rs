@@ -24,6 +24,7 @@ mod programs;
 mod reconciliation;
 mod recovery;
 mod rotation;
+mod stores;
 mod strangers;
 mod up;
 

@@ -1,6 +1,11 @@
 //! Processes that a test starts by hand.
 
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -48,4 +53,13 @@ pub fn keelhaul(dir: &TempDir, arguments: &str) -> String {
     let output = Command::new(PROGRAM).args(arguments.split(' ')).current_dir(dir).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
+}
+
+/// Every file under a folder.
+pub fn contents(dir: &Path) -> BTreeMap<PathBuf, blake3::Hash> {
+    let of = |path: PathBuf| match path.is_dir() {
+        true => contents(&path),
+        false => [(path.clone(), blake3::hash(&fs::read(path).unwrap()))].into(),
+    };
+    fs::read_dir(dir).unwrap().flat_map(|entry| of(entry.unwrap().path())).collect()
 }

@@ -1,7 +1,6 @@
 //! `keelhaul recover`: what it keeps, when it refuses, and whom it shuts out.
 
 use std::{
-    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
     process::Command,
@@ -21,7 +20,7 @@ use crate::{
     PROGRAM,
     broker::Connection,
     node,
-    process::{Running, failure, keelhaul},
+    process::{Running, contents, failure, keelhaul},
     start, until,
 };
 
@@ -144,15 +143,6 @@ impl Venue {
             serde_json::from_str(&keelhaul(&self.dir, "audit --cluster cluster.json --json")).unwrap();
         assert_eq!(audit["root"], hex::encode(serial.root()));
     }
-}
-
-/// Every file under a folder.
-fn contents(dir: &Path) -> BTreeMap<PathBuf, blake3::Hash> {
-    let of = |path: PathBuf| match path.is_dir() {
-        true => contents(&path),
-        false => [(path.clone(), blake3::hash(&fs::read(path).unwrap()))].into(),
-    };
-    fs::read_dir(dir).unwrap().flat_map(|entry| of(entry.unwrap().path())).collect()
 }
 
 fn copy(from: &Path, to: &Path) {

@@ -68,7 +68,7 @@ fn every_secret_is_replaced_under_load_and_a_stolen_file_is_then_refused() {
         watcher.threads.block_on(async { request.send().await }).unwrap().status().as_u16()
     };
     // A ledger that is changing its leader says 503, which is no verdict on the token either way.
-    let verdict = |token: &String| {
+    let verdict = |token: &str| {
         let mut status = 503;
         until("the ledger's leader answers", || {
             status = ask(token);
@@ -76,7 +76,8 @@ fn every_secret_is_replaced_under_load_and_a_stolen_file_is_then_refused() {
         });
         status
     };
-    assert_eq!([&old.ledger_token, &new.ledger_token].map(verdict), [403, 400]);
+    let plan = keelhaul_node::Plan::open(dir.path()).unwrap();
+    assert_eq!([cluster.ledger_token(), plan.ledger_token()].map(verdict), [403, 400]);
 
     // A node with a disk must still know that disk as its own.
     cluster.restart(node("sequencer-0")).unwrap();

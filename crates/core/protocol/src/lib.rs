@@ -61,6 +61,8 @@ pub enum Message {
     ForkCheck(settlement::ForkCheck),
     /// Between gateways.
     Usage(usage::GatewayUsage),
+    /// To the sequencers, from a node that has found that a recovery gave the store to this later generation.
+    Superseded(u32),
 }
 
 macro_rules! conversations {

@@ -51,6 +51,7 @@ impl Message {
             Self::Settlement(_) => link.is(&[Poster], &[Gateway, Archive]),
             Self::ForkCheck(_) => link.is(&[Poster], &[Gateway]),
             Self::Usage(_) => link.is(&[Gateway], &[Gateway]),
+            Self::Superseded(_) => link.is(&[Archive, Sequencer], &[Sequencer]),
             Self::Report(_) => link.is(&Role::ALL, &[Gateway]),
         }
     }

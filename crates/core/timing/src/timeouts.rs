@@ -88,6 +88,11 @@ pub const LOG_SUBSCRIPTION_PERIOD: Duration = millis(100);
 /// A sequencer forgets a subscriber after five missed renewals.
 pub const LOG_SUBSCRIPTION_TIMEOUT: Duration = LOG_SUBSCRIPTION_PERIOD.saturating_mul(5);
 
+/// Each archive and sequencer renews the venue's lease in the store this often, and so learns whose the store is.
+pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(1);
+/// A recovery takes the venue to have stopped when nobody has renewed the lease for this long.
+pub const LEASE_TERM: Duration = LEASE_RENEWAL_PERIOD.saturating_mul(10);
+
 /// Every node sends the gateways its health and metrics this often.
 pub const REPORT_PERIOD: Duration = millis(500);
 /// The status shows a node as down after three missed reports.

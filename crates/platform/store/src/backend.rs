@@ -1,8 +1,10 @@
 //! Real stores: the `object_store` library behind a blocking interface.
 
 use std::{
-    fs, io,
+    fs::DirBuilder,
+    io,
     ops::Range,
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock, mpsc},
     time::Duration,
@@ -67,7 +69,7 @@ pub fn open(location: &Location) -> io::Result<SharedStore> {
 /// As [`open`], but first makes the store's folder, if it is one and is missing.
 pub fn make(location: &Location) -> io::Result<SharedStore> {
     if let Location::Folder(path) = location {
-        fs::create_dir_all(path)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         path.ancestors().for_each(|folder| _ = folder::sync(folder));
     }
     open(location)

@@ -4,10 +4,13 @@
 //! that went away just as a write began, a second, empty store would take its place.
 
 use std::{
-    fs::{self, File},
+    fs::{self, DirBuilder, File},
     io::{self, ErrorKind, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
+
+use crate::venue::OWNER_FOLDER;
 
 /// What a write does about an object that is there already.
 #[derive(Clone, Copy)]
@@ -18,6 +21,10 @@ pub enum IfPresent {
 
 /// Writes an object durably, and so that it appears whole or not at all. Says whether it took the key.
 pub fn write(root: &Path, key: &str, bytes: &[u8], if_present: IfPresent) -> io::Result<bool> {
+    // The caller has seen the owner's marks, but the mount may have gone since.
+    if !key.starts_with(OWNER_FOLDER) && !root.join(OWNER_FOLDER).is_dir() {
+        return Err(io::Error::other("no venue has marked the folder as its store"));
+    }
     let path = root.join(key);
     let folder = path.parent().unwrap_or(root);
     make_below(root, folder)?;
@@ -40,7 +47,7 @@ pub fn write(root: &Path, key: &str, bytes: &[u8], if_present: IfPresent) -> io:
 fn make_below(root: &Path, folder: &Path) -> io::Result<()> {
     let Some(parent) = folder.parent().filter(|_| folder != root && !folder.is_dir()) else { return Ok(()) };
     make_below(root, parent)?;
-    match fs::create_dir(folder) {
+    match DirBuilder::new().mode(0o700).create(folder) {
         Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
         _ => sync(parent),
     }
@@ -53,7 +60,7 @@ fn create_draft(path: &Path) -> io::Result<(File, PathBuf)> {
         number += 1;
         let mut draft = path.as_os_str().to_owned();
         draft.push(format!("#{number}"));
-        match File::create_new(&draft) {
+        match File::options().write(true).create_new(true).mode(0o600).open(&draft) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             file => return Ok((file?, draft.into())),
         }

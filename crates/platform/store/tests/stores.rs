@@ -2,13 +2,21 @@
 
 use std::{
     io::{self, ErrorKind},
+    path::Path,
     sync::Barrier,
     thread,
     time::Duration,
 };
 
 use bytes::Bytes;
-use keelhaul_store::{Condition, Location, MemoryStore, Store, VenueStore, make};
+use keelhaul_store::{Condition, Location, MemoryStore, SharedStore, Store, VenueStore, make};
+
+fn marked_folder(path: &Path) -> SharedStore {
+    let store = make(&Location::Folder(path.to_owned())).unwrap();
+    assert!(store.put("a/0", Bytes::new()).is_err() && path.read_dir().unwrap().next().is_none());
+    store.put("owner/mark", Bytes::new()).unwrap();
+    store
+}
 
 fn keeps_the_contract(store: &dyn Store) {
     assert_eq!(store.list("a").unwrap(), []);
@@ -48,14 +56,14 @@ fn each_view_of_a_venues_store_keeps_the_contract() {
 #[test]
 fn a_folder_keeps_the_contract() {
     let folder = tempfile::tempdir().unwrap();
-    keeps_the_contract(&*make(&Location::Folder(folder.path().join("a store"))).unwrap());
+    keeps_the_contract(&*marked_folder(&folder.path().join("a store")));
 }
 
 #[test]
 fn a_folder_that_is_gone_is_away_and_not_empty() {
     let folder = tempfile::tempdir().unwrap();
     let (path, elsewhere) = (folder.path().join("store"), folder.path().join("elsewhere"));
-    let store = make(&Location::Folder(path.clone())).unwrap();
+    let store = marked_folder(&path);
     store.put("a/1", "kept".into()).unwrap();
     std::fs::rename(&path, &elsewhere).unwrap();
     assert_ne!(store.get("a/1").unwrap_err().kind(), ErrorKind::NotFound);
@@ -68,7 +76,7 @@ fn a_folder_that_is_gone_is_away_and_not_empty() {
 fn a_folder_that_goes_away_during_a_call_is_not_made_again_nor_taken_to_be_empty() {
     let folder = tempfile::tempdir().unwrap();
     let (path, elsewhere) = (folder.path().join("store"), folder.path().join("elsewhere"));
-    let store = make(&Location::Folder(path.clone())).unwrap();
+    let store = marked_folder(&path);
     store.put("a/0", "kept".into()).unwrap();
     for round in 0..100 {
         let start = Barrier::new(4);

@@ -23,9 +23,6 @@ pub struct Manifest {
     /// Each broker's API key. Broker 0 is the venue.
     #[serde(default)]
     pub keys: BTreeMap<u16, String>,
-    /// What the venue shows to the base ledger.
-    #[serde(default)]
-    pub ledger_token: String,
     /// The certificate, in PEM, of the authority to trust for `https` URLs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<String>,

@@ -60,7 +60,7 @@ impl<'a> Nemesis<'a> {
     pub fn new(trial: &'a Trial, cluster: &'a mut LocalCluster) -> anyhow::Result<Self> {
         keep_old_copies(cluster)?;
         let manifest = cluster.manifest();
-        let ledger = crate::check::ledger_client(&manifest)?.with_token(&manifest.ledger_token);
+        let ledger = crate::check::ledger_client(&manifest)?.with_token(cluster.ledger_token());
         let ledger = RemoteLedger::new(ledger.with_timeout(LEDGER_TIMEOUT))?;
         let fault_schedule = FaultSchedule::new(trial.seed, &trial.kinds, cluster.topology());
         Ok(Self {

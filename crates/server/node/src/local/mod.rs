@@ -113,6 +113,11 @@ impl LocalCluster {
         manifest
     }
 
+    /// What the venue shows to the base ledger's HTTP port.
+    pub fn ledger_token(&self) -> &str {
+        self.plan.ledger_token()
+    }
+
     /// Where `cluster.json` is.
     pub fn manifest_path(&self) -> PathBuf {
         self.plan.manifest_path()

@@ -42,6 +42,10 @@ pub fn init(machines: &Path, dir: &Path, base_port: u16, tuning: &Tuning) -> any
     plan.sites = list.sites.members(endpoints.iter().map(|(&id, place)| (id, place.host.as_str())))?;
     plan.place(endpoints)?;
     plan.tune(tuning)?;
+    // A venue that has lost a site is better off with its nodes in the two that are left than without them.
+    if plan.is_new() {
+        plan.check_sites()?;
+    }
     // A venue's store that seems empty is more likely to be unmounted than to be lost.
     if store_before != Some(plan.store()) {
         plan.found_store()?;

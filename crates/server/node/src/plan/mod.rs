@@ -103,7 +103,7 @@ pub struct Plan {
 
 impl Plan {
     /// The plan in a folder, or else one with new secrets and no nodes.
-    pub(crate) fn open(dir: &Path) -> anyhow::Result<Self> {
+    pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let path = dir.join("plan.json");
         let plan = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Self::blank(),
@@ -207,7 +207,6 @@ impl Plan {
         ensure!(!self.members.is_empty(), "the cluster has no nodes");
         let configs: Vec<Config> = self.members.keys().map(|&id| self.config(id)).collect();
         configs.iter().try_for_each(Config::check)?;
-        sites::check_survives_any_loss(&configs[0].topology(), &self.sites)?;
         Ok(configs)
     }
 
@@ -277,6 +276,16 @@ impl Plan {
         }
     }
 
+    /// What the venue shows to the base ledger's HTTP port. No client needs it.
+    pub fn ledger_token(&self) -> &str {
+        &self.secrets.ledger_token
+    }
+
+    /// Says what to move, if the loss of some one site would stop the venue.
+    pub fn check_sites(&self) -> anyhow::Result<()> {
+        sites::check_survives_any_loss(&self.checked_configs()?[0].topology(), &self.sites)
+    }
+
     /// Where a node's configuration is written.
     pub fn config_path(&self, id: NodeId) -> PathBuf {
         self.dir.join(format!("config/{id}.toml"))
@@ -297,7 +306,6 @@ impl Plan {
             gateways: urls(Role::Gateway),
             ledgers: urls(Role::Ledger),
             keys: self.keys.clone(),
-            ledger_token: self.secrets.ledger_token.clone(),
             ca: self.tls.then(|| self.authorities()),
             nodes,
         }

@@ -77,10 +77,9 @@ pub fn rotate(dir: &Path, certificates_only: bool, days: Option<u32>) -> anyhow:
     }
     plan.write()?;
     // `up` has put its processes into the manifest, so that is amended and not made anew.
-    let Manifest { ca, ledger_token, .. } = plan.manifest();
+    let Manifest { ca, .. } = plan.manifest();
     let manifest = Manifest::read(&plan.manifest_path()).unwrap_or_else(|_| plan.manifest());
-    plan.write_manifest(&Manifest { ca, ledger_token, ..manifest })
-        .context("the nodes' files were written")?;
+    plan.write_manifest(&Manifest { ca, ..manifest }).context("the nodes' files were written")?;
     Ok(step)
 }
 

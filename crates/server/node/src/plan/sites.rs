@@ -1,4 +1,4 @@
-//! Sites: groups of machines that may fail together. A plan that names sites must survive the loss of any one.
+//! Sites: groups of machines that may fail together. A new plan that names sites must survive the loss of any one.
 
 use std::collections::BTreeMap;
 

@@ -44,6 +44,7 @@ fn a_list_of_machines_becomes_a_file_for_each_node() {
     let manifest = Manifest::read(&plan.manifest_path()).unwrap();
     assert_eq!(manifest.gateways, ["https://10.0.0.1:7400", "https://10.0.0.2:7400"]);
     assert_eq!(manifest.keys.len(), 201);
+    assert!(!fs::read_to_string(plan.manifest_path()).unwrap().contains(plan.ledger_token()));
 }
 
 #[test]
@@ -160,6 +161,16 @@ fn each_site_with_enough_executors_gets_every_shard_however_they_are_listed() {
         shards.sort_unstable();
         assert_eq!(shards, [0, 1, 2, 3]);
     }
+}
+
+#[test]
+fn the_nodes_of_a_lost_site_can_be_replaced_in_another_with_a_warning() {
+    let dir = TempDir::new().unwrap();
+    assert!(try_init(&dir, THREE_SITES, &[]).unwrap().check_sites().is_ok());
+    let plan =
+        try_init(&dir, &THREE_SITES.replace("site=north", "site=west").replace(".north", ".spare"), &[])
+            .unwrap();
+    assert!(format!("{:#}", plan.check_sites().unwrap_err()).contains("losing site west would stop"));
 }
 
 #[test]

@@ -20,6 +20,7 @@ use std::{
 use anyhow::Context;
 use axum::Router;
 use keelhaul_protocol::{Fatal, Node, Role};
+use keelhaul_recovery::Leaseholder;
 use keelhaul_runtime::{Handle, Runtime, Sockets};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -91,6 +92,15 @@ impl Process {
                 () = self.watcher.follow(&handle) => Ok(()),
             }
         })
+    }
+
+    /// As [`Self::host`], for an archive or a sequencer, which hold the venue's lease.
+    fn host_with_lease<N: Node + 'static>(
+        &self,
+        open: impl FnOnce() -> Result<N, Fatal> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let (id, topology, store) = (self.config.name, self.config.topology(), self.config.open_store()?);
+        self.host(move || Ok(Leaseholder::new(open()?, id, &topology, store)), |_| Router::new())
     }
 }
 

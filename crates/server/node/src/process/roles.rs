@@ -29,7 +29,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let (settings, disk) = (config.settings()?, data.disk()?);
             let halt_keys = process.watcher.halt_keys()?;
             let venue = config.venue.clone();
-            process.host(move || Sequencer::new(id, &topology, settings, &venue, halt_keys, disk), no_api)
+            process.host_with_lease(move || Sequencer::new(id, &topology, settings, &venue, halt_keys, disk))
         }
         Role::Resolver => {
             let settings: keelhaul_resolver::Settings = config.settings()?;
@@ -47,7 +47,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let open = move || {
                 Ok(Archive::new(id, &topology, settings, disk, destination)?.with_backup(store, venue))
             };
-            process.host(open, no_api)
+            process.host_with_lease(open)
         }
         Role::Ledger => {
             let (settings, disk, venue) = (config.settings()?, data.disk()?, process.watcher.token_hashes());
