@@ -146,7 +146,7 @@ impl ExecutedBundle {
     }
 }
 
-/// The most lines that a statement may be asked for. They fit in one message, and take about 7 MB of JSON.
+/// The most lines in a page of a statement. They fit in one message, and take about 7 MB of JSON.
 pub const STATEMENT_LINES_MAX: u32 = 50_000;
 
 /// Asks for a page of an account's statement.

@@ -16,7 +16,6 @@ use crate::{
     Role::{self, Archive, Executor, Gateway, Ledger, Poster, Referee, Resolver, Sequencer},
     api::REQUEST_BYTES_MAX,
     archive::{ArchiveMessage, Lookup},
-    history::STATEMENT_LINES_MAX,
     ledger::LedgerMessage,
     log::{Bundle, LogMessage, STREAM_NAME_BYTES_MAX},
     results::ResultMessage,
@@ -161,9 +160,8 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::GetProof { .. } => link.is(&[Gateway], &[Executor]),
         ArchiveMessage::Proof { .. } => link.is(&[Executor], &[Gateway]),
         ArchiveMessage::Lookup { lookup, .. } => {
-            // An archive cuts every other answer short by itself.
+            // An archive cuts its answers short by itself, whatever limit is asked for.
             let is_modest = match lookup {
-                Lookup::Statement(query) => query.limit <= STATEMENT_LINES_MAX,
                 Lookup::StreamRange { stream, .. } | Lookup::Reference { stream, .. } => {
                     stream.name.len() <= STREAM_NAME_BYTES_MAX
                 }
@@ -195,9 +193,7 @@ mod tests {
     use keelhaul_clearing::{AccountId, BrokerId, Seq};
 
     use super::*;
-    use crate::{
-        history::StatementQuery, keys::HaltKey, log::LogIndex, results::Read, settlement::BatchNumber,
-    };
+    use crate::{keys::HaltKey, log::LogIndex, results::Read, settlement::BatchNumber};
 
     fn senders(message: impl Into<Message>, to: Role) -> Vec<Role> {
         let message = message.into();
@@ -226,9 +222,6 @@ mod tests {
             read: Read::Brokers(vec![(AccountId(0), count); 2]),
         };
         assert_eq!([4_096, 4_097, u32::MAX].map(|count| senders(read(count), Resolver).len()), [1, 0, 0]);
-        let query =
-            StatementQuery { account: AccountId(1), from: Seq(1), to: Seq(9), date: None, limit: u32::MAX };
-        assert_eq!(senders(ArchiveMessage::Lookup { id: 0, lookup: Lookup::Statement(query) }, Archive), []);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::io;
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Operation, Seq};
-use keelhaul_protocol::history::{Line, Statement, StatementQuery};
+use keelhaul_protocol::history::{Line, STATEMENT_LINES_MAX, Statement, StatementQuery};
 
 use crate::{
     index::lines::{self, AccountLines, Sums},
@@ -40,7 +40,8 @@ impl Page {
 /// The snapshot must reach the query's `to`.
 pub(crate) fn statement(snapshot: &Snapshot, query: StatementQuery) -> io::Result<Statement> {
     let (from, to) = range(snapshot, query);
-    let mut page = Page { lines: Vec::new(), limit: query.limit as usize, to, has_more: false };
+    let mut page =
+        Page { lines: Vec::new(), limit: query.limit.min(STATEMENT_LINES_MAX) as usize, to, has_more: false };
     let mut sums = Sums::default();
     // A sum of some of an account's lines may pass the largest amount on its way, but never at its end.
     let add = |sums: &mut Sums, asset: AssetId, amount: i64| {
