@@ -46,6 +46,7 @@ If you read only a few, read these, in this order:
 - [Restarting without trusting the disk](restarting-without-trusting-the-disk.md)
 - [Routing round a broken link](routing-round-a-broken-link.md)
 - [Faster failover](faster-failover.md)
+- [Clocks that jump](clocks-that-jump.md)
 - [The registry is a fold over the log](the-registry.md)
 - [Thirteen million streams](thirteen-million-streams.md)
 

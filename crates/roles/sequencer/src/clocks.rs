@@ -1,28 +1,64 @@
 //! The time with which the leader stamps a bundle.
 //!
 //! The log's time never decreases, so one stamp from the far future would be the time of every later entry, and would
-//! make every key expire that has an expiry. A stamp is therefore at most a second later than a time that the clocks
-//! of a majority of the sequencers have shown.
+//! make every key and every request's id expire. Two rules guard against that. A sequencer believes a jump ahead of
+//! its own clock only once the jump has lasted. And a stamp is within about a second of a time that a majority of the
+//! sequencers believe, which covers one that started during the jump, or whose clock stays wrong.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_protocol::{
-    Io, NodeId, Role, Timestamp, Topology,
+    Io, NodeId, Role, Time, Timestamp, Topology,
     log::LogMessage,
     timing::{LogLimiter, Periodic},
 };
 
 /// How often a sequencer tells the others what its clock shows.
 const PERIOD: Duration = Duration::from_millis(200);
-/// Leaves room for a few lost messages, and for clocks that differ a little.
-const LEAD_MAX: Duration = PERIOD.saturating_mul(5);
+/// Leaves room for a few lost messages, and for clocks that differ a little. A larger step of a clock is a jump.
+const TOLERANCE_MS: u64 = 5 * PERIOD.as_millis() as u64;
+/// A jump that lasts this long is a correction.
+const JUMP_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// This machine's time of day, without its short jumps ahead. They show against the node's own clock, which only runs.
+#[derive(Default)]
+struct SteadyClock {
+    /// The time of day at which the node's own clock began, as far as is believed.
+    began: Option<u64>,
+    /// What the machine says instead, and since when it has.
+    jump: Option<(u64, Time)>,
+}
+
+impl SteadyClock {
+    fn read(&mut self, io: &dyn Io) -> Timestamp {
+        let (shown, now) = (io.wall_clock(), io.now());
+        let uptime_ms = now.as_millis() as u64;
+        let said = shown.0.saturating_sub(uptime_ms);
+        let began = self.began.get_or_insert(said);
+        self.jump.take_if(|(began, _)| began.abs_diff(said) > TOLERANCE_MS);
+        if began.abs_diff(said) <= TOLERANCE_MS {
+            *began = said;
+        } else if let Some((_, since)) = self.jump {
+            if now >= since + JUMP_TIME_MAX {
+                tracing::warn!(%shown, "the jump of this machine's clock has lasted: believing it");
+                (*began, self.jump) = (said, None);
+            }
+        } else {
+            tracing::warn!(%shown, "this machine's clock has jumped: waiting to see whether that lasts");
+            self.jump = Some((said, now));
+        }
+        // A time that is too early does no lasting harm.
+        shown.min(Timestamp(*began + uptime_ms))
+    }
+}
 
 pub struct Clocks {
+    own: SteadyClock,
     peers: Vec<NodeId>,
     /// What each peer's clock showed when it last said so.
     readings: BTreeMap<NodeId, Timestamp>,
-    /// The latest time that enough peers have shown to be a majority together with this sequencer.
-    confirmed: Option<Timestamp>,
+    /// The same, the latest first.
+    ranked: Vec<Timestamp>,
     timer: Periodic,
     log: LogLimiter,
 }
@@ -30,9 +66,10 @@ pub struct Clocks {
 impl Clocks {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
         Self {
+            own: SteadyClock::default(),
             peers: topology.of(Role::Sequencer).filter(|&peer| peer != id).collect(),
             readings: BTreeMap::new(),
-            confirmed: None,
+            ranked: Vec::new(),
             timer: Periodic::new(PERIOD),
             log: LogLimiter::default(),
         }
@@ -41,30 +78,30 @@ impl Clocks {
     /// Tells the peers the time if that is due. A new leader may have just started, and must not be kept waiting.
     pub fn announce(&mut self, is_new_leader: bool, io: &mut dyn Io) {
         if self.timer.due(io.now()) || is_new_leader {
-            let reading = io.wall_clock();
+            let reading = self.own.read(io);
             self.peers.iter().for_each(|&peer| io.send(peer, LogMessage::Clock(reading).into()));
         }
     }
 
     pub fn hear(&mut self, peer: NodeId, reading: Timestamp) {
         self.readings.insert(peer, reading);
-        let mut readings: Vec<_> = self.readings.values().copied().collect();
-        readings.sort_unstable();
-        self.confirmed = readings.into_iter().rev().nth(self.peers.len().saturating_sub(1) / 2);
+        self.ranked = self.readings.values().copied().collect();
+        self.ranked.sort_unstable_by(|one, other| other.cmp(one));
     }
 
     /// The time for a bundle, once enough peers have been heard.
     pub fn stamp(&mut self, io: &dyn Io) -> Option<Timestamp> {
-        let own = io.wall_clock();
-        if self.peers.is_empty() {
-            return Some(own);
-        }
-        let latest = Timestamp(self.confirmed?.0.saturating_add(LEAD_MAX.as_millis() as u64));
-        if own > latest
+        let own = self.own.read(io);
+        let Some(enough) = self.peers.len().checked_sub(1).map(|others| others / 2) else { return Some(own) };
+        // A majority has reached the first of these if this sequencer has, and the second whether it has or not.
+        let latest = Timestamp(self.ranked.get(enough)?.0.saturating_add(TOLERANCE_MS));
+        let earliest = self.ranked.get(enough + 1).copied().unwrap_or_default();
+        let stamp = own.clamp(earliest, latest);
+        if own.0.abs_diff(stamp.0) > TOLERANCE_MS
             && let Some(suppressed) = self.log.admit(io.now())
         {
-            tracing::warn!(%own, %latest, suppressed, "this clock is ahead of the other sequencers': using theirs");
+            tracing::warn!(%own, %stamp, suppressed, "this clock differs from the other sequencers': using theirs");
         }
-        Some(own.min(latest))
+        Some(stamp)
     }
 }

@@ -252,24 +252,69 @@ fn a_poster_can_halt_the_venue_only_with_the_referees_order() {
     assert!(halts_after(genuine));
 }
 
-#[test]
-fn one_clock_that_jumps_ahead_does_not_take_the_logs_time_with_it() {
-    const DAY: Duration = Duration::from_secs(86_400);
-    let mut scene = Scene::new();
-    let sequencers: Vec<_> = scene.topology.of(Role::Sequencer).collect();
-    let mut times = Vec::new();
-    for number in 0..2 {
-        // The second time it is another leader's clock, and so two of the three agree.
-        let leader = scene.leader().unwrap();
-        scene.world.jump_clock(leader, DAY);
-        scene.wait(500);
-        assert!(scene.commit(number));
-        let time = |command| if let Command::Bundle(bundle) = command { Some(bundle.time.0) } else { None };
-        let stamps = entries(scene.subscribe(leader, 0, u64::MAX, true)).into_iter().filter_map(time);
-        times.push(Duration::from_millis(stamps.max().unwrap()));
-        sequencers.iter().for_each(|&other| scene.world.cut(leader, other));
-        scene.wait(500);
-        scene.world.heal();
+const MONTH_MS: i64 = 30 * 86_400_000;
+
+impl Scene {
+    fn set_clock_errors(&mut self, error_ms: i64) {
+        self.topology.of(Role::Sequencer).for_each(|id| self.world.set_wall_clock_error(id, error_ms));
     }
-    assert!(times[0] < scene.world.now() && times[1] > DAY, "{times:?}");
+
+    fn depose(&mut self, leader: NodeId) {
+        self.topology.of(Role::Sequencer).for_each(|other| self.world.cut(leader, other));
+        self.wait(500);
+        self.world.heal();
+    }
+
+    /// Commits a bundle, and says by how many whole seconds the log's time is then ahead of the truth.
+    fn seconds_ahead(&mut self, number: u64) -> i64 {
+        let leader = self.leader().unwrap();
+        assert!(self.commit(number));
+        let time = |command| if let Command::Bundle(bundle) = command { Some(bundle.time.0) } else { None };
+        let stamps = entries(self.subscribe(leader, 0, u64::MAX, true)).into_iter().filter_map(time);
+        (stamps.max().unwrap() as i64 - self.world.wall_clock().0 as i64 + 100).div_euclid(1_000)
+    }
+}
+
+#[test]
+fn one_wrong_clock_does_not_take_the_logs_time_with_it_however_long_it_is_wrong() {
+    for error_ms in [MONTH_MS, -MONTH_MS] {
+        let mut scene = Scene::new();
+        let leader = scene.leader().unwrap();
+        scene.world.set_wall_clock_error(leader, error_ms);
+        scene.wait(40_000);
+        assert!((-1..=1).contains(&scene.seconds_ahead(0)));
+    }
+}
+
+#[test]
+fn a_short_jump_of_every_clock_is_ignored_through_elections_and_a_restart() {
+    let mut scene = Scene::new();
+    let restarted = scene.leader().unwrap();
+    scene.set_clock_errors(MONTH_MS);
+    assert_eq!(scene.seconds_ahead(0), 0);
+    let disk = Box::new(SimulatedDisk::new());
+    let fresh = Sequencer::new(restarted, &scene.topology, Settings::default(), "venue", HALT_KEY, disk);
+    scene.world.start(restarted, fresh.unwrap());
+    assert_eq!(scene.seconds_ahead(1), 0);
+    // The one that has never seen the right time must lead too.
+    while let Some(leader) = scene.leader().filter(|&leader| leader != restarted) {
+        scene.depose(leader);
+    }
+    assert!((0..=1).contains(&scene.seconds_ahead(2)));
+    scene.set_clock_errors(0);
+    scene.wait(60_000);
+    assert_eq!(scene.seconds_ahead(3), 0);
+}
+
+#[test]
+fn a_lasting_correction_is_taken_and_a_short_jump_back_leaves_no_trace() {
+    let mut scene = Scene::new();
+    scene.leader().unwrap();
+    scene.set_clock_errors(-MONTH_MS);
+    scene.wait(3_000);
+    scene.set_clock_errors(0);
+    assert_eq!(scene.seconds_ahead(0), 0);
+    scene.set_clock_errors(MONTH_MS);
+    scene.wait(31_000);
+    assert_eq!(scene.seconds_ahead(1), MONTH_MS / 1_000);
 }

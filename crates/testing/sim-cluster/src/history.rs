@@ -93,6 +93,12 @@ pub(crate) fn check(
         }
     }
 
+    // One wrong clock may be a second ahead, and entries never go back in time.
+    let now = cluster.world.wall_clock();
+    if time.0 > now.0 + 1_000 {
+        return Err(Check::Serial.fails(format!("the log's time is {time}, at {now}")));
+    }
+
     let line_counts: Vec<_> = line_counts.into_iter().collect();
     for _ in 0..SAMPLES.min(line_counts.len()) {
         let (account, line_count) = pick(rng, &line_counts);

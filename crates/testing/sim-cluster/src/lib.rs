@@ -8,6 +8,7 @@
 //! [`partial_failures`] runs the same cluster through every single cut of the network, and times its answers.
 
 mod clients;
+mod clock_faults;
 mod cluster;
 mod export;
 mod fault_model;

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, Topology};
+use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, Timestamp, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -23,6 +23,9 @@ const MESSAGE_OVERHEAD_BYTES: usize = 200;
 const INBOX_MAX: usize = 4096;
 /// The real limit on a message, scaled down as a simulation's data is. It still fits a full page of anything.
 const MESSAGE_BYTES_MAX: usize = keelhaul_protocol::MESSAGE_BYTES_MAX / 16;
+
+/// The time of day at which every world begins, in 2027.
+const BEGINNING: Duration = Duration::from_secs(1_800_000_000);
 
 trait Simulated: Node + Any {}
 impl<T: Node + Any> Simulated for T {}
@@ -49,6 +52,7 @@ enum Event {
 
 struct SimulatedIo<'a> {
     now: Cell<Time>,
+    wall_clock: Timestamp,
     sent: Vec<(NodeId, Message)>,
     rng: &'a mut ChaCha8Rng,
 }
@@ -56,6 +60,10 @@ struct SimulatedIo<'a> {
 impl Io for SimulatedIo<'_> {
     fn now(&self) -> Time {
         self.now.replace(self.now.get() + POLL_PERIOD)
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        self.wall_clock
     }
 
     fn send(&mut self, to: NodeId, message: Message) {
@@ -75,6 +83,8 @@ pub struct World {
     processes: BTreeMap<NodeId, Process>,
     events: BTreeMap<(Time, u64), Event>,
     events_made: u64,
+    /// By how many milliseconds a machine's time of day is wrong.
+    wall_clock_errors: BTreeMap<NodeId, i64>,
     failures: Vec<(NodeId, Fatal)>,
     checks_permissions: bool,
     time_per_byte_max: Duration,
@@ -90,6 +100,7 @@ impl World {
             processes: BTreeMap::new(),
             events: BTreeMap::new(),
             events_made: 0,
+            wall_clock_errors: BTreeMap::new(),
             failures: Vec::new(),
             checks_permissions: false,
             time_per_byte_max: Duration::ZERO,
@@ -113,6 +124,16 @@ impl World {
     /// The time since the world began.
     pub fn now(&self) -> Time {
         self.now
+    }
+
+    /// The true time of day.
+    pub fn wall_clock(&self) -> Timestamp {
+        Timestamp((BEGINNING + self.now).as_millis() as u64)
+    }
+
+    /// Makes the time of day on a node's machine wrong by this much, also after a restart.
+    pub fn set_wall_clock_error(&mut self, id: NodeId, error_ms: i64) {
+        self.wall_clock_errors.insert(id, error_ms);
     }
 
     /// The seeded generator, for a test's own choices.
@@ -164,7 +185,7 @@ impl World {
         self.adjust(id, |process| process.turn = turn.unwrap_or(TURN));
     }
 
-    /// Moves one node's clock ahead.
+    /// Moves one node's own clock ahead, and so sets off its timers. Its time of day stays right.
     pub fn jump_clock(&mut self, id: NodeId, by: Duration) {
         self.adjust(id, |process| process.jumped += by);
     }
@@ -304,9 +325,11 @@ impl World {
     }
 
     fn enter<R>(&mut self, id: NodeId, work: impl FnOnce(&mut Process, &mut dyn Io) -> R) -> Option<R> {
+        let error_ms = self.wall_clock_errors.get(&id).copied().unwrap_or(0);
+        let wall_clock = Timestamp(self.wall_clock().0.saturating_add_signed(error_ms));
         let process = self.processes.get_mut(&id).filter(|process| !process.paused)?;
         let now = Cell::new(self.now - process.born + process.jumped);
-        let mut io = SimulatedIo { now, sent: Vec::new(), rng: &mut self.rng };
+        let mut io = SimulatedIo { now, wall_clock, sent: Vec::new(), rng: &mut self.rng };
         let result = work(process, &mut io);
         // The time that its looks at the clock took is kept, so that the node's clock never goes back.
         process.jumped = io.now.get() - (self.now - process.born);

@@ -23,6 +23,7 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use crate::{
     Coverage, Failure, Outcome, SeededRng,
     clients::{Clients, Expectation},
+    clock_faults::ClockFaults,
     cluster::Cluster,
     count,
     fork_detector::ForkDetector,
@@ -49,6 +50,7 @@ struct Run {
     clients: Clients,
     nemesis: Nemesis,
     store_faults: StoreFaults,
+    clock_faults: ClockFaults,
     fork_detector: Rc<RefCell<ForkDetector>>,
     is_trading: bool,
     coverage: Coverage,
@@ -83,6 +85,7 @@ impl Run {
             clients: Clients::new(SeededRng::from_rng(&mut rng), scenario.traffic(seed)),
             nemesis: Nemesis::new(SeededRng::from_rng(&mut rng)),
             store_faults: StoreFaults::new(seed),
+            clock_faults: ClockFaults::new(seed),
             fork_detector: ForkDetector::install(&mut world),
             cluster: Cluster::new(world, scenario),
             rng,
@@ -110,6 +113,7 @@ impl Run {
         while cluster.world.now() < end {
             self.nemesis.step(cluster);
             self.store_faults.step(&cluster.store, cluster.world.now());
+            self.clock_faults.step(cluster, &self.nemesis.incidents);
             self.clients.listen(cluster);
             if self.is_trading && self.rng.random_bool(STEP.div_duration_f64(cluster.scenario.request_gap)) {
                 self.clients.act(cluster);
@@ -281,6 +285,7 @@ impl Run {
             ("submits acknowledged", summary.acknowledged),
             ("reads", summary.reads),
             ("batches", summary.batches),
+            ("jumps of most sequencers' clocks", self.clock_faults.jumps),
             ("simulated seconds", self.cluster.world.now().as_secs()),
         ];
         totals.into_iter().for_each(|(name, total)| count(&mut self.coverage, name, total));

@@ -1,0 +1,33 @@
+# Clocks that jump
+
+## The problem
+
+The log's `time` never decreases. So when most sequencers' clocks jumped 30 days ahead for 3 s, `time` stood still for 30 days, and every key with a shorter life expired. It was in the log, so no recovery undid it.
+Ids of requests make it worse: each is judged against that time, so every new one would be too old.
+
+Version 0.2 held a stamp to what a majority's clocks had shown. But clocks fail together, since they share a time server.
+
+## Options
+
+| option | why, or why not |
+|---|---|
+| Let the log's time advance only at the pace of a monotonic clock, or a little faster. | After a real outage of a day it would never catch up, or only after days of refusing ids. |
+| Bound each step of the log's time. | An idle venue's next bundle needs a step of any size. |
+| Let `time` go back after a jump. | The contract forbids it, and expired keys would work again. |
+| Ask the gateways' clocks too. | They share the same time server, and a gateway is the node most likely to be stolen. |
+| **Each sequencer compares its time of day with its monotonic clock, and believes a jump ahead once it has lasted 30 s.** | It needs no state on disk and no new message. Followers do so too, so an election changes nothing. |
+
+A node that starts has nothing to compare with, and believes its clock. That is what makes the time right at once after an outage. If it starts during a jump, the majority's rule covers it.
+
+We first treated a jump back in the same way. But a stamp that is too early only holds `time` still while it lasts, so the earlier of the two readings is simply taken. A clock that returns is then believed at once.
+
+Writing the test for one slow clock showed another fault: a leader whose clock was behind stopped `time`, which would now make every id seem to come from the future. It now takes a time that a majority has reached.
+
+## What is left
+
+A jump is believed if it lasts 30 s, or if a majority of the sequencers start during it. Nothing can tell those from a correction and an outage.
+In the other direction, `time` is late for 30 s after a true correction, or after the machines were suspended, and ids are refused meanwhile if that is by over 10 s.
+
+## Tests
+
+Half of the simulation's seeds now set all sequencers' clocks a month ahead for up to 5 s at a time, beside their other faults. With 0.2's rule, 113 of 200 seeds failed.
