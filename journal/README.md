@@ -104,6 +104,7 @@ If you read only a few, read these, in this order:
 **Speed**
 
 - [Measuring waits so that they cannot flatter](measuring-waits.md)
+- [An honest yardstick](an-honest-yardstick.md)
 - [The everyday wait](the-everyday-wait.md)
 - [Following the bottleneck, outside the resolver](cheaper-transactions.md)
 
