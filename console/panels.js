@@ -55,6 +55,7 @@ export function showStages(status) {
   write("backlog", `${bytes(status.backlog_bytes)} of ${bytes(status.backlog_budget_bytes)}`);
   const seconds = status.backlog_seconds;
   write("drain", seconds === null ? "not known yet" : seconds === 0 ? "under 1 s" : duration(seconds * 1000));
+  write("backed-up", whole(status.backed_up));
   write("stored", whole(status.stored));
   write("rewrites", whole(status.rewrites));
   if (status.batch) {

@@ -62,6 +62,22 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The settlement backlog has used three quarters of its budget." }
 
+      - alert: KeelhaulBackupLagging
+        expr: max by (node) (keelhaul_backup_lag_seconds) > 20
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.node }} has transactions that have waited 20 s for the backup." }
+
+      - alert: KeelhaulStoreDamage
+        expr: max by (node) (increase(keelhaul_backup_damage_total[15m])) > 0 or max by (node) (increase(keelhaul_history_damage_total[15m])) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} found an object of the store missing or damaged." }
+
+      - alert: KeelhaulStoreNotMended
+        expr: max by (node) (keelhaul_backup_holes) > 0 or max by (node) (keelhaul_history_lost_files) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.node }} cannot mend what is missing or damaged in the store." }
+
       - alert: KeelhaulHistoryNotStored
         expr: max(delta(keelhaul_history_stored_seq[5m])) == 0 and max(keelhaul_stored_seq) > max(keelhaul_history_stored_seq)
         for: 2m

@@ -121,6 +121,38 @@ tests:
           - exp_labels: { severity: ticket }
             exp_annotations: { summary: "The settlement backlog has used three quarters of its budget." }
 
+  # The store goes away after ten minutes.
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_backup_lag_seconds{node="archive-0"}', values: 1x40 15+15x40 }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: KeelhaulBackupLagging, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: KeelhaulBackupLagging
+        exp_alerts:
+          - exp_labels: { node: archive-0, severity: page }
+            exp_annotations: { summary: "archive-0 has transactions that have waited 20 s for the backup." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_backup_damage_total{node="archive-1"}', values: 0x40 1x40 }
+      - { series: 'keelhaul_history_damage_total{node="archive-1"}', values: 0x80 }
+      - { series: 'keelhaul_backup_holes{node="archive-1"}', values: 0x80 }
+      - { series: 'keelhaul_history_lost_files{node="archive-1"}', values: 0x40 1x40 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulStoreDamage, exp_alerts: [] }
+      - { eval_time: 9m, alertname: KeelhaulStoreNotMended, exp_alerts: [] }
+      - eval_time: 13m
+        alertname: KeelhaulStoreDamage
+        exp_alerts:
+          - exp_labels: { node: archive-1, severity: ticket }
+            exp_annotations: { summary: "archive-1 found an object of the store missing or damaged." }
+      - eval_time: 13m
+        alertname: KeelhaulStoreNotMended
+        exp_alerts:
+          - exp_labels: { node: archive-1, severity: page }
+            exp_annotations: { summary: "archive-1 cannot mend what is missing or damaged in the store." }
+
   - interval: 15s
     input_series:
       - { series: 'keelhaul_damaged_files_total{node="archive-2"}', values: 0x40 1x40 }

@@ -7,7 +7,8 @@ use prost::Message;
 /// Sequence numbers and amounts in answers are strings, as a JSON number cannot hold them all.
 const DECIMALS: &str = "TransactionResult.seq TransactionResult.amount QueryReply.seq LogReply.next
     LogEntry.seq LogEntry.amount StatusReply.sequenced StatusReply.executed StatusReply.anchored
-    StatusReply.published StatusReply.final StatusReply.stored Batch.first Batch.last ProofReply.amount
+    StatusReply.published StatusReply.final StatusReply.stored StatusReply.backed_up
+    Batch.first Batch.last ProofReply.amount
     Leg.amount Statement.from Statement.to StatementLine.seq StatementLine.amount AccountRecord.seq
     AuthorityRecord.used AssetRecord.supply AssetsReply.seq";
 

@@ -72,6 +72,7 @@ fn print_stages(status: &StatusReply) {
         ("anchored", status.anchored),
         ("published", status.published),
         ("final", status.r#final),
+        ("backed up", status.backed_up),
         ("stored", status.stored),
     ];
     stages.iter().for_each(|&(stage, seq)| say!("{stage:<10} {}", HumanCount(seq)));

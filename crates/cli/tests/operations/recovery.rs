@@ -168,7 +168,7 @@ fn nothing_is_lost_with_the_archives_while_the_sequencers_survive_and_the_store_
     let LastWords { acknowledged, .. } = venue.trade_and_die();
     venue.destroy(&ARCHIVES);
     // The newest piece of the backup is damaged, and so is one sequencer's newest file.
-    for folder in ["store/backup/pieces", "data/sequencer-1/disk"] {
+    for folder in ["store/backup/0/pieces", "data/sequencer-1/disk"] {
         let newest = contents(&venue.path(folder))
             .into_keys()
             .rfind(|path| !path.to_string_lossy().contains("head-"))

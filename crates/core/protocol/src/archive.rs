@@ -174,10 +174,15 @@ pub struct ArchiveStatus {
     pub is_current: bool,
     /// Whether it knows of no file that is missing or damaged.
     pub is_whole: bool,
-    /// The last transaction that it knows to be in the object store.
+    /// The last transaction that it knows to be in the store's Parquet tables.
     pub in_store: Seq,
+    /// The last transaction that it has seen in the backup, and found to be of its own history.
+    pub backed_up: Seq,
     /// How far it knows the backup in the object store to reach, unless the store is failing it.
     pub backup: Option<BackupEnd>,
+    /// The furthest that it has seen the backup reach, even if that is beyond its own files or differs from them. There is
+    /// none until it has read the store, or while the store is empty or another's. A store that is away changes nothing.
+    pub store_end: Option<Position>,
     /// The newest snapshot that it knows to be in the object store.
     pub snapshot: Position,
 }
@@ -193,7 +198,7 @@ pub struct BackupEnd {
     pub headers: BatchNumber,
 }
 
-/// A file that has the same bytes on every archive that holds it, so that any copy can repair any other.
+/// A file that has the same bytes on every archive that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ArchiveFile {
     /// The state at this entry.
@@ -237,13 +242,5 @@ pub enum ArchiveMessage {
     /// Its answer.
     LookupResult { id: u64, result: LookupResult },
     /// To gateways, resolvers and the other archives, every 100 ms, and less often to executors.
-    Status(ArchiveStatus),
-    /// Between archives: asks for a file's intact records from an offset on.
-    GetRecords { file: ArchiveFile, offset: u64 },
-    /// Whole records. None at all means that the file was pruned, or that a later checkpoint covers it.
-    Records { file: ArchiveFile, offset: u64, bytes: Bytes },
-    /// Between archives: asks for the description of a checkpoint later than this entry, from an offset on.
-    GetManifest { beyond: LogIndex, offset: u64 },
-    /// A piece of the encoded description of the sender's newest checkpoint, which is at `index`.
-    Manifest { index: LogIndex, offset: u64, bytes: Bytes, last: bool },
+    Status(Box<ArchiveStatus>),
 }

@@ -171,10 +171,6 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         }
         ArchiveMessage::LookupResult { .. } => link.is(&[Archive], &[Gateway, Archive, Poster]),
         ArchiveMessage::Status(_) => link.is(&[Archive], &[Gateway, Resolver, Executor, Archive]),
-        ArchiveMessage::GetRecords { .. }
-        | ArchiveMessage::Records { .. }
-        | ArchiveMessage::GetManifest { .. }
-        | ArchiveMessage::Manifest { .. } => link.is(&[Archive], &[Archive]),
     }
 }
 

@@ -21,9 +21,6 @@ pub use location::Location;
 pub use memory::{Condition, MemoryStore};
 pub use venue::{Owner, Proof, Standing, VenueStore};
 
-/// The object that says which venue a store belongs to.
-const OWNER_KEY: &str = "venue";
-
 /// A store that many threads use.
 pub type SharedStore = Arc<dyn Store>;
 
@@ -58,23 +55,4 @@ pub trait Store: Send + Sync {
     fn delete(&self, key: &str) -> io::Result<()>;
     /// Whether it belongs to a simulation, in which nothing may happen on another thread.
     fn is_simulated(&self) -> bool;
-}
-
-/// Marks an unused store as this venue's, and fails if it is another's.
-///
-/// Keys are made of sequence numbers, so two venues in one store would take each other's files for their own.
-pub fn claim(store: &dyn Store, venue: &str) -> io::Result<()> {
-    let owner = match store.get(OWNER_KEY) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            store.create(OWNER_KEY, Bytes::copy_from_slice(venue.as_bytes()))?;
-            store.get(OWNER_KEY)?
-        }
-        other => other?,
-    };
-    if owner == venue.as_bytes() {
-        return Ok(());
-    }
-    let owner = String::from_utf8_lossy(&owner);
-    let reason = format!("the store belongs to venue {owner}, not to {venue}; give this venue an empty one");
-    Err(io::Error::new(io::ErrorKind::PermissionDenied, reason))
 }

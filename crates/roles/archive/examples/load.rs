@@ -209,5 +209,5 @@ fn main() -> std::io::Result<()> {
 fn destination() -> keelhaul_archive::Destination {
     let store = keelhaul_store::MemoryStore::default();
     store.set_condition(keelhaul_store::Condition::Away);
-    keelhaul_archive::Destination::small(std::sync::Arc::new(store))
+    keelhaul_archive::Destination::small(&store)
 }

@@ -23,7 +23,7 @@ pub(crate) struct BlockFetcher {
     resolvers: Vec<NodeId>,
     /// Picks the resolver that last delivered. It moves on when that one fails to.
     resolver_turn: usize,
-    delivered_at: Time,
+    pub delivered_at: Time,
     retry_at: Time,
 }
 

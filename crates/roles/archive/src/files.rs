@@ -11,6 +11,9 @@ use crate::{
     records::{Extent, ReadError, decode, encode, intact_bytes, name, or_missing, sync, tag},
 };
 
+/// How much of a file is checked at a time.
+pub(crate) const STEP_BYTES: u64 = 1 << 20;
+
 /// The disk, and a count of what has been read from it.
 pub(crate) struct Files {
     pub disk: Box<dyn Disk>,
@@ -44,6 +47,17 @@ impl Files {
         self.read_bytes += bytes.len() as u64;
         bytes.truncate(intact_bytes(extent.file, extent.offset, &bytes));
         Ok(bytes)
+    }
+
+    /// Whether every record of an extent is there and undamaged.
+    pub fn is_intact(&mut self, mut extent: Extent) -> io::Result<bool> {
+        while !extent.is_empty() {
+            match self.intact(extent, STEP_BYTES)?.len() as u64 {
+                0 => return Ok(false),
+                intact_bytes => extent.offset += intact_bytes,
+            }
+        }
+        Ok(true)
     }
 
     fn read_at(&mut self, file: ArchiveFile, offset: u64, length: usize) -> io::Result<Vec<u8>> {

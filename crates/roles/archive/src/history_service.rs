@@ -10,25 +10,14 @@ use keelhaul_protocol::{
     timing::Periodic,
 };
 
-use crate::{
-    files::Files,
-    peers::{self, Peers, send},
-    reader,
-    records::ReadError,
-    storage::Storage,
-};
+use crate::{files::Files, peers::send, reader, records::ReadError, storage::Storage};
 
 /// Each read of the newest blocks also decodes some that were read before, so they are left to gather.
 const FEED_PERIOD: Duration = Duration::from_millis(50);
-/// How long a peer may take to answer from its store before the next is asked.
-const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct HistoryService {
     pub historian: Historian,
     feed_timer: Periodic,
-    /// What a peer was last asked for, and when to ask the next.
-    asked: (Seq, Time),
-    peer_turn: usize,
 }
 
 impl HistoryService {
@@ -36,8 +25,6 @@ impl HistoryService {
         Self {
             historian: Historian::new(destination, id.index, slot),
             feed_timer: Periodic::new(FEED_PERIOD),
-            asked: (Seq(0), Time::ZERO),
-            peer_turn: 0,
         }
     }
 
@@ -52,23 +39,12 @@ impl HistoryService {
     }
 
     /// Gives the historian some of what it wants, and says when there may be more.
-    pub fn feed(
-        &mut self,
-        storage: &Storage,
-        files: &mut Files,
-        peers: &Peers,
-        io: &mut dyn Io,
-    ) -> Result<Time, ReadError> {
-        let now = io.now();
+    pub fn feed(&mut self, storage: &Storage, files: &mut Files, now: Time) -> Result<Time, ReadError> {
         self.historian.set_newest(storage.position().seq);
-        let Some(wanted) = self.historian.wanted().filter(|&wanted| wanted <= storage.position().seq) else {
+        let held = storage.floor().seq.0 + 1..=storage.position().seq.0;
+        let Some(wanted) = self.historian.wanted().filter(|wanted| held.contains(&wanted.0)) else {
             return Ok(Time::MAX);
         };
-        // An archive that has lost its disk, and a private store with it, is sent only what its peers have not
-        // pruned. They read the rest from their own stores.
-        if wanted <= storage.floor().seq {
-            return Ok(self.ask_peer(wanted, peers, io));
-        }
         if !self.historian.has_questions() && !self.feed_timer.due(now) {
             return Ok(self.feed_timer.next());
         }
@@ -78,20 +54,6 @@ impl HistoryService {
             return Ok(now);
         }
         Ok(Time::MAX)
-    }
-
-    fn ask_peer(&mut self, wanted: Seq, peers: &Peers, io: &mut dyn Io) -> Time {
-        let (last_wanted, due) = self.asked;
-        if wanted == last_wanted && io.now() < due {
-            return due;
-        }
-        self.peer_turn += usize::from(wanted == last_wanted);
-        self.asked = (wanted, io.now() + PEER_TIMEOUT);
-        if let Some(peer) = peers::round_robin(&peers.others, self.peer_turn) {
-            let lookup = Lookup::Entries { from: wanted, limit: u32::MAX, min_seq: wanted };
-            send(io, peer, ArchiveMessage::Lookup { id: wanted.0, lookup });
-        }
-        self.asked.1
     }
 
     /// Lets the historian work, sends its answers, and says when to be called again. It stores nothing after

@@ -11,14 +11,14 @@
 //! | `reader`, `server` | read them back, and answer other nodes |
 //! | `compaction` | makes the next checkpoint |
 //! | `retention` | says what may be pruned, here and in the log |
-//! | `repair` | finds damage, and copies what is lacking from the `peers`, which are the other archives |
+//! | `scrub` | finds damage |
 //! | `history_service` | has all history copied to the object store, and statements made from it |
-//! | `backup`, `snapshot_uploader` | keep in the object store all that a recovery needs |
+//! | `backup` | keeps in the object store all that a recovery needs, and refills the disk from there |
 //! | `salvage` | makes one whole archive from the backup and from old disks, for `keelhaul recover` |
 //!
-//! Archives need no consensus among themselves. Their files are pure functions of the log, alike to the byte, so
-//! one that lacks something stays silent about it and copies it from another. Workers do all that is slow, such as
-//! syncing blocks and making checkpoints, so that the archive's own thread never waits for it.
+//! Archives need no consensus among themselves. Their files are pure functions of the log, alike to the byte, so one
+//! that lacks something stays silent about it until it has refilled from the store. Workers do all that is slow, such
+//! as syncing blocks and making checkpoints, so that the archive's own thread never waits for it.
 
 mod archive;
 mod backup;
@@ -30,17 +30,16 @@ mod history_service;
 mod peers;
 mod reader;
 mod records;
-mod repair;
 mod retention;
 mod root_collector;
 mod salvage;
+mod scrub;
 mod server;
 mod settings;
-mod snapshot_uploader;
 mod storage;
 
 pub use archive::Archive;
-pub use backup::{Downloaded, discard_backup_from, download_backup};
+pub use backup::{Downloaded, download_backup};
 pub use keelhaul_history::Destination;
 pub use salvage::{Salvage, SalvagedCheckpoint};
 pub use settings::Settings;

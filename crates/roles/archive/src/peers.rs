@@ -31,11 +31,6 @@ impl Peers {
         self.heard.retain(|_, &mut (_, at)| now < at + ARCHIVE_TIMEOUT);
     }
 
-    /// Whether the live peers and this archive are most of the archives.
-    pub fn hears_majority(&self) -> bool {
-        2 * (self.heard.len() + 1) > self.others.len() + 1
-    }
-
     /// What each live peer last said.
     pub fn statuses(&self) -> impl Iterator<Item = (NodeId, &ArchiveStatus)> {
         self.heard.iter().map(|(&peer, (status, _))| (peer, status))

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use keelhaul_clearing::{Outcome, Packed, Packer, Seq, Transaction};
 use keelhaul_protocol::{
-    archive::{Block, TransactionRange},
+    archive::{Block, Position, TransactionRange},
     history::ExecutedBundle,
     log::{LogIndex, StreamId},
 };
@@ -63,7 +63,27 @@ pub(crate) fn blocks(storage: &Storage, files: &mut Files, after: LogIndex) -> R
     let entries = files.read(segment.entries(mark.history_offset), ANSWER_BYTES)?;
     let changes = files.read(segment.changes(mark.writes_offset), ANSWER_BYTES)?;
     let blocks = entries.zip(changes).map(|(entry, change)| storage::join(entry, change));
-    Ok(blocks.skip_while(|block| block.index <= after).collect())
+    let later = blocks.filter(|block| block.as_ref().is_none_or(|block| block.index > after));
+    later.collect::<Option<_>>().ok_or(ReadError::Damaged(segment.history().file))
+}
+
+/// The position after an entry that the archive has reached, unless that is pruned.
+pub(crate) fn position(
+    storage: &Storage,
+    files: &mut Files,
+    index: LogIndex,
+) -> Result<Option<Position>, ReadError> {
+    let segment = storage.segment(|end| end.index <= index);
+    if index <= segment.start.index {
+        return Ok(Some(segment.start).filter(|start| start.index == index));
+    }
+    if let Ok(place) = storage.recent.binary_search_by_key(&index, |change| change.end.index) {
+        return Ok(Some(storage.recent[place].end));
+    }
+    let mark = segment.mark(files, |position| position.index < index)?;
+    // Each record of an entry begins with the log's position after it.
+    let mut ends = files.read::<Position>(segment.entries(mark.history_offset), MARK_SPAN_BYTES)?;
+    ends.find(|end| end.index == index).map(Some).ok_or(ReadError::Damaged(segment.history().file))
 }
 
 /// As [`blocks`], but only what they changed. The newest come from memory.
@@ -168,7 +188,10 @@ pub(crate) fn stream_range(
                 break;
             }
         }
-        assert!(!runs.is_empty(), "a stream's index leads to each of its numbers");
+        // A stream's index leads to each of its numbers.
+        if runs.is_empty() {
+            return Err(ReadError::Damaged(segment.history().file));
+        }
         break;
     }
     Ok(runs)

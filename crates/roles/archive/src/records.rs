@@ -1,7 +1,7 @@
 //! What the archive's files are called, and how their records are encoded and checked.
 //!
 //! Every [`ArchiveFile`] is a row of checksummed records, and a pure function of the log. So nothing is
-//! ever truncated: whatever is written again, after a crash or from a peer, lands on the same bytes.
+//! ever truncated: whatever is written again, after a crash or from the store, lands on the same bytes.
 //!
 //! A checksum shows that a record is whole, but not that it is where it belongs. So each record begins with a *tag*
 //! made from its file's name and its offset, and one that is found anywhere else counts as damaged.
@@ -15,7 +15,7 @@ use serde::{Serialize, de::DeserializeOwned};
 /// Why a read gave nothing.
 #[derive(Debug)]
 pub(crate) enum ReadError {
-    /// A record is missing or fails its checksum. A peer can put that right.
+    /// A record is missing or fails its checksum. A refill puts that right.
     Damaged(ArchiveFile),
     /// The disk itself failed.
     Fatal(io::Error),

@@ -12,11 +12,8 @@ pub struct Settings {
     pub history_ms: u64,
     /// The same by batches, so that a clock that jumps cannot break that promise.
     pub history_batches: u64,
-    /// Lets the sequencers prune the log although the venue has no store. It then cannot survive the loss of every
-    /// archive's disk.
-    pub prune_log_without_store: bool,
-    /// How long a replaced checkpoint and its writes outlive their last reader. No new one is begun until
-    /// they are gone, so this is also the least time between checkpoints.
+    /// How long a replaced checkpoint outlives its last reader. No new one is begun until
+    /// it is gone, so this is also the least time between checkpoints.
     pub checkpoint_grace_ms: u64,
     /// How many bytes of writes the making of a checkpoint may hold in memory.
     pub compaction_bytes: u64,
@@ -35,7 +32,6 @@ impl Default for Settings {
             history_bytes: 2 << 30,
             history_ms: 15 * 60 * 1000,
             history_batches: 300,
-            prune_log_without_store: false,
             checkpoint_grace_ms: 5000,
             compaction_bytes: 512 << 20,
             segment_bytes: 32 << 20,

@@ -6,7 +6,7 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, RuleId, Seq, Transaction, Write,
 };
 use keelhaul_protocol::{
-    archive::{ArchiveStatus, CheckpointPage, Delta, Position},
+    archive::{CheckpointPage, Delta, Position},
     log::LogIndex,
     settlement::BatchNumber,
     speculation::{Chunk, ChunkHeader, TRIAL_TRANSACTION_TIME_MAX, TrialRequest, TrialResult},
@@ -201,9 +201,7 @@ fn source_of_reload(live: &[u16], stuck: &[(u16, u32)]) -> Option<u16> {
     for half_second in 0..120 {
         io.now.set(Duration::from_millis(500) * half_second);
         for &index in live {
-            executor
-                .receive(archive(index), ArchiveMessage::Status(ArchiveStatus::default()).into(), io)
-                .unwrap();
+            executor.receive(archive(index), ArchiveMessage::Status(Box::default()).into(), io).unwrap();
         }
         for &(index, _) in stuck.iter().filter(|(_, second)| half_second >= 2 * second) {
             executor.receive(archive(index), ArchiveMessage::GetRoots(BatchNumber(3)).into(), io).unwrap();

@@ -229,6 +229,8 @@ impl ClusterView {
                 if id.role == Role::Sequencer { leader == Some(id) } else { report.leader && is_up };
             NodeView { id, is_up, report, keys_version: self.keys_versions.get(&id).copied() }
         };
+        let running_archives =
+            self.archives.values().filter(|&&(_, heard_at)| now < heard_at + REPORT_TIMEOUT);
         Overview {
             nodes: self.topology.nodes.iter().map(view).collect(),
             has_heard_all_reports: now > REPORT_TIMEOUT,
@@ -238,6 +240,7 @@ impl ClusterView {
             settled: self.settled.clone(),
             rooted: self.archives.values().map(|(status, _)| status.rooted).max().unwrap_or_default(),
             stored: self.archives.values().map(|(status, _)| status.in_store).max().unwrap_or_default(),
+            backed_up: running_archives.map(|(status, _)| status.backed_up).min().unwrap_or_default(),
             backlog_bytes: self.backlog_bytes,
             backlog_budget_bytes: self.backlog_budget_bytes,
             usage: Vec::new(),

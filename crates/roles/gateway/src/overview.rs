@@ -28,6 +28,8 @@ pub struct Overview {
     pub rooted: BatchNumber,
     /// The last transaction that is in the object store.
     pub stored: Seq,
+    /// The last transaction that every running archive has seen in the backup.
+    pub backed_up: Seq,
     /// The size of what is not yet published.
     pub backlog_bytes: u64,
     /// The size past which new transactions are refused.

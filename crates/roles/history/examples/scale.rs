@@ -23,6 +23,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_state::Serial;
 use keelhaul_store::Location;
+use keelhaul_store::{Owner, Store, VenueStore};
 use keelhaul_workload::{Params, Workload};
 use rand::Rng;
 
@@ -144,9 +145,10 @@ fn processor_seconds(name: &str) -> f64 {
 
 fn main() -> std::io::Result<()> {
     let Args { store, transactions } = Args::parse();
-    let store = keelhaul_store::open(&store)?;
-    let destination =
-        Destination { store: store.clone(), venue: "scale".to_owned(), sizes: Sizes::default() };
+    let owner = Owner { venue: "scale".to_owned(), generation: 0, key: [0; 32] };
+    let store = VenueStore::new(keelhaul_store::make(&store)?, owner);
+    store.found()?;
+    let destination = Destination { store: store.clone(), sizes: Sizes::default() };
     let historian = Historian::new(destination, 0, Duration::from_secs(12));
     let mut driver = Driver { historian, began: Instant::now() };
     while driver.historian.wanted().is_none() {

@@ -50,7 +50,7 @@ pub(crate) fn is_begun(store: &dyn Store, catalog: &Catalog) -> io::Result<bool>
 pub(crate) fn append(snapshot: &Snapshot, limit: Seq, sizes: Sizes) -> io::Result<Option<Manifest>> {
     let mut draft = encode(snapshot, limit.min(end_of_full_tail(snapshot, sizes)), Some(sizes));
     let Span { first, last: proposed } = draft.run.span;
-    let last = agree_on_end(&*snapshot.files.store, first, proposed)?;
+    let last = agree_on_end(&snapshot.files.store, first, proposed)?;
     if last > limit {
         return Ok(None);
     }
@@ -156,6 +156,6 @@ fn complete(snapshot: &Snapshot, draft: Draft, sizes: Sizes) -> io::Result<Manif
     run.references =
         SortedWriter::<References, _>::new(files, run.span, sizes.layout()).write_all(references)?;
     run.brokers = SortedWriter::<Brokers, _>::new(files, run.span, sizes.layout()).write_all(brokers)?;
-    commit(&*files.store, &run)?;
+    commit(&files.store, &run)?;
     Ok(run)
 }

@@ -28,7 +28,7 @@ mod tables;
 mod tail;
 mod writer;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
@@ -36,7 +36,7 @@ use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     history::{ExecutedBundle, StatementQuery},
 };
-use keelhaul_store::{MemoryStore, SharedStore};
+use keelhaul_store::{MemoryStore, Store, VenueStore};
 pub use readers::Asker;
 pub use settings::Sizes;
 
@@ -50,7 +50,7 @@ const READER_POLL_PERIOD: Duration = Duration::from_millis(1);
 const WORKER_POLL_PERIOD: Duration = Duration::from_millis(5);
 
 /// The last transaction that an SQL engine would find in a store. A recovery must not end before it.
-pub fn last_in_tables(store: SharedStore) -> io::Result<Seq> {
+pub fn last_in_tables(store: VenueStore) -> io::Result<Seq> {
     let first_of = |key: &str| key.rsplit_once('/')?.1.strip_suffix(".parquet")?.parse().ok().map(Seq);
     let Some(first) = store.list("transactions")?.iter().filter_map(|object| first_of(&object.key)).max()
     else {
@@ -68,22 +68,20 @@ pub fn last_in_tables(store: SharedStore) -> io::Result<Seq> {
 #[derive(Clone)]
 pub struct Destination {
     /// The store.
-    pub store: SharedStore,
-    /// The venue's name, which marks the store as its own.
-    pub venue: String,
+    pub store: VenueStore,
     /// The sizes of files.
     pub sizes: Sizes,
 }
 
 impl Destination {
     /// A store with tiny files, for simulations.
-    pub fn small(store: SharedStore) -> Self {
-        Self { store, venue: "simulated".to_owned(), sizes: Sizes::small() }
+    pub fn small(store: &MemoryStore) -> Self {
+        Self { store: VenueStore::simulated(store), sizes: Sizes::small() }
     }
 
     /// An empty store in memory, for tests that do not look at it.
     pub fn in_memory() -> Self {
-        Self::small(Arc::new(MemoryStore::default()))
+        Self::small(&MemoryStore::default())
     }
 }
 
@@ -99,10 +97,10 @@ pub struct Historian {
 
 impl Historian {
     /// A historian that has yet to look at the store. Of several, the one of the lowest `rank` writes first.
-    pub fn new(Destination { store, venue, sizes }: Destination, rank: u16, slot: Duration) -> Self {
+    pub fn new(Destination { store, sizes }: Destination, rank: u16, slot: Duration) -> Self {
         let files = Files::new(store);
         Self {
-            writer: Writer::new(files.clone(), venue, rank, slot, sizes),
+            writer: Writer::new(files.clone(), rank, slot, sizes),
             // A merge reads everything once, and would only push out of the caches what statements need.
             merger: Merger::new(Files::new(files.store.clone()), slot, sizes),
             readers: Readers::new(),

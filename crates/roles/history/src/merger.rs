@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 use keelhaul_disk::Worker;
 use keelhaul_protocol::{Time, timing::LogLimiter};
+use keelhaul_store::Store;
 use tracing::warn;
 
 use crate::{
@@ -112,7 +113,7 @@ impl Merger {
         if let Some((old, _)) = self.sweep.take_if(|&mut (_, due)| now >= due) {
             return self
                 .worker
-                .start_job(is_simulated, move || old.sweep(&*files.store).map(|()| Done::Swept));
+                .start_job(is_simulated, move || old.sweep(&files.store).map(|()| Done::Swept));
         }
         let is_open = |inputs: &&[_]| !matches!(self.merges.get(&span_of(inputs)), Some(None));
         let Some(inputs) = wanted.iter().copied().filter(is_open).min_by_key(|inputs| inputs[0].level) else {

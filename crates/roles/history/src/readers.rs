@@ -10,6 +10,7 @@ use keelhaul_protocol::{
     history::Reference,
     timing::{GATEWAY_CALL_TIMEOUT, LogLimiter},
 };
+use keelhaul_store::Store;
 use tracing::warn;
 
 use crate::{snapshot::Snapshot, statement::statement};

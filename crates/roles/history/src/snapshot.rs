@@ -4,6 +4,7 @@ use std::{io, sync::Arc, thread};
 
 use keelhaul_clearing::{AssetId, BrokerId, Seq, Terms};
 use keelhaul_protocol::history::{Entry, ExecutedBundle, Reference};
+use keelhaul_store::Store;
 use rustc_hash::FxHashMap;
 
 use crate::{

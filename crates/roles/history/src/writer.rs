@@ -1,15 +1,14 @@
 //! Keeping the store up to date: looking at what it holds, and appending to it when it is this node's turn.
 //!
 //! Every archive could write, and it would be safe if all did. To spare their cores, one that sees a rival make
-//! progress stands by, and takes over only when the store has stood still for a while. With private stores nobody
-//! ever sees a rival, so each archive fills its own.
+//! progress stands by, and takes over only when the store has stood still for a while.
 
 use std::{io, time::Duration};
 
 use keelhaul_clearing::Seq;
 use keelhaul_disk::Worker;
 use keelhaul_protocol::{Time, timing::Backoff};
-use keelhaul_store::claim;
+use keelhaul_store::Store;
 use tracing::{info, warn};
 
 use crate::{
@@ -41,7 +40,6 @@ struct Visit {
 
 pub(crate) struct Writer {
     files: Files,
-    venue: String,
     sizes: Sizes,
     /// A transaction waits this long for others to share its file. It must be stored within five times that.
     slot: Duration,
@@ -65,10 +63,9 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub fn new(files: Files, venue: String, rank: u16, slot: Duration, sizes: Sizes) -> Self {
+    pub fn new(files: Files, rank: u16, slot: Duration, sizes: Sizes) -> Self {
         Self {
             files,
-            venue,
             sizes,
             slot,
             standby_delay: slot / 2 * (u32::from(rank) % RANKS + 1),
@@ -157,20 +154,15 @@ impl Writer {
 
     fn start_visit(&mut self, tail: &Tail, limit: Option<Seq>) -> io::Result<()> {
         let (files, sizes, known) = (self.files.clone(), self.sizes, self.catalog.clone());
-        // After a failure the store may be another, such as an empty disk that was mounted in its place.
-        let venue = (known.is_none() || self.failure.is_some()).then(|| self.venue.clone());
         let is_behind = self.newest.0 > self.stored().0 + BEHIND_FILES * sizes.file_transactions;
         let tail = limit.map(|limit| tail.through(limit)).unwrap_or_default();
         let (is_simulated, was_begun) = (files.store.is_simulated(), self.begun_since.is_some());
         self.worker.start_job(is_simulated, move || {
             background::begin(is_simulated, is_behind);
-            if let Some(venue) = venue {
-                claim(&*files.store, &venue)?;
-            }
             let before = known.as_ref().map(Catalog::stored);
-            let catalog = known.unwrap_or_default().refreshed(&*files.store)?;
+            let catalog = known.unwrap_or_default().refreshed(&files.store)?;
             let has_rival = before.is_some_and(|before| catalog.stored() > before);
-            let is_begun = is_begun(&*files.store, &catalog)?;
+            let is_begun = is_begun(&files.store, &catalog)?;
             let mut visit = Visit { catalog, has_rival, has_appended: false, is_begun };
             // If the store has moved, the tail that was handed over no longer begins where it ends.
             let Some(limit) = limit.filter(|_| before == Some(visit.catalog.stored())) else {
@@ -189,7 +181,7 @@ impl Writer {
             visit.has_rival = run.is_none();
             visit.has_appended = run.is_some();
             visit.catalog.extend(run);
-            visit.is_begun = self::is_begun(&*files.store, &visit.catalog)?;
+            visit.is_begun = self::is_begun(&files.store, &visit.catalog)?;
             Ok(visit)
         })
     }

@@ -192,7 +192,7 @@ impl Resolver {
 
     fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, now: Time) -> Result<(), Fatal> {
         match message {
-            ArchiveMessage::Status(holding) => self.block_fetcher.on_archive_status(from, holding, now),
+            ArchiveMessage::Status(holding) => self.block_fetcher.on_archive_status(from, *holding, now),
             ArchiveMessage::Checkpoint(shard, page) => self.on_page(from, shard, &page, now),
             _ if !self.is_loaded() => {}
             ArchiveMessage::GetBlocks { after } => self.block_buffer.want(from, after),

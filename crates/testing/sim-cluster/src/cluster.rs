@@ -52,7 +52,7 @@ const COVERAGE_METRICS: [(Role, &str, &str); 21] = [
     (Role::Archive, "checkpoints_total", "checkpoints"),
     (Role::Archive, "pruned_seq", "transactions pruned"),
     (Role::Archive, "damaged_files_total", "damaged files found"),
-    (Role::Archive, "repair_bytes_total", "bytes copied between archives"),
+    (Role::Archive, "backup_checks_total", "checks of the backup"),
     (Role::Archive, "refills_total", "refills from the store"),
     (Role::Archive, "snapshots_total", "snapshots stored"),
     (Role::Referee, "snapshots_used_total", "verdicts from a snapshot"),
@@ -60,9 +60,6 @@ const COVERAGE_METRICS: [(Role, &str, &str); 21] = [
     (Role::Ledger, "rewrites_total", "rewrites"),
     (Role::Referee, "verdicts_total", "verdicts"),
 ];
-
-/// Those of them that an archive has only if it keeps a backup.
-const BACKUP_METRICS: [&str; 2] = ["refills_total", "snapshots_total"];
 
 pub(crate) struct Cluster {
     pub world: World,
@@ -144,11 +141,8 @@ impl Cluster {
             ),
             Role::Executor => world.start(id, Executor::new(id, topology)),
             Role::Archive => {
-                let destination = Destination::small(store.clone());
-                let venue = destination.venue.clone();
-                let archive = Archive::new(id, topology, scenario.archive, disk, destination)?;
-                world
-                    .start(id, if scenario.has_backup { archive.with_backup(store, venue) } else { archive });
+                let destination = Destination::small(&self.store);
+                world.start(id, Archive::new(id, topology, scenario.archive, disk, destination)?);
             }
             Role::Poster => {
                 world.start(id, Poster::new(id, topology).with_segment_bytes(scenario.poster_segment_bytes));
@@ -200,7 +194,7 @@ impl Cluster {
     fn sample(&mut self, id: NodeId) {
         let Some(report) = self.world.report(id) else { return };
         for (peak, (role, metric, _)) in self.peaks.iter_mut().zip(COVERAGE_METRICS) {
-            if role == id.role && (self.scenario.has_backup || !BACKUP_METRICS.contains(&metric)) {
+            if role == id.role {
                 *peak = report.metric(metric).max(*peak);
             }
         }

@@ -37,8 +37,6 @@ pub(crate) struct Scenario {
     pub request_gap: Duration,
     /// Whether the largest requests come too, so that batches outgrow the ledger's entries.
     pub has_floods: bool,
-    /// Whether the archives keep a backup, as those of a venue that was given a store do.
-    pub has_backup: bool,
 }
 
 /// Transactions to send, and accounts to read.
@@ -97,7 +95,6 @@ impl Scenario {
             accounts: if rng.random_ratio(1, 30) { ACCOUNTS_MANY } else { ACCOUNTS_FEW },
             request_gap: Duration::from_millis(pick(rng, &[5, 10, 10, 20, 100])),
             has_floods,
-            has_backup: true,
         }
     }
 
@@ -173,7 +170,6 @@ impl fmt::Display for Scenario {
             formatter,
             "{gateways} gateways, {sequencers} sequencers, {executors} executors on {shards} shards, \
              slots of {slot:?}, `{traffic}` traffic every {request_gap:?}"
-        )?;
-        formatter.write_str(if self.has_backup { "" } else { ", no backup" })
+        )
     }
 }

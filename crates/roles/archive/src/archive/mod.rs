@@ -1,6 +1,6 @@
 //! The archive role: one turn of its loop, and what it does with each message.
 
-mod recovery;
+mod mending;
 
 use std::{io, time::Duration};
 
@@ -18,16 +18,16 @@ use keelhaul_protocol::{
 };
 
 use crate::{
-    backup::{Backup, Limits},
+    backup::{Backup, Refill},
     block_fetcher::BlockFetcher,
-    block_writer::POLL_PERIOD,
     compaction::Compactor,
     files::Files,
     history_service::HistoryService,
     peers::{Peers, send},
-    repair::{Repair, file_repair::Source},
+    records::ReadError,
     retention,
     root_collector::RootCollector,
+    scrub::Scrub,
     server::{self, Server},
     settings::Settings,
     storage::Storage,
@@ -48,11 +48,13 @@ pub struct Archive {
     contradiction_log: LogLimiter,
     server: Server,
     compactor: Compactor,
-    /// Present if the venue has a store that all archives share.
-    backup: Option<Backup>,
-    /// The last entry that a sequencer has said to be pruned.
-    log_pruned: LogIndex,
-    repair: Repair,
+    backup: Backup,
+    scrub: Scrub,
+    refill: Refill,
+    /// The first file that was found damaged since the last refill.
+    damaged_file: Option<String>,
+    /// The last entry that a sequencer has said to be pruned, once one has been heard.
+    log_pruned: Option<LogIndex>,
     history: HistoryService,
     /// The latest that any poster has reported since this archive started.
     settlement: Option<SettlementProgress>,
@@ -62,6 +64,8 @@ pub struct Archive {
     heartbeat: Periodic,
     release_timer: Periodic,
     checkpoint_count: u64,
+    damage_count: u64,
+    refill_count: u64,
 }
 
 impl Archive {
@@ -76,8 +80,6 @@ impl Archive {
         let mut files = Files::new(disk);
         let mut storage = Storage::open(&mut files, settings, Time::ZERO)?;
         storage.batches.votes.note_sole_voters(topology);
-        let mut repair = Repair::default();
-        repair.find_short_files(&storage, &mut files)?;
         Ok(Self {
             id,
             topology: topology.clone(),
@@ -89,9 +91,11 @@ impl Archive {
             contradiction_log: LogLimiter::default(),
             server: Server::default(),
             compactor: Compactor::new(),
-            backup: None,
-            log_pruned: LogIndex(0),
-            repair,
+            backup: Backup::new(id, &destination.store, topology.slot),
+            scrub: Scrub::default(),
+            refill: Refill::new(destination.store.clone()),
+            damaged_file: None,
+            log_pruned: None,
             history: HistoryService::new(id, destination, topology.slot),
             settlement: None,
             catch_up: CatchUp::default(),
@@ -99,18 +103,9 @@ impl Archive {
             heartbeat: Periodic::new(ARCHIVE_HEARTBEAT_PERIOD),
             release_timer: Periodic::new(RELEASE_PERIOD),
             checkpoint_count: 0,
+            damage_count: 0,
+            refill_count: 0,
         })
-    }
-
-    /// Has it keep a backup, with snapshots of the state, in the store of the venue with this name.
-    #[must_use]
-    pub fn with_backup(mut self, store: keelhaul_store::SharedStore, venue: String) -> Self {
-        self.backup = Some(Backup::new(self.id, store, venue, self.topology.slot));
-        self
-    }
-
-    fn limits(&self) -> Limits {
-        self.backup.as_ref().map_or(Limits::without_backup(&self.storage.settings), Backup::limits)
     }
 
     /// How far it has come.
@@ -121,10 +116,12 @@ impl Archive {
             rooted: self.storage.batches.rooted(),
             backlog_bytes: self.storage.batches.backlog_bytes(),
             is_current: self.catch_up.is_current(),
-            is_whole: self.repair.files_lacking() == 0,
+            is_whole: self.is_whole(),
             in_store: self.history.historian.stored(),
-            backup: self.backup.as_ref().and_then(Backup::announced_end),
-            snapshot: self.backup.as_ref().map(Backup::newest_snapshot).unwrap_or_default(),
+            backed_up: self.backup.confirmed.position.seq,
+            backup: self.backup.announced_end(),
+            store_end: self.backup.store_end(),
+            snapshot: self.backup.snapshot,
         }
     }
 
@@ -142,10 +139,6 @@ impl Archive {
         io: &mut dyn Io,
     ) -> Result<(), Fatal> {
         match message {
-            // The peer has compacted those blocks, so only its checkpoint can bring this archive past them.
-            ArchiveMessage::Blocks(blocks) if blocks.is_empty() && from.role == Role::Archive => {
-                self.repair.want_checkpoint(from, self.storage.position().index, io);
-            }
             ArchiveMessage::Blocks(blocks) => {
                 let blocks = self.block_fetcher.on_blocks(
                     from,
@@ -168,43 +161,15 @@ impl Archive {
             ArchiveMessage::LookupResult { result: LookupResult::Headers(headers), .. } => {
                 self.storage.batches.adopt(&mut self.files, &headers)?;
             }
-            ArchiveMessage::LookupResult { result: LookupResult::Entries(bundles), .. } => {
-                self.history.historian.feed(bundles, io.now());
-            }
             ArchiveMessage::Lookup { id, lookup } if self.history.takes(&lookup, &self.storage) => {
                 self.history.historian.ask((from, id), lookup, io.now());
             }
-            ArchiveMessage::Status(status) => self.peers.hear(from, status, io.now()),
-            ArchiveMessage::Manifest { index, offset, bytes, last } => {
-                let piece = (offset, &bytes[..]);
-                if let Some(manifest) = self.repair.receive_manifest_piece((from, index), piece, last, io) {
-                    self.on_manifest(from, &manifest)?;
-                }
-            }
-            ArchiveMessage::Records { file, bytes, .. } if bytes.is_empty() => {
-                self.repair.receive_gone(&mut self.storage, &mut self.files, (from, file), io)?
-            }
-            ArchiveMessage::Records { file, offset, bytes } => {
-                self.repair.receive_records(&mut self.files, file, offset, &bytes, Source::Peer)?;
-            }
+            ArchiveMessage::Status(status) => self.peers.hear(from, *status, io.now()),
             ArchiveMessage::GetBlocks { .. }
             | ArchiveMessage::GetDeltas { .. }
             | ArchiveMessage::GetCheckpoint { .. }
-            | ArchiveMessage::GetRecords { .. }
-            | ArchiveMessage::GetManifest { .. }
             | ArchiveMessage::Lookup { .. } => self.server.enqueue(from, message, io.now()),
             _ => {}
-        }
-        Ok(())
-    }
-
-    /// Begins to copy the checkpoint that a peer's manifest describes, if it is wanted.
-    fn on_manifest(&mut self, peer: NodeId, manifest: &[u8]) -> Result<(), Fatal> {
-        let turn = self.peers.others.iter().position(|&other| other == peer).unwrap_or(0);
-        self.repair.receive_manifest(&self.storage, &mut self.files, manifest, turn)?;
-        // The compactor must stop at once, as a transfer that is given up deletes a file that it may be writing.
-        if self.repair.is_transferring() {
-            self.compactor.abandon()?;
         }
         Ok(())
     }
@@ -214,10 +179,8 @@ impl Archive {
             return Ok(());
         }
         let published = self.settlement.insert(settlement).published;
-        self.storage
-            .batches
-            .publish(&mut self.files, published)
-            .or_else(|error| self.repair.on_read_error(&self.storage, error))
+        let noted = self.storage.batches.publish(&mut self.files, published);
+        self.tolerate(noted).map(drop)
     }
 
     /// Does what is due by the clock, and says when more is.
@@ -238,13 +201,22 @@ impl Archive {
             }
         }
         if self.executors_heartbeat.due(now) || has_changed {
-            self.broadcast(&[Role::Executor], &ArchiveMessage::Status(self.status()), io);
+            self.broadcast(&[Role::Executor], &ArchiveMessage::Status(self.status().into()), io);
         }
         if self.heartbeat.due(now) {
             self.peers.forget_silent(now);
             let audience = [Role::Gateway, Role::Resolver, Role::Archive];
-            self.broadcast(&audience, &ArchiveMessage::Status(self.status()), io);
+            self.broadcast(&audience, &ArchiveMessage::Status(self.status().into()), io);
         }
+        // A refill may be about to use a file that would be deleted.
+        if !self.refill.is_busy() {
+            self.release(now, io)?;
+        }
+        Ok(self.heartbeat.next().min(writing_due))
+    }
+
+    /// Deletes what is no longer needed here, and tells the sequencers how much of the log they may prune.
+    fn release(&mut self, now: Time, io: &mut dyn Io) -> Result<(), Fatal> {
         if self
             .storage
             .checkpoints
@@ -252,30 +224,17 @@ impl Archive {
         {
             self.storage.sweep(&mut self.files)?;
         }
-        self.release(now, io)?;
-        Ok(self.heartbeat.next().min(writing_due))
-    }
-
-    /// Prunes what is no longer needed here, and tells the sequencers how much of the log they may prune.
-    fn release(&mut self, now: Time, io: &mut dyn Io) -> Result<(), Fatal> {
-        let limits = self.limits();
-        if let Some(settlement) = &self.settlement
-            && self.release_timer.due(now)
+        if !self.release_timer.due(now) {
+            return Ok(());
+        }
+        let settlement = self.settlement.clone().unwrap_or_default();
+        let needs = (&settlement, self.history.historian.stored());
+        retention::prune(&mut self.storage, &mut self.files, needs, &self.backup, now)?;
+        if let Some(index) = retention::releasable(&self.storage, &settlement, &self.backup)
+            && self.is_whole()
         {
-            retention::prune(
-                &mut self.storage,
-                &mut self.files,
-                settlement,
-                self.history.historian.stored(),
-                limits,
-                now,
-            )?;
-            if let Some(index) =
-                retention::releasable(&self.storage, settlement, limits, |file| self.repair.lacks(file))
-            {
-                for sequencer in self.topology.of(Role::Sequencer) {
-                    io.send(sequencer, Message::Log(LogMessage::Release(index)));
-                }
+            for sequencer in self.topology.of(Role::Sequencer) {
+                io.send(sequencer, Message::Log(LogMessage::Release(index)));
             }
         }
         Ok(())
@@ -283,37 +242,45 @@ impl Archive {
 
     /// Answers some requests, and says when there may be more.
     fn serve(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        let anchorable = self.limits().anchorable;
-        let Self { storage, files, peers, repair, root_collector, .. } = self;
-        let historian = &self.history.historian;
-        self.server.advance(
-            &mut server::Context { storage, files, peers, repair, root_collector, historian, anchorable },
-            io,
-        )
+        let in_peers = self.peers.statuses().map(|(_, peer)| (peer.stored.seq, peer.rooted));
+        let in_store = self.backup.announced_end().map(|end| (end.position.seq, end.headers));
+        let mut context = server::Context {
+            storage: &mut self.storage,
+            files: &mut self.files,
+            root_collector: &mut self.root_collector,
+            historian: &self.history.historian,
+            anchorable: self.backup.confirmed.headers,
+            elsewhere: in_peers.fold(in_store.unwrap_or_default(), |a, b| (a.0.max(b.0), a.1.max(b.1))),
+            is_refilling: self.refill.is_busy(),
+            damaged: None,
+        };
+        let due = self.server.advance(&mut context, io)?;
+        let outcome = context.damaged.map_or(Ok(()), |file| Err(ReadError::Damaged(file)));
+        self.tolerate(outcome).map(|_| due)
+    }
+
+    /// Works towards the backup's holding all that this archive does, and says when to look again.
+    fn back_up(&mut self, now: Time) -> Result<Time, Fatal> {
+        let reviewed = self.backup.review(&self.storage, &mut self.files, &self.peers, now);
+        self.tolerate(reviewed)?;
+        self.backup.advance(&self.storage, &self.files, &self.peers, now)
     }
 
     /// Works towards storing history and answering from it, and says when to look again.
     fn keep_history(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        let fed = self.history.feed(&self.storage, &mut self.files, &self.peers, io);
-        let feed_due =
-            fed.or_else(|error| self.repair.on_read_error(&self.storage, error).map(|()| Time::MAX))?;
-        Ok(feed_due.min(self.history.advance(self.limits().backed_up, io)?))
+        let fed = self.history.feed(&self.storage, &mut self.files, io.now());
+        let feed_due = self.tolerate(fed)?.unwrap_or(Time::MAX);
+        Ok(feed_due.min(self.history.advance(self.backup.confirmed.position.seq, io)?))
     }
 
     /// Works towards the next checkpoint, and says when to look again.
     fn compact(&mut self, now: Time) -> Result<Time, Fatal> {
-        if self.repair.is_transferring() {
-            return Ok(Time::MAX);
-        }
-        match self.compactor.advance(&mut self.storage, &mut self.files, now) {
-            Ok(None) => {}
-            Ok(Some(manifest)) => {
-                let (seq, bytes) = (manifest.position.seq.0, manifest.state().end);
-                tracing::info!(seq, bytes, "made a checkpoint");
-                self.storage.checkpoints.replace(manifest, now);
-                self.checkpoint_count += 1;
-            }
-            Err(error) => self.repair.on_read_error(&self.storage, error)?,
+        let made = self.compactor.advance(&mut self.storage, &mut self.files, now);
+        if let Some(manifest) = self.tolerate(made)?.flatten() {
+            let (seq, bytes) = (manifest.position.seq.0, manifest.state().end);
+            tracing::info!(seq, bytes, "made a checkpoint");
+            self.storage.checkpoints.replace(manifest, now);
+            self.checkpoint_count += 1;
         }
         Ok(self.compactor.due(now))
     }
@@ -326,13 +293,13 @@ impl Node for Archive {
             Message::Results(ResultMessage::Progress(progress)) => {
                 Ok(progress.feature_level.ensure_supported()?)
             }
-            // The disk belongs to the refill's worker, and whoever sent this will send it again.
-            _ if self.is_refilling() => Ok(()),
             Message::Archive(message) => self.handle_message(from, message, io),
             Message::Settlement(settlement) => self.on_settlement(settlement),
-            Message::Log(LogMessage::Status(SequencerStatus { head: Some(head), pruned, .. })) => {
-                self.log_pruned = self.log_pruned.max(pruned);
-                self.catch_up.hear(head, io.now());
+            Message::Log(LogMessage::Status(SequencerStatus { head, pruned, .. })) => {
+                self.log_pruned = self.log_pruned.max(Some(pruned));
+                // A log that ends before the backup does is not the whole of it.
+                let store_end = self.backup.store_end().unwrap_or_default().index;
+                head.into_iter().for_each(|head| self.catch_up.hear(head.max(store_end), io.now()));
                 Ok(())
             }
             _ => Ok(()),
@@ -341,19 +308,14 @@ impl Node for Archive {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = io.now();
-        self.adopt_checkpoint(now)?;
-        if self.is_refilling() {
-            return Ok(now + POLL_PERIOD);
-        }
-        self.fall_back(now)?;
+        let mending_due = self.mend(now)?;
         self.storage.batches.finish_rooted(&mut self.files, now)?;
         self.root_collector.advance(self.storage.batches.unrooted(), &self.peers, io);
         let due = [
+            mending_due,
             self.serve(io)?,
             self.block_fetcher.advance(self.storage.position().index, &self.peers, io),
             self.run_timers(io)?,
-            self.repair.step(&self.storage, &mut self.files, &self.peers.others, io)?,
-            self.restore(now)?,
             self.compact(now)?,
             self.keep_history(io)?,
             self.back_up(now)?,
@@ -372,20 +334,26 @@ impl Node for Archive {
         let (status, checkpoint) = (self.status(), &self.storage.checkpoints.newest);
         let (is_current, batches) = (self.catch_up.is_current(), &self.storage.batches);
         let history_bytes: u64 = self.storage.segments().map(|segment| segment.history().end).sum();
-        let mut report = self.history.historian.report(Report::healthy());
-        if let Some(backup) = &self.backup {
-            report = backup.report(report);
-        }
-        report
-            .not_ready_if(self.repair.is_transferring(), "it is copying another archive's checkpoint")
+        let damaged_file = self.damaged_file.as_deref().unwrap_or_default();
+        self.backup
+            .report(self.history.historian.report(Report::healthy()))
+            .not_ready_if(self.refill.is_busy(), "it is refilling from the store")
+            .not_ready_if(
+                self.damaged_file.is_some(),
+                format_args!("its file {damaged_file} is damaged or missing"),
+            )
+            .not_ready_if(
+                self.storage.is_short,
+                "it lacks history that is still needed, as the backup has a hole",
+            )
+            .not_ready_if(
+                !is_current && status.store_end.is_some_and(|end| end.index > status.stored.index),
+                "the store holds later history than it does",
+            )
             .not_ready_if(!is_current && self.catch_up.is_behind(), "it is catching up with the log")
             .not_ready_if(
                 !is_current,
                 "it hears no leader of the sequencers, so it cannot tell what it lacks",
-            )
-            .not_ready_if(
-                self.repair.files_lacking() > 0,
-                "it is repairing files that are missing or damaged",
             )
             .not_ready_if(
                 batches.unrooted().is_some_and(|batch| batches.votes.is_disputed(batch)),
@@ -412,12 +380,11 @@ impl Node for Archive {
             )
             .counter("answers_total", "Requests answered for other nodes.", self.server.answered_count)
             .counter("disk_read_bytes_total", "Bytes read from disk.", self.files.read_bytes)
-            .gauge(
-                "files_lacking",
-                "Files that are missing or damaged, and await repair.",
-                self.repair.files_lacking(),
+            .counter("damaged_files_total", "Files found damaged.", self.damage_count)
+            .counter(
+                "refills_total",
+                "Times that this archive was refilled from the store.",
+                self.refill_count,
             )
-            .counter("damaged_files_total", "Files found damaged.", self.repair.damage_count)
-            .counter("repair_bytes_total", "Bytes copied from other archives.", self.repair.fetched_bytes)
     }
 }

@@ -1,20 +1,31 @@
 //! Making an archive's files from the backup and a snapshot.
+//!
+//! The files are pure functions of the log. So the download writes into whatever the disk has already, leaves out the
+//! pieces that it would not add to, and can harm nothing that is intact, even while the archive goes on.
 
-use std::{collections::BTreeMap, io, thread};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    thread,
+};
 
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
-    archive::{ArchiveFile, BackupEnd, Position},
+    archive::{ArchiveFile, Position},
     log::LogIndex,
     settlement::BatchNumber,
 };
 use keelhaul_snapshot::{self as snapshot, SnapshotSource};
-use keelhaul_store::SharedStore;
+use keelhaul_store::{SharedStore, VenueStore};
 
-use super::layout::{self, HEADERS_FOLDER, PAGE_HEADERS, Piece};
+use super::{
+    JobError,
+    layout::{self, PAGE_HEADERS, Piece, Place, Stretch},
+};
 use crate::{
     files::Files,
-    records,
+    records::{self, Extent},
     storage::{
         batches::{self, Batch},
         checkpoint::{Chunk, Manifest, Section},
@@ -30,137 +41,148 @@ const PARALLEL_READS: usize = 16;
 pub struct Downloaded {
     /// The last entry of the log that the backup was written through.
     pub end: Position,
-    /// The keys of objects that were damaged, and were left out.
+    /// The keys, within the backup's folder, of the objects that were damaged or missing, and were left out.
     pub damaged: Vec<String>,
 }
 
 /// Writes the backup's files to a disk, with the newest snapshot that they cover as the checkpoint.
-pub fn download_backup(store: &SharedStore, disk: Box<dyn Disk>) -> io::Result<Downloaded> {
+pub fn download_backup(store: &VenueStore, disk: Box<dyn Disk>) -> io::Result<Downloaded> {
     let mut files = Files::new(disk);
-    let (downloaded, manifest) = download(store, &mut files)?;
+    let (downloaded, manifest) = download(store, &mut files, Vec::new())?;
     manifest.map_or(Ok(()), |manifest| files.save(&manifest.name(), &manifest))?;
     Ok(downloaded)
 }
 
-/// Deletes a damaged piece and all after it, so that the archives upload that stretch again.
-pub fn discard_backup_from(store: &SharedStore, key: &str) -> io::Result<()> {
-    let keys = layout::piece_keys(&**store)?;
-    let first = keys.iter().position(|other| other == key).unwrap_or(keys.len());
-    // The newest go first, so that an interruption leaves no gap.
-    keys[first..].iter().rev().try_for_each(|key| store.delete(key))
-}
-
-/// Leaves everything durable but the manifest, which would make the checkpoint count.
-pub(super) fn download(store: &SharedStore, files: &mut Files) -> io::Result<(Downloaded, Option<Manifest>)> {
+/// Leaves everything durable but the manifest, which would make the checkpoint count. The disk has been holding the
+/// finished segments `own`. The manifest's segments may have holes, if any piece was left out.
+pub(super) fn download(
+    store: &VenueStore,
+    files: &mut Files,
+    own: Vec<Segment>,
+) -> Result<(Downloaded, Option<Manifest>), JobError> {
+    let backup = store.backup();
+    let pieces = Place::list(&*backup)?;
+    let last_header = pieces.iter().map(|place| place.headers).max().unwrap_or_default();
     let mut download = Download {
-        store,
+        backup,
+        public: Arc::new(store.clone()),
         files,
-        end: BackupEnd::default(),
-        segments: BTreeMap::new(),
-        beginnings: Vec::new(),
-        damaged: Vec::new(),
+        segments: own.into_iter().map(|segment| (segment.end.position.index, segment)).collect(),
+        written: BTreeSet::new(),
+        downloaded: Downloaded::default(),
     };
-    download.pieces()?;
-    download.pages()?;
-    let manifest = download.newest_checkpoint()?;
-    Ok((Downloaded { end: download.end.position, damaged: download.damaged }, manifest))
+    download.pages(last_header.0 / PAGE_HEADERS)?;
+    download.pieces(pieces, last_header)?;
+    let manifest = download.newest_checkpoint(last_header)?;
+    Ok((download.downloaded, manifest))
 }
 
 struct Download<'a> {
-    store: &'a SharedStore,
+    backup: SharedStore,
+    public: SharedStore,
     files: &'a mut Files,
-    end: BackupEnd,
     /// The finished segments, by the entry at which each ends.
     segments: BTreeMap<LogIndex, Segment>,
-    /// The segments whose first bytes have come. Of the oldest, those may have been deleted already.
-    beginnings: Vec<LogIndex>,
-    damaged: Vec<String>,
+    /// The segments of which a piece has come.
+    written: BTreeSet<LogIndex>,
+    downloaded: Downloaded,
 }
 
 impl Download<'_> {
-    fn pieces(&mut self) -> io::Result<()> {
-        let store = self.store;
-        for keys in layout::piece_keys(&**store)?.chunks(PARALLEL_READS) {
-            for (key, piece) in keys.iter().zip(read_all(store, keys, |key| Piece::get(&**store, key))) {
-                match piece {
-                    Ok(piece) => self.write(piece)?,
-                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                        self.damaged.push(key.clone())
+    fn pages(&mut self, count: u64) -> Result<(), JobError> {
+        let mut wanted = Vec::new();
+        for page in 0..count {
+            wanted.extend((!self.holds(layout::page_extent(page))?).then_some(page));
+        }
+        let backup = self.backup.clone();
+        for pages in wanted.chunks(PARALLEL_READS) {
+            let read = |page| layout::if_intact(backup.get(&layout::page_key(page)));
+            for (&page, bytes) in pages.iter().zip(read_all(&backup, pages, read)) {
+                match bytes? {
+                    Some(bytes) => {
+                        self.write(&Stretch::of_headers(BatchNumber(page * PAGE_HEADERS), &bytes))?
                     }
-                    Err(error) => return Err(error),
+                    None => self.downloaded.damaged.push(layout::page_key(page)),
                 }
             }
         }
-        self.beginnings.iter().try_for_each(|&segment| self.files.sync(ArchiveFile::History(segment)))
-    }
-
-    fn write(&mut self, piece: Piece) -> io::Result<()> {
-        let (segment, offset) = piece.history_at;
-        self.files.write(ArchiveFile::History(segment), offset, &piece.history)?;
-        if offset == 0 && !piece.history.is_empty() {
-            self.beginnings.push(segment);
-        }
-        self.segments.extend(piece.finished.map(|segment| (segment.end.position.index, segment)));
-        let offset = batches::headers_through(piece.headers_after).end;
-        self.files.write(ArchiveFile::Headers, offset, &piece.headers)?;
-        self.end = piece.end;
         Ok(())
     }
 
-    fn pages(&mut self) -> io::Result<()> {
-        let store = self.store;
-        let keys: Vec<_> = store.list(HEADERS_FOLDER)?.into_iter().map(|object| object.key).collect();
-        for keys in keys.chunks(PARALLEL_READS) {
-            for (key, bytes) in keys.iter().zip(read_all(store, keys, |key| store.get(key))) {
-                let page = key.rsplit('/').next().and_then(|page| page.parse::<u32>().ok()).unwrap_or(0);
-                let offset = batches::headers_through(BatchNumber(u64::from(page) * PAGE_HEADERS)).end;
-                let bytes = bytes?;
-                let intact_bytes = records::intact_bytes(ArchiveFile::Headers, offset, &bytes);
-                self.files.write(ArchiveFile::Headers, offset, &bytes[..intact_bytes])?;
-                if batches::header_count(intact_bytes as u64) < PAGE_HEADERS {
-                    self.damaged.push(key.clone());
+    fn pieces(&mut self, mut wanted: Vec<Place>, last_header: BatchNumber) -> Result<(), JobError> {
+        let mut whole = Vec::new();
+        for segment in self.segments.values() {
+            if self.files.is_intact(segment.history()).map_err(JobError::Fatal)? {
+                whole.push((segment.start.index, 1)..=(segment.end.position.index, 0));
+            }
+        }
+        let paged = BatchNumber(last_header.0 / PAGE_HEADERS * PAGE_HEADERS);
+        let later = self.files.intact(batches::headers_between(paged, last_header), u64::MAX);
+        let held = BatchNumber(paged.0 + batches::header_count(later.map_err(JobError::Fatal)?.len() as u64));
+        wanted.retain(|end| end.headers > held || !whole.iter().any(|it| it.contains(&end.history)));
+
+        let backup = self.backup.clone();
+        for ends in wanted.chunks(PARALLEL_READS) {
+            for (end, piece) in ends.iter().zip(read_all(&backup, ends, |end| Piece::get(&*backup, end))) {
+                match piece? {
+                    Some(piece) => self.take(piece)?,
+                    None => self.downloaded.damaged.push(end.key()),
                 }
             }
         }
-        self.files.sync(ArchiveFile::Headers)
+        // What the disk had may be left from a download that was interrupted, and be no more durable than the rest.
+        let starts = self.segments.values().map(|segment| &segment.start.index).chain(&self.written);
+        let mut all = starts.map(|&start| ArchiveFile::History(start)).chain([ArchiveFile::Headers]);
+        all.try_for_each(|file| self.files.sync(file)).map_err(JobError::Fatal)
     }
 
-    /// A snapshot may be ahead of the backup, or damaged. An older one then serves as well.
-    fn newest_checkpoint(&mut self) -> io::Result<Option<Manifest>> {
-        let mut last = self.end.headers;
+    fn take(&mut self, piece: Piece) -> Result<(), JobError> {
+        piece.stretches().iter().try_for_each(|stretch| self.write(stretch))?;
+        self.written.insert(piece.start.history.0);
+        self.segments.extend(piece.finished.map(|segment| (segment.end.position.index, segment)));
+        self.downloaded.end = piece.end.position;
+        Ok(())
+    }
+
+    fn holds(&mut self, extent: Extent) -> Result<bool, JobError> {
+        self.files.is_intact(extent).map_err(JobError::Fatal)
+    }
+
+    fn write(&mut self, stretch: &Stretch) -> Result<(), JobError> {
+        if stretch.compare(self.files)? {
+            return Ok(());
+        }
+        self.files.write(stretch.file, stretch.offset, stretch.bytes).map_err(JobError::Fatal)
+    }
+
+    /// A snapshot may be damaged. An older one then serves as well.
+    fn newest_checkpoint(&mut self, mut last: BatchNumber) -> Result<Option<Manifest>, JobError> {
         while last > BatchNumber(0) {
-            let snapshot = match self.store.newest_through(last) {
-                Ok(Some(snapshot)) => snapshot,
-                Ok(None) => break,
+            match layout::if_intact(self.public.newest_through(last))? {
+                Some(None) => break,
+                Some(Some(snapshot)) => {
+                    if let Some(chunks) = self.state(&snapshot)? {
+                        return self.checkpoint(&snapshot, chunks).map(Some);
+                    }
+                    tracing::warn!(batch = snapshot.batch().0, "passing over a damaged snapshot");
+                    last = BatchNumber(snapshot.batch().0 - 1);
+                }
                 // Which manifest is damaged is not known, so the search goes on a batch at a time.
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    last.0 -= 1;
-                    continue;
-                }
-                Err(error) => return Err(error),
-            };
-            last = BatchNumber(snapshot.batch().0 - 1);
-            if !self.segments.contains_key(&snapshot.log_index) {
-                continue;
-            }
-            match self.checkpoint(&snapshot) {
-                Err(error)
-                    if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) =>
-                {
-                    tracing::warn!(batch = snapshot.batch().0, %error, "passing over a damaged snapshot");
-                }
-                other => return other.map(Some),
+                None => last.0 -= 1,
             }
         }
         Ok(None)
     }
 
-    /// Writes the very state file that the snapshot was made from.
-    fn checkpoint(&mut self, snapshot: &snapshot::Manifest) -> io::Result<Manifest> {
-        let file = ArchiveFile::State(snapshot.log_index);
+    /// Writes the very state file that a snapshot was made from, unless a part is missing or damaged.
+    fn state(&mut self, snapshot: &snapshot::Manifest) -> Result<Option<Vec<Chunk>>, JobError> {
+        let (file, public) = (ArchiveFile::State(snapshot.log_index), &self.public);
+        let parts: Vec<_> = snapshot.state.iter().chain(&snapshot.registry).collect();
+        let read = |part| layout::if_intact(snapshot::read_chunks(public, snapshot.batch(), part));
         let mut chunks = Vec::new();
-        for part in snapshot.state.iter().chain(&snapshot.registry) {
-            for chunk in snapshot::read_chunks(self.store, snapshot.batch(), part)? {
+        for part in parts.chunks(PARALLEL_READS).flat_map(|parts| read_all(public, parts, read)) {
+            let Some(part) = part? else { return Ok(None) };
+            for chunk in part {
                 let (offset, mut bytes) = (chunks.last().map_or(0, |last: &Chunk| last.end), Vec::new());
                 let section = match &chunk {
                     snapshot::Chunk::Catalog(_) => Section::Catalog,
@@ -173,20 +195,28 @@ impl Download<'_> {
                     }
                     snapshot::Chunk::Registry(page) => records::append(&mut bytes, file, offset, page),
                 }
-                self.files.write(file, offset, &bytes)?;
+                self.files.write(file, offset, &bytes).map_err(JobError::Fatal)?;
                 chunks.push(Chunk { section, offset, end: offset + bytes.len() as u64 });
             }
         }
-        self.files.sync(file)?;
+        self.files.sync(file).map_err(JobError::Fatal)?;
+        Ok(Some(chunks))
+    }
 
-        let before =
-            |end: LogIndex| self.segments.get(&end).filter(|it| self.beginnings.contains(&it.start.index));
-        let newest_first =
-            std::iter::successors(before(snapshot.log_index), |segment| before(segment.start.index));
-        let mut segments: Vec<_> = newest_first.cloned().collect();
+    /// Joins the snapshot to the segments before it, and each of those to the one before.
+    fn checkpoint(&self, snapshot: &snapshot::Manifest, chunks: Vec<Chunk>) -> Result<Manifest, JobError> {
+        let (mut segments, mut start) = (Vec::new(), snapshot.position());
+        let first_kept = layout::start(&*self.backup)?;
+        while let Some(segment) = self.segments.get(&start.index).filter(|_| start.index > first_kept) {
+            segment.end.position.hash.ensure_same(start.hash, start.index).map_err(|fork| {
+                JobError::Fatal(fork.met_in(format_args!("the snapshot of batch {}", snapshot.batch().0)))
+            })?;
+            segments.push(segment.clone());
+            start = segment.start;
+        }
         segments.reverse();
         Ok(Manifest {
-            position: self.segments[&snapshot.log_index].end.position,
+            position: snapshot.position(),
             batch: Some(Batch { header: snapshot.header, total_bytes: snapshot.total_bytes }),
             // A poster's first report puts this right. Until then, the brake on the backlog stays off.
             published_bytes: snapshot.total_bytes,
@@ -196,12 +226,16 @@ impl Download<'_> {
     }
 }
 
-fn read_all<T: Send>(store: &SharedStore, keys: &[String], read: impl Fn(&str) -> T + Sync) -> Vec<T> {
+fn read_all<K: Copy + Sync, T: Send>(
+    store: &SharedStore,
+    keys: &[K],
+    read: impl Fn(K) -> T + Sync,
+) -> Vec<T> {
     if store.is_simulated() {
-        return keys.iter().map(|key| read(key)).collect();
+        return keys.iter().map(|&key| read(key)).collect();
     }
     thread::scope(|scope| {
-        let reads: Vec<_> = keys.iter().map(|key| scope.spawn(|| read(key))).collect();
+        let reads: Vec<_> = keys.iter().map(|key| scope.spawn(|| read(*key))).collect();
         reads.into_iter().map(|read| read.join().expect("a read does not panic")).collect()
     })
 }

@@ -1,93 +1,182 @@
-//! The backup's objects, and their keys.
+//! The backup's objects, and their keys within its folder.
 //!
 //! | key | holds |
 //! |---|---|
-//! | `backup/pieces/SEGMENT-OFFSET-BATCH` | a [`Piece`]; the key says where the backup ends with it |
-//! | `backup/headers/PAGE` | [`PAGE_HEADERS`] consecutive slots of the file of headers, kept for ever |
+//! | `pieces/SEGMENT-OFFSET-BATCH` | a [`Piece`]; the key says where the backup ends with it |
+//! | `headers/PAGE` | [`PAGE_HEADERS`] consecutive slots of the file of headers, kept for ever |
+//! | `start/SEGMENT` | nothing; it says that the history before that segment was let go on purpose |
 //!
-//! No object is ever changed. Two archives that upload at once may make pieces that overlap, which does no harm,
-//! since their files are alike to the byte.
+//! Each piece begins where another ends, so a missing one shows as a gap. Two archives that upload at once may make
+//! pieces that overlap, which does no harm, since their files are alike to the byte.
 
 use std::io;
 
 use bytes::Bytes;
-use keelhaul_disk::record;
-use keelhaul_protocol::{archive::BackupEnd, log::LogIndex, settlement::BatchNumber};
+use keelhaul_protocol::{
+    archive::{ArchiveFile, BackupEnd},
+    log::LogIndex,
+    settlement::BatchNumber,
+};
 use keelhaul_store::Store;
 use serde::{Deserialize, Serialize};
 
-use crate::{records, storage::segment::Segment};
+use super::JobError;
+use crate::{
+    files::Files,
+    records::{self, Extent},
+    storage::{batches, segment::Segment},
+};
 
-const PIECES_FOLDER: &str = "backup/pieces";
-pub(super) const HEADERS_FOLDER: &str = "backup/headers";
+const PIECES_FOLDER: &str = "pieces";
+const HEADERS_FOLDER: &str = "headers";
+const START_FOLDER: &str = "start";
 /// A page has 55 KB, and covers eight and a half minutes of a busy venue.
 pub(super) const PAGE_HEADERS: u64 = 256;
 /// The first byte of a piece.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// The fastest usual level. Higher ones save little more of a history file.
 const COMPRESSION_LEVEL: i32 = 1;
+
+/// A place in the backup: a history file with an offset in that, and the last batch that has its header.
+/// Places are in the order of their keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Place {
+    pub history: (LogIndex, u64),
+    pub headers: BatchNumber,
+}
+
+impl Place {
+    pub fn of(end: &BackupEnd) -> Self {
+        Self { history: end.next, headers: end.headers }
+    }
+
+    /// The key of the piece that ends here.
+    pub fn key(self) -> String {
+        let (segment, offset) = self.history;
+        format!("{PIECES_FOLDER}/{:020}-{offset:012}-{:012}", segment.0, self.headers.0)
+    }
+
+    /// Whether neither its history nor its headers end before those of another.
+    pub fn covers(self, other: Self) -> bool {
+        self.history >= other.history && self.headers >= other.headers
+    }
+
+    /// Where each piece in the backup ends, oldest first.
+    pub fn list(backup: &dyn Store) -> io::Result<Vec<Self>> {
+        let parse = |key: &str| {
+            let mut numbers = key.rsplit('/').next()?.split('-').map(|number| number.parse().ok());
+            let history = (LogIndex(numbers.next()??), numbers.next()??);
+            Some(Self { history, headers: BatchNumber(numbers.next()??) }).filter(|place| place.key() == key)
+        };
+        Ok(backup.list(PIECES_FOLDER)?.iter().filter_map(|object| parse(&object.key)).collect())
+    }
+}
 
 /// What an archive's files have gained since the piece before.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Piece {
+    pub start: Place,
     pub end: BackupEnd,
-    /// The history file that `history` belongs to, and its offset there.
-    pub history_at: (LogIndex, u64),
     pub history: Bytes,
-    /// The description of that file's segment, if `history` completes it.
+    /// The description of the history file's segment, if `history` completes it.
     pub finished: Option<Segment>,
-    /// The batch after which `headers` begin.
-    pub headers_after: BatchNumber,
     pub headers: Bytes,
 }
 
-/// Orders the ends of backups as their keys are ordered.
-pub(super) fn rank(end: &BackupEnd) -> impl Ord + use<> {
-    (end.next, end.headers)
+impl Piece {
+    pub fn put(&self, backup: &dyn Store) -> io::Result<()> {
+        let mut encoded = vec![VERSION];
+        records::encode(&mut encoded, self);
+        backup.put(&Place::of(&self.end).key(), zstd::bulk::compress(&encoded, COMPRESSION_LEVEL)?.into())
+    }
+
+    /// The piece that ends at a place, unless it is missing or damaged.
+    pub fn get(backup: &dyn Store, end: Place) -> io::Result<Option<Self>> {
+        let Some(object) = if_intact(backup.get(&end.key()))? else { return Ok(None) };
+        match zstd::decode_all(&object[..])?.strip_prefix(&[VERSION]).map(postcard::from_bytes) {
+            Some(Ok(piece)) => Ok(Some(piece)),
+            _ => Err(io::Error::other(format!("{} in the backup is of another version's format", end.key()))),
+        }
+    }
+
+    /// Its history and its headers, each with where it belongs in an archive's files.
+    pub fn stretches(&self) -> [Stretch<'_>; 2] {
+        let (segment, offset) = self.start.history;
+        [
+            Stretch { file: ArchiveFile::History(segment), offset, bytes: &self.history },
+            Stretch::of_headers(self.start.headers, &self.headers),
+        ]
+    }
 }
 
-pub(super) fn piece_key(end: &BackupEnd) -> String {
-    let (segment, offset) = end.next;
-    format!("{PIECES_FOLDER}/{:020}-{offset:012}-{:012}", segment.0, end.headers.0)
+/// Records from the backup, and where they belong.
+pub(super) struct Stretch<'a> {
+    pub file: ArchiveFile,
+    pub offset: u64,
+    pub bytes: &'a [u8],
 }
 
-/// The last batch whose header is in the backup that ends with a piece.
-pub(super) fn last_header(piece_key: &str) -> Option<BatchNumber> {
-    piece_key.rsplit('-').next()?.parse().ok().map(BatchNumber)
+impl<'a> Stretch<'a> {
+    pub fn of_headers(after: BatchNumber, bytes: &'a [u8]) -> Self {
+        Self { file: ArchiveFile::Headers, offset: batches::headers_through(after).end, bytes }
+    }
+
+    /// Says whether an archive's file holds all these records already. Each carries the log's hash, so if the file has
+    /// other records in their place, it is of another history.
+    pub fn compare(&self, files: &mut Files) -> Result<bool, JobError> {
+        let Self { file, offset, bytes } = *self;
+        let own = files.intact(Extent { file, offset, end: offset + bytes.len() as u64 }, u64::MAX);
+        let own = own.map_err(JobError::Fatal)?;
+        if bytes.starts_with(&own) {
+            return Ok(own.len() == bytes.len());
+        }
+        Err(JobError::Fatal(io::Error::other(format!(
+            "the backup in the store is of another history: it has other records than the file {} has from offset \
+             {offset} on. Stop the venue, and run `keelhaul recover`",
+            records::name(file)
+        ))))
+    }
 }
 
-/// Every key before this one is of a piece that holds nothing after the start of a segment.
-pub(super) fn first_key_of(segment: LogIndex) -> String {
-    piece_key(&BackupEnd { next: (segment, 0), ..BackupEnd::default() })
+/// Where a page lies in the file of headers.
+pub(super) fn page_extent(page: u64) -> Extent {
+    batches::headers_between(BatchNumber(page * PAGE_HEADERS), BatchNumber((page + 1) * PAGE_HEADERS))
 }
 
 pub(super) fn page_key(page: u64) -> String {
     format!("{HEADERS_FOLDER}/{page:010}")
 }
 
-/// The keys of all pieces, oldest first.
-pub(super) fn piece_keys(store: &dyn Store) -> io::Result<Vec<String>> {
-    Ok(store.list(PIECES_FOLDER)?.into_iter().map(|object| object.key).collect())
+/// Copies a page from an archive's file, and says whether it was intact there.
+pub(super) fn put_page(backup: &dyn Store, page: u64, files: &mut Files) -> io::Result<bool> {
+    let bytes = files.intact(page_extent(page), u64::MAX)?;
+    if batches::header_count(bytes.len() as u64) < PAGE_HEADERS {
+        return Ok(false);
+    }
+    backup.put(&page_key(page), bytes.into()).map(|()| true)
 }
 
-impl Piece {
-    pub fn put(&self, store: &dyn Store) -> io::Result<()> {
-        let mut encoded = Vec::new();
-        records::encode(&mut encoded, self);
-        let mut object = vec![VERSION];
-        record::append(&mut object, &zstd::bulk::compress(&encoded, COMPRESSION_LEVEL)?);
-        store.put(&piece_key(&self.end), object.into())
-    }
+/// The first segment that the backup should hold.
+pub(super) fn start(backup: &dyn Store) -> io::Result<LogIndex> {
+    let marks = backup.list(START_FOLDER)?;
+    let starts = marks.iter().filter_map(|mark| mark.key.rsplit('/').next()?.parse().ok());
+    Ok(LogIndex(starts.max().unwrap_or(0)))
+}
 
-    /// Fails with [`io::ErrorKind::InvalidData`] if the object is damaged.
-    pub fn get(store: &dyn Store, key: &str) -> io::Result<Self> {
-        let object = store.get(key)?;
-        let decode = || {
-            let (compressed, _) = record::parse(object.strip_prefix(&[VERSION])?).ok()?;
-            let piece: Self = postcard::from_bytes(&zstd::decode_all(compressed).ok()?).ok()?;
-            (piece_key(&piece.end) == key).then_some(piece)
-        };
-        decode().ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, format!("{key} is damaged")))
+/// Says that the backup need not hold anything before a segment. No rival's earlier start can undo that.
+pub(super) fn mark_start(backup: &dyn Store, segment: LogIndex) -> io::Result<()> {
+    let key = format!("{START_FOLDER}/{:020}", segment.0);
+    backup.put(&key, Bytes::new())?;
+    backup.list(START_FOLDER)?.iter().filter(|old| old.key < key).try_for_each(|old| backup.delete(&old.key))
+}
+
+/// Tells an object that is missing or damaged from a store that fails.
+pub(super) fn if_intact<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    match read {
+        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) => {
+            Ok(None)
+        }
+        other => other.map(Some),
     }
 }
 

@@ -1,114 +1,155 @@
 //! The backup: all that the venue needs, in the object store, to come back after losing every disk.
 //!
 //! It is a copy of an archive's history files and headers, which grows by a *piece* each second, together with the
-//! snapshots of the state. The writes are left out, since executing the log from a snapshot makes them again.
+//! `snapshots` of the state. The writes are left out, since executing the log from a snapshot makes them again.
 //! Three rules keep it sufficient:
 //!
-//! 1. No header is given to a poster, and no transaction is stored as Parquet, before it is in the backup. So a
-//!    recovery never contradicts what the world has seen.
-//! 2. No history is pruned before it is in the backup.
-//! 3. The log is pruned only up to a snapshot that the backup has reached.
+//! 1. Nothing leaves the cluster before it is in the backup: no header goes to a poster, and no Parquet file or snapshot
+//!    to the store. So a recovery never contradicts what the world has seen.
+//! 2. Neither the log nor an archive's files are pruned beyond the newest snapshot. So an archive that has been
+//!    refilled can always catch up.
+//! 3. The backup counts only as far as this archive has *confirmed* it, by finding its hash in its own files. One
+//!    that finds another hash stops.
+//!
+//! The `uploader` adds to it, the `checker` finds and mends its damage, and a `refill` reads it back.
 
+mod check;
+mod checker;
 mod download;
 mod layout;
 mod refill;
-mod restorer;
+mod snapshots;
 mod upload;
 mod uploader;
 
-use std::{io, time::Duration};
+use std::{collections::VecDeque, io, time::Duration};
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     NodeId, Report, Time,
     archive::{BackupEnd, Position},
     log::LogIndex,
-    settlement::BatchNumber,
 };
-use keelhaul_store::SharedStore;
+use keelhaul_store::VenueStore;
 
-pub use self::download::{Downloaded, discard_backup_from, download_backup};
-use self::{
-    refill::Refill,
-    restorer::{Restored, Restorer},
-    uploader::Uploader,
-};
-use crate::{
-    files::Files,
-    peers::Peers,
-    records::Extent,
-    settings::Settings,
-    snapshot_uploader::SnapshotUploader,
-    storage::{Storage, checkpoint::Manifest},
-};
+pub use self::download::{Downloaded, download_backup};
+pub(crate) use self::refill::{Refill, Refilled};
+use self::{checker::Checker, snapshots::SnapshotUploader, uploader::Uploader};
+use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Storage};
 
-/// How far the three rules let the archive go.
-#[derive(Clone, Copy)]
-pub(crate) struct Limits {
-    /// The last batch whose header a poster may be given.
-    pub anchorable: BatchNumber,
-    /// The last transaction that may be stored as Parquet.
-    pub backed_up: Seq,
-    /// The history files before this one are wholly in the backup.
-    pub prunable_history: LogIndex,
-    /// The sequencers may prune the log as far as this entry.
-    pub prunable_log: LogIndex,
+/// How often a worker is looked at if nobody waits for it.
+const SLOW_POLL_PERIOD: Duration = Duration::from_millis(5);
+/// The backup's lag is measured to within this.
+const LAG_STEP: Duration = Duration::from_secs(1);
+
+/// Why a job on both the store and the disk ended early.
+enum JobError {
+    /// The store failed, which is taken to pass.
+    Store(io::Error),
+    /// The disk failed, or the store holds another history. The archive must stop.
+    Fatal(io::Error),
 }
 
-impl Limits {
-    /// For a venue that has no shared store, and so no backup. Only its whole log can refill its archives, as the
-    /// third rule says when there is no snapshot.
-    pub fn without_backup(settings: &Settings) -> Self {
-        Self {
-            anchorable: BatchNumber(u64::MAX),
-            backed_up: Seq(u64::MAX),
-            prunable_history: LogIndex(u64::MAX),
-            prunable_log: LogIndex(if settings.prune_log_without_store { u64::MAX } else { 0 }),
-        }
+impl From<io::Error> for JobError {
+    fn from(error: io::Error) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl From<JobError> for io::Error {
+    fn from((JobError::Store(error) | JobError::Fatal(error)): JobError) -> Self {
+        error
     }
 }
 
 pub(crate) struct Backup {
     uploader: Uploader,
     snapshots: SnapshotUploader,
-    refill: Refill,
-    restorer: Restorer,
-    /// A snapshot that the backup is yet to reach. A later one does not replace it, or it might never be reached.
-    awaited_snapshot: Option<Position>,
-    reached_snapshot: LogIndex,
+    checker: Checker,
+    /// How far the backup is known to hold this archive's own history.
+    pub confirmed: BackupEnd,
+    /// An end that the archive is yet to reach. A later one does not replace it, or it might never be reached.
+    awaited: Option<BackupEnd>,
+    /// The newest snapshot within what is confirmed.
+    pub snapshot: Position,
+    /// The one before that, as far as this life of the archive knows.
+    pub previous_snapshot: LogIndex,
+    /// Some of the transactions that wait for the backup, and since when.
+    waiting: VecDeque<(Seq, Time)>,
+    lag: Duration,
 }
 
 impl Backup {
-    pub fn new(id: NodeId, store: SharedStore, venue: String, slot: Duration) -> Self {
+    pub fn new(id: NodeId, store: &VenueStore, slot: Duration) -> Self {
         Self {
-            uploader: Uploader::new(id, store.clone(), venue.clone(), slot),
-            snapshots: SnapshotUploader::new(id, store.clone(), venue.clone()),
-            restorer: Restorer::new(store.clone(), venue.clone()),
-            refill: Refill::new(store, venue),
-            awaited_snapshot: None,
-            reached_snapshot: LogIndex(0),
+            uploader: Uploader::new(id, store.backup(), slot),
+            snapshots: SnapshotUploader::new(id, store.clone()),
+            checker: Checker::new(store.clone()),
+            confirmed: BackupEnd::default(),
+            awaited: None,
+            snapshot: Position::default(),
+            previous_snapshot: LogIndex(0),
+            waiting: VecDeque::new(),
+            lag: Duration::ZERO,
         }
     }
 
-    pub fn limits(&self) -> Limits {
-        let end = self.uploader.end();
-        Limits {
-            anchorable: end.headers,
-            backed_up: end.position.seq,
-            prunable_history: end.next.0,
-            prunable_log: self.reached_snapshot,
-        }
-    }
-
+    /// See [`Uploader::announced_end`].
     pub fn announced_end(&self) -> Option<BackupEnd> {
         self.uploader.announced_end()
     }
 
-    pub fn newest_snapshot(&self) -> Position {
-        self.snapshots.newest
+    /// See [`Uploader::store_end`].
+    pub fn store_end(&self) -> Option<Position> {
+        self.uploader.store_end()
     }
 
-    /// Keeps the uploads going, and says when to be called again.
+    /// Takes in what the workers and the peers have seen in the store, and holds it against the archive's own files.
+    pub fn review(
+        &mut self,
+        storage: &Storage,
+        files: &mut Files,
+        peers: &Peers,
+        now: Time,
+    ) -> Result<(), ReadError> {
+        self.uploader.poll(now);
+        self.snapshots.poll(now);
+        if self.checker.poll(now)? {
+            self.snapshots.replace(self.snapshot.index);
+        }
+        self.measure_lag(storage.position().seq, now);
+
+        let is_reached = |end: &BackupEnd| end.position.index <= storage.position().index;
+        let news = self.uploader.end.filter(|&end| end != self.confirmed);
+        if let Some(end) = news.filter(is_reached).or(self.awaited.filter(is_reached)) {
+            confirm(end.position, "the backup in the store", storage, files)?;
+            (self.confirmed, self.awaited) = (end, None);
+        }
+        self.awaited = self.awaited.or(news.filter(|end| !is_reached(end)));
+
+        let snapshots = peers.statuses().map(|(_, status)| status.snapshot).chain([self.snapshots.newest]);
+        let held = snapshots.filter(|it| it.index <= storage.position().index && self.covers(it));
+        if let Some(newest) = held.max_by_key(|it| it.index).filter(|it| it.index > self.snapshot.index) {
+            confirm(newest, "the newest snapshot in the store", storage, files)?;
+            self.previous_snapshot = std::mem::replace(&mut self.snapshot, newest).index;
+        }
+        Ok(())
+    }
+
+    /// Whether the backup has the whole segment that ends at a checkpoint, and the header there.
+    fn covers(&self, checkpoint: &Position) -> bool {
+        self.confirmed.next.0 >= checkpoint.index && self.confirmed.headers >= checkpoint.batch
+    }
+
+    fn measure_lag(&mut self, stored: Seq, now: Time) {
+        if self.waiting.back().is_none_or(|&(seq, since)| stored > seq && now >= since + LAG_STEP) {
+            self.waiting.push_back((stored, now));
+        }
+        while self.waiting.pop_front_if(|(seq, _)| *seq <= self.confirmed.position.seq).is_some() {}
+        self.lag = self.waiting.front().map_or(Duration::ZERO, |&(_, since)| now - since);
+    }
+
+    /// Keeps the workers going, and says when to be called again.
     pub fn advance(
         &mut self,
         storage: &Storage,
@@ -116,52 +157,38 @@ impl Backup {
         peers: &Peers,
         now: Time,
     ) -> io::Result<Time> {
-        let snapshots = peers.statuses().map(|(_, status)| status.snapshot).chain([self.snapshots.newest]);
-        let newest =
-            snapshots.max_by_key(|snapshot| snapshot.index).filter(|it| it.index > self.reached_snapshot);
-        self.awaited_snapshot = self.awaited_snapshot.or(newest);
-        let end = self.uploader.end();
-        if let Some(snapshot) =
-            self.awaited_snapshot.take_if(|it| end.next.0 >= it.index && end.headers >= it.batch)
-        {
-            self.reached_snapshot = snapshot.index;
-        }
-        let snapshots_due = self.snapshots.advance(&storage.checkpoints.newest, files.disk.as_ref(), now)?;
-        Ok(snapshots_due.min(self.uploader.advance(storage, files, peers, now)?))
-    }
-
-    /// See [`Restorer::advance`].
-    pub fn restore(
-        &mut self,
-        wanted: impl Iterator<Item = Extent>,
-        now: Time,
-    ) -> io::Result<(Option<Restored>, Time)> {
-        self.restorer.advance(wanted, now)
-    }
-
-    pub fn is_refilling(&self) -> bool {
-        self.refill.is_busy()
-    }
-
-    /// See [`Refill::due`].
-    pub fn due_refill(&mut self, wanted: Option<LogIndex>, now: Time) -> Option<LogIndex> {
-        self.refill.due(wanted, now)
-    }
-
-    pub fn start_refill(&mut self, earliest: LogIndex, files: &Files) -> io::Result<()> {
-        self.refill.start(earliest, files.disk.as_ref())
-    }
-
-    pub fn poll_refill(&mut self) -> Option<Manifest> {
-        self.refill.poll()
+        let may_upload = self.covers(&storage.checkpoints.newest.position);
+        let due = [
+            self.snapshots.advance(may_upload, storage, files, now)?,
+            self.uploader.advance(self.confirmed, storage, files, peers, now)?,
+            self.checker.advance((self.confirmed, self.snapshot.batch), storage, files, now)?,
+        ];
+        Ok(due.into_iter().fold(Time::MAX, Time::min))
     }
 
     pub fn report(&self, report: Report) -> Report {
-        let report = report.not_ready_if(self.is_refilling(), "it is refilling from the store").counter(
-            "refills_total",
-            "Times that this archive was refilled from the store.",
-            self.refill.refill_count,
-        );
-        self.snapshots.report(self.uploader.report(report))
+        self.checker
+            .report(self.snapshots.report(self.uploader.report(report)))
+            .gauge(
+                "backup_seq",
+                "The last transaction that would survive the loss of every disk.",
+                self.confirmed.position.seq.0,
+            )
+            .gauge(
+                "backup_lag_seconds",
+                "How long the oldest transaction has waited for the backup.",
+                self.lag,
+            )
     }
+}
+
+/// Fails unless the archive's own history passes through a position, or has been pruned there.
+pub(crate) fn confirm(
+    position: Position,
+    source: &str,
+    storage: &Storage,
+    files: &mut Files,
+) -> Result<(), ReadError> {
+    let Some(own) = reader::position(storage, files, position.index)? else { return Ok(()) };
+    own.hash.ensure_same(position.hash, position.index).map_err(|fork| fork.met_in(source).into())
 }

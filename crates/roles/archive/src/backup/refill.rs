@@ -1,70 +1,96 @@
-//! Refilling an archive from the store, when neither its peers nor the log can bring it up to date.
-//!
-//! That takes the loss of every archive's disk, or damage to the only checkpoint left. The archive becomes what it was
-//! at the newest snapshot, and a resolver then executes the log again from there, which is why the log is never pruned
-//! beyond a snapshot.
+//! Refilling an archive's disk from the store, beside the archive's thread.
 
 use std::{io, time::Duration};
 
-use keelhaul_disk::{Disk, Worker};
-use keelhaul_protocol::{Time, log::LogIndex, timing::ARCHIVE_TIMEOUT};
-use keelhaul_store::SharedStore;
+use keelhaul_disk::Worker;
+use keelhaul_protocol::{Time, timing::Backoff};
+use keelhaul_store::VenueStore;
 
-use super::download::download;
-use crate::{files::Files, storage::checkpoint::Manifest};
+use super::{JobError, download::download, layout};
+use crate::{
+    files::Files,
+    records::ReadError,
+    scrub::{PAUSE, STEP_PERIOD},
+    storage::{Storage, batches, checkpoint::Manifest, segment::Segment},
+};
 
-/// By then the archive has heard from every peer that is up.
-const STRANDED_TIMEOUT: Duration = ARCHIVE_TIMEOUT.saturating_mul(2);
+/// A checkpoint that the archive may start over from. Every file that it names is intact and durable.
+pub(crate) struct Refilled {
+    /// It is that of the newest snapshot, or of the start of the log if there is none.
+    pub manifest: Manifest,
+    /// Whether its history begins later than the backup's should, because the backup has a hole.
+    pub is_short: bool,
+}
 
-pub(super) struct Refill {
-    store: SharedStore,
-    venue: String,
-    worker: Worker<io::Result<Manifest>>,
-    /// The earliest snapshot that would help the archive, and since when it has wanted that.
-    stranded: Option<(LogIndex, Time)>,
-    pub refill_count: u64,
+pub(crate) struct Refill {
+    store: VenueStore,
+    worker: Worker<Result<Refilled, JobError>>,
+    started_at: Time,
+    backoff: Backoff,
+    retry_at: Time,
 }
 
 impl Refill {
-    pub fn new(store: SharedStore, venue: String) -> Self {
-        Self { store, venue, worker: Worker::new("refill"), stranded: None, refill_count: 0 }
+    pub fn new(store: VenueStore) -> Self {
+        let backoff = Backoff::new(STEP_PERIOD, PAUSE);
+        Self { store, worker: Worker::new("refill"), started_at: Time::ZERO, backoff, retry_at: Time::ZERO }
     }
 
+    /// While it is, the archive must delete no file.
     pub fn is_busy(&self) -> bool {
         self.worker.is_busy()
     }
 
-    /// Gives `wanted`, the earliest snapshot that would help, once that has been the same for long enough.
-    pub fn due(&mut self, wanted: Option<LogIndex>, now: Time) -> Option<LogIndex> {
-        self.stranded.take_if(|(index, _)| Some(*index) != wanted);
-        let &mut (index, since) = self.stranded.get_or_insert((wanted?, now));
-        (now >= since + STRANDED_TIMEOUT).then_some(index)
+    /// Whether another may start.
+    pub fn is_due(&self, now: Time) -> bool {
+        !self.is_busy() && now >= self.retry_at
     }
 
-    /// Begins to download. Nothing else may touch the disk until that has ended.
-    pub fn start(&mut self, earliest: LogIndex, disk: &dyn Disk) -> io::Result<()> {
-        tracing::warn!(
-            earliest = earliest.0,
-            "neither a peer nor the log has what it lacks: refilling from the store"
-        );
-        self.stranded = None;
-        let (store, venue) = (self.store.clone(), self.venue.clone());
-        self.worker.start(disk, move |disk| {
-            keelhaul_store::claim(&*store, &venue)?;
-            let (downloaded, manifest) = download(&store, &mut Files::new(disk))?;
-            // Going on with a hole would hide it, and a peer that returns may still have the whole.
-            if let Some(key) = downloaded.damaged.first() {
-                return Err(io::Error::other(format!("{key} is damaged")));
-            }
-            let manifest = manifest.filter(|manifest| manifest.position.index >= earliest);
-            manifest.ok_or_else(|| io::Error::other("it has no snapshot that is late enough"))
-        })
+    pub fn start(&mut self, storage: &Storage, files: &mut Files, now: Time) -> io::Result<()> {
+        self.started_at = now;
+        files.block_writer.catch_up(files.disk.as_mut())?;
+        let (store, own) = (self.store.clone(), storage.finished.iter().cloned().collect());
+        self.worker.start(files.disk.as_ref(), move |disk| refill(&store, &mut Files::new(disk), own))
     }
 
-    /// The checkpoint that has come, once all its files are durable.
-    pub fn poll(&mut self) -> Option<Manifest> {
-        let result = self.worker.poll()?;
-        self.refill_count += u64::from(result.is_ok());
-        result.inspect_err(|error| tracing::error!(%error, "cannot refill from the store")).ok()
+    /// What has come, if the job has ended well.
+    pub fn poll(&mut self, now: Time) -> io::Result<Option<Refilled>> {
+        let Some(result) = self.worker.poll() else { return Ok(None) };
+        // If this one was of no use, the next waits for at least as long as it took.
+        self.retry_at = now + self.backoff.fail().max(self.took(now));
+        match result {
+            Ok(refilled) => return Ok(Some(refilled)),
+            Err(JobError::Store(error)) => tracing::error!(%error, "cannot refill from the store"),
+            Err(JobError::Fatal(error)) => return Err(error),
+        }
+        Ok(None)
     }
+
+    pub fn took(&self, now: Time) -> Duration {
+        now - self.started_at
+    }
+
+    /// Learns that the last one was used.
+    pub fn reset(&mut self) {
+        self.backoff.reset();
+    }
+}
+
+fn refill(store: &VenueStore, files: &mut Files, own: Vec<Segment>) -> Result<Refilled, JobError> {
+    let mut manifest = download(store, files, own)?.1.unwrap_or_default();
+    let has_registry = match manifest.read_registry(files) {
+        Err(ReadError::Fatal(error)) => return Err(JobError::Fatal(error)),
+        other => other.is_ok(),
+    };
+    let mut is_intact = |extent| files.is_intact(extent).map_err(JobError::Fatal);
+    if !has_registry || !is_intact(batches::headers_through(manifest.position.batch))? {
+        let batch = manifest.position.batch.0;
+        Err(io::Error::other(format!("it lacks the registry at batch {batch}, or a header before that")))?;
+    }
+    let mut first_kept = manifest.segments.len();
+    while first_kept > 0 && is_intact(manifest.segments[first_kept - 1].history())? {
+        first_kept -= 1;
+    }
+    manifest.segments.drain(..first_kept);
+    Ok(Refilled { is_short: manifest.floor().index > layout::start(&*store.backup())?, manifest })
 }

@@ -1,15 +1,11 @@
-//! One job of the backup's worker: find where the backup ends, add a piece to it, and delete what is not needed.
+//! One job of the backup's worker: find where the backup ends, and add a piece to it.
 
 use std::io;
 
-use keelhaul_protocol::{
-    archive::{BackupEnd, Position},
-    settlement::BatchNumber,
-};
-use keelhaul_snapshot::SnapshotSource;
-use keelhaul_store::SharedStore;
+use keelhaul_protocol::{archive::BackupEnd, settlement::BatchNumber};
+use keelhaul_store::{SharedStore, Store};
 
-use super::layout::{self, PAGE_HEADERS, Piece};
+use super::layout::{self, PAGE_HEADERS, Piece, Place};
 use crate::{
     files::Files,
     records::{self, Extent},
@@ -18,130 +14,103 @@ use crate::{
 
 /// A piece holds about this much of a history file at most, which is a second's worth at 250,000 transactions.
 pub(super) const PIECE_BYTES: u64 = 8 << 20;
-/// A store that is new to an old venue gets its pages of headers a few in each job.
-const HEADERS_PER_JOB: u64 = 16 * PAGE_HEADERS;
+/// A backup that is new to an old venue gets its pages of headers a few with each piece.
+const PIECE_HEADERS: u64 = 16 * PAGE_HEADERS;
 
 pub(super) struct Upload {
-    pub store: SharedStore,
-    pub venue: String,
+    pub backup: SharedStore,
     /// Where the backup is thought to end. The job believes it only if the store has that piece.
     pub believed_end: Option<BackupEnd>,
     /// What to add, unless another archive is doing that.
     pub addition: Option<Addition>,
-    /// Where the archive's history begins, if it is time to delete the pieces before that.
-    pub floor: Option<Position>,
 }
 
 pub(super) struct Addition {
     pub files: Files,
     /// The first segment that is not wholly in the backup.
     pub segment: Segment,
-    pub is_finished: bool,
-    pub rooted: BatchNumber,
+    /// Where the archive's files end.
+    pub until: Place,
 }
 
 impl Upload {
     /// Says where the backup ends afterwards.
     pub fn run(self) -> io::Result<BackupEnd> {
-        // A recovery gives the store to the venue's next generation, and this shuts out the one before.
-        keelhaul_store::claim(&*self.store, &self.venue)?;
-        let end = match self.believed_end {
-            Some(end) if self.exists(&end)? => end,
+        let backup = &*self.backup;
+        let mut end = match self.believed_end {
+            Some(end) if exists(backup, &end)? => end,
             // The addition was chosen for another end, so it waits for the next job.
-            _ => return self.find_end(),
+            _ => return find_end(backup),
         };
-        if let Some(floor) = self.floor {
-            self.delete_before(floor, &end)?;
+        let Some(Addition { mut files, segment, until }) = self.addition else { return Ok(end) };
+        let before = end;
+        // A backup that is new to an old venue begins where this archive's history does.
+        if segment.start.index > end.next.0 {
+            layout::mark_start(backup, segment.start.index)?;
+            (end.position, end.next) = (segment.start, (segment.start.index, 0));
         }
-        self.addition.map_or(Ok(end), |addition| addition.put(&self.store, end))
-    }
-
-    fn exists(&self, end: &BackupEnd) -> io::Result<bool> {
-        if *end == BackupEnd::default() {
-            return Ok(true);
-        }
-        match self.store.size(&layout::piece_key(end)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            other => other.map(|_| true),
-        }
-    }
-
-    fn find_end(&self) -> io::Result<BackupEnd> {
-        for key in layout::piece_keys(&*self.store)?.iter().rev() {
-            match Piece::get(&*self.store, key) {
-                // What it held is uploaded again.
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => self.store.delete(key)?,
-                other => return other.map(|piece| piece.end),
-            }
-        }
-        Ok(BackupEnd::default())
-    }
-
-    /// A recovery needs the history that an archive keeps, all that follows a snapshot, and every header.
-    fn delete_before(&self, floor: Position, end: &BackupEnd) -> io::Result<()> {
-        let paged = BatchNumber(end.headers.0 / PAGE_HEADERS * PAGE_HEADERS);
-        let Some(snapshot) = self.store.newest_through(paged)? else { return Ok(()) };
-        let first_kept = layout::first_key_of(floor.index.min(snapshot.log_index).min(end.next.0));
-        let keys = layout::piece_keys(&*self.store)?;
-        keys.iter().take_while(|&key| *key < first_kept).try_for_each(|key| self.store.delete(key))
+        Ok(add_piece(backup, &mut files, Some(&segment), end, until)?.unwrap_or(before))
     }
 }
 
-impl Addition {
-    fn put(mut self, store: &SharedStore, before: BackupEnd) -> io::Result<BackupEnd> {
-        let mut piece = self.read_history(before)?;
-        let last =
-            self.rooted.min(piece.end.position.batch).min(BatchNumber(before.headers.0 + HEADERS_PER_JOB));
-        if last > before.headers {
-            let extent = batches::headers_between(before.headers, last);
-            piece.headers = self.files.intact(extent, u64::MAX)?.into();
-            piece.end.headers.0 += batches::header_count(piece.headers.len() as u64);
-        }
-        // The bytes are not written yet, or are damaged, in which case another archive will go on.
-        if layout::rank(&piece.end) <= layout::rank(&before) {
-            return Ok(before);
-        }
-        for page in before.headers.0 / PAGE_HEADERS..piece.end.headers.0 / PAGE_HEADERS {
-            let [after, last] = [page, page + 1].map(|page| BatchNumber(page * PAGE_HEADERS));
-            let bytes = self.files.intact(batches::headers_between(after, last), u64::MAX)?;
-            if batches::header_count(bytes.len() as u64) < PAGE_HEADERS {
-                return Err(io::Error::other("the file of headers is damaged"));
-            }
-            store.put(&layout::page_key(page), bytes.into())?;
-        }
-        piece.put(&**store).map(|()| piece.end)
+fn exists(backup: &dyn Store, end: &BackupEnd) -> io::Result<bool> {
+    if *end == BackupEnd::default() {
+        return Ok(find_end(backup)? == *end);
     }
+    Ok(layout::if_intact(backup.size(&Place::of(end).key()))?.is_some())
+}
 
-    fn read_history(&mut self, before: BackupEnd) -> io::Result<Piece> {
-        let (start, whole) = (self.segment.start, self.segment.history());
-        let mut piece = Piece {
-            end: before,
-            history_at: before.next,
-            history: Default::default(),
-            finished: None,
-            headers_after: before.headers,
-            headers: Default::default(),
-        };
-        // An archive that is behind the backup may still have headers to add.
-        if start.index < before.next.0 {
-            return Ok(piece);
-        }
-        // In a store that is new to the venue, the backup begins where this archive's history does.
-        let offset = if start.index == before.next.0 { before.next.1 } else { 0 };
-        let bytes = self.files.intact(Extent { offset, ..whole }, PIECE_BYTES)?;
-        if bytes.is_empty() {
-            return Ok(piece);
-        }
-        let entry_bytes = bytes.len().min(self.segment.end.history_offset.saturating_sub(offset) as usize);
-        // Each record of an entry begins with the log's position after it.
-        piece.end.position = records::decode(&bytes[..entry_bytes]).last().unwrap_or(before.position);
-        piece.history_at = (start.index, offset);
-        piece.end.next = (start.index, offset + bytes.len() as u64);
-        if self.is_finished && piece.end.next.1 == whole.end {
-            piece.end.next = (self.segment.end.position.index, 0);
-            piece.finished = Some(self.segment.clone());
-        }
-        piece.history = bytes.into();
-        Ok(piece)
+/// What a damaged piece at the end held is uploaded again.
+fn find_end(backup: &dyn Store) -> io::Result<BackupEnd> {
+    let newest = Place::list(backup)?.into_iter().rev().find_map(|end| Piece::get(backup, end).transpose());
+    Ok(newest.transpose()?.map(|piece| piece.end).unwrap_or_default())
+}
+
+/// Stores the piece that follows `before`, up to `until` at most, and says where it ends. There is none if the
+/// archive's files have nothing more that is written and intact.
+pub(super) fn add_piece(
+    backup: &dyn Store,
+    files: &mut Files,
+    segment: Option<&Segment>,
+    before: BackupEnd,
+    until: Place,
+) -> io::Result<Option<BackupEnd>> {
+    let (history, headers) = Default::default();
+    let mut piece = Piece { start: Place::of(&before), end: before, history, finished: None, headers };
+    if let Some(segment) = segment.filter(|it| it.start.index == before.next.0 && before.next < until.history)
+    {
+        read_history(&mut piece, files, segment, until)?;
     }
+    // A header never goes ahead of its batch's transactions.
+    let sealed = if piece.end.next < until.history { piece.end.position.batch } else { until.headers };
+    let last = until.headers.min(sealed).min(BatchNumber(before.headers.0 + PIECE_HEADERS));
+    if last > before.headers {
+        piece.headers = files.intact(batches::headers_between(before.headers, last), u64::MAX)?.into();
+        piece.end.headers.0 += batches::header_count(piece.headers.len() as u64);
+    }
+    if piece.end == before {
+        return Ok(None);
+    }
+    for page in before.headers.0 / PAGE_HEADERS..piece.end.headers.0 / PAGE_HEADERS {
+        if !layout::put_page(backup, page, files)? {
+            return Ok(None);
+        }
+    }
+    piece.put(backup).map(|()| Some(piece.end))
+}
+
+fn read_history(piece: &mut Piece, files: &mut Files, segment: &Segment, until: Place) -> io::Result<()> {
+    let ((start, offset), whole) = (piece.start.history, segment.history());
+    let end = if until.history.0 == start { until.history.1 } else { whole.end };
+    let bytes = files.intact(Extent { offset, end, ..whole }, PIECE_BYTES)?;
+    let entry_bytes = bytes.len().min(segment.end.history_offset.saturating_sub(offset) as usize);
+    // Each record of an entry begins with the log's position after it.
+    piece.end.position = records::decode(&bytes[..entry_bytes]).last().unwrap_or(piece.end.position);
+    piece.end.next.1 += bytes.len() as u64;
+    if segment.is_finished() && piece.end.next.1 == whole.end {
+        piece.end.next = (segment.end.position.index, 0);
+        piece.finished = Some(segment.clone());
+    }
+    piece.history = bytes.into();
+    Ok(())
 }

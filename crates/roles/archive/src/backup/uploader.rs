@@ -1,7 +1,7 @@
 //! Deciding when this archive adds to the backup, and following what the others add.
 //!
 //! The archive with the lowest number does the uploading, of those that keep up with the log and can reach the store.
-//! The others only check that each piece which it announces is there. If the backup stands still, they step in.
+//! The others only see that each piece which it announces is there. If the backup stands still, they step in.
 
 use std::{io, time::Duration};
 
@@ -9,12 +9,12 @@ use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     NodeId, Report, Time,
     archive::{BackupEnd, Position},
-    timing::{Backoff, LogLimiter, Periodic},
+    timing::{Backoff, LogLimiter},
 };
 use keelhaul_store::SharedStore;
 
 use super::{
-    layout::rank,
+    layout::Place,
     upload::{Addition, PIECE_BYTES, Upload},
 };
 use crate::{block_writer::POLL_PERIOD, files::Files, peers::Peers, storage::Storage};
@@ -23,109 +23,75 @@ use crate::{block_writer::POLL_PERIOD, files::Files, peers::Peers, storage::Stor
 const PIECES_PER_SLOT: u32 = 12;
 /// Keeps the number of objects down when tests make the slot very short.
 const PERIOD_MIN: Duration = Duration::from_millis(20);
-/// Archive *n* steps in when the backup has stood still for *n* times this many periods.
+/// Archive *n* steps in when the backup has stood still for *n* times this many periods. An idle archive looks at the
+/// store once in this many.
 const STALL_PERIODS: u32 = 3;
-/// Old pieces are looked for once in this many periods, if the archive has pruned since.
-const CLEANING_PERIODS: u32 = 60;
 
 pub(super) struct Uploader {
     id: NodeId,
-    store: SharedStore,
-    venue: String,
+    backup: SharedStore,
     period: Duration,
     worker: Worker<io::Result<BackupEnd>>,
-    /// Where the store has shown the backup to end.
-    end: Option<BackupEnd>,
+    /// Where the store last showed the backup to end.
+    pub end: Option<BackupEnd>,
+    /// The furthest that it has ever shown.
+    furthest: Option<Position>,
     /// When the backup last grew, or held all that there was.
     advanced_at: Time,
     /// When the last job began.
     started_at: Time,
     retry_at: Time,
     backoff: Backoff,
-    is_failing: bool,
-    cleaning_timer: Periodic,
-    cleaned_before: Position,
+    /// Why the last job failed, if it did.
+    failure: Option<io::Error>,
     failure_count: u64,
     failure_log: LogLimiter,
 }
 
 impl Uploader {
-    pub fn new(id: NodeId, store: SharedStore, venue: String, slot: Duration) -> Self {
+    pub fn new(id: NodeId, backup: SharedStore, slot: Duration) -> Self {
         let period = (slot / PIECES_PER_SLOT).max(PERIOD_MIN);
         Self {
             id,
-            store,
-            venue,
+            backup,
             period,
             worker: Worker::new("backup"),
             end: None,
+            furthest: None,
             advanced_at: Time::ZERO,
             started_at: Time::ZERO,
             retry_at: Time::ZERO,
             backoff: Backoff::new(period / 4, period * 4),
-            is_failing: false,
-            cleaning_timer: Periodic::new(period * CLEANING_PERIODS),
-            cleaned_before: Position::default(),
+            failure: None,
             failure_count: 0,
             failure_log: LogLimiter::default(),
         }
     }
 
-    /// As far as the backup is known to reach.
-    pub fn end(&self) -> BackupEnd {
-        self.end.unwrap_or_default()
-    }
-
-    /// The same for the other archives, which leave the work to this one only while the store serves it.
+    /// The end for the other archives, which leave the work to this one only while the store serves it.
     pub fn announced_end(&self) -> Option<BackupEnd> {
-        self.end.filter(|_| !self.is_failing)
+        self.end.filter(|_| self.failure.is_none())
     }
 
-    /// Keeps the worker going, and says when to be called again.
-    pub fn advance(
-        &mut self,
-        storage: &Storage,
-        files: &Files,
-        peers: &Peers,
-        now: Time,
-    ) -> io::Result<Time> {
-        if let Some(result) = self.worker.poll() {
-            self.on_result(result, now);
-        }
-        if self.worker.is_busy() {
-            return Ok(now + POLL_PERIOD);
-        }
-        if now < self.retry_at {
-            return Ok(self.retry_at);
-        }
-        let announced =
-            peers.statuses().filter_map(|(_, status)| status.backup).chain(self.end).max_by_key(rank);
-        let end = announced.unwrap_or_default();
-        let addition = self.addition(&end, storage, files, peers, now);
-        if addition.is_none() && self.end.is_some() && announced == self.end && !self.is_failing {
-            // An archive's heartbeat wakes it more often than a piece is due, except in tests.
-            return Ok(now + self.period);
-        }
-        let floor = Some(storage.floor()).filter(|&floor| {
-            addition.is_some() && floor != self.cleaned_before && self.cleaning_timer.due(now)
-        });
-        self.cleaned_before = floor.unwrap_or(self.cleaned_before);
-        // The first job asks the store itself, since the peers may know as little as this archive does.
-        let believed_end = self.end.and(announced);
-        let upload =
-            Upload { store: self.store.clone(), venue: self.venue.clone(), believed_end, addition, floor };
-        self.started_at = now;
-        self.worker.start_job(self.store.is_simulated(), || upload.run())?;
-        Ok(now + POLL_PERIOD)
+    /// The furthest that the backup has been seen to reach, unless the store is now empty or another's.
+    pub fn store_end(&self) -> Option<Position> {
+        self.furthest.filter(|_| self.refusal().is_none())
     }
 
-    fn on_result(&mut self, result: io::Result<BackupEnd>, now: Time) {
-        match result {
-            Ok(end) => {
-                if std::mem::take(&mut self.is_failing) {
+    fn refusal(&self) -> Option<&io::Error> {
+        self.failure.as_ref().filter(|error| error.kind() == io::ErrorKind::PermissionDenied)
+    }
+
+    /// Takes in the worker's result, if it has one.
+    pub fn poll(&mut self, now: Time) {
+        match self.worker.poll() {
+            None => {}
+            Some(Ok(end)) => {
+                if self.failure.take().is_some() {
                     tracing::info!(seq = end.position.seq.0, "the backup works again");
                 }
                 self.backoff.reset();
+                self.furthest = self.furthest.into_iter().chain([end.position]).max_by_key(|it| it.index);
                 if self.end.replace(end) == Some(end) {
                     // The job found nothing to add, and the next would find no more at once.
                     self.retry_at = now + self.period / 4;
@@ -133,15 +99,47 @@ impl Uploader {
                     self.advanced_at = now;
                 }
             }
-            Err(error) => {
+            Some(Err(error)) => {
                 if let Some(suppressed) = self.failure_log.admit(now) {
                     tracing::warn!(%error, suppressed, "cannot add to the backup, so nothing more may be anchored");
                 }
-                self.is_failing = true;
+                self.failure = Some(error);
                 self.failure_count += 1;
                 self.retry_at = now + self.backoff.fail();
             }
         }
+    }
+
+    /// Keeps the worker going, and says when to be called again. It adds only to an end that is `confirmed` to be of
+    /// this archive's history.
+    pub fn advance(
+        &mut self,
+        confirmed: BackupEnd,
+        storage: &Storage,
+        files: &Files,
+        peers: &Peers,
+        now: Time,
+    ) -> io::Result<Time> {
+        if self.worker.is_busy() {
+            return Ok(now + POLL_PERIOD);
+        }
+        if now < self.retry_at {
+            return Ok(self.retry_at);
+        }
+        let announced =
+            peers.statuses().filter_map(|(_, status)| status.backup).chain(self.end).max_by_key(Place::of);
+        let is_confirmed = announced == Some(confirmed);
+        let addition = self.addition(&confirmed, storage, files, peers, now).filter(|_| is_confirmed);
+        let has_news = self.end.is_none() || announced != self.announced_end();
+        if addition.is_none() && !has_news && now < self.started_at + self.period * STALL_PERIODS {
+            // An archive's heartbeat wakes it more often than a piece is due, except in tests.
+            return Ok(now + self.period);
+        }
+        // The first job asks the store itself, since the peers may know as little as this archive does.
+        let upload = Upload { backup: self.backup.clone(), believed_end: self.end.and(announced), addition };
+        self.started_at = now;
+        self.worker.start_job(self.backup.is_simulated(), || upload.run())?;
+        Ok(now + POLL_PERIOD)
     }
 
     /// What this archive should upload now, if anything.
@@ -153,16 +151,10 @@ impl Uploader {
         peers: &Peers,
         now: Time,
     ) -> Option<Addition> {
-        let segment = storage.segment(|segment_end| segment_end.index <= end.next.0);
-        let is_finished = segment.start != storage.tail.segment.start;
-        let waiting_bytes = match segment.start.index.cmp(&end.next.0) {
-            std::cmp::Ordering::Less => 0,
-            std::cmp::Ordering::Equal => segment.history().end.saturating_sub(end.next.1),
-            std::cmp::Ordering::Greater => segment.history().end,
-        };
-        let rooted = storage.batches.rooted();
-        let has_headers = rooted > end.headers && (waiting_bytes > 0 || end.position.batch > end.headers);
-        if waiting_bytes == 0 && !has_headers {
+        let tail = &storage.tail.segment;
+        let until =
+            Place { history: (tail.start.index, tail.history().end), headers: storage.batches.rooted() };
+        if Place::of(end).covers(until) {
             self.advanced_at = now;
             return None;
         }
@@ -171,25 +163,24 @@ impl Uploader {
             .any(|(peer, status)| peer < self.id && status.is_current && status.backup.is_some());
         let has_stalled = now >= self.advanced_at + self.period * STALL_PERIODS * u32::from(self.id.index);
         // A poster waits for each new header, and a backup that is far behind should not rest.
-        let is_due = has_headers
-            || is_finished
-            || waiting_bytes >= PIECE_BYTES
+        let is_due = until.headers > end.headers
+            || until.history >= (end.next.0, end.next.1 + PIECE_BYTES)
             || now >= self.started_at + self.period;
         (is_due && (has_stalled || !has_senior)).then(|| Addition {
             files: Files::new(files.disk.share()),
-            segment: segment.without_indexes(),
-            is_finished,
-            rooted,
+            segment: storage.segment(|segment_end| segment_end.index <= end.next.0).without_indexes(),
+            until,
         })
     }
 
+    /// A store that is away does not make the archive unready, as all else goes on. The wrong store does.
     pub fn report(&self, report: Report) -> Report {
         report
-            .gauge(
-                "backup_seq",
-                "The last transaction that would survive the loss of every disk.",
-                self.end().position.seq.0,
+            .not_ready_if(
+                self.refusal().is_some(),
+                self.refusal().map(io::Error::to_string).unwrap_or_default(),
             )
+            .not_ready_if(self.end.is_none() && self.failure.is_none(), "it has yet to look at the store")
             .counter(
                 "backup_failures_total",
                 "Attempts to add to the backup that failed.",

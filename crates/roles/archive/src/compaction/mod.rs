@@ -61,7 +61,7 @@ impl Compactor {
 
     /// Gives up the compaction under way. Nothing more is written after this.
     ///
-    /// A disk that failed is still fatal: it reports a failed sync only once, and a transfer may reuse the file.
+    /// A disk that failed is still fatal: it reports a failed sync only once, and a refill may reuse the file.
     pub fn abandon(&mut self) -> io::Result<()> {
         self.paused = None;
         match self.worker.wait() {

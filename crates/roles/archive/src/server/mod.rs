@@ -1,7 +1,7 @@
 //! Answering other nodes: with blocks, pages of a checkpoint, an executor's deltas, or a look into the past.
 //!
 //! Requests are taken from their queues in turn, and worked on a bounded amount at a time. One that runs into
-//! damage is dropped: the sender turns to another archive, while this one repairs the file.
+//! damage is dropped: the sender turns to another archive, while this one is refilled.
 
 mod delta_cache;
 mod request_queue;
@@ -15,7 +15,7 @@ use self::{
     request_queue::{Priority, RequestQueues},
     responder::Responder,
 };
-use crate::{peers::send, reader::RecordCache};
+use crate::{peers::send, reader::RecordCache, records::ReadError};
 
 /// The most answers that are given before other work has its turn, even if they all come from memory.
 const SLICE_ANSWERS: u64 = 32;
@@ -78,7 +78,8 @@ impl Server {
                     has_unfinished |= pending.is_begun();
                     self.queues.requeue(pending, now);
                 }
-                Err(error) => context.repair.on_read_error(context.storage, error)?,
+                Err(ReadError::Damaged(file)) => context.damaged = Some(file),
+                Err(ReadError::Fatal(error)) => return Err(error),
             }
         }
         Ok(has_unfinished || *turns_left > 0)

@@ -1,6 +1,5 @@
 //! Making the answer to one request.
 
-use bytes::Bytes;
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_history::Historian;
 use keelhaul_protocol::{
@@ -14,12 +13,10 @@ use keelhaul_protocol::{
 use super::{delta_cache::DeltaCache, request_queue::PendingRequest};
 use crate::{
     files::Files,
-    peers::Peers,
     reader::{self, RecordCache},
-    records::{self, Extent, ReadError},
-    repair::{Repair, file_repair},
+    records::ReadError,
     root_collector::RootCollector,
-    storage::{Storage, checkpoint::Manifest},
+    storage::Storage,
 };
 
 /// How much is read for requests before other work has its turn.
@@ -35,22 +32,26 @@ type Answer<T> = Result<Option<T>, ReadError>;
 pub(crate) struct Context<'a> {
     pub storage: &'a mut Storage,
     pub files: &'a mut Files,
-    pub peers: &'a Peers,
-    pub repair: &'a mut Repair,
     pub root_collector: &'a mut RootCollector,
     pub historian: &'a Historian,
     /// The last batch whose header a poster may be given.
     pub anchorable: BatchNumber,
+    /// The last transaction and the last header that a peer or the store is known to have.
+    pub elsewhere: (Seq, BatchNumber),
+    pub is_refilling: bool,
+    /// A file in which a request ran into damage.
+    pub damaged: Option<ArchiveFile>,
 }
 
 pub(super) struct Responder<'a> {
     storage: &'a mut Storage,
     files: &'a mut Files,
-    peers: &'a Peers,
-    repair: &'a Repair,
     root_collector: &'a mut RootCollector,
     historian: &'a Historian,
     anchorable: BatchNumber,
+    seq_elsewhere: Seq,
+    batch_elsewhere: BatchNumber,
+    is_refilling: bool,
     record_cache: &'a mut RecordCache,
     delta_cache: &'a mut DeltaCache,
 }
@@ -61,15 +62,18 @@ impl<'a> Responder<'a> {
         record_cache: &'a mut RecordCache,
         delta_cache: &'a mut DeltaCache,
     ) -> Self {
-        let Context { storage, files, peers, repair, root_collector, historian, anchorable } = context;
+        let Context {
+            storage, files, root_collector, historian, anchorable, elsewhere, is_refilling, ..
+        } = context;
         Self {
             storage,
             files,
-            peers,
-            repair,
             root_collector,
             historian,
             anchorable: *anchorable,
+            seq_elsewhere: elsewhere.0,
+            batch_elsewhere: elsewhere.1,
+            is_refilling: *is_refilling,
             record_cache,
             delta_cache,
         }
@@ -80,7 +84,11 @@ impl<'a> Responder<'a> {
         Ok(match pending.request {
             ArchiveMessage::GetBlocks { after } if after >= self.storage.position().index => None,
             ArchiveMessage::GetBlocks { after } => {
-                let kept = self.storage.checkpoints.claim(after, now);
+                // Others can load a checkpoint, but an archive has only the snapshots in the store.
+                let kept = match pending.from.role {
+                    Role::Archive => after >= self.storage.writes_floor,
+                    _ => self.storage.checkpoints.claim(after, now),
+                };
                 let blocks = if kept { reader::blocks(self.storage, self.files, after)? } else { Vec::new() };
                 Some(ArchiveMessage::Blocks(blocks.into_iter().map(Into::into).collect()))
             }
@@ -107,13 +115,6 @@ impl<'a> Responder<'a> {
             ArchiveMessage::Lookup { id, ref lookup } => self
                 .look_up(lookup, &mut pending.runs, io)?
                 .map(|result| ArchiveMessage::LookupResult { id, result }),
-            ArchiveMessage::GetRecords { file, offset } => {
-                self.records(file, offset, now)?.map(|bytes| ArchiveMessage::Records { file, offset, bytes })
-            }
-            ArchiveMessage::GetManifest { beyond, offset } => {
-                let manifest = &self.storage.checkpoints.newest;
-                (manifest.position.index > beyond).then(|| manifest_piece(manifest, offset))
-            }
             _ => None,
         })
     }
@@ -154,7 +155,7 @@ impl<'a> Responder<'a> {
     ) -> Answer<ArchiveMessage> {
         let checkpoints = &mut self.storage.checkpoints;
         let asked = checkpoints.all().find(|manifest| Some(manifest.position.index) == index);
-        if asked.is_none() && self.repair.is_transferring() {
+        if asked.is_none() && self.is_refilling {
             return Ok(None);
         }
         let (manifest, page) = asked.map_or((&checkpoints.newest, 0), |manifest| (manifest, page));
@@ -163,25 +164,7 @@ impl<'a> Responder<'a> {
         Ok(Some(ArchiveMessage::Checkpoint(shard, page)))
     }
 
-    /// Records for a peer's repair, or no bytes if the file is gone for good.
-    fn records(&mut self, file: ArchiveFile, offset: u64, now: Time) -> Answer<Bytes> {
-        let extent = self.storage.extent(file);
-        let superseded = match file {
-            ArchiveFile::State(index) | ArchiveFile::Writes(index) => {
-                self.storage.checkpoints.claim(index, now);
-                index < self.storage.checkpoints.newest.position.index
-            }
-            ArchiveFile::History(index) => index < self.storage.floor().index,
-            ArchiveFile::Headers => false,
-        };
-        let Some(extent) = extent.filter(|extent| offset < extent.end) else {
-            return Ok((superseded && extent.is_none()).then(Bytes::new));
-        };
-        let bytes = self.files.intact(Extent { offset, ..extent }, file_repair::STEP_BYTES)?;
-        if bytes.is_empty() { Err(ReadError::Damaged(file)) } else { Ok(Some(bytes.into())) }
-    }
-
-    /// While a peer is known to have more, "there is none" is not said.
+    /// While a peer or the store is known to have more, "there is none" is not said.
     fn look_up(
         &mut self,
         lookup: &Lookup,
@@ -194,17 +177,13 @@ impl<'a> Responder<'a> {
             Lookup::StreamRange { ref stream, first, count } => {
                 self.stream_range(stream, first, count, runs)?
             }
-            Lookup::Headers { from, .. }
-                if from > batches.rooted() && self.peers.any(|peer| peer.rooted >= from) =>
-            {
-                None
-            }
+            Lookup::Headers { from, .. } if from > batches.rooted() && self.batch_elsewhere >= from => None,
             Lookup::Headers { from, limit } => {
                 let found = batches.read(files, from, limit)?;
                 Some(LookupResult::Headers(found.iter().map(|batch| batch.header).collect()))
             }
             Lookup::HeaderOf(seq)
-                if seq > batches.rooted_seq() && self.peers.any(|peer| peer.rooted > batches.rooted()) =>
+                if seq > batches.rooted_seq() && self.batch_elsewhere > batches.rooted() =>
             {
                 None
             }
@@ -224,7 +203,7 @@ impl<'a> Responder<'a> {
         if from <= self.storage.floor().seq {
             return Ok(Some(self.pruned()));
         }
-        if stored < min_seq || (stored < from && self.peers.any(|peer| peer.stored.seq >= from)) {
+        if stored < min_seq || (stored < from && self.seq_elsewhere >= from) {
             return Ok(None);
         }
         Ok(Some(LookupResult::History(reader::history(self.storage, self.files, from, limit)?)))
@@ -236,7 +215,7 @@ impl<'a> Responder<'a> {
         if from <= self.storage.floor().seq {
             return Ok(self.historian.lacks(from).then(|| self.pruned()));
         }
-        let may_come = !has_waited || self.peers.any(|peer| peer.stored.seq >= from);
+        let may_come = !has_waited || self.seq_elsewhere >= from;
         if stored < min_seq || (stored < from && may_come) {
             return Ok(None);
         }
@@ -297,14 +276,4 @@ impl<'a> Responder<'a> {
         }
         roots.map(|roots| LookupResult::Roots(Box::new(roots)))
     }
-}
-
-/// A manifest lists every segment of the history, so it has no bound on its size.
-fn manifest_piece(manifest: &Manifest, offset: u64) -> ArchiveMessage {
-    let mut whole = Vec::new();
-    records::encode(&mut whole, manifest);
-    let [start, end] =
-        [offset, offset.saturating_add(file_repair::STEP_BYTES)].map(|at| whole.len().min(at as usize));
-    let bytes = Bytes::copy_from_slice(&whole[start..end]);
-    ArchiveMessage::Manifest { index: manifest.position.index, offset, bytes, last: end == whole.len() }
 }

@@ -167,7 +167,7 @@ impl Batches {
         let mut finished = Vec::new();
         for header in headers {
             if self.unrooted() == Some(header.number) {
-                finished.push(self.finish_as(header));
+                finished.push(self.finish_as(header, "another archive")?);
             }
         }
         save(files, &finished)
@@ -178,15 +178,21 @@ impl Batches {
         while let Some(number) = self.unrooted()
             && let Some(batch) = records::decode::<Batch>(files.intact(slots(number, 1), u64::MAX)?).next()
         {
-            self.finish_as(&batch.header);
+            self.finish_as(&batch.header, "its file of headers")?;
         }
         files.sync(ArchiveFile::Headers)
     }
 
-    fn finish_as(&mut self, header: &Header) -> Batch {
+    fn finish_as(&mut self, header: &Header, source: &str) -> io::Result<Batch> {
         let batch = self.finish(header.root);
-        assert_eq!(&batch.header, header, "archives disagree on a header");
-        batch
+        if batch.header == *header {
+            return Ok(batch);
+        }
+        Err(io::Error::other(format!(
+            "{source} is of another history: its header of batch {} does not fit this archive's blocks. Stop the venue, \
+             and run `keelhaul recover`",
+            header.number.0
+        )))
     }
 
     fn finish(&mut self, root: Hash) -> Batch {

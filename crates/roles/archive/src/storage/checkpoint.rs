@@ -29,7 +29,7 @@ const PAGE_BYTES: u64 = 1 << 20;
 /// Each read of a replaced checkpoint keeps it for another grace period, up to this many in all, so that a slow reader
 /// cannot keep it for ever.
 const GRACES_MAX: u32 = 6;
-const MANIFEST: &str = "manifest";
+pub(super) const MANIFEST: &str = "manifest";
 
 /// What a stretch of a state file is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,13 +55,13 @@ pub(crate) struct Manifest {
     pub batch: Option<Batch>,
     pub published_bytes: u64,
     pub chunks: Vec<Chunk>,
-    /// The history before it, which tells an archive with an empty disk what to fetch.
+    /// The history before it.
     pub segments: Vec<Segment>,
 }
 
 impl Manifest {
-    /// The newest from which the archive can start, and its registry. Damage anywhere else in the state file can
-    /// be repaired while the archive runs.
+    /// The newest from which the archive can start, and its registry. Damage anywhere else in the state file is
+    /// found while the archive runs.
     pub fn load_newest(files: &mut Files) -> io::Result<(Self, Registry)> {
         for manifest in Self::load_all(files)? {
             match manifest.read_registry(files) {
@@ -87,14 +87,16 @@ impl Manifest {
     }
 
     pub fn read_registry(&self, files: &mut Files) -> Result<Registry, ReadError> {
-        let mut registry = Registry::default();
+        let (mut registry, damaged) = (Registry::default(), || ReadError::Damaged(self.state().file));
         for chunk in self.chunks.iter().filter(|chunk| chunk.section == Section::Registry) {
-            registry
-                .load_page(&self.read::<Bytes>(files, chunk)?)
-                .expect("an intact record holds what was written");
+            registry.load_page(&self.read::<Bytes>(files, chunk)?).map_err(|_| damaged())?;
         }
-        assert_eq!(registry.position(), self.position, "a checkpoint's parts are of one moment");
-        Ok(registry)
+        if registry.position() == self.position { Ok(registry) } else { Err(damaged()) }
+    }
+
+    /// Where its history starts.
+    pub fn floor(&self) -> Position {
+        self.segments.first().map_or(self.position, |segment| segment.start)
     }
 
     pub fn name(&self) -> String {
@@ -136,7 +138,7 @@ impl Manifest {
     }
 }
 
-/// A checkpoint that is kept, with the writes after it, only for those who were reading it.
+/// A checkpoint that is kept only for those who were reading it.
 struct Replaced {
     manifest: Manifest,
     since: Time,
@@ -159,7 +161,7 @@ impl Checkpoints {
         [&self.newest].into_iter().chain(self.replaced.as_ref().map(|replaced| &replaced.manifest))
     }
 
-    /// The writes of all blocks after this one are kept.
+    /// Resolvers and executors may follow on from this one.
     pub fn oldest(&self) -> &Manifest {
         self.all().last().unwrap_or(&self.newest)
     }
@@ -169,7 +171,7 @@ impl Checkpoints {
         self.replaced = Some(Replaced { manifest, since: now, used_at: now });
     }
 
-    /// Whether the writes after an entry are still kept. If only the replaced checkpoint keeps them, its grace is renewed.
+    /// Whether they may follow on from an entry. If only the replaced checkpoint allows that, its grace is renewed.
     pub fn claim(&mut self, index: LogIndex, now: Time) -> bool {
         let kept = index >= self.oldest().position.index;
         if let Some(replaced) = self.replaced.as_mut().filter(|_| kept && index < self.newest.position.index)

@@ -24,6 +24,7 @@ use keelhaul_protocol::{
     results::Disposition,
 };
 use keelhaul_sequencing::{Admitted, Registry};
+use serde::{Deserialize, Serialize};
 
 use self::{
     batches::Batches,
@@ -46,8 +47,16 @@ pub(crate) const SYNC_BYTES: u64 = 1 << 20;
 const REPLAY_BYTES: u64 = 1 << 20;
 /// How many ends of segments are remembered while they wait for their roots.
 const CANDIDATES_MAX: usize = 4;
-/// The file that says where the history starts, so that what was pruned is not taken for lost.
-pub(crate) const FLOOR: &str = "floor";
+/// The file that holds the [`Floors`].
+const FLOORS: &str = "floors";
+
+/// Where the history and the writes start, so that what was pruned is not taken for lost.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Floors {
+    history: LogIndex,
+    writes: LogIndex,
+    is_short: bool,
+}
 
 /// The end of a segment, where a checkpoint can be taken.
 #[derive(Clone)]
@@ -63,6 +72,10 @@ pub(crate) struct Storage {
     pub checkpoints: Checkpoints,
     /// The finished segments that are not pruned, oldest first and without gaps.
     pub finished: VecDeque<Segment>,
+    /// The writes of all blocks after this one are kept.
+    pub writes_floor: LogIndex,
+    /// Whether the history starts too late, because a refill met a hole in the backup.
+    pub is_short: bool,
     pub candidates: VecDeque<Candidate>,
     pub tail: Tail,
     /// The newest blocks' changes, up to half a segment of them, so that executors are fed without the disk.
@@ -82,8 +95,9 @@ impl Storage {
     pub fn open(files: &mut Files, settings: Settings, now: Time) -> io::Result<Self> {
         files.block_writer.catch_up(files.disk.as_mut())?;
         let (manifest, registry) = Manifest::load_newest(files)?;
-        let floor: LogIndex = files.load(FLOOR)?.unwrap_or_default();
-        let kept = manifest.segments.iter().filter(|segment| segment.start.index >= floor);
+        let unpruned = Floors { history: LogIndex(0), writes: manifest.position.index, is_short: false };
+        let floors = files.load(FLOORS)?.unwrap_or(unpruned);
+        let kept = manifest.segments.iter().filter(|segment| segment.start.index >= floors.history);
         let mut finished: VecDeque<_> = kept.cloned().collect();
         finished.iter_mut().for_each(|segment| segment.finished_at = now);
         let mut storage = Self {
@@ -91,6 +105,8 @@ impl Storage {
             registry,
             batches: Batches::new(manifest.batch, manifest.published_bytes),
             finished,
+            writes_floor: floors.writes.min(manifest.position.index),
+            is_short: floors.is_short,
             candidates: VecDeque::new(),
             tail: Tail::new(manifest.position),
             recent: VecDeque::new(),
@@ -107,10 +123,36 @@ impl Storage {
         files.block_writer.catch_up(files.disk.as_mut())?;
         storage.begin_sync(now).into_iter().try_for_each(|file| files.sync(file))?;
         storage.durable = storage.syncing;
+        files.save(FLOORS, &storage.floors())?;
         storage.sweep(files)?;
         let (checkpoint, stored) = (storage.checkpoints.newest.position.index.0, storage.durable.0);
         tracing::info!(checkpoint, stored, "opened its files");
         Ok(storage)
+    }
+
+    /// Sets every later checkpoint aside, and opens the files from one whose own files are all there.
+    pub fn start_over(
+        manifest: &Manifest,
+        is_short: bool,
+        files: &mut Files,
+        settings: Settings,
+        now: Time,
+    ) -> io::Result<Self> {
+        files.block_writer.catch_up(files.disk.as_mut())?;
+        // The old handle may still reach a file that somebody deleted, and that has been made anew.
+        files.disk = files.disk.share();
+        files.save(&manifest.name(), manifest)?;
+        for name in files.disk.list()? {
+            if matches!(records::parse_name(&name), Some((checkpoint::MANIFEST, at)) if at > manifest.position.index)
+            {
+                files.disk.remove(&name)?;
+            }
+        }
+        files.save(
+            FLOORS,
+            &Floors { history: manifest.floor().index, writes: manifest.position.index, is_short },
+        )?;
+        Self::open(files, settings, now)
     }
 
     /// Takes in some of the blocks that the files hold beyond the tail. False if there are none.
@@ -121,8 +163,8 @@ impl Storage {
         let entries = files.intact(beyond(segment.history()), REPLAY_BYTES)?;
         // The changes come first, so that the history's footer is never read as an entry.
         for (change, entry) in records::decode(changes).zip(records::decode(entries)) {
-            let ends_segment =
-                self.take(join(entry, change), now).map_err(|fork| fork.met_in("one of its files"))?;
+            let Some(block) = join(entry, change) else { break };
+            let ends_segment = self.take(block, now).map_err(|fork| fork.met_in("one of its files"))?;
             self.tail.assume_flushed();
             if ends_segment {
                 self.finish_segment(files, now)?;
@@ -153,8 +195,7 @@ impl Storage {
 
     /// Every file that should be on the disk, the most needed first.
     pub fn inventory(&self) -> impl Iterator<Item = Extent> {
-        let writes_floor = self.checkpoints.oldest().position.index;
-        let writes = self.segments().filter(move |segment| segment.start.index >= writes_floor);
+        let writes = self.segments().filter(|segment| segment.start.index >= self.writes_floor);
         let states = self.checkpoints.all().map(Manifest::state);
         let history = self.segments().rev().map(Segment::history);
         states
@@ -163,9 +204,56 @@ impl Storage {
             .chain(history)
     }
 
-    /// The whole of a file, if it should be on the disk.
-    pub fn extent(&self, file: ArchiveFile) -> Option<Extent> {
-        self.inventory().find(|extent| extent.file == file)
+    /// Whether a file should be on the disk.
+    pub fn keeps(&self, file: ArchiveFile) -> bool {
+        self.inventory().any(|extent| extent.file == file)
+    }
+
+    /// Names a file that is plainly missing or cut short, or one of the two that are not made of records and is damaged.
+    pub fn find_lost_file(&self, files: &mut Files) -> io::Result<Option<String>> {
+        let (names, manifest) = (files.disk.list()?, &self.checkpoints.newest);
+        for extent in self.inventory().filter(|extent| !extent.is_empty()) {
+            let name = records::name(extent.file);
+            if !files.block_writer.has_unwritten(extent.file, extent.end)
+                && (names.binary_search(&name).is_err() || files.length(extent.file)? < extent.end)
+            {
+                return Ok(Some(name));
+            }
+        }
+        if manifest.position.index > LogIndex(0) && files.load::<Manifest>(&manifest.name())?.is_none() {
+            return Ok(Some(manifest.name()));
+        }
+        Ok(files.load::<Floors>(FLOORS)?.is_none().then(|| FLOORS.to_owned()))
+    }
+
+    fn floors(&self) -> Floors {
+        Floors { history: self.floor().index, writes: self.writes_floor, is_short: self.is_short }
+    }
+
+    /// Prunes the history and the writes up to these entries, which no checkpoint may be before.
+    pub fn raise_floors(
+        &mut self,
+        history: LogIndex,
+        writes: LogIndex,
+        is_short: bool,
+        files: &mut Files,
+    ) -> io::Result<()> {
+        assert!(
+            history.max(writes) <= self.checkpoints.oldest().position.index,
+            "a checkpoint keeps its blocks"
+        );
+        let before = self.floors();
+        self.finished.retain(|segment| segment.start.index >= history);
+        (self.writes_floor, self.is_short) = (before.writes.max(writes).max(history), is_short);
+        if self.floors() == before {
+            return Ok(());
+        }
+        if history > before.history {
+            tracing::info!(through_seq = self.floor().seq.0, "pruned the history");
+        }
+        // The floors are saved first, or a restart would take the missing files for damage.
+        files.save(FLOORS, &self.floors())?;
+        self.sweep(files)
     }
 
     /// Stores blocks, the first of which must be the next.
@@ -254,8 +342,12 @@ impl Storage {
     pub fn sweep(&self, files: &mut Files) -> io::Result<()> {
         for name in files.disk.list()? {
             let Some((kind, index)) = records::parse_name(&name) else { continue };
-            let floor = if kind == "history" { self.floor() } else { self.checkpoints.oldest().position };
-            if index < floor.index {
+            let floor = match kind {
+                "history" => self.floor().index,
+                "writes" => self.writes_floor,
+                _ => self.checkpoints.oldest().position.index,
+            };
+            if index < floor {
                 files.disk.remove(&name)?;
             }
         }
@@ -263,15 +355,14 @@ impl Storage {
     }
 }
 
-/// Puts a block together again.
-pub(crate) fn join(entry: HistoryRecord, change: WritesRecord) -> Block {
-    assert_eq!(entry.end, change.end, "the history and the writes keep in step");
-    Block {
+/// Puts a block together again, unless the two records are not of one entry.
+pub(crate) fn join(entry: HistoryRecord, change: WritesRecord) -> Option<Block> {
+    (entry.end == change.end).then(|| Block {
         index: entry.end.index,
         link: entry.link(),
         command: entry.command,
         outcomes: entry.outcomes,
         particulars: entry.particulars,
         writes: change.writes,
-    }
+    })
 }

@@ -1,8 +1,8 @@
 //! A stretch of the log on disk.
 //!
 //! A *segment* ends at a seal that the log alone picks, so all archives cut alike. It is two files with
-//! one record for each block: the *history*, which is kept for long, and the *writes*, which go as soon as
-//! a checkpoint covers them. A finished history ends in a footer with two sparse indexes: *marks* find a
+//! one record for each block: the *history*, which is kept for long, and the *writes*, which go soon after
+//! a snapshot covers them. A finished history ends in a footer with two sparse indexes: *marks* find a
 //! block or a sequence number, and *buckets* find a number of a stream.
 
 use std::{collections::BTreeMap, io};
@@ -144,6 +144,10 @@ impl Segment {
     pub fn history(&self) -> Extent {
         let length = self.footer.last().copied().unwrap_or(self.end.history_offset);
         Extent::whole(ArchiveFile::History(self.start.index), length)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        !self.footer.is_empty()
     }
 
     /// The entries from an offset on.

@@ -1,6 +1,6 @@
 //! The backup in the store: what waits for it, who keeps it up, and what can be made from it.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use keelhaul_archive::{Settings, download_backup};
 use keelhaul_disk::Disk;
@@ -9,19 +9,12 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, Lookup, LookupResult},
     settlement::{BatchNumber, SettlementProgress},
 };
-use keelhaul_store::{Condition, SharedStore, Store};
+use keelhaul_store::{Condition, Store};
 
 use crate::rig::{ARCHIVES, Probe, Rig, archive, node};
 
 /// Longer than the last archive waits before it steps in.
 const A_WHILE: Duration = Duration::from_secs(10);
-
-fn rig_with_backup(length: u64, settings: Settings) -> Rig {
-    let mut rig = Rig::new(8, length, settings);
-    rig.keeps_backup = true;
-    ARCHIVES.into_iter().for_each(|index| rig.start(archive(index)));
-    rig
-}
 
 fn keeping_nothing() -> Settings {
     Settings { history_bytes: 0, history_ms: 0, history_batches: 0, ..Settings::small() }
@@ -48,11 +41,11 @@ fn anchorable_seq(rig: &mut Rig, index: u16) -> u64 {
 
 #[test]
 fn nothing_is_anchored_pruned_or_released_beyond_the_backup() {
-    let mut rig = rig_with_backup(1000, keeping_nothing());
+    let mut rig = Rig::new(8, 1000, keeping_nothing());
     rig.play(300);
     rig.world.run_for(A_WHILE);
     let backed_up = rig.position();
-    rig.stores[0].set_condition(Condition::Away);
+    rig.store.set_condition(Condition::Away);
     rig.play_out();
     settle_everything(&mut rig);
     for index in ARCHIVES {
@@ -61,15 +54,15 @@ fn nothing_is_anchored_pruned_or_released_beyond_the_backup() {
         assert!(rig.released(index).is_some_and(|released| released <= backed_up.index));
     }
 
-    rig.stores[0].set_condition(Condition::Healthy);
+    rig.store.set_condition(Condition::Healthy);
     rig.world.run_for(A_WHILE);
     assert!(ARCHIVES.into_iter().all(|index| anchorable_seq(&mut rig, index) == rig.position().seq.0));
 }
 
 #[test]
 fn any_one_archive_keeps_the_backup_up_and_it_gives_the_same_files_again() {
-    let mut rig = rig_with_backup(4000, Settings::small());
-    rig.stores[0].set_condition(Condition::Flaky(7));
+    let mut rig = Rig::new(8, 4000, Settings::small());
+    rig.store.set_condition(Condition::Flaky(7));
     for survivor in [1, 0, 2] {
         ARCHIVES
             .into_iter()
@@ -83,11 +76,10 @@ fn any_one_archive_keeps_the_backup_up_and_it_gives_the_same_files_again() {
     }
     rig.play_out();
     rig.world.run_for(A_WHILE);
-    assert!(!rig.stores[0].list("backup/headers").unwrap().is_empty(), "a page of headers was filled");
+    assert!(!rig.store.list("backup/0/headers").unwrap().is_empty(), "a page of headers was filled");
 
     let mut restored = keelhaul_disk::SimulatedDisk::new();
-    let store: SharedStore = Arc::new(rig.stores[0].clone());
-    assert_eq!(download_backup(&store, restored.share()).unwrap().end, rig.position());
+    assert_eq!(download_backup(&rig.destination.store, restored.share()).unwrap().end, rig.position());
     let original = &mut rig.disks[0];
     for name in original.list().unwrap().iter().filter(|name| name.starts_with('h')) {
         assert!(
@@ -99,8 +91,8 @@ fn any_one_archive_keeps_the_backup_up_and_it_gives_the_same_files_again() {
 
 #[test]
 fn old_pieces_are_deleted_and_an_archive_still_starts_from_the_rest() {
-    let mut rig = rig_with_backup(6000, keeping_nothing());
-    let pieces = |rig: &Rig| rig.stores[0].list("backup/pieces").unwrap();
+    let mut rig = Rig::new(8, 6000, keeping_nothing());
+    let pieces = |rig: &Rig| rig.store.list("backup/0/pieces").unwrap();
     rig.play(500);
     let oldest = pieces(&rig).remove(0);
     for _ in 0..11 {
@@ -112,21 +104,21 @@ fn old_pieces_are_deleted_and_an_archive_still_starts_from_the_rest() {
 
     ARCHIVES.into_iter().for_each(|index| rig.world.kill(archive(index)));
     rig.disks[0].wipe();
-    let store: SharedStore = Arc::new(rig.stores[0].clone());
-    download_backup(&store, rig.disks[0].share()).unwrap();
+    download_backup(&rig.destination.store, rig.disks[0].share()).unwrap();
     rig.start(archive(0));
     let checkpoint = rig.metric(0, "checkpoint_index");
-    assert!(checkpoint > 4000 && rig.metric(0, "files_lacking") == 0);
+    assert!(checkpoint > 4000);
     rig.stage.dropped.set(checkpoint as usize);
     rig.settle();
     assert_eq!(rig.read_headers(0), Some(rig.position().batch.0));
+    assert_eq!(rig.metric(0, "damaged_files_total"), 0);
 }
 
 #[test]
-fn a_long_stretch_comes_from_the_backup_without_a_wait_for_the_peers_at_each_piece() {
+fn a_long_stretch_that_every_archive_has_lost_comes_back_from_the_backup() {
     const PIECES: usize = 60;
     let name = "history-00000000000000000000";
-    let mut rig = rig_with_backup(1000, Settings::default());
+    let mut rig = Rig::new(8, 1000, Settings::default());
     for _ in 0..PIECES {
         rig.play(1);
         rig.world.run_for(Duration::from_secs(2));
@@ -135,7 +127,7 @@ fn a_long_stretch_comes_from_the_backup_without_a_wait_for_the_peers_at_each_pie
     rig.world.run_for(A_WHILE);
     let intact = rig.disks[0].read(name, 0, 1 << 30).unwrap();
     rig.disks.iter_mut().for_each(|disk| disk.truncate(name, 0).unwrap());
-    // The scrub takes up to 5 s to notice. Waiting for the peers before each piece would take half a minute more.
+    // The scrub takes up to 5 s to notice.
     rig.world.run_for(A_WHILE);
     for disk in &mut rig.disks {
         assert!(disk.read(name, 0, 1 << 30).unwrap() == intact);
@@ -143,8 +135,8 @@ fn a_long_stretch_comes_from_the_backup_without_a_wait_for_the_peers_at_each_pie
 }
 
 #[test]
-fn records_that_are_damaged_on_every_archive_are_repaired_from_the_backup() {
-    let mut rig = rig_with_backup(1000, Settings::small());
+fn records_that_are_damaged_on_every_archive_come_back_from_the_backup() {
+    let mut rig = Rig::new(8, 1000, Settings::small());
     rig.play_out();
     rig.world.run_for(A_WHILE);
     for name in ["headers", "history-00000000000000000000"] {

@@ -10,7 +10,8 @@ use keelhaul_protocol::{
     log::{Command, Request},
     settlement::SettlementProgress,
 };
-use keelhaul_sim_world::{Delivery, NetworkConditions, World};
+use keelhaul_sim_world::{NetworkConditions, World};
+use keelhaul_store::{Condition, Store};
 use rand::Rng;
 
 use crate::{
@@ -23,7 +24,7 @@ const SCRUB: Duration = Duration::from_secs(6);
 /// Seeds that have found bugs.
 const ONCE_FAILED: [u64; 5] = [576, 837, 1003, 1941, 2167];
 
-fn contents(rig: &Rig, index: usize, prefix: &str) -> Vec<(String, Vec<u8>)> {
+pub fn contents(rig: &Rig, index: usize, prefix: &str) -> Vec<(String, Vec<u8>)> {
     let mut disk = rig.disks[index].clone();
     let names = disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix));
     names.map(|name| (name.clone(), disk.read(&name, 0, 1 << 30).unwrap())).collect()
@@ -59,17 +60,11 @@ fn archives_turn_to_the_other_resolver_sooner_than_a_leader_is_replaced() {
 fn emptied_archive() -> Rig {
     let mut rig = Rig::new(2, 800, Settings::small());
     rig.play_out();
+    rig.world.run_for(Duration::from_secs(2));
     rig.stage.dropped.set(800);
     rig.disks[0].wipe();
     rig.start(archive(0));
     rig
-}
-
-fn withhold_history(rig: &mut Rig) {
-    rig.world.set_filter(|_, _, message| match format!("{message:?}") {
-        text if text.contains("GetRecords { file: History") => Delivery::Drop,
-        _ => Delivery::Pass,
-    });
 }
 
 fn assert_silent_though_all_is_final(rig: &mut Rig) {
@@ -81,31 +76,23 @@ fn assert_silent_though_all_is_final(rig: &mut Rig) {
 }
 
 #[test]
-fn an_empty_disk_is_filled_without_delay_when_the_peers_answer() {
+fn an_empty_disk_is_filled_without_delay() {
     let mut rig = emptied_archive();
     rig.world.run_for(Duration::from_secs(2));
-    assert_eq!((rig.metric(0, "stored_index"), rig.metric(0, "files_lacking")), (800, 0));
+    assert_eq!((rig.metric(0, "stored_index"), rig.metric(0, "refills_total")), (800, 1));
 }
 
 #[test]
-fn an_empty_disk_answers_and_releases_nothing_while_it_waits_for_the_history() {
+fn an_empty_disk_answers_and_releases_nothing_until_the_store_has_filled_it() {
     let mut rig = emptied_archive();
-    withhold_history(&mut rig);
-    rig.world.run_for(Duration::from_secs(2));
-    assert_silent_though_all_is_final(&mut rig);
-}
+    rig.store.set_condition(Condition::Away);
+    for wait in [2, 10] {
+        rig.world.run_for(Duration::from_secs(wait));
+        assert_silent_though_all_is_final(&mut rig);
+        assert!(!rig.world.report(archive(0)).unwrap().is_ready());
+    }
 
-#[test]
-fn an_empty_disk_is_filled_from_peers_and_releases_nothing_until_then() {
-    let mut rig = emptied_archive();
-    withhold_history(&mut rig);
-    rig.world.run_for(Duration::from_secs(2));
-    assert_eq!(rig.metric(0, "stored_index"), 0, "it waits a while for the history");
-    rig.world.run_for(Duration::from_secs(10));
-    assert_silent_though_all_is_final(&mut rig);
-    assert_eq!(rig.metric(0, "stored_index"), 800);
-
-    rig.world.set_filter(|_, _, _| Delivery::Pass);
+    rig.store.set_condition(Condition::Healthy);
     rig.settle();
     rig.examine(0).unwrap();
     assert!(contents(&rig, 0, "history") == contents(&rig, 1, "history"));
@@ -138,7 +125,7 @@ fn archives_that_all_lose_everything_refill_from_the_resolvers() {
     ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
 }
 
-/// The other two have lost their disks, so nobody can mend the state file of archive 2.
+/// The other two have lost their disks and the store its snapshots, so nothing can replace the state file of archive 2.
 fn only_checkpoint_damaged(log_pruned: u64) -> Rig {
     let mut rig = Rig::new(2, 800, Settings::small());
     rig.play_out();
@@ -147,6 +134,7 @@ fn only_checkpoint_damaged(log_pruned: u64) -> Rig {
     rig.stage.pruned.set(log_pruned);
     let (name, bytes) = contents(&rig, 2, "state").pop().unwrap();
     rig.disks[2].flip_bit_in(&name, bytes.len() as u64);
+    rig.store.list("snapshots").unwrap().iter().for_each(|object| rig.store.delete(&object.key).unwrap());
     for index in [0, 1] {
         rig.disks[usize::from(index)].wipe();
         rig.start(archive(index));
@@ -197,8 +185,8 @@ fn more_streams_than_fit_in_a_message_are_loaded_and_copied_in_pages() {
 }
 
 #[test]
-fn any_two_files_that_are_swapped_are_found_and_repaired() {
-    let kinds = ["headers", "history", "manifest", "state", "writes"];
+fn any_two_files_that_are_swapped_are_found_and_refilled() {
+    let kinds = ["floors", "headers", "history", "manifest", "state", "writes"];
     let pairs = kinds
         .iter()
         .enumerate()

@@ -1,15 +1,17 @@
 //! Archives in a simulated world, checked against a script of the log.
 
 mod backup;
+mod damage;
 mod faults;
 mod finality;
+mod forks;
 mod questions;
 mod rig;
 mod root_votes;
 mod script;
 mod stored;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use keelhaul_archive::{Archive, Settings};
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard, Transaction, Write};
@@ -18,8 +20,10 @@ use keelhaul_protocol::{
     Node, Role,
     archive::{ArchiveMessage, Lookup, LookupResult},
     log::LogIndex,
-    settlement::SettlementProgress,
+    settlement::{BatchNumber, SettlementProgress},
 };
+use keelhaul_snapshot::SnapshotSource;
+use keelhaul_store::SharedStore;
 
 use crate::{
     rig::{ARCHIVES, Rig, SHARDS, archive, node},
@@ -85,7 +89,14 @@ fn checkpoints_wait_for_roots_and_then_replace_the_writes() {
     rig.world.run_for(Duration::from_secs(2));
     let names = rig.disks[0].list().unwrap();
     let count = |kind| names.iter().filter(|name| name.starts_with(kind)).count();
-    assert!(count("state") == 1 && count("writes") <= 2 && count("history") > 5, "{names:?}");
+    assert!(count("state") == 1 && count("history") > 5, "{names:?}");
+    // The writes are kept from the last snapshot but one.
+    let snapshots = SnapshotSource::newest_through;
+    let store: SharedStore = Arc::new(rig.store.clone());
+    let newest = snapshots(&store, rig.position().batch).unwrap().unwrap().batch();
+    let previous = snapshots(&store, BatchNumber(newest.0 - 1)).unwrap().unwrap().log_index;
+    let oldest_writes = names.iter().find(|name| name.starts_with("writes"));
+    assert_eq!(oldest_writes, Some(&format!("writes-{:020}", previous.0)));
     let mut genesis = rig.script.state(Shard::WHOLE, LogIndex(0));
     assert_eq!(rig.follow(0, &mut genesis, LogIndex(0)), Some(LogIndex(0)), "it says that they are gone");
 }
@@ -140,6 +151,8 @@ fn history_is_pruned_only_when_every_limit_allows() {
 
     let (floor, mut rig) = pruned(lenient, 1000);
     assert!((1..=1000).contains(&floor));
+    // The next check of the backup prunes that too.
+    rig.world.run_for(Duration::from_secs(6));
     rig.start(archive(0));
     rig.stage.dropped.set(600);
     rig.disks[1].wipe();

@@ -1,6 +1,6 @@
 //! Three real archives, among stand-ins that play a [`Script`].
 
-use std::{cell::Cell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use keelhaul_archive::{Archive, Destination, Settings};
 use keelhaul_clearing::{Packed, Shard};
@@ -132,10 +132,9 @@ pub struct Rig {
     pub stage: Rc<Stage>,
     pub disks: [SimulatedDisk; 3],
     pub lookups: u64,
-    /// Each archive's. They start as one that all share.
-    pub stores: [MemoryStore; 3],
-    /// Whether the archives that are started from now on keep a backup in that store.
-    pub keeps_backup: bool,
+    pub store: MemoryStore,
+    /// What the archives that are started from now on take for the store.
+    pub destination: Destination,
     topology: Topology,
     settings: Settings,
 }
@@ -156,16 +155,15 @@ impl Rig {
             stage: Rc::default(),
             disks: ARCHIVES.map(|_| SimulatedDisk::new()),
             lookups: 0,
-            stores: ARCHIVES.map(|_| store.clone()),
-            keeps_backup: false,
+            destination: Destination::small(&store),
+            store,
             topology: Topology {
                 nodes: nodes.collect(),
                 shards: SHARDS,
                 slot: Duration::from_secs(12),
                 ..Topology::default()
             },
-            // Most tests keep no backup, and still look at what is released.
-            settings: Settings { prune_log_without_store: true, ..settings },
+            settings,
         };
         rig.topology.nodes.clone().into_iter().for_each(|id| rig.start(id));
         rig
@@ -177,11 +175,9 @@ impl Rig {
             Role::Archive => {
                 self.world.kill(id);
                 let disk = Box::new(self.disks[usize::from(id.index)].clone());
-                let destination = Destination::small(Arc::new(self.stores[usize::from(id.index)].clone()));
-                let (store, venue) = (destination.store.clone(), destination.venue.clone());
-                let archive = Archive::new(id, &self.topology, self.settings, disk, destination).unwrap();
+                let destination = self.destination.clone();
                 self.world
-                    .start(id, if self.keeps_backup { archive.with_backup(store, venue) } else { archive });
+                    .start(id, Archive::new(id, &self.topology, self.settings, disk, destination).unwrap());
             }
             Role::Sequencer | Role::Poster => {
                 self.world.start(id, Probe { stage: self.stage.clone(), ..Probe::default() })
@@ -218,8 +214,8 @@ impl Rig {
         let end = self.position();
         let settlement = self.world.run_until(Duration::from_secs(30), |world| {
             ARCHIVES.into_iter().filter_map(|index| world.report(archive(index))).all(|report| {
-                let seen = ["durable_index", "rooted_batch", "files_lacking"].map(|name| report.metric(name));
-                report.is_ready() && seen == [end.index.0, end.batch.0, 0]
+                let seen = ["durable_index", "rooted_batch"].map(|name| report.metric(name));
+                report.is_ready() && seen == [end.index.0, end.batch.0]
             })
         });
         assert!(settlement, "{end:?} {:?}", ARCHIVES.map(|index| self.world.report(archive(index))));

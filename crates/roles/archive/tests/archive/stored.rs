@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     settlement::SettlementProgress,
 };
-use keelhaul_store::{Condition, MemoryStore};
+use keelhaul_store::Condition;
 
 use crate::{
     rig::{ARCHIVES, Rig, archive},
@@ -43,13 +43,13 @@ fn assert_remembers_everything(rig: &mut Rig, index: u16) {
 fn nothing_is_pruned_while_the_store_is_away_or_full() {
     for condition in [Condition::Away, Condition::Full] {
         let mut rig = forgetful_archives();
-        rig.stores[0].set_condition(condition);
+        rig.store.set_condition(condition);
         rig.play_out();
         store_and_prune(&mut rig);
         assert_eq!(rig.metric(0, "pruned_seq"), 0);
         assert_remembers_everything(&mut rig, 0);
 
-        rig.stores[0].set_condition(Condition::Healthy);
+        rig.store.set_condition(Condition::Healthy);
         store_and_prune(&mut rig);
         assert!(rig.metric(0, "pruned_seq") > 1_000);
         assert_remembers_everything(&mut rig, 0);
@@ -57,20 +57,15 @@ fn nothing_is_pruned_while_the_store_is_away_or_full() {
 }
 
 #[test]
-fn a_private_store_that_is_lost_is_filled_again_from_the_peers_stores() {
+fn an_archive_that_was_emptied_answers_from_the_store_for_what_all_have_pruned() {
     let mut rig = forgetful_archives();
-    rig.stores = Default::default();
-    ARCHIVES.into_iter().for_each(|index| rig.start(archive(index)));
     rig.play_out();
     store_and_prune(&mut rig);
     assert!(ARCHIVES.into_iter().all(|index| rig.metric(index, "pruned_seq") > 1_000));
 
     rig.stage.dropped.set(600);
     rig.disks[1].wipe();
-    rig.stores[1] = MemoryStore::default();
     rig.start(archive(1));
     rig.settle();
-    store_and_prune(&mut rig);
-    assert_eq!(rig.metric(1, "history_stored_seq"), rig.position().seq.0);
     assert_remembers_everything(&mut rig, 1);
 }

@@ -249,7 +249,7 @@ impl<Ticket> Node for Gateway<Ticket> {
                 }
             }
             Message::Archive(ArchiveMessage::Status(holding)) => {
-                self.cluster.on_archive_status(from, holding, now)
+                self.cluster.on_archive_status(from, *holding, now)
             }
             Message::Archive(message) => self.on_archive_message(from, message, io),
             Message::Settlement(settled) => self.cluster.on_settled(settled),

@@ -285,7 +285,7 @@ impl Node for Part {
             Role::Executor => (Message::Report(Report::healthy()), 100),
             Role::Archive => {
                 let status = ArchiveStatus { backlog_bytes: model.backlog_bytes, ..ArchiveStatus::default() };
-                (Message::Archive(ArchiveMessage::Status(status)), 100)
+                (Message::Archive(ArchiveMessage::Status(status.into())), 100)
             }
             _ => return Ok(now + Duration::from_millis(1)),
         };

@@ -68,7 +68,7 @@ impl Merge {
             references: self.references.output.finish()?,
             brokers: self.brokers.output.finish()?,
         };
-        commit(&*self.files.store, &merged)?;
+        commit(&self.files.store, &merged)?;
         Ok(None)
     }
 }

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use keelhaul_store::Store;
+
 use super::{Manifest, Span};
 use crate::parquet_file::{Column, FileReader, FileWriter, Files, Key, Rows};
 

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use keelhaul_store::SharedStore;
+use keelhaul_store::{Store, VenueStore};
 use parquet::{
     basic::{Compression, ZstdLevel},
     column::reader::{ColumnReader, get_column_reader},
@@ -33,7 +33,7 @@ const KEPT_GROUP_BYTES_MAX: u64 = 256 << 10;
 /// The store, with what was read from it lately. No file ever changes, so that stays true.
 #[derive(Clone)]
 pub(crate) struct Files {
-    pub store: SharedStore,
+    pub store: VenueStore,
     directories: Arc<Cache<String, Arc<[Group]>>>,
     /// By file and by offset.
     groups: Arc<Cache<(String, u64), Bytes>>,
@@ -48,7 +48,7 @@ pub(crate) struct FileReader {
 }
 
 impl Files {
-    pub fn new(store: SharedStore) -> Self {
+    pub fn new(store: VenueStore) -> Self {
         Self {
             store,
             directories: Arc::new(Cache::new(DIRECTORIES_KEPT)),

@@ -7,13 +7,13 @@ use std::{sync::Arc, time::Duration};
 
 use book::Book;
 use keelhaul_clearing::{AccountId, BrokerId, Date, Operation, Seq, Transaction, json};
-use keelhaul_history::{Destination, Historian};
+use keelhaul_history::{Destination, Historian, Sizes};
 use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     history::{Statement, StatementQuery},
     log::StreamId,
 };
-use keelhaul_store::{Condition, Store};
+use keelhaul_store::{Condition, Owner, Store, VenueStore};
 use keelhaul_workload::{Params, Workload, conflict};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -323,7 +323,8 @@ fn a_store_that_has_lost_its_index_or_everything_is_filled_again() {
         rig.run_for(5 * SLOT);
         let query = whole(AccountId(1), rig.book.end());
         let expected = statement(&mut rig, 1, query);
-        rig.store.list(folder).unwrap().iter().for_each(|object| rig.store.delete(&object.key).unwrap());
+        let lost = rig.store.list(folder).unwrap().into_iter().filter(|it| !it.key.starts_with("owner/"));
+        lost.for_each(|object| rig.store.delete(&object.key).unwrap());
         if folder == "index" {
             // The table of transactions is enough, so nothing is fed any more.
             rig.executed = Seq(0);
@@ -340,8 +341,9 @@ fn another_venues_store_is_neither_read_nor_written() {
     rig.execute(500);
     rig.run_for(5 * SLOT);
     let before = rig.store.list("").unwrap();
+    let owner = Owner { venue: "another".into(), generation: 0, key: [1; 32] };
     let destination =
-        Destination { venue: "another".into(), ..Destination::small(Arc::new(rig.store.clone())) };
+        Destination { store: VenueStore::new(Arc::new(rig.store.clone()), owner), sizes: Sizes::small() };
     rig.historians[0] = Historian::new(destination, 0, SLOT);
     rig.execute(500);
     let stream = StreamId { broker: BrokerId(0), name: "desk/0".into() };

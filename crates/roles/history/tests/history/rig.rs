@@ -1,6 +1,6 @@
 //! Historians on one store in memory, fed from a book as archives would feed them.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use keelhaul_clearing::Seq;
 use keelhaul_history::{Destination, Historian};
@@ -48,7 +48,7 @@ impl Rig {
     }
 
     pub fn start(&self, rank: usize) -> Historian {
-        Historian::new(Destination::small(Arc::new(self.store.clone())), rank as u16, SLOT)
+        Historian::new(Destination::small(&self.store), rank as u16, SLOT)
     }
 
     /// Executes this many more transactions, and whatever else their bundles hold.

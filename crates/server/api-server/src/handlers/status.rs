@@ -55,7 +55,8 @@ pub async fn status(
     // The stages are heard of from different nodes. A later one proves all that come before it.
     let published = settled.published.max(settled.finalized);
     let anchored = settled.anchored.max(published);
-    let executed = progress.executed.max(anchored).max(overview.stored).max(reached.unwrap_or_default());
+    let in_store = overview.stored.max(overview.backed_up);
+    let executed = progress.executed.max(anchored).max(in_store).max(reached.unwrap_or_default());
     let hottest = progress.hottest.iter().filter(|_| broker == BrokerId::VENUE);
     Ok(rpc::StatusReply {
         nodes: overview.nodes.into_iter().map(describe_node).collect(),
@@ -65,6 +66,7 @@ pub async fn status(
         published: published.0,
         r#final: settled.finalized.0,
         stored: overview.stored.0,
+        backed_up: overview.backed_up.0,
         backlog_bytes: overview.backlog_bytes,
         backlog_budget_bytes: overview.backlog_budget_bytes,
         backlog_seconds: overview.backlog_bytes.checked_div(settled.drain_bytes_per_second),

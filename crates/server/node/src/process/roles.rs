@@ -40,14 +40,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         Role::Executor => process.host(move || Ok(Executor::new(id, &topology)), no_api),
         Role::Archive => {
             let (settings, disk) = (config.settings()?, data.disk()?);
-            let store = config.open_store()?;
-            let (store, venue) = (std::sync::Arc::new(store), config.venue.clone());
-            let destination =
-                Destination { store: store.clone(), venue: venue.clone(), sizes: Default::default() };
-            let open = move || {
-                Ok(Archive::new(id, &topology, settings, disk, destination)?.with_backup(store, venue))
-            };
-            process.host_with_lease(open)
+            let destination = Destination { store: config.open_store()?, sizes: Default::default() };
+            process.host_with_lease(move || Archive::new(id, &topology, settings, disk, destination))
         }
         Role::Ledger => {
             let (settings, disk, venue) = (config.settings()?, data.disk()?, process.watcher.token_hashes());

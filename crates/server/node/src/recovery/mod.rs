@@ -22,7 +22,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use keelhaul_archive::{Downloaded, discard_backup_from, download_backup};
+use keelhaul_archive::{Downloaded, download_backup};
 use keelhaul_audit::{LedgerSource, RemoteLedger};
 use keelhaul_base_ledger::http::Client;
 use keelhaul_disk::{Disk, FileDisk, SimulatedDisk};
@@ -56,8 +56,6 @@ struct Decision {
     generation: u32,
     /// The end of the recovered log.
     end: Position,
-    /// The first object of the backup that is damaged.
-    damaged_key: Option<String>,
     report: String,
 }
 
@@ -123,14 +121,12 @@ fn prepare(dir: &Path, plan: &Plan) -> anyhow::Result<Decision> {
         authorizer: Authorizer::new(plan.config(nodes(plan, Role::Resolver)[0]).keys()?),
     };
     let mut ledger = open_ledger(dir, plan, &config)?;
-    let damaged_key;
     {
-        let store: SharedStore = std::sync::Arc::new(config.open_store()?);
+        let store = config.open_store()?;
         let disk = FileDisk::open(dir.join(WORK_FOLDER).join("download"))?;
         let Downloaded { end, damaged } =
             download_backup(&store, disk.share()).context("cannot read the store")?;
         damaged.iter().try_for_each(|key| writeln!(report, "Left out {key} of the store: it is damaged."))?;
-        damaged_key = damaged.into_iter().next();
         survivors.backup_end = end;
         survivors.last_in_tables =
             keelhaul_history::last_in_tables(store).context("cannot read the store")?;
@@ -152,7 +148,7 @@ fn prepare(dir: &Path, plan: &Plan) -> anyhow::Result<Decision> {
     let streams = describe_streams(&rebuilt);
     write_private(&dir.join(WORK_FOLDER).join("streams.tsv"), &streams)?;
     let report = write_report(&rebuilt, &report, &streams, &records_dir(dir, next.generation))?;
-    Ok(Decision { generation: next.generation, end: rebuilt.registry.position(), damaged_key, report })
+    Ok(Decision { generation: next.generation, end: rebuilt.registry.position(), report })
 }
 
 /// On one machine, the locks on the folders show that. Other machines can only be asked.
@@ -263,7 +259,6 @@ fn carry_out(dir: &Path, plan: &mut Plan, decision: &Decision) -> anyhow::Result
         config.open_store()?.take_over()?;
         let store = config.open_public_store()?;
         discard_lost_snapshots(&store, decision.end)?;
-        decision.damaged_key.as_ref().map_or(Ok(()), |key| discard_backup_from(&store, key))?;
     }
     let (data, records) = (dir.join("data"), records_dir(dir, decision.generation));
     [&data, &records].into_iter().try_for_each(fs::create_dir_all)?;

@@ -76,8 +76,7 @@ pub(crate) fn run(seed: u64) -> Outcome {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
-        let mut scenario = Scenario::draw(&mut rng);
-        scenario.has_backup = seed % 8 != 7;
+        let scenario = Scenario::draw(&mut rng);
         let mut world = World::new(rng.random())
             .checking_permissions()
             .with_time_per_byte(TIMES_PER_BYTE[seed as usize % TIMES_PER_BYTE.len()]);

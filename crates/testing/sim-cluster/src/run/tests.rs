@@ -13,10 +13,9 @@ const fn archive(index: u16) -> NodeId {
 }
 
 /// A venue that has traded until its archives released all that they would, and whose resolvers keep no spare blocks.
-fn seasoned_venue(has_backup: bool) -> Result<Run, Violation> {
+fn seasoned_venue() -> Result<Run, Violation> {
     let mut run = Run::new(0);
     let scenario = &mut run.cluster.scenario;
-    scenario.has_backup = has_backup;
     scenario.topology.slot = Duration::from_millis(300);
     scenario.request_gap = Duration::from_millis(50);
     scenario.resolver.block_buffer_bytes = 0;
@@ -25,13 +24,13 @@ fn seasoned_venue(has_backup: bool) -> Result<Run, Violation> {
     run.await_health()?;
     run.pass(Duration::from_secs(6))?;
     let pruned = run.cluster.report(run.cluster.of(Role::Sequencer)[0]).metric("log_pruned_index");
-    assert!(pruned > 0 || !has_backup, "the log was never pruned");
+    assert!(pruned > 0, "the log was never pruned");
     Ok(run)
 }
 
 /// All archives lose their disks but the last, on which every file of one kind is damaged.
-fn damage_the_only_copy(kind: &str, has_backup: bool, is_one_away: bool) -> Result<(), Violation> {
-    let mut run = seasoned_venue(has_backup)?;
+fn damage_the_only_copy(kind: &str, is_one_away: bool) -> Result<(), Violation> {
+    let mut run = seasoned_venue()?;
     // The backup must lack some of what the last checkpoint covers, or it could simply supply that.
     run.cluster.store.set_condition(Condition::Away);
     run.pass(Duration::from_secs(2))?;
@@ -61,12 +60,9 @@ fn damage_the_only_copy(kind: &str, has_backup: bool, is_one_away: bool) -> Resu
 }
 
 fn assert_heals(kind: &str) {
-    let cases = [(true, false), (true, true), (false, true)];
-    let stalls: Vec<_> = cases
-        .into_iter()
-        .filter_map(|case| Some((case, damage_the_only_copy(kind, case.0, case.1).err()?.to_string())))
-        .collect();
-    assert!(stalls.is_empty(), "with a backup, and with an archive away: {stalls:#?}");
+    let stall = |is_one_away| Some((is_one_away, damage_the_only_copy(kind, is_one_away).err()?.to_string()));
+    let stalls: Vec<_> = [false, true].into_iter().filter_map(stall).collect();
+    assert!(stalls.is_empty(), "with an archive away or not: {stalls:#?}");
 }
 
 #[test]
@@ -90,8 +86,8 @@ fn settlement_resumes_when_the_only_writes_are_damaged() {
 }
 
 #[test]
-fn a_venue_without_a_store_survives_the_loss_of_every_archives_disk() -> Result<(), Violation> {
-    let mut run = seasoned_venue(false)?;
+fn a_venue_survives_the_loss_of_every_archives_disk() -> Result<(), Violation> {
+    let mut run = seasoned_venue()?;
     run.nemesis.inject(FaultKind::LostArchives, Duration::from_millis(100), &mut run.cluster);
     run.heal()?;
     run.check()

@@ -4,17 +4,21 @@
 //! it, so the interval grows with the state. Archives do not coordinate. Each asks the store for the last snapshot,
 //! and archive *n* waits *n* + 1 intervals, so that the others write few while the first is up.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
-use keelhaul_disk::{Disk, Worker};
+use keelhaul_disk::Worker;
 use keelhaul_protocol::{NodeId, Report, Time, archive::Position, log::LogIndex, timing::Backoff};
 use keelhaul_snapshot::{self as snapshot, SnapshotSource, Writer};
-use keelhaul_store::SharedStore;
+use keelhaul_store::{SharedStore, VenueStore};
 
+use super::{SLOW_POLL_PERIOD, layout};
 use crate::{
     files::Files,
     records::ReadError,
-    storage::checkpoint::{Manifest, Section},
+    storage::{
+        Storage,
+        checkpoint::{Manifest, Section},
+    },
 };
 
 /// A snapshot is due after one transaction for each this many bytes of the checkpoint.
@@ -25,13 +29,12 @@ const INTERVAL_BATCHES: u64 = 4096;
 const INTERVAL_ENTRIES: u64 = 1_000_000;
 /// One job copies this many chunks, which is a few megabytes. A node that stops waits for the job under way.
 const CHUNKS_PER_JOB: usize = 32;
-/// How often the worker is looked at. Nobody waits for it.
-const POLL_PERIOD: Duration = Duration::from_millis(5);
 
 /// One checkpoint on its way into the store.
 struct Upload {
     store: SharedStore,
-    venue: String,
+    /// A snapshot from before this entry is of no use: it is damaged, or the archive lacks the blocks that follow it.
+    useful_from: LogIndex,
     /// How many intervals this archive lets pass.
     intervals: u64,
     checkpoint: Manifest,
@@ -55,7 +58,7 @@ impl Upload {
         let mut writer = match self.writer.take() {
             Some(writer) => writer,
             None => {
-                let last = self.last_snapshot()?;
+                let last = layout::if_intact(self.store.newest_through(batch.header.number))?.flatten();
                 if !self.is_due(last.as_ref()) {
                     return Ok(Step::NotDue(
                         last.as_ref().map(snapshot::Manifest::position).unwrap_or_default(),
@@ -90,22 +93,14 @@ impl Upload {
         Ok(Step::Unfinished(self))
     }
 
-    fn last_snapshot(&self) -> io::Result<Option<snapshot::Manifest>> {
-        keelhaul_store::claim(&*self.store, &self.venue)?;
-        match self.store.newest_through(self.checkpoint.position.batch) {
-            // A damaged manifest is no reason to stop making snapshots.
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
-            other => other,
-        }
-    }
-
     fn is_due(&self, last: Option<&snapshot::Manifest>) -> bool {
         let (position, before) =
             (self.checkpoint.position, last.map(snapshot::Manifest::position).unwrap_or_default());
         let total_bytes = self.checkpoint.batch.map_or(0, |batch| batch.total_bytes);
         let bytes_since = total_bytes.saturating_sub(last.map_or(0, |last| last.total_bytes));
         let interval_bytes = self.checkpoint.state().end * self.intervals;
-        position.seq.0.saturating_sub(before.seq.0) >= interval_bytes.div_ceil(BYTES_PER_TRANSACTION)
+        before.index < self.useful_from
+            || position.seq.0.saturating_sub(before.seq.0) >= interval_bytes.div_ceil(BYTES_PER_TRANSACTION)
             // The log is pruned only up to a snapshot, so a few huge transactions call for one too.
             || bytes_since >= interval_bytes
             || position.index.0.saturating_sub(before.index.0) >= INTERVAL_ENTRIES * self.intervals
@@ -117,12 +112,15 @@ impl Upload {
 pub(crate) struct SnapshotUploader {
     id: NodeId,
     store: SharedStore,
-    venue: String,
     worker: Worker<io::Result<Step>>,
+    /// The upload under way, between two jobs.
+    paused: Option<Box<Upload>>,
     /// The last checkpoint that was uploaded, is being uploaded or was not due.
     considered: LogIndex,
     /// The newest snapshot that it has seen in the store.
     pub newest: Position,
+    /// A snapshot that is damaged, until a fresh one is stored.
+    damaged: Option<LogIndex>,
     backoff: Backoff,
     retry_at: Time,
     stored_count: u64,
@@ -130,14 +128,15 @@ pub(crate) struct SnapshotUploader {
 }
 
 impl SnapshotUploader {
-    pub fn new(id: NodeId, store: SharedStore, venue: String) -> Self {
+    pub fn new(id: NodeId, store: VenueStore) -> Self {
         Self {
             id,
-            store,
-            venue,
+            store: Arc::new(store),
             worker: Worker::new("snapshots"),
+            paused: None,
             considered: LogIndex(0),
             newest: Position::default(),
+            damaged: None,
             backoff: Backoff::new(Duration::from_secs(1), Duration::from_secs(60)),
             retry_at: Time::ZERO,
             stored_count: 0,
@@ -145,11 +144,16 @@ impl SnapshotUploader {
         }
     }
 
-    /// Keeps the worker going, and says when to be called again.
-    pub fn advance(&mut self, newest: &Manifest, disk: &dyn Disk, now: Time) -> io::Result<Time> {
+    /// Has a fresh snapshot stored, due or not, in place of one that is damaged.
+    pub fn replace(&mut self, damaged: LogIndex) {
+        (self.damaged, self.considered) = (Some(damaged), LogIndex(0));
+    }
+
+    /// Takes in the worker's result, if it has one.
+    pub fn poll(&mut self, now: Time) {
         match self.worker.poll() {
             None => {}
-            Some(Ok(Step::Unfinished(upload))) => self.start_job(upload)?,
+            Some(Ok(Step::Unfinished(upload))) => self.paused = Some(upload),
             Some(Ok(Step::NotDue(last))) => {
                 self.newest = last;
                 self.backoff.reset();
@@ -157,7 +161,8 @@ impl SnapshotUploader {
             Some(Ok(Step::Stored(manifest))) => {
                 let bytes: u64 = manifest.state.iter().chain(&manifest.registry).map(|part| part.bytes).sum();
                 tracing::info!(batch = manifest.batch().0, bytes, "stored a snapshot");
-                self.newest = snapshot::Manifest::position(&manifest);
+                self.newest = manifest.position();
+                self.damaged.take_if(|damaged| *damaged <= manifest.log_index);
                 self.stored_count += 1;
                 self.backoff.reset();
             }
@@ -169,27 +174,35 @@ impl SnapshotUploader {
                 self.retry_at = now + delay;
             }
         }
-        if !self.worker.is_busy()
-            && newest.batch.is_some()
-            && newest.position.index > self.considered
-            && now >= self.retry_at
-        {
-            self.considered = newest.position.index;
-            self.start_job(Box::new(Upload {
-                store: self.store.clone(),
-                venue: self.venue.clone(),
-                intervals: u64::from(self.id.index) + 1,
-                checkpoint: newest.clone(),
-                files: Files::new(disk.share()),
-                writer: None,
-                chunks_done: 0,
-            }))?;
-        }
-        Ok(if self.worker.is_busy() { now + POLL_PERIOD } else { Time::MAX })
     }
 
-    fn start_job(&mut self, upload: Box<Upload>) -> io::Result<()> {
-        self.worker.start_job(self.store.is_simulated(), || upload.step())
+    /// Keeps the worker going, and says when to be called again. The newest checkpoint waits until it `may_upload`.
+    pub fn advance(
+        &mut self,
+        may_upload: bool,
+        storage: &Storage,
+        files: &Files,
+        now: Time,
+    ) -> io::Result<Time> {
+        let newest = &storage.checkpoints.newest;
+        let is_new = newest.batch.is_some() && newest.position.index > self.considered;
+        if !self.worker.is_busy() && self.paused.is_none() && may_upload && is_new && now >= self.retry_at {
+            self.considered = newest.position.index;
+            let replaced = self.damaged.filter(|&damaged| damaged <= newest.position.index);
+            self.paused = Some(Box::new(Upload {
+                store: self.store.clone(),
+                useful_from: replaced.map_or(LogIndex(0), LogIndex::next).max(storage.writes_floor),
+                intervals: u64::from(self.id.index) + 1,
+                checkpoint: newest.clone(),
+                files: Files::new(files.disk.share()),
+                writer: None,
+                chunks_done: 0,
+            }));
+        }
+        if let Some(upload) = self.paused.take() {
+            self.worker.start_job(self.store.is_simulated(), || upload.step())?;
+        }
+        Ok(if self.worker.is_busy() { now + SLOW_POLL_PERIOD } else { Time::MAX })
     }
 
     pub fn report(&self, report: Report) -> Report {
