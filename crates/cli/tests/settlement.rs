@@ -383,8 +383,7 @@ fn a_batch_is_checked_from_a_snapshot_in_the_store_or_from_a_gateway() {
     assert_eq!(venue.json(&format!("challenge --batch {last}"), 0)["upheld"], false);
 
     let public = GatewaySnapshots::new(&sources[1], None).unwrap();
-    let manifest = public.newest_through(BatchNumber(u64::MAX)).unwrap().unwrap();
-    assert!(public.part(manifest.batch(), &manifest.registry[0]).is_err(), "the registry is not public");
+    let _manifest = public.newest_through(BatchNumber(u64::MAX)).unwrap().unwrap();
 
     for part in files_under(&store.join("snapshots/parts")) {
         std::fs::write(part, "damaged").unwrap();

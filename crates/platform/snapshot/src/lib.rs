@@ -1,6 +1,6 @@
 //! Snapshots: the whole state after a batch, kept in the object store.
 //!
-//! A snapshot lets an audit, the referee or a recovery start in the middle of the chain. It is a small
+//! A snapshot lets an audit start in the middle of the chain. It is a small
 //! [`Manifest`], and some compressed *parts* that hold the [`Chunk`]s of an archive's checkpoint. The archives
 //! make them with a [`Writer`], and anyone reads them from a [`SnapshotSource`].
 //!
@@ -14,7 +14,6 @@ mod writer;
 
 use std::io;
 
-use bytes::Bytes;
 use keelhaul_clearing::{Packed, Write};
 pub use manifest::{Manifest, Part};
 use serde::{Deserialize, Serialize};
@@ -22,19 +21,17 @@ pub use source::{SnapshotSource, read_chunks, read_state, remove_after};
 pub use writer::Writer;
 
 /// A part ends with the chunk that takes it past this size before compression.
-const PART_BYTES: usize = 4 << 20;
+pub const PART_BYTES: usize = 4 << 20;
 /// No part is larger than this, compressed or not, so that a false one cannot exhaust a reader's memory.
 pub const PART_BYTES_MAX: usize = 4 * PART_BYTES;
 
-/// One record of a checkpoint.
+/// One record of a checkpoint's state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Chunk {
     /// Writes that rebuild the date, the assets and the rules.
     Catalog(Packed<Write>),
     /// Writes that rebuild some accounts of one partition.
     Partition(u16, Packed<Write>),
-    /// A page of the registry, which knows the brokers' streams and keys. No state root covers it.
-    Registry(Bytes),
 }
 
 fn invalid(reason: impl ToString) -> io::Error {

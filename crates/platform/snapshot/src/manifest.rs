@@ -5,9 +5,6 @@ use std::io;
 use bytes::Bytes;
 use keelhaul_protocol::{
     Hash,
-    archive::Position,
-    chain::ChainHash,
-    log::LogIndex,
     settlement::{BatchNumber, Header},
     text,
 };
@@ -29,16 +26,8 @@ pub struct Manifest {
     version: u32,
     /// The header of the batch after which the snapshot was taken.
     pub header: Header,
-    /// The entry of the log that sealed that batch.
-    pub log_index: LogIndex,
-    /// The hash of the log up to that entry.
-    pub log_hash: ChainHash,
-    /// The canonical size of all transactions up to there, from which archives reckon the backlog.
-    pub total_bytes: u64,
     /// The parts that hold the catalog and the accounts.
     pub state: Vec<Part>,
-    /// The parts that hold the registry. Only a recovery needs them, and no gateway serves them.
-    pub registry: Vec<Part>,
 }
 
 /// One object of a snapshot.
@@ -53,26 +42,13 @@ pub struct Part {
 
 impl Manifest {
     /// The manifest of a snapshot that has no parts yet.
-    pub fn new(header: Header, log_index: LogIndex, log_hash: ChainHash, total_bytes: u64) -> Self {
-        Self {
-            version: VERSION,
-            header,
-            log_index,
-            log_hash,
-            total_bytes,
-            state: Vec::new(),
-            registry: Vec::new(),
-        }
+    pub fn new(header: Header) -> Self {
+        Self { version: VERSION, header, state: Vec::new() }
     }
 
     /// The batch after which the snapshot was taken.
     pub fn batch(&self) -> BatchNumber {
         self.header.number
-    }
-
-    /// Where in the log it was taken.
-    pub fn position(&self) -> Position {
-        Position { index: self.log_index, seq: self.header.last, batch: self.batch(), hash: self.log_hash }
     }
 
     /// Its JSON.

@@ -66,9 +66,7 @@ pub fn read_state(source: &dyn SnapshotSource, manifest: &Manifest) -> io::Resul
     let mut state = State::genesis(Shard::WHOLE);
     for part in &manifest.state {
         for chunk in read_chunks(source, manifest.batch(), part)? {
-            let (Chunk::Catalog(writes) | Chunk::Partition(_, writes)) = chunk else {
-                return Err(invalid("its state holds a page of the registry"));
-            };
+            let (Chunk::Catalog(writes) | Chunk::Partition(_, writes)) = chunk;
             // Iterating over a packed list would panic on malformed bytes.
             let mut rest = &writes.bytes()[..];
             while !rest.is_empty() {

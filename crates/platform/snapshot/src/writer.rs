@@ -20,24 +20,16 @@ pub struct Writer {
     manifest: Manifest,
     /// The encoded chunks of the part that is being gathered.
     gathered: Vec<u8>,
-    is_in_registry: bool,
 }
 
 impl Writer {
     /// Begins the snapshot that a manifest without parts describes.
     pub fn new(manifest: Manifest) -> Self {
-        Self { manifest, gathered: Vec::new(), is_in_registry: false }
+        Self { manifest, gathered: Vec::new() }
     }
 
-    /// Adds the next chunk, and stores a part if that completes one. The registry's chunks must come last.
+    /// Adds the next chunk, and stores a part if that completes one.
     pub fn push(&mut self, store: &dyn Store, chunk: &Chunk) -> io::Result<()> {
-        let is_registry = matches!(chunk, Chunk::Registry(_));
-        assert!(is_registry || !self.is_in_registry, "the registry comes after the state");
-        // The state is public and the registry is not, so they never share a part.
-        if is_registry && !self.is_in_registry {
-            self.store_part(store)?;
-            self.is_in_registry = true;
-        }
         postcard::to_io(chunk, &mut self.gathered).expect("encoding into memory cannot fail");
         if self.gathered.len() >= PART_BYTES { self.store_part(store) } else { Ok(()) }
     }
@@ -57,8 +49,7 @@ impl Writer {
         let object = zstd::bulk::compress(&std::mem::take(&mut self.gathered), ZSTD_LEVEL)?;
         let part = Part { hash: blake3::hash(&object).into(), bytes: object.len() as u64 };
         store.put(&part_key(self.manifest.batch(), &part), object.into())?;
-        let parts = if self.is_in_registry { &mut self.manifest.registry } else { &mut self.manifest.state };
-        parts.push(part);
+        self.manifest.state.push(part);
         Ok(())
     }
 }

@@ -3,11 +3,8 @@
 use std::{io::ErrorKind, sync::Arc};
 
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Write};
-use keelhaul_protocol::{
-    log::LogIndex,
-    settlement::{BatchNumber, Header},
-};
-use keelhaul_snapshot::{Chunk, Manifest, SnapshotSource, Writer, read_chunks, read_state, remove_after};
+use keelhaul_protocol::settlement::{BatchNumber, Header};
+use keelhaul_snapshot::{Chunk, Manifest, SnapshotSource, Writer, read_state, remove_after};
 use keelhaul_state::Serial;
 use keelhaul_store::{MemoryStore, SharedStore};
 
@@ -22,7 +19,7 @@ fn write(store: &SharedStore, batch: u64, chunks: &[Chunk]) -> Manifest {
         transactions_hash: [4; 32],
         results_hash: [5; 32],
     };
-    let mut writer = Writer::new(Manifest::new(header, LogIndex(7), Default::default(), 8));
+    let mut writer = Writer::new(Manifest::new(header));
     chunks.iter().for_each(|chunk| writer.push(&**store, chunk).unwrap());
     writer.finish(&**store).unwrap()
 }
@@ -38,17 +35,11 @@ fn random_state(seed: u64) -> Serial {
 }
 
 #[test]
-fn the_state_and_the_registry_come_back_from_separate_parts() {
+fn the_state_comes_back() {
     for seed in 0..10 {
         let (store, mut serial) = (empty_store(), random_state(seed));
-        let pages = vec![Chunk::Registry(vec![7; 1 << 20].into()); 5];
-        let manifest =
-            write(&store, 1, &[&[Chunk::Catalog(serial.state().writes().collect())], &pages[..]].concat());
-        assert_eq!((manifest.state.len(), manifest.registry.len()), (1, 2));
+        let manifest = write(&store, 1, &[Chunk::Catalog(serial.state().writes().collect())]);
         assert_eq!(Serial::resume(read_state(&store, &manifest).unwrap()).root(), serial.root());
-        let read =
-            manifest.registry.iter().flat_map(|part| read_chunks(&store, manifest.batch(), part).unwrap());
-        assert!(read.eq(pages));
     }
 }
 
@@ -56,7 +47,7 @@ fn the_state_and_the_registry_come_back_from_separate_parts() {
 fn the_newest_snapshot_through_a_batch_is_found_across_folders() {
     let store = empty_store();
     for batch in [5, 999_999, 3_000_000] {
-        write(&store, batch, &[Chunk::Registry("page".into())]);
+        write(&store, batch, &[Chunk::Catalog(Packed::default())]);
     }
     let found = |last| store.newest_through(BatchNumber(last)).unwrap().map(|manifest| manifest.batch().0);
     assert_eq!(

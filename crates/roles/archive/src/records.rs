@@ -27,6 +27,15 @@ impl From<io::Error> for ReadError {
     }
 }
 
+impl From<ReadError> for io::Error {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Damaged(file) => Self::other(format!("the file {} is damaged or gone", name(file))),
+            ReadError::Fatal(error) => error,
+        }
+    }
+}
+
 /// The records of a file from `offset`, where one begins, to `end`, where one ends.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Extent {

@@ -11,7 +11,6 @@ use keelhaul_ledger_format::Notice;
 use keelhaul_protocol::{
     Role,
     ledger::{Author, Request, Response, Rewrite},
-    log::LogIndex,
     settlement::{BatchNumber, Header},
 };
 use keelhaul_sim_world::NetworkConditions;
@@ -28,7 +27,7 @@ use crate::{
 };
 
 fn write_snapshot(store: &SharedStore, header: Header, writes: impl Iterator<Item = Write>) {
-    let mut writer = Writer::new(Manifest::new(header, LogIndex(0), Default::default(), 0));
+    let mut writer = Writer::new(Manifest::new(header));
     writer.push(&**store, &Chunk::Catalog(writes.collect())).unwrap();
     writer.finish(&**store).unwrap();
 }

@@ -2,17 +2,17 @@
 //!
 //! It reads every piece in order, then the newest snapshot, and then every page of headers. What is missing or
 //! damaged it uploads again from the archive's files, except for a snapshot, which is replaced by a fresh one. On the
-//! way it deletes the pieces that the archive has pruned.
+//! way it deletes what the archive has pruned.
 
-use std::{collections::VecDeque, io, ops::Range, sync::Arc};
+use std::{collections::VecDeque, io, ops::Range};
 
 use keelhaul_protocol::{archive::BackupEnd, log::LogIndex, settlement::BatchNumber};
-use keelhaul_snapshot::{self as snapshot, SnapshotSource};
 use keelhaul_store::{SharedStore, VenueStore};
 
 use super::{
     JobError,
     layout::{self, PAGE_HEADERS, Piece, Place, Stretch},
+    snapshot::Snapshot,
     upload::add_piece,
 };
 use crate::{files::Files, storage::segment::Segment};
@@ -29,18 +29,20 @@ pub(super) struct Findings {
 
 pub(super) struct Check {
     backup: SharedStore,
-    public: SharedStore,
+    store: VenueStore,
     /// The archive's segments when the check began, and the backup's end and newest snapshot then.
     segments: Vec<Segment>,
     end: BackupEnd,
-    snapshot: BatchNumber,
+    /// That snapshot, until its description is read.
+    snapshot: Option<LogIndex>,
     /// The pieces that are yet to be read, once they are listed.
     pieces: Option<VecDeque<Place>>,
     /// The backup has no gap up to here, but for those that were counted.
     covered: BackupEnd,
     /// The pieces since the last intact one, to be deleted when others have taken their place.
     unreadable: Vec<Place>,
-    parts: Option<Vec<snapshot::Part>>,
+    /// The description, with the parts that are yet to be read.
+    unread: Option<Snapshot>,
     pages: Range<u64>,
     pub findings: Findings,
     /// How much it has read from the store, when uncompressed.
@@ -48,19 +50,19 @@ pub(super) struct Check {
 }
 
 impl Check {
-    pub fn new(store: &VenueStore, segments: Vec<Segment>, end: BackupEnd, snapshot: BatchNumber) -> Self {
+    pub fn new(store: &VenueStore, segments: Vec<Segment>, end: BackupEnd, snapshot: LogIndex) -> Self {
         let pages = 0..end.headers.0 / PAGE_HEADERS;
         Self {
             backup: store.backup(),
-            public: Arc::new(store.clone()),
+            store: store.clone(),
             segments,
             end,
-            snapshot,
+            snapshot: Some(snapshot).filter(|&index| index > LogIndex(0)),
             pieces: None,
             // The pieces are needed only for the headers that follow the pages.
             covered: BackupEnd { headers: BatchNumber(pages.end * PAGE_HEADERS), ..BackupEnd::default() },
             unreadable: Vec::new(),
-            parts: None,
+            unread: None,
             pages,
             findings: Findings::default(),
             read_bytes: 0,
@@ -77,7 +79,7 @@ impl Check {
             self.check_piece(place, files, pruned)?;
         } else if !Place::of(&self.covered).covers(Place::of(&self.end)) {
             self.close_gap(Place::of(&self.end), files, pruned)?;
-        } else if self.parts.as_ref().is_none_or(|parts| !parts.is_empty()) {
+        } else if self.snapshot.is_some() || self.unread.is_some() {
             self.check_snapshot()?;
         } else if let Some(page) = self.pages.next() {
             self.check_page(page, files)?;
@@ -99,7 +101,7 @@ impl Check {
             }
         }
         self.pieces = Some(pieces);
-        Ok(())
+        Snapshot::delete_before(&*self.backup, self.covered.next.0)
     }
 
     /// What any archive has pruned is no longer needed. That is marked before it is deleted, so it is never missed.
@@ -168,28 +170,29 @@ impl Check {
     }
 
     fn check_snapshot(&mut self) -> io::Result<()> {
-        let is_intact = match &mut self.parts {
-            None => {
-                let found = layout::if_intact(self.public.newest_through(self.snapshot))?.flatten();
-                let parts = found.iter().flat_map(|manifest| manifest.state.iter().chain(&manifest.registry));
-                self.parts = Some(parts.copied().collect());
-                found.map(|manifest| manifest.batch()).unwrap_or_default() == self.snapshot
+        let is_intact = if let Some(index) = self.snapshot.take() {
+            // It may have been deleted since, if the archives have pruned beyond it.
+            self.unread = Snapshot::get(&*self.backup, index)?;
+            match &self.unread {
+                Some(snapshot) => snapshot.is_published(&self.store)?,
+                None => index < layout::start(&*self.backup)?,
             }
-            Some(parts) => {
-                let part = parts.pop().expect("a part is left");
-                self.read_bytes += part.bytes;
-                let object = layout::if_intact(self.public.part(self.snapshot, &part))?;
-                object.is_some_and(|object| blake3::hash(&object) == part.hash)
-            }
+        } else if let Some(mut snapshot) = self.unread.take()
+            && let Some(part) = snapshot.parts.pop()
+        {
+            self.read_bytes += keelhaul_snapshot::PART_BYTES as u64;
+            let is_intact = snapshot.read(&self.store, &part)?.is_some()
+                || snapshot.position.index < layout::start(&*self.backup)?;
+            self.unread = Some(snapshot);
+            is_intact
+        } else {
+            true
         };
         if !is_intact {
-            tracing::warn!(
-                batch = self.snapshot.0,
-                "the newest snapshot is damaged, so a fresh one will be stored"
-            );
+            tracing::warn!("the newest snapshot is missing or damaged, so a fresh one will be stored");
             self.findings.damage_count += 1;
             self.findings.is_snapshot_damaged = true;
-            self.parts = Some(Vec::new());
+            self.unread = None;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::io;
 
 use keelhaul_disk::Worker;
-use keelhaul_protocol::{Report, Time, archive::BackupEnd, log::LogIndex, settlement::BatchNumber};
+use keelhaul_protocol::{Report, Time, archive::BackupEnd, log::LogIndex};
 use keelhaul_store::{Store, VenueStore};
 
 use super::{JobError, SLOW_POLL_PERIOD, check::Check};
@@ -71,7 +71,7 @@ impl Checker {
     /// Keeps the worker going, and says when to be called again. A new check reaches to `end` and `snapshot`.
     pub fn advance(
         &mut self,
-        (end, snapshot): (BackupEnd, BatchNumber),
+        (end, snapshot): (BackupEnd, LogIndex),
         storage: &Storage,
         files: &Files,
         now: Time,

@@ -9,7 +9,7 @@
 //! Each piece begins where another ends, so a missing one shows as a gap. Two archives that upload at once may make
 //! pieces that overlap, which does no harm, since their files are alike to the byte.
 
-use std::io;
+use std::{io, thread};
 
 use bytes::Bytes;
 use keelhaul_protocol::{
@@ -18,7 +18,7 @@ use keelhaul_protocol::{
     settlement::BatchNumber,
 };
 use keelhaul_store::Store;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::JobError;
 use crate::{
@@ -32,10 +32,12 @@ const HEADERS_FOLDER: &str = "headers";
 const START_FOLDER: &str = "start";
 /// A page has 55 KB, and covers eight and a half minutes of a busy venue.
 pub(super) const PAGE_HEADERS: u64 = 256;
-/// The first byte of a piece.
+/// The first byte of whatever [`encode`] makes, before it is compressed.
 const VERSION: u8 = 2;
 /// The fastest usual level. Higher ones save little more of a history file.
 const COMPRESSION_LEVEL: i32 = 1;
+/// A distant store answers in tens of milliseconds, and a day's backup has 86,400 pieces.
+const PARALLEL_READS: usize = 16;
 
 /// A place in the backup: a history file with an offset in that, and the last batch that has its header.
 /// Places are in the order of their keys.
@@ -85,18 +87,12 @@ pub(super) struct Piece {
 
 impl Piece {
     pub fn put(&self, backup: &dyn Store) -> io::Result<()> {
-        let mut encoded = vec![VERSION];
-        records::encode(&mut encoded, self);
-        backup.put(&Place::of(&self.end).key(), zstd::bulk::compress(&encoded, COMPRESSION_LEVEL)?.into())
+        backup.put(&Place::of(&self.end).key(), encode(self)?)
     }
 
     /// The piece that ends at a place, unless it is missing or damaged.
     pub fn get(backup: &dyn Store, end: Place) -> io::Result<Option<Self>> {
-        let Some(object) = if_intact(backup.get(&end.key()))? else { return Ok(None) };
-        match zstd::decode_all(&object[..])?.strip_prefix(&[VERSION]).map(postcard::from_bytes) {
-            Some(Ok(piece)) => Ok(Some(piece)),
-            _ => Err(io::Error::other(format!("{} in the backup is of another version's format", end.key()))),
-        }
+        get(backup, &end.key())
     }
 
     /// Its history and its headers, each with where it belongs in an archive's files.
@@ -170,6 +166,40 @@ pub(super) fn mark_start(backup: &dyn Store, segment: LogIndex) -> io::Result<()
     backup.list(START_FOLDER)?.iter().filter(|old| old.key < key).try_for_each(|old| backup.delete(&old.key))
 }
 
+/// Makes an object of a value.
+pub(super) fn encode(value: &impl Serialize) -> io::Result<Bytes> {
+    let mut encoded = vec![VERSION];
+    records::encode(&mut encoded, value);
+    Ok(zstd::bulk::compress(&encoded, COMPRESSION_LEVEL)?.into())
+}
+
+/// The value that an object was made of, unless it is missing or damaged.
+pub(super) fn get<T: DeserializeOwned>(backup: &dyn Store, key: &str) -> io::Result<Option<T>> {
+    let Some(object) = if_intact(backup.get(key))? else { return Ok(None) };
+    match zstd::decode_all(&object[..])?.strip_prefix(&[VERSION]).map(postcard::from_bytes) {
+        Some(Ok(value)) => Ok(Some(value)),
+        _ => Err(io::Error::other(format!("{key} in the backup is of another version's format"))),
+    }
+}
+
+/// Reads many objects, several at a time, and gives the results in order.
+pub(super) fn read_all<K: Sync, T: Send>(
+    store: &dyn Store,
+    keys: &[K],
+    read: impl Fn(&K) -> T + Sync,
+) -> impl Iterator<Item = T> {
+    let is_simulated = store.is_simulated();
+    keys.chunks(PARALLEL_READS).flat_map(move |keys| {
+        if is_simulated {
+            return keys.iter().map(&read).collect::<Vec<_>>();
+        }
+        thread::scope(|scope| {
+            let reads: Vec<_> = keys.iter().map(|key| scope.spawn(|| read(key))).collect();
+            reads.into_iter().map(|read| read.join().expect("a read does not panic")).collect()
+        })
+    })
+}
+
 /// Tells an object that is missing or damaged from a store that fails.
 pub(super) fn if_intact<T>(read: io::Result<T>) -> io::Result<Option<T>> {
     match read {
@@ -182,5 +212,8 @@ pub(super) fn if_intact<T>(read: io::Result<T>) -> io::Result<Option<T>> {
 
 #[test]
 fn the_format_is_pinned() {
-    keelhaul_golden::Schema::default().with::<Piece>("a piece").assert_pinned("backup");
+    keelhaul_golden::Schema::default()
+        .with::<Piece>("a piece")
+        .with::<super::snapshot::Snapshot>("a snapshot")
+        .assert_pinned("backup");
 }

@@ -1,7 +1,7 @@
 //! The backup: all that the venue needs, in the object store, to come back after losing every disk.
 //!
 //! It is a copy of an archive's history files and headers, which grows by a *piece* each second, together with the
-//! `snapshots` of the state. The writes are left out, since executing the log from a snapshot makes them again.
+//! `snapshot`s of the state. The writes are left out, since executing the log from a snapshot makes them again.
 //! Three rules keep it sufficient:
 //!
 //! 1. Nothing leaves the cluster before it is in the backup: no header goes to a poster, and no Parquet file or snapshot
@@ -18,7 +18,8 @@ mod checker;
 mod download;
 mod layout;
 mod refill;
-mod snapshots;
+mod snapshot;
+mod snapshot_uploader;
 mod upload;
 mod uploader;
 
@@ -34,7 +35,7 @@ use keelhaul_store::VenueStore;
 
 pub use self::download::{Downloaded, download_backup};
 pub(crate) use self::refill::{Refill, Refilled};
-use self::{checker::Checker, snapshots::SnapshotUploader, uploader::Uploader};
+use self::{checker::Checker, snapshot_uploader::SnapshotUploader, uploader::Uploader};
 use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Storage};
 
 /// How often a worker is looked at if nobody waits for it.
@@ -161,7 +162,7 @@ impl Backup {
         let due = [
             self.snapshots.advance(may_upload, storage, files, now)?,
             self.uploader.advance(self.confirmed, storage, files, peers, now)?,
-            self.checker.advance((self.confirmed, self.snapshot.batch), storage, files, now)?,
+            self.checker.advance((self.confirmed, self.snapshot.index), storage, files, now)?,
         ];
         Ok(due.into_iter().fold(Time::MAX, Time::min))
     }

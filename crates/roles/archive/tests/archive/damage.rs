@@ -106,7 +106,13 @@ fn any_file_that_is_harmed_is_refilled_and_meanwhile_gives_no_wrong_answer() {
 fn any_object_that_is_harmed_is_noticed_and_the_backup_then_stands_in_for_every_disk() {
     let first_middle_last: [fn(usize) -> usize; 3] = [|_| 0, |count| count / 2, |count| count - 1];
     let pieces = first_middle_last.map(|choose| ("backup/0/pieces", choose));
-    let others = ["backup/0/headers", "snapshots/manifests", "snapshots/parts"];
+    let others = [
+        "backup/0/headers",
+        "backup/0/snapshots",
+        "backup/0/registry",
+        "snapshots/manifests",
+        "snapshots/parts",
+    ];
     for (folder, choose) in pieces.into_iter().chain(others.map(|folder| (folder, first_middle_last[2]))) {
         for harm in Harm::ALL {
             let mut rig = backed_up_venue(if folder.ends_with("headers") { 4000 } else { 600 });

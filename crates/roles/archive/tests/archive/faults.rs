@@ -134,7 +134,11 @@ fn only_checkpoint_damaged(log_pruned: u64) -> Rig {
     rig.stage.pruned.set(log_pruned);
     let (name, bytes) = contents(&rig, 2, "state").pop().unwrap();
     rig.disks[2].flip_bit_in(&name, bytes.len() as u64);
-    rig.store.list("snapshots").unwrap().iter().for_each(|object| rig.store.delete(&object.key).unwrap());
+    rig.store
+        .list("backup/0/snapshots")
+        .unwrap()
+        .iter()
+        .for_each(|object| rig.store.delete(&object.key).unwrap());
     for index in [0, 1] {
         rig.disks[usize::from(index)].wipe();
         rig.start(archive(index));

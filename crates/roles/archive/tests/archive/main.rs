@@ -11,7 +11,7 @@ mod root_votes;
 mod script;
 mod stored;
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use keelhaul_archive::{Archive, Settings};
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard, Transaction, Write};
@@ -20,10 +20,9 @@ use keelhaul_protocol::{
     Node, Role,
     archive::{ArchiveMessage, Lookup, LookupResult},
     log::LogIndex,
-    settlement::{BatchNumber, SettlementProgress},
+    settlement::SettlementProgress,
 };
-use keelhaul_snapshot::SnapshotSource;
-use keelhaul_store::SharedStore;
+use keelhaul_store::Store;
 
 use crate::{
     rig::{ARCHIVES, Rig, SHARDS, archive, node},
@@ -91,12 +90,10 @@ fn checkpoints_wait_for_roots_and_then_replace_the_writes() {
     let count = |kind| names.iter().filter(|name| name.starts_with(kind)).count();
     assert!(count("state") == 1 && count("history") > 5, "{names:?}");
     // The writes are kept from the last snapshot but one.
-    let snapshots = SnapshotSource::newest_through;
-    let store: SharedStore = Arc::new(rig.store.clone());
-    let newest = snapshots(&store, rig.position().batch).unwrap().unwrap().batch();
-    let previous = snapshots(&store, BatchNumber(newest.0 - 1)).unwrap().unwrap().log_index;
+    let snapshots = rig.store.list("backup/0/snapshots").unwrap();
+    let (_, previous) = snapshots[snapshots.len() - 2].key.rsplit_once('/').unwrap();
     let oldest_writes = names.iter().find(|name| name.starts_with("writes"));
-    assert_eq!(oldest_writes, Some(&format!("writes-{:020}", previous.0)));
+    assert_eq!(oldest_writes, Some(&format!("writes-{previous}")));
     let mut genesis = rig.script.state(Shard::WHOLE, LogIndex(0));
     assert_eq!(rig.follow(0, &mut genesis, LogIndex(0)), Some(LogIndex(0)), "it says that they are gone");
 }

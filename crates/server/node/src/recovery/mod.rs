@@ -26,10 +26,8 @@ use keelhaul_archive::{Downloaded, download_backup};
 use keelhaul_audit::{LedgerSource, RemoteLedger};
 use keelhaul_base_ledger::http::Client;
 use keelhaul_disk::{Disk, FileDisk, SimulatedDisk};
-use keelhaul_protocol::{NodeId, Role, archive::Position, settlement::BatchNumber};
+use keelhaul_protocol::{NodeId, Role, archive::Position};
 use keelhaul_sequencing::Authorizer;
-use keelhaul_snapshot::SnapshotSource;
-use keelhaul_store::SharedStore;
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -258,7 +256,7 @@ fn carry_out(dir: &Path, plan: &mut Plan, decision: &Decision) -> anyhow::Result
     {
         config.open_store()?.take_over()?;
         let store = config.open_public_store()?;
-        discard_lost_snapshots(&store, decision.end)?;
+        keelhaul_snapshot::remove_after(&*store, decision.end.batch)?;
     }
     let (data, records) = (dir.join("data"), records_dir(dir, decision.generation));
     [&data, &records].into_iter().try_for_each(fs::create_dir_all)?;
@@ -275,13 +273,6 @@ fn carry_out(dir: &Path, plan: &mut Plan, decision: &Decision) -> anyhow::Result
     [data.as_path(), records.as_path(), dir].into_iter().try_for_each(sync_folder)?;
     remove_folder(&dir.join(WORK_FOLDER))?;
     Ok(sync_folder(dir)?)
-}
-
-/// A snapshot can be ahead of the backup, and so be of entries whose places will now be used again.
-fn discard_lost_snapshots(store: &SharedStore, end: Position) -> io::Result<()> {
-    let newest = store.newest_through(end.batch).unwrap_or_default();
-    let is_beyond = newest.is_some_and(|snapshot| snapshot.log_index > end.index);
-    keelhaul_snapshot::remove_after(&**store, BatchNumber(end.batch.0 - u64::from(is_beyond)))
 }
 
 fn move_if_present(from: &Path, to: &Path) -> io::Result<()> {

@@ -4,21 +4,19 @@
 //! it, so the interval grows with the state. Archives do not coordinate. Each asks the store for the last snapshot,
 //! and archive *n* waits *n* + 1 intervals, so that the others write few while the first is up.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
 use keelhaul_disk::Worker;
 use keelhaul_protocol::{NodeId, Report, Time, archive::Position, log::LogIndex, timing::Backoff};
-use keelhaul_snapshot::{self as snapshot, SnapshotSource, Writer};
-use keelhaul_store::{SharedStore, VenueStore};
+use keelhaul_store::{Store, VenueStore};
 
-use super::{SLOW_POLL_PERIOD, layout};
+use super::{
+    SLOW_POLL_PERIOD,
+    snapshot::{Snapshot, SnapshotWriter},
+};
 use crate::{
     files::Files,
-    records::ReadError,
-    storage::{
-        Storage,
-        checkpoint::{Manifest, Section},
-    },
+    storage::{Storage, checkpoint::Manifest},
 };
 
 /// A snapshot is due after one transaction for each this many bytes of the checkpoint.
@@ -27,12 +25,10 @@ const BYTES_PER_TRANSACTION: u64 = 32;
 const INTERVAL_BATCHES: u64 = 4096;
 /// Reads add entries to the log too, and the log is pruned only up to a snapshot. This many take about 50 MB.
 const INTERVAL_ENTRIES: u64 = 1_000_000;
-/// One job copies this many chunks, which is a few megabytes. A node that stops waits for the job under way.
-const CHUNKS_PER_JOB: usize = 32;
 
 /// One checkpoint on its way into the store.
 struct Upload {
-    store: SharedStore,
+    store: VenueStore,
     /// A snapshot from before this entry is of no use: it is damaged, or the archive lacks the blocks that follow it.
     useful_from: LogIndex,
     /// How many intervals this archive lets pass.
@@ -41,77 +37,57 @@ struct Upload {
     /// A real disk keeps the file open, so the upload goes on even if the checkpoint is replaced meanwhile.
     files: Files,
     /// Present once the store has shown that a snapshot is due.
-    writer: Option<Writer>,
-    chunks_done: usize,
+    writer: Option<SnapshotWriter>,
 }
 
 enum Step {
     Unfinished(Box<Upload>),
     /// With the last snapshot that the store has.
     NotDue(Position),
-    Stored(Box<snapshot::Manifest>),
+    Stored(Position),
 }
 
 impl Upload {
+    /// Copies a few megabytes. A node that stops waits for the step under way.
     fn step(mut self: Box<Self>) -> io::Result<Step> {
-        let batch = self.checkpoint.batch.expect("only a checkpoint that follows a batch is uploaded");
         let mut writer = match self.writer.take() {
             Some(writer) => writer,
             None => {
-                let last = layout::if_intact(self.store.newest_through(batch.header.number))?.flatten();
-                if !self.is_due(last.as_ref()) {
-                    return Ok(Step::NotDue(
-                        last.as_ref().map(snapshot::Manifest::position).unwrap_or_default(),
-                    ));
+                let (backup, index) = (self.store.backup(), self.checkpoint.position.index);
+                let newest = Snapshot::list(&*backup)?.into_iter().find(|&taken_at| taken_at <= index);
+                let last = newest.map(|index| Snapshot::get(&*backup, index)).transpose()?.flatten();
+                match SnapshotWriter::new(self.store.clone(), self.checkpoint.clone()) {
+                    Some(writer) if self.is_due(last.as_ref()) => writer,
+                    _ => return Ok(Step::NotDue(last.map(|last| last.position).unwrap_or_default())),
                 }
-                let Position { index, hash, .. } = self.checkpoint.position;
-                Writer::new(snapshot::Manifest::new(batch.header, index, hash, batch.total_bytes))
             }
         };
-        for chunk in self.checkpoint.chunks.iter().skip(self.chunks_done).take(CHUNKS_PER_JOB) {
-            let (checkpoint, files) = (&self.checkpoint, &mut self.files);
-            let read = match chunk.section {
-                Section::Catalog => checkpoint.read(files, chunk).map(snapshot::Chunk::Catalog),
-                Section::Partition(number) => {
-                    checkpoint.read(files, chunk).map(|writes| snapshot::Chunk::Partition(number, writes))
-                }
-                Section::Registry => checkpoint.read(files, chunk).map(snapshot::Chunk::Registry),
-            };
-            match read {
-                Ok(chunk) => writer.push(&*self.store, &chunk)?,
-                Err(ReadError::Damaged(_)) => {
-                    return Err(io::Error::other("the checkpoint is damaged or gone"));
-                }
-                Err(ReadError::Fatal(error)) => return Err(error),
-            }
-            self.chunks_done += 1;
-        }
-        if self.chunks_done == self.checkpoint.chunks.len() {
-            return writer.finish(&*self.store).map(Box::new).map(Step::Stored);
+        if !writer.step(&mut self.files)? {
+            return Ok(Step::Stored(writer.finish(&mut self.files)?.position));
         }
         self.writer = Some(writer);
         Ok(Step::Unfinished(self))
     }
 
-    fn is_due(&self, last: Option<&snapshot::Manifest>) -> bool {
+    fn is_due(&self, last: Option<&Snapshot>) -> bool {
         let (position, before) =
-            (self.checkpoint.position, last.map(snapshot::Manifest::position).unwrap_or_default());
+            (self.checkpoint.position, last.map(|last| last.position).unwrap_or_default());
         let total_bytes = self.checkpoint.batch.map_or(0, |batch| batch.total_bytes);
-        let bytes_since = total_bytes.saturating_sub(last.map_or(0, |last| last.total_bytes));
+        let bytes_since = total_bytes.saturating_sub(last.map_or(0, |last| last.batch.total_bytes));
         let interval_bytes = self.checkpoint.state().end * self.intervals;
         before.index < self.useful_from
             || position.seq.0.saturating_sub(before.seq.0) >= interval_bytes.div_ceil(BYTES_PER_TRANSACTION)
             // The log is pruned only up to a snapshot, so a few huge transactions call for one too.
             || bytes_since >= interval_bytes
             || position.index.0.saturating_sub(before.index.0) >= INTERVAL_ENTRIES * self.intervals
-            || position.batch.0 - before.batch.0 >= INTERVAL_BATCHES * self.intervals
+            || position.batch.0.saturating_sub(before.batch.0) >= INTERVAL_BATCHES * self.intervals
     }
 }
 
 /// Looks at each new checkpoint, and uploads it if a snapshot is due. No failure of the store stops the archive.
 pub(crate) struct SnapshotUploader {
     id: NodeId,
-    store: SharedStore,
+    store: VenueStore,
     worker: Worker<io::Result<Step>>,
     /// The upload under way, between two jobs.
     paused: Option<Box<Upload>>,
@@ -131,7 +107,7 @@ impl SnapshotUploader {
     pub fn new(id: NodeId, store: VenueStore) -> Self {
         Self {
             id,
-            store: Arc::new(store),
+            store,
             worker: Worker::new("snapshots"),
             paused: None,
             considered: LogIndex(0),
@@ -158,11 +134,10 @@ impl SnapshotUploader {
                 self.newest = last;
                 self.backoff.reset();
             }
-            Some(Ok(Step::Stored(manifest))) => {
-                let bytes: u64 = manifest.state.iter().chain(&manifest.registry).map(|part| part.bytes).sum();
-                tracing::info!(batch = manifest.batch().0, bytes, "stored a snapshot");
-                self.newest = manifest.position();
-                self.damaged.take_if(|damaged| *damaged <= manifest.log_index);
+            Some(Ok(Step::Stored(position))) => {
+                tracing::info!(batch = position.batch.0, "stored a snapshot");
+                self.newest = position;
+                self.damaged.take_if(|damaged| *damaged <= position.index);
                 self.stored_count += 1;
                 self.backoff.reset();
             }
@@ -196,7 +171,6 @@ impl SnapshotUploader {
                 checkpoint: newest.clone(),
                 files: Files::new(files.disk.share()),
                 writer: None,
-                chunks_done: 0,
             }));
         }
         if let Some(upload) = self.paused.take() {
