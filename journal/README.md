@@ -91,6 +91,7 @@ If you read only a few, read these, in this order:
 - [Reads and restarts of the base ledger](ledger-reads-and-restarts.md)
 - [What the audit executes, and when the referee does](audit-and-referee.md)
 - [Auditing from snapshots](auditing-from-snapshots.md)
+- [One form for a snapshot, and a referee that never stops](a-referee-that-never-stops.md)
 - [Noticing that the venue was restored from an earlier copy](noticing-a-restored-copy.md)
 
 **Running a cluster**

@@ -18,7 +18,7 @@ from there without executing. So the file does not depend on how the model lies 
 **The referee is lazy.** Following the chain all the time would make verdicts immediate, but costs a further copy of the state
 and a further execution of everything, for an event that should never happen. The price is that the first verdict after its start takes
 a whole audit, which runs at about 34,000 `close` transactions a second on a busy machine: nearly three hours for a day of full entries.
-It now [starts from a snapshot](auditing-from-snapshots.md), which removes that price.
+It then [started from a snapshot](auditing-from-snapshots.md), and now [follows the chain after all](a-referee-that-never-stops.md).
 
 **Fuzzing.** `cargo +nightly fuzz run --sanitizer none audit` feeds the audit raw entries, and raw codec blocks in a sound entry.
 One run of two minutes tried 59,578 inputs and found no crash. Coverage was still growing when it ended.

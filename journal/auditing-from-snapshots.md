@@ -1,5 +1,7 @@
 # Auditing from snapshots
 
+The audit still works like this, but the referee [no longer uses snapshots](a-referee-that-never-stops.md), and the reader described here had a hole.
+
 ## The problem
 
 Anyone must be able to re-execute a batch, but the audit and the referee began at batch 1. A chain of 25,000,000 transactions, which the ledger

@@ -2,7 +2,7 @@
 //!
 //! Only final entries are executed, so a rewrite never has to be undone.
 
-use std::path::Path;
+use std::{fs, io::Write as _, path::Path};
 
 use keelhaul_ledger_format::Watermarks;
 use keelhaul_protocol::{
@@ -106,11 +106,13 @@ impl<'a> Audit<'a> {
 
     /// Starts where [`Self::save`] left off.
     pub fn resume(source: &'a mut dyn LedgerSource, path: &Path) -> Result<Self, Error> {
-        let auditor = state_file::load(path)?;
-        let link = auditor.reader.state.link;
+        let name = path.display();
+        let bytes = fs::read(path).map_err(|error| unchecked(format!("cannot read {name}: {error}")))?;
+        let (auditor, link) = state_file::decode(&bytes)
+            .ok_or_else(|| unchecked(format!("{name} is damaged: remove it to audit from the start")))?;
         let (_, entries) = source.entries(link.height, 1)?;
         if entries.first().map(ledger::Entry::hash) != Some(link.hash) {
-            return Err(Error::Unchecked(format!("{} was saved from another ledger", path.display())));
+            return Err(unchecked(format!("{name} was saved from another ledger")));
         }
         Self::new(source, auditor)
     }
@@ -186,7 +188,12 @@ impl<'a> Audit<'a> {
     /// Writes a file to resume from. Call it straight after a step that ends a batch.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         assert_eq!(self.auditor.first_batch.0, 1, "the file vouches for every batch before it");
-        state_file::store(&self.auditor, path)
+        let bytes = state_file::encode(&self.auditor, self.auditor.serial.state().writes().collect());
+        let draft = path.with_added_extension("new");
+        fs::File::create(&draft)
+            .and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()))
+            .and_then(|()| fs::rename(&draft, path))
+            .map_err(|error| unchecked(format!("cannot write {}: {error}", path.display())))
     }
 
     /// Where the audit stands.

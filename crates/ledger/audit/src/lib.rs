@@ -5,12 +5,13 @@
 //! from a ledger's address, and the [`Referee`] from inside the cluster. All that they share with the
 //! venue's engine is the meaning of a transaction and the shape of the state.
 //!
-//! Neither has to start at the first batch. `seek` places a reader after any batch, and a snapshot gives the state
+//! An audit need not start at the first batch. `seek` places a reader after any batch, and a snapshot gives the state
 //! there, which is believed only if it has the root in that batch's header. [`audit_ranges`] audits the ranges
 //! between snapshots side by side.
 
 mod audit;
 mod auditor;
+mod checkpointer;
 mod error;
 mod gateway_snapshots;
 mod publication;
@@ -18,7 +19,6 @@ mod ranges;
 mod reader;
 mod referee;
 mod seek;
-mod snapshot_seeker;
 mod source;
 mod state_file;
 

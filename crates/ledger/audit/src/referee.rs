@@ -1,24 +1,25 @@
 //! The role that decides challenges.
 //!
-//! The referee trusts nothing but the ledger and keeps nothing but memory. It reads challenges from the notice
-//! board, and takes them in turn. It re-executes the final chain as far as the challenged batch, from a snapshot
-//! if the store has a true one, and posts its verdict on the board. While nobody challenges, it executes nothing.
+//! The referee trusts nothing but the ledger and its own execution. It verifies every batch as that becomes final,
+//! whether or not anybody asks. So a challenge costs it no work, and none can keep another waiting: it reads them from
+//! the notice board, and posts there what it has already found.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use keelhaul_clearing::TooOld;
+use keelhaul_disk::Disk;
 use keelhaul_ledger_format::{Notice, Verdict};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
     keys::HaltKeys,
-    ledger::{self, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response},
+    ledger::{
+        self, EntryRef, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response,
+    },
     settlement::BatchNumber,
     timing::CatchUp,
 };
 
-use keelhaul_store::SharedStore;
-
-use crate::{auditor::Auditor, snapshot_seeker::SnapshotSeeker};
+use crate::{InvalidBatch, auditor::Auditor, checkpointer::Checkpointer};
 
 /// A few milliseconds of work, at tens of microseconds for a rule.
 const TRANSACTIONS_PER_SLICE: usize = 128;
@@ -30,42 +31,36 @@ pub struct Referee {
     ledger_contact: CatchUp<()>,
     head: Option<Head>,
     notes_read: u64,
-    /// The batches with a challenge and no verdict. The first is being worked on. They are taken in the order
-    /// of their challenges, so that a flood of later ones cannot keep one waiting.
-    open: VecDeque<BatchNumber>,
+    /// The batches with a challenge and no verdict.
+    open: BTreeSet<BatchNumber>,
     /// The batches with a verdict. The board bounds both.
     decided: BTreeSet<BatchNumber>,
     upheld: u64,
     auditor: Auditor,
-    /// If the auditor started from a snapshot, the last batch that it is sure to be able to reach.
-    reach: Option<BatchNumber>,
-    seeker: Option<SnapshotSeeker>,
-    snapshots_used: u64,
+    checkpointer: Checkpointer,
+    /// The entry that the ledger must be seen to have, before an auditor from the disk is believed.
+    unconfirmed: Option<EntryRef>,
     /// At most one page of final entries.
     page: VecDeque<ledger::Entry>,
 }
 
 impl Referee {
-    /// A referee that has read nothing yet. Without a store, it starts from the first batch.
-    pub fn new(
-        id: NodeId,
-        topology: &Topology,
-        halt_keys: impl Into<HaltKeys>,
-        store: Option<SharedStore>,
-    ) -> Self {
+    /// A referee that goes on from the checkpoint on its disk, or else from the first batch.
+    pub fn new(id: NodeId, topology: &Topology, halt_keys: impl Into<HaltKeys>, disk: Box<dyn Disk>) -> Self {
+        let mut checkpointer = Checkpointer::new(disk);
+        let (auditor, unconfirmed) = checkpointer.load().unzip();
         Self {
             halt_keys: halt_keys.into(),
             ledger: ReplicaClient::new(id, Role::Ledger, topology),
             ledger_contact: CatchUp::default(),
             head: None,
             notes_read: 0,
-            open: VecDeque::new(),
+            open: BTreeSet::new(),
             decided: BTreeSet::new(),
             upheld: 0,
-            auditor: Auditor::genesis(),
-            reach: None,
-            seeker: store.map(|store| SnapshotSeeker::new(id, topology, store)),
-            snapshots_used: 0,
+            auditor: auditor.unwrap_or_else(Auditor::genesis),
+            checkpointer,
+            unconfirmed,
             page: VecDeque::new(),
         }
     }
@@ -75,6 +70,7 @@ impl Referee {
         let before = (self.notes_read, self.page.len(), self.head.as_ref().map(|head| head.notes));
         match reply {
             Reply::Notes(notes) => notes.iter().for_each(|note| self.read_note(note)),
+            Reply::Entries(entries) if self.unconfirmed.is_some() => self.confirm(entries.first()),
             Reply::Entries(entries) if entries.first().is_some_and(|first| self.wants(first)) => {
                 self.page
                     .extend(entries.into_iter().take_while(|entry| entry.height <= head.finalized.height));
@@ -87,6 +83,14 @@ impl Referee {
         before != (self.notes_read, self.page.len(), self.head.as_ref().map(|head| head.notes))
     }
 
+    fn confirm(&mut self, entry: Option<&ledger::Entry>) {
+        if self.unconfirmed.take().map(|last_read| last_read.hash) != entry.map(ledger::Entry::hash) {
+            tracing::warn!("its checkpoint is of another ledger: verifying from the first batch");
+            self.auditor = Auditor::genesis();
+            self.checkpointer.forget();
+        }
+    }
+
     fn wants(&self, entry: &ledger::Entry) -> bool {
         self.page.is_empty() && self.auditor.follows(entry)
     }
@@ -97,11 +101,8 @@ impl Referee {
         }
         self.notes_read = note.number;
         match Notice::read(note) {
-            Some(Notice::Challenge(batch))
-                if !self.decided.contains(&batch) && !self.open.contains(&batch) =>
-            {
+            Some(Notice::Challenge(batch)) if !self.decided.contains(&batch) && self.open.insert(batch) => {
                 tracing::info!(batch = batch.0, note = note.number, "a batch was challenged");
-                self.open.push_back(batch);
             }
             Some(Notice::Verdict(verdict)) => {
                 tracing::info!(
@@ -110,7 +111,7 @@ impl Referee {
                     verdict.reason,
                     "a challenge was decided"
                 );
-                self.open.retain(|&batch| batch != verdict.batch);
+                self.open.remove(&verdict.batch);
                 self.decided.insert(verdict.batch);
                 self.upheld += u64::from(verdict.wrong.is_some());
             }
@@ -129,111 +130,59 @@ impl Referee {
         is_behind && !reader.is_stopped()
     }
 
-    /// Whether the auditor has checked a batch, or will come to it.
-    fn covers(&self, batch: BatchNumber) -> bool {
-        // There is no batch 0, and so nothing to go back for.
-        (batch >= self.auditor.first_batch || batch.0 == 0) && self.reach.is_none_or(|reach| batch <= reach)
-    }
-
-    fn replace_auditor(&mut self, auditor: Auditor, reach: Option<BatchNumber>) {
-        self.auditor = auditor;
-        self.reach = reach;
-        self.page.clear();
-    }
-
-    /// The challenged batch that calls for more execution, if one does.
-    fn target(&self) -> Option<BatchNumber> {
-        let &batch = self.open.front()?;
-        (!self.has_verified(batch) && !self.has_unread_notes()).then_some(batch)
-    }
-
-    fn has_verified(&self, batch: BatchNumber) -> bool {
-        batch.0 == 0 || (self.auditor.first_batch..=self.auditor.verified.batch).contains(&batch)
-    }
-
-    /// Puts the auditor where it gets to the target soonest, and says when to look again.
-    fn position_auditor(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        let (Some(target), Some(head)) = (self.target(), self.head.clone()) else {
-            if self.open.is_empty() {
-                self.seeker.iter_mut().for_each(SnapshotSeeker::cancel);
-            }
-            return Ok(Time::MAX);
-        };
-        if !self.covers(target) {
-            self.replace_auditor(Auditor::genesis(), None);
-        }
-        // A snapshot must not carry the auditor past a fault that already decides the challenge.
-        let is_decided = self.auditor.invalid().is_some_and(|invalid| invalid.batch <= target);
-        let (Some(seeker), false) = (&mut self.seeker, is_decided) else { return Ok(Time::MAX) };
-        let (auditor, wake) = seeker.advance(target, self.auditor.verified.batch, &head, io)?;
-        if let Some(auditor) = auditor {
-            tracing::info!(
-                batch = target.0,
-                snapshot = auditor.verified.batch.0,
-                "checking a challenge from a snapshot"
-            );
-            self.snapshots_used += 1;
-            self.replace_auditor(auditor, Some(target));
-        }
-        Ok(wake)
-    }
-
-    /// If the first challenge must wait for its batch to become final, lets one go ahead that need not.
-    fn yield_turn(&mut self) {
-        let Some(&waiting) = self.open.front() else { return };
-        if let Some(place) = self.open.iter().position(|&batch| batch < waiting && !self.covers(batch)) {
-            self.open.swap(0, place);
-        }
-    }
-
-    /// Re-executes a slice, if a challenge calls for it. Says whether there is more at hand.
+    /// Re-executes a slice, and says whether there is more at hand.
     fn execute(&mut self) -> Result<bool, TooOld> {
-        let Some(target) = self.target() else { return Ok(false) };
+        if self.checkpointer.step(&self.auditor) {
+            return Ok(true);
+        }
         for _ in 0..TRANSACTIONS_PER_SLICE {
-            if self.has_verified(target) {
-                return Ok(false);
-            }
-            if self.auditor.step()?.is_none() {
-                let is_stopped = self.auditor.reader.is_stopped();
-                let Some(entry) = self.page.pop_front_if(|_| !is_stopped) else { return Ok(false) };
-                self.auditor.reader.take(&entry);
-                break;
+            match self.auditor.step()? {
+                Some(executed) if executed.ends_batch => {
+                    self.checkpointer.begin_if_due(&self.auditor);
+                    break;
+                }
+                Some(_) => {}
+                None => {
+                    let is_stopped = self.auditor.reader.is_stopped();
+                    let Some(entry) = self.page.pop_front_if(|_| !is_stopped) else { return Ok(false) };
+                    self.auditor.reader.take(&entry);
+                    break;
+                }
             }
         }
         Ok(true)
     }
 
-    /// The verdict on the first challenge that can be decided by now.
+    /// The first wrong batch, once no earlier one can turn out to be wrong.
+    ///
+    /// A bad header does not wait for the bodies before it, once all that is final is read.
+    fn first_wrong(&self, is_executing: bool) -> Option<InvalidBatch> {
+        self.auditor.invalid().filter(|_| !is_executing && !self.has_unread_entries())
+    }
+
+    /// A verdict that can be given by now. One that halts the venue goes first, and then the newest batch's.
     fn decide(&self, is_executing: bool) -> Option<Verdict> {
-        if let Some(&batch) = self.open.iter().find(|&&batch| self.has_verified(batch)) {
-            let mut reason = "re-execution gives the results and the state root in its header".to_owned();
-            if self.auditor.first_batch.0 > 1 {
-                reason += &format!(", starting from the root of batch {}", self.auditor.first_batch.0 - 1);
-            }
-            return Some(Verdict { batch, wrong: None, reason, halt: None });
+        if let Some(invalid) = self.first_wrong(is_executing)
+            && let Some(&batch) = self.open.range(invalid.batch..).next()
+        {
+            let halt = Some(self.halt_keys.sign(invalid.batch));
+            return Some(Verdict { batch, wrong: Some(invalid.batch), reason: invalid.to_string(), halt });
         }
-        // A bad header is upheld without waiting for the bodies before it, once all that is final is read.
-        if is_executing || self.has_unread_entries() {
-            return None;
-        }
-        let invalid = self.auditor.invalid()?;
-        let &batch = self.open.iter().find(|&&batch| batch >= invalid.batch)?;
-        Some(Verdict {
-            batch,
-            wrong: Some(invalid.batch),
-            reason: invalid.to_string(),
-            halt: Some(self.halt_keys.sign(invalid.batch)),
-        })
+        let &batch = self.open.range(..=self.auditor.verified.batch).next_back()?;
+        let reason = "re-execution gives the results and the state root in its header".to_owned();
+        Some(Verdict { batch, wrong: None, reason, halt: None })
     }
 
     fn next_request(&self, is_executing: bool) -> Request {
-        if self.has_unread_notes() {
+        if let Some(last_read) = self.unconfirmed {
+            Request::Entries { from: last_read.height, limit: 1, pending: false }
+        } else if self.page.is_empty() && self.has_unread_entries() {
+            let from = self.auditor.reader.state.link.height.next();
+            Request::Entries { from, limit: PAGE_ENTRIES_MAX, pending: false }
+        } else if self.has_unread_notes() {
             Request::Notes { from: self.notes_read + 1, limit: PAGE_NOTES_MAX }
         } else if let Some(verdict) = self.decide(is_executing) {
             Request::Post { body: Notice::Verdict(verdict).encode(), stamp: 0 }
-        } else if !self.open.is_empty() && self.page.is_empty() && self.has_unread_entries() {
-            let from = self.auditor.reader.state.link.height.next();
-            Request::Entries { from, limit: PAGE_ENTRIES_MAX, pending: false }
         } else {
             Request::Head
         }
@@ -244,9 +193,6 @@ impl Node for Referee {
     fn receive(&mut self, _from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         if let Message::Ledger(LedgerMessage::Response { id, response }) = message {
             self.ledger_contact.hear((), io.now());
-            if let Some(seeker) = &mut self.seeker {
-                seeker.receive(id, &response);
-            }
             let brought_news = self.learn(response);
             self.ledger.on_response(id, brought_news);
         }
@@ -254,27 +200,36 @@ impl Node for Referee {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        let wake = self.position_auditor(io)?;
-        let is_waiting = self.seeker.as_ref().is_some_and(|seeker| seeker.is_worth_waiting_for(io.now()));
-        // A verdict on a bad header must wait for the bodies before it, so waiting counts as executing.
-        let is_executing = is_waiting || self.execute()?;
-        if !is_executing && self.target().is_some() && !self.has_unread_entries() {
-            self.yield_turn();
-        }
+        let is_executing = match self.execute() {
+            Err(too_old) if self.open.last() > Some(&self.auditor.verified.batch) => {
+                return Err(too_old.into());
+            }
+            // What lies before a level that this release does not know can still be decided.
+            outcome => outcome.unwrap_or(false),
+        };
         let now = io.now();
         self.ledger_contact.review(now, |()| true);
         if self.ledger.is_idle(now) && self.ledger.is_poll_due(now) {
             let request = self.next_request(is_executing);
             self.ledger.send(io, |id| Message::Ledger(LedgerMessage::Request { id, request }));
         }
-        Ok(if is_executing && !is_waiting { now } else { wake.min(self.ledger.next_wake(now)) })
+        Ok(if is_executing { now } else { self.ledger.next_wake(now) })
     }
 
     fn report(&self) -> Report {
         Report::healthy()
             .not_ready_if(!self.ledger_contact.is_current(), "the base ledger does not answer it")
             .gauge("challenges_open", "Challenges that wait for a verdict.", self.open.len())
-            .counter("snapshots_used_total", "Times that it started from a snapshot.", self.snapshots_used)
+            .counter(
+                "referee_checkpoints_total",
+                "Times that it saved what it has verified.",
+                self.checkpointer.saved_count,
+            )
+            .gauge(
+                "wrong_batch",
+                "A batch that it has found to be wrong, or 0.",
+                self.auditor.invalid().map_or(0, |it| it.batch.0),
+            )
             .counter("verdicts_total", "Challenges decided.", self.decided.len())
             .counter("challenges_upheld_total", "Challenges that showed a wrong state root.", self.upheld)
             .gauge(

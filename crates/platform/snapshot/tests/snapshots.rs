@@ -2,11 +2,12 @@
 
 use std::{io::ErrorKind, sync::Arc};
 
-use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Write};
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard, Write};
 use keelhaul_protocol::settlement::{BatchNumber, Header};
 use keelhaul_snapshot::{Chunk, Manifest, SnapshotSource, Writer, read_state, remove_after};
-use keelhaul_state::Serial;
+use keelhaul_state::{Serial, State};
 use keelhaul_store::{MemoryStore, SharedStore};
+use proptest::prelude::*;
 
 fn write(store: &SharedStore, batch: u64, chunks: &[Chunk]) -> Manifest {
     let header = Header {
@@ -89,6 +90,91 @@ fn a_changed_bit_gives_an_error_or_another_root_or_the_same_state() {
                 forged.root() != root || forged.state().writes().eq(writes.iter()),
                 "the root misses bit {bit}"
             );
+        }
+    }
+}
+
+fn read_back(writes: &[Write]) -> std::io::Result<State> {
+    let store = empty_store();
+    // Where the chunks end makes no difference.
+    let chunks: Vec<_> = writes.chunks(50).map(|writes| Chunk::Catalog(writes.iter().collect())).collect();
+    read_state(&store, &write(&store, 1, &chunks))
+}
+
+/// A fifth balance goes into a table in which that amount marks a vacant place, so the root did not show it.
+#[test]
+fn a_balance_that_looks_like_a_vacant_place_is_refused() {
+    let balance = |asset, amount| Write::Balance { account: AccountId::FEES, asset: AssetId(asset), amount };
+    let mut state = State::genesis(Shard::WHOLE);
+    (1..=12).for_each(|asset| state.apply(&balance(asset, Amount(5))));
+    let writes: Vec<_> = state.writes().collect();
+    read_back(&writes).unwrap();
+    for asset in 1..=40 {
+        let forged = [&writes[..], &[balance(asset, Amount(u64::MAX)), balance(asset, Amount(5))]].concat();
+        assert!(read_back(&forged[..forged.len() - 1]).is_err() && read_back(&forged).is_err());
+    }
+}
+
+#[test]
+fn parts_that_are_repeated_or_out_of_order_are_refused() {
+    let (store, serial) = (empty_store(), random_state(3));
+    let (catalog, all) = (serial.state().catalog_writes().count(), Vec::from_iter(serial.state().writes()));
+    let part = |writes: &[Write]| write(&store, 1, &[Chunk::Catalog(writes.iter().collect())]).state[0];
+    let (first, second, mut manifest) = (part(&all[..catalog]), part(&all[catalog..]), write(&store, 1, &[]));
+    for (parts, is_taken) in
+        [(vec![first, second], true), (vec![second, first], false), (vec![first, second, second], false)]
+    {
+        manifest.state = parts;
+        assert_eq!(read_state(&store, &manifest).is_ok(), is_taken);
+    }
+}
+
+/// Changes a snapshot's writes as a forger would, by the first number, at the places that the others choose.
+fn forge(writes: &mut Vec<Write>, (kind, one, other): (u8, usize, usize)) {
+    let (one, other) = (one % writes.len(), other % writes.len());
+    let amount = Amount([0, 1, Amount::MAX.0, Amount::MAX.0 + 1, u64::MAX][other % 5]);
+    match (kind, writes[one].clone()) {
+        (0, _) => writes.swap(one, other),
+        (1, write) => writes.insert(other, write),
+        (2, _) => drop(writes.remove(one)),
+        (3, Write::Balance { account, asset, .. }) => {
+            writes.insert(one, Write::Balance { account, asset, amount })
+        }
+        (_, Write::Balance { account, .. }) => {
+            writes.insert(one + 1, Write::Balance { account, asset: AssetId(other as u32 % 16), amount });
+        }
+        (_, Write::Authority { account, broker, record: Some(mut record) }) => {
+            record.last_used.1 = amount;
+            writes[one] = Write::Authority { account, broker, record: Some(record) };
+        }
+        (_, Write::Asset { asset, mut record }) => {
+            record.listing.symbol.0 = format!("{}{}", record.listing.symbol.0, "X".repeat(256)).into();
+            writes[one] = Write::Asset { asset, record };
+        }
+        _ => {}
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(400))]
+    #[test]
+    fn the_same_root_means_the_same_snapshot_and_the_same_future(
+        seed in 0..20u64,
+        changes in prop::collection::vec((0..6u8, any::<usize>(), any::<usize>()), 0..3),
+    ) {
+        let transactions = keelhaul_workload::conflict::random(seed, 600);
+        let (past, future) = transactions.split_at(transactions.len() - 200);
+        let mut honest = Serial::new();
+        honest.execute_all(past);
+        let mut writes: Vec<_> = honest.state().writes().collect();
+        changes.iter().for_each(|&change| forge(&mut writes, change));
+        let is_true = honest.state().writes().eq(writes.iter().cloned());
+        let mut taken = read_back(&writes).map(Serial::resume).ok();
+        let believed = taken.as_mut().and_then(|it| (it.root() == honest.root()).then_some(it));
+        prop_assert_eq!(believed.is_some(), is_true);
+        if let Some(believed) = believed {
+            prop_assert_eq!(believed.execute_all(future), honest.execute_all(future));
+            prop_assert_eq!(believed.root(), honest.root());
         }
     }
 }

@@ -5,10 +5,7 @@ use std::{
     collections::BTreeMap,
     io::ErrorKind,
     rc::Rc,
-    sync::{
-        Arc,
-        mpsc::{self, Receiver},
-    },
+    sync::mpsc::{self, Receiver},
 };
 
 use keelhaul_archive::{Archive, Destination};
@@ -55,7 +52,7 @@ const COVERAGE_METRICS: [(Role, &str, &str); 21] = [
     (Role::Archive, "backup_checks_total", "checks of the backup"),
     (Role::Archive, "refills_total", "refills from the store"),
     (Role::Archive, "snapshots_total", "snapshots stored"),
-    (Role::Referee, "snapshots_used_total", "verdicts from a snapshot"),
+    (Role::Referee, "referee_checkpoints_total", "checkpoints of the referee"),
     (Role::Poster, "appends_rejected_total", "appends rejected"),
     (Role::Ledger, "rewrites_total", "rewrites"),
     (Role::Referee, "verdicts_total", "verdicts"),
@@ -121,7 +118,6 @@ impl Cluster {
 
     fn try_start(&mut self, id: NodeId) -> Result<(), Fatal> {
         let disk = Box::new(self.drive(id).clone());
-        let store = Arc::new(self.store.clone());
         let Self { world, scenario, .. } = self;
         let topology = &scenario.topology;
         match id.role {
@@ -148,7 +144,7 @@ impl Cluster {
                 world.start(id, Poster::new(id, topology).with_segment_bytes(scenario.poster_segment_bytes));
             }
             Role::Ledger => world.start(id, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
-            Role::Referee => world.start(id, Referee::new(id, topology, HALT_KEY, Some(store))),
+            Role::Referee => world.start(id, Referee::new(id, topology, HALT_KEY, disk)),
         }
         Ok(())
     }

@@ -118,7 +118,10 @@ fn stage_with_referee(history: History, chain: Chain) -> Stage {
 
 fn start_referee(stage: &mut Stage) {
     let id = node(Role::Referee, 0);
-    stage.world.start(id, Referee::new(id, &stage.topology, HALT_KEY, None));
+    stage.world.start(
+        id,
+        Referee::new(id, &stage.topology, HALT_KEY, Box::new(keelhaul_disk::SimulatedDisk::new())),
+    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod faults;
 mod forgeries;
 mod reading;
+mod referee;
 mod snapshots;
 mod stage;
 

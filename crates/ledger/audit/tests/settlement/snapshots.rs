@@ -1,28 +1,24 @@
-//! Audits and verdicts that start from a snapshot come to the same as those that start from the first batch.
+//! Audits that start from a snapshot come to the same as those that start from the first batch.
 
 use std::{cell::Cell, iter::repeat, num::NonZeroUsize, rc::Rc, sync::Arc};
 
 use keelhaul_audit::{
-    Audit, Defect, Error, InvalidBatch, LedgerSource, Referee, Summary, audit_ranges, confirm_published,
+    Audit, Defect, Error, InvalidBatch, LedgerSource, Summary, audit_ranges, confirm_published,
 };
 use keelhaul_base_ledger::Chain;
-use keelhaul_clearing::{Date, Write};
-use keelhaul_ledger_format::Notice;
+use keelhaul_clearing::{Date, Shard, Write};
 use keelhaul_protocol::{
-    Role,
-    ledger::{Author, Request, Response, Rewrite},
+    ledger::{Request, Response, Rewrite},
     settlement::{BatchNumber, Header},
 };
-use keelhaul_sim_world::NetworkConditions;
 use keelhaul_snapshot::{Chunk, Manifest, Writer};
-use keelhaul_state::Serial;
-use keelhaul_store::{Condition, MemoryStore, SharedStore};
+use keelhaul_state::{Serial, State};
+use keelhaul_store::{MemoryStore, SharedStore};
 
 use crate::{
     audit,
     faults::bulky_traffic,
-    forgeries::challenge,
-    stage::{History, SLOT, Stage, node},
+    stage::{History, SLOT, Stage},
     traffic,
 };
 
@@ -50,7 +46,9 @@ pub fn store_of(history: &History, batches: impl IntoIterator<Item = usize>) -> 
 
 /// Stores a snapshot that is well formed, and claims the true header, but holds another state.
 fn add_false_snapshot(store: &SharedStore, history: &History, batch: usize) {
-    write_snapshot(store, history.headers[batch - 1], [Write::Date(Date(9))].into_iter());
+    let mut state = State::genesis(Shard::WHOLE);
+    state.apply(&Write::Date(Date(9)));
+    write_snapshot(store, history.headers[batch - 1], state.writes());
 }
 
 fn in_ranges(chain: &Chain, store: &SharedStore) -> Result<(Summary, Option<InvalidBatch>), Error> {
@@ -83,7 +81,7 @@ fn check_batch(
 }
 
 /// Has a real poster carry a history to the ledger, through some rewrites.
-fn settle(history: History, segment_bytes: u64) -> Stage {
+pub fn settle(history: History, segment_bytes: u64) -> Stage {
     let mut stage = Stage::new(1, Rc::new(history));
     stage.segment_bytes = Some(segment_bytes);
     stage.start_poster(0);
@@ -161,7 +159,7 @@ fn a_false_or_damaged_snapshot_is_refused() {
 }
 
 /// A history whose batch 25 has a wrong hash of its results.
-fn dishonest() -> History {
+pub fn dishonest() -> History {
     let mut history = History::new(traffic(12, 4000), repeat(100));
     history.headers[24].results_hash[0] ^= 1;
     for index in 25..history.headers.len() {
@@ -189,63 +187,4 @@ fn a_wrong_batch_is_found_from_a_snapshot_and_in_ranges() {
         matches!(check_batch(&mut *stage.chain(), &store, 27), Err(Error::Wrong(found)) if found == invalid)
     );
     assert_eq!(in_ranges(&stage.chain(), &store).unwrap().1, Some(invalid));
-}
-
-/// Starts a referee on a lossy network, with the poster gone so that no verdict halts anything.
-fn start_referee(stage: &mut Stage, store: SharedStore) {
-    let id = node(Role::Referee, 0);
-    stage.world.kill(node(Role::Poster, 0));
-    stage.world.start(id, Referee::new(id, &stage.topology, crate::forgeries::HALT_KEY, Some(store)));
-    stage.world.set_network_conditions(NetworkConditions::LOSSY);
-    // Execution takes no time in this world. Slow turns give the search for a snapshot its real advantage.
-    stage.world.set_slow(id, Some(SLOT / 60));
-}
-
-/// A chain on which batch 1 takes the referee minutes.
-fn long_stage() -> Stage {
-    let transactions = [vec![traffic(1, 1).remove(0); 60_000], traffic(13, 3000)].concat();
-    let mut history = History::new(transactions, [60_000].into_iter().chain(repeat(100)));
-    history.headers.last_mut().unwrap().root[0] ^= 1;
-    settle(history, 9000)
-}
-
-#[test]
-fn the_referee_starts_from_the_newest_true_snapshot_for_each_challenge() {
-    let mut stage = long_stage();
-    let store = store_of(&stage.history, [5, 10, 20]);
-    add_false_snapshot(&store, &stage.history, 25);
-    start_referee(&mut stage, store);
-    for (batch, snapshot) in [(27, 20), (7, 5), (15, 10)] {
-        let verdict = challenge(&mut stage, batch);
-        assert!(
-            verdict.wrong.is_none() && verdict.reason.ends_with(&format!("batch {snapshot}")),
-            "{verdict:?}"
-        );
-    }
-    assert_eq!(challenge(&mut stage, 31).wrong, Some(BatchNumber(31)));
-}
-
-#[test]
-fn a_challenge_that_must_wait_holds_up_no_other() {
-    let mut stage = settle(History::new(traffic(14, 3000), repeat(100)), 9000);
-    let store = store_of(&stage.history, [10, 20]);
-    start_referee(&mut stage, store);
-    for batch in [0, 1000, u64::MAX] {
-        stage.chain().post(Author::Public, Notice::Challenge(BatchNumber(batch)).encode(), 0).unwrap();
-    }
-    stage.run_for(SLOT * 5);
-    assert_eq!([3, 29, 12].map(|batch| challenge(&mut stage, batch).wrong), [None; 3]);
-    assert_eq!(stage.chain().verdict(BatchNumber(1000)).unwrap(), None);
-}
-
-#[test]
-fn a_venue_cannot_escape_a_verdict_by_what_it_does_to_the_store() {
-    for condition in [Condition::Healthy, Condition::Away] {
-        let (mut stage, memory) = (settle(dishonest(), 9000), MemoryStore::default());
-        let store: SharedStore = Arc::new(memory.clone());
-        (1..40).for_each(|batch| add_false_snapshot(&store, &stage.history, batch));
-        memory.set_condition(condition);
-        start_referee(&mut stage, store);
-        assert_eq!([24, 25].map(|batch| challenge(&mut stage, batch).wrong), [None, Some(BatchNumber(25))]);
-    }
 }

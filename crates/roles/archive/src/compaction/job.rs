@@ -212,7 +212,13 @@ impl Part {
         [None].into_iter().chain(Shard::WHOLE.partitions().map(Some)).map(move |partition| {
             let section = partition.map_or(Section::Catalog, Section::Partition);
             let old = std::iter::from_fn(|| chunks.next_if(|chunk| chunk.section == section)).collect();
-            Self { partition, old, new: VecDeque::new(), state: None, unwritten: AccountId(0) }
+            let mut part =
+                Self { partition, old, new: VecDeque::new(), state: None, unwritten: AccountId(0) };
+            // A snapshot has one form, which lists what the state holds from the start even if nothing touched it.
+            if part.old.is_empty() && partition.is_none_or(|number| number == AccountId::FEES.partition()) {
+                part.apply(&Packed::default());
+            }
+            part
         })
     }
 

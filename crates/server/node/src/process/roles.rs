@@ -18,9 +18,9 @@ use super::Process;
 pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let Process { config, data, .. } = process;
     let (id, topology) = (config.name, config.topology());
-    let shared_store = Some(config.open_public_store()?);
     match id.role {
         Role::Gateway => {
+            let shared_store = Some(config.open_public_store()?);
             let (host, keys) =
                 GatewayNode::new(Gateway::new(id, &topology, config.settings()?, config.keys()?));
             process.host(move || Ok(host), |handle| keelhaul_api_server::router(handle, keys, shared_store))
@@ -50,8 +50,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),
         Role::Referee => {
-            let halt_keys = process.watcher.halt_keys()?;
-            process.host(move || Ok(Referee::new(id, &topology, halt_keys, shared_store)), no_api)
+            let (halt_keys, disk) = (process.watcher.halt_keys()?, data.disk()?);
+            process.host(move || Ok(Referee::new(id, &topology, halt_keys, disk)), no_api)
         }
     }
 }

@@ -1,0 +1,105 @@
+//! The referee verifies the chain unasked, so that neither other challenges nor a restart keep a verdict waiting.
+
+use std::{iter::repeat, time::Duration};
+
+use keelhaul_audit::{LedgerSource, Referee};
+use keelhaul_disk::SimulatedDisk;
+use keelhaul_ledger_format::Notice;
+use keelhaul_protocol::{Role, ledger::Author, settlement::BatchNumber};
+use keelhaul_sim_world::NetworkConditions;
+
+use crate::{
+    forgeries::{HALT_KEY, challenge},
+    snapshots::{dishonest, settle},
+    stage::{History, SLOT, Stage, node},
+    traffic,
+};
+
+/// Starts a referee on a lossy network, with the poster gone so that no verdict halts anything.
+fn start_referee(stage: &mut Stage, disk: &SimulatedDisk) {
+    let id = node(Role::Referee, 0);
+    stage.world.kill(node(Role::Poster, 0));
+    stage.world.start(id, Referee::new(id, &stage.topology, HALT_KEY, Box::new(disk.clone())));
+    stage.world.set_network_conditions(NetworkConditions::LOSSY);
+    // Execution takes no time in this world, unless turns are slow.
+    stage.world.set_slow(id, Some(SLOT / 60));
+}
+
+/// A chain on which batch 1 takes the referee minutes, and the last batch is wrong. The referee has had its time.
+fn verified_stage(disk: &SimulatedDisk) -> (Stage, u64) {
+    let transactions = [vec![traffic(1, 1).remove(0); 60_000], traffic(13, 5000)].concat();
+    let mut history = History::new(transactions, [60_000].into_iter().chain(repeat(100)));
+    history.headers.last_mut().unwrap().root[0] ^= 1;
+    let last = history.headers.len() as u64;
+    let mut stage = settle(history, 9000);
+    start_referee(&mut stage, disk);
+    stage.run_for(SLOT * 15);
+    (stage, last)
+}
+
+fn post_challenges(stage: &Stage, batches: impl IntoIterator<Item = u64>) {
+    for batch in batches {
+        let body = Notice::Challenge(BatchNumber(batch)).encode();
+        // A busy board asks for some work.
+        assert!((0..1 << 20).any(|stamp| stage.chain().post(Author::Public, body.clone(), stamp).is_ok()));
+    }
+}
+
+fn time_to_uphold(stage: &mut Stage, batch: u64) -> Duration {
+    let began = stage.world.now();
+    assert_eq!(challenge(stage, batch).wrong, Some(BatchNumber(batch)));
+    stage.world.now() - began
+}
+
+#[test]
+fn a_flood_of_old_challenges_delays_no_verdict() {
+    let (mut stage, wrong) = verified_stage(&SimulatedDisk::new());
+    // The board takes only so many in a slot, so they gather while the referee is paused.
+    stage.world.set_paused(node(Role::Referee, 0), true);
+    for batches in [21..=40, 1..=20] {
+        post_challenges(&stage, batches.rev());
+        stage.run_for(SLOT);
+    }
+    stage.world.set_paused(node(Role::Referee, 0), false);
+    assert!(time_to_uphold(&mut stage, wrong) < SLOT / 2);
+    stage.run_for(SLOT * 10);
+    assert!(
+        (1..=40).all(|batch| stage.chain().verdict(BatchNumber(batch)).unwrap().unwrap().wrong.is_none())
+    );
+}
+
+#[test]
+fn a_restart_goes_on_from_the_checkpoint_unless_that_is_damaged() {
+    for is_damaged in [false, true] {
+        let disk = SimulatedDisk::new();
+        let (mut stage, wrong) = verified_stage(&disk);
+        disk.lose_power(1);
+        if is_damaged {
+            disk.flip_bit(1);
+        }
+        start_referee(&mut stage, &disk);
+        assert_eq!(time_to_uphold(&mut stage, wrong) > SLOT * 5, is_damaged);
+        assert_eq!(challenge(&mut stage, 7).wrong, None);
+    }
+}
+
+#[test]
+fn a_checkpoint_of_another_ledger_neither_clears_a_batch_nor_condemns_one() {
+    let disk = SimulatedDisk::new();
+    verified_stage(&disk);
+    let mut stage = settle(dishonest(), 9000);
+    start_referee(&mut stage, &disk);
+    assert_eq!([25, 24].map(|batch| challenge(&mut stage, batch).wrong), [Some(BatchNumber(25)), None]);
+}
+
+#[test]
+fn a_challenge_that_must_wait_holds_up_no_other_and_nor_does_a_full_disk() {
+    let (mut stage, disk) =
+        (settle(History::new(traffic(14, 3000), repeat(100)), 9000), SimulatedDisk::new());
+    disk.set_full(true);
+    start_referee(&mut stage, &disk);
+    post_challenges(&stage, [0, 1000, u64::MAX]);
+    stage.run_for(SLOT * 5);
+    assert_eq!([3, 29, 12].map(|batch| challenge(&mut stage, batch).wrong), [None; 3]);
+    assert_eq!(stage.chain().verdict(BatchNumber(1000)).unwrap(), None);
+}
