@@ -1,26 +1,34 @@
-// Which brokers use most of each shared resource. The venue sees all of them, and a broker only itself.
+// Which brokers use most of each shared resource. Each gateway's metrics name its three heaviest.
 
-import { brief, byId, bytes, duration, html, percent, update } from "./page.js";
+import { brief, byId, bytes, html, percent, update } from "./page.js";
 import { bar } from "./panels.js";
 
 const BROKERS_SHOWN = 4;
 
-// For each resource: its field in the status, its heading, the least that is worth showing, and how to write it.
+// For each resource: its metric, its heading, the least that is worth showing, and how to write it.
 const RESOURCES = [
-  ["execution", "Execution time", 0.0001, percent],
-  ["overrun_seconds", "Kept others waiting", 0.001, (seconds) => duration(seconds * 1000)],
-  ["backlog_bytes", "Backlog", 1, bytes],
-  ["new_entries", "New balances", 1, (count) => brief(Math.round(count))],
-  ["refusals", "Refused a second", 0.1, brief],
+  ["broker_execution_ratio", "Execution time", 0.0001, percent],
+  ["broker_backlog_bytes", "Backlog", 1, bytes],
+  ["broker_new_entries", "New balances", 1, (count) => brief(Math.round(count))],
+  ["broker_refusal_rate", "Refused a second", 0.1, brief],
 ];
 
-export function showUsage({ usage }) {
-  const column = ([field, heading, least, format]) => {
-    const users = usage.filter((user) => user[field] >= least).sort((one, other) => other[field] - one[field]);
-    const row = (user) => {
-      const name = user.broker === 0 ? "the venue" : `broker ${user.broker}`;
-      return bar(html("span", {}, name), user[field] / users[0][field], format(user[field]));
-    };
+// Each broker that a metric names, with its sum over the gateways.
+function usersOf(metric, nodes) {
+  const sums = new Map();
+  for (const [series, value] of nodes.flatMap((node) => Object.entries(node.metrics))) {
+    const broker = series.match(`^${metric}\\{broker="(\\d+)"`)?.[1];
+    if (broker) sums.set(broker, (sums.get(broker) ?? 0) + value);
+  }
+  return [...sums].sort(([, one], [, other]) => other - one);
+}
+
+export function showUsage({ nodes }) {
+  const gateways = nodes.filter((node) => node.role === "gateway" && node.up);
+  const column = ([metric, heading, least, format]) => {
+    const users = usersOf(metric, gateways).filter(([, used]) => used >= least);
+    const row = ([broker, used]) =>
+      bar(html("span", {}, broker === "0" ? "the venue" : `broker ${broker}`), used / users[0][1], format(used));
     const rows = users.length ? users.slice(0, BROKERS_SHOWN).map(row) : [html("li", { class: "quiet note" }, "Nobody.")];
     return html("div", {}, html("h3", {}, heading), html("ul", { class: "bars" }, ...rows));
   };

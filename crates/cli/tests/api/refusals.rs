@@ -17,7 +17,6 @@ async fn a_gateway_refuses_what_could_harm_others_and_says_why() {
     }
     broker.get("/v1/log?from=3&limit=1").await.unwrap();
     a_costly_request_is_split(&venue, &broker).await;
-    usage_is_shown_to_its_broker_and_the_venue(&venue).await;
     a_feature_level_that_a_node_does_not_know_is_refused(&venue.broker(0, 0)).await;
 }
 
@@ -54,30 +53,29 @@ fn bond_transfer(amount: u64) -> Value {
 }
 
 async fn a_costly_request_is_split(venue: &Venue, broker: &Caller) {
-    // Its loop can take 2.25 ns for each unit of cost, so 21 calls are within a request's 100 ms.
     let check = r#"(module (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64)
         (loop (br_if 0 (i32.const 0))) i64.const 0))"#;
     let set_up = json!([
         {"op": "list_asset", "asset": 2, "symbol": "F", "kind": "fund", "cash": 1, "issuer": 20, "price": 1},
-        {"op": "issue", "asset": 2, "first": 10, "amount": 1_000_000},
+        {"op": "issue", "asset": 2, "first": 10, "amount": 100_000_000},
         {"op": "install_rule", "rule": 1, "wasm": STANDARD.encode(wat::parse_str(check).unwrap())},
         {"op": "set_rule", "asset": 2, "rule": 1, "cost_max": 2_000_000},
     ]);
     venue.broker(0, 0).submit("rule", 1, set_up).await.unwrap();
     let mut txs = vec![transfer(10, 11, 1); 10];
-    txs.extend(vec![bond_transfer(1); 100]);
+    txs.extend(vec![bond_transfer(1); 2_100]);
     // The gateway hears of the rule a moment after it is set.
     let error = until(async || match broker.post("/v1/transactions", json!({"txs": txs})).await {
         Err(Refused(413, _, error)) => Some(error),
         _ => None,
     });
-    assert_eq!(error.await["fits"], 31);
-    broker.post("/v1/transactions", json!({"txs": txs[..31]})).await.unwrap();
+    assert_eq!(error.await["fits"], 10 + 2_048);
+    broker.post("/v1/transactions", json!({"txs": txs[..10 + 2_048]})).await.unwrap();
 
     let options = Options { timeout: TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
     let stream = Client::new(options).unwrap().with_key(&broker.key).new_stream();
     let parsed = |amount| parse(bond_transfer(amount).to_string().as_bytes(), Some(BrokerId(1))).unwrap();
-    let answers = [1..=200, 201..=400].map(|amounts| stream.submit(amounts.map(parsed).collect()));
+    let answers = [1..=2_200, 2_201..=4_400].map(|amounts| stream.submit(amounts.map(parsed).collect()));
     let mut results = Vec::new();
     for answer in answers {
         results.extend(answer.await.unwrap());
@@ -87,19 +85,6 @@ async fn a_costly_request_is_split(venue: &Venue, broker: &Caller) {
         results
             .iter()
             .map(|(_, outcome)| (outcome.status, outcome.amount.0))
-            .eq((1..=400).map(|n| (Status::Ok, n)))
+            .eq((1..=4_400).map(|n| (Status::Ok, n)))
     );
-}
-
-async fn usage_is_shown_to_its_broker_and_the_venue(venue: &Venue) {
-    let users = async |broker| {
-        let status = venue.broker(broker, 1).get("/v1/status").await.unwrap();
-        status["usage"].as_array().unwrap().iter().map(|usage| usage["broker"].clone()).collect::<Vec<_>>()
-    };
-    until(async || {
-        venue.broker(1, 0).post("/v1/transactions", json!({"txs": [transfer(10, 11, 1)]})).await.unwrap();
-        (users(0).await.contains(&json!(1)) && users(1).await == [1]).then_some(())
-    })
-    .await;
-    assert!(users(2).await.is_empty());
 }

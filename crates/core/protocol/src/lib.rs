@@ -20,7 +20,6 @@ pub mod speculation;
 pub mod text;
 mod timestamp;
 mod topology;
-pub mod usage;
 
 use serde::{Deserialize, Serialize};
 
@@ -59,8 +58,8 @@ pub enum Message {
     Report(Report),
     /// From a poster to gateways, at least twice a second once it has reached both the ledger and an archive.
     ForkCheck(settlement::ForkCheck),
-    /// Between gateways.
-    Usage(usage::GatewayUsage),
+    /// Between gateways, ten times a second: the number of changes to the keys that the sender knows of.
+    KeysVersion(u64),
     /// To the sequencers, from a node that has found that a recovery gave the store to this later generation.
     Superseded(u32),
 }

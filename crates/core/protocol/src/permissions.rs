@@ -49,7 +49,7 @@ impl Message {
             Self::Ledger(message) => permits_ledger(message, link),
             Self::Settlement(_) => link.is(&[Poster], &[Gateway, Archive]),
             Self::ForkCheck(_) => link.is(&[Poster], &[Gateway]),
-            Self::Usage(_) => link.is(&[Gateway], &[Gateway]),
+            Self::KeysVersion(_) => link.is(&[Gateway], &[Gateway]),
             Self::Superseded(_) => link.is(&[Archive, Sequencer], &[Sequencer]),
             Self::Report(_) => link.is(&Role::ALL, &[Gateway]),
         }
@@ -136,13 +136,6 @@ fn permits_speculation(message: &SpeculationMessage, link: Link) -> bool {
             link.is(&[Executor, Resolver], &[Executor]) && cells.decodes_all(|_| true)
         }
         SpeculationMessage::Heartbeat(_) => link.is(&[Resolver], &[Resolver]),
-        SpeculationMessage::Trial { resolver, request, .. } => {
-            link.is(&[Gateway], &[Executor])
-                && resolver.role == Resolver
-                && request.hold.as_secs() < 60
-                && request.transactions.decodes_all(|transaction| !transaction.movements().is_empty())
-        }
-        SpeculationMessage::Tried { .. } => link.is(&[Executor], &[Gateway]),
     }
 }
 

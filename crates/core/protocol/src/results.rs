@@ -1,5 +1,7 @@
 //! Between resolvers and gateways: results and reads.
 
+use std::time::Duration;
+
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Outcome, Packed,
     RuleId, Seq,
@@ -11,7 +13,6 @@ use crate::{
     keys::KeyGrant,
     log::{Channel, LogIndex, STREAM_NAME_BYTES_MAX, StreamId},
     settlement::BatchNumber,
-    usage::RequestUsage,
 };
 
 /// What the log made of one request.
@@ -63,6 +64,16 @@ pub struct BundleResult {
     pub timing: ResolverTiming,
 }
 
+/// What one request took, as the resolver that answered it measured. It steers admission, and no result depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestUsage {
+    /// For how long its rules held up the transactions behind it. Work that was spread over the executors counts
+    /// as its share of their time, and work that could not be counts in full.
+    pub rule_time: Duration,
+    /// The balances and authorities that it added to the state, less those that it removed.
+    pub new_entries: i32,
+}
+
 /// The time from a resolver's learning that an entry is committed to its finishing that entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResolverTiming {
@@ -86,8 +97,8 @@ pub enum Read {
     Stream(StreamId),
     /// Every change made to the keys that the cluster started with.
     Keys,
-    /// The longest that a call can take, for every asset that has a rule.
-    CallTimes,
+    /// Every asset that has a rule.
+    Rules,
     /// The broker of each account in these ranges, each given as its first account and a count.
     Brokers(Vec<(AccountId, u32)>),
     /// All about one account.
@@ -116,7 +127,7 @@ impl Read {
             Self::Assets(assets) => (assets.len(), READ_RECORDS_MAX),
             Self::AssetsFrom { limit, .. } => (*limit as usize, READ_RECORDS_MAX + 1),
             Self::Stream(stream) => (stream.name.len(), STREAM_NAME_BYTES_MAX),
-            Self::Keys | Self::CallTimes | Self::Account(_) | Self::OpenRanges => (1, 1),
+            Self::Keys | Self::Rules | Self::Account(_) | Self::OpenRanges => (1, 1),
         };
         (size <= most).then_some(size)
     }
@@ -157,8 +168,8 @@ pub enum ReadResult {
     Account(Option<Box<AccountDetails>>),
     /// Those that are listed.
     Assets(Vec<(AssetId, Asset)>),
-    /// The digest of the rules that they hold for, and each asset with its rule and the microseconds.
-    CallTimes(u64, Vec<(AssetId, RuleId, u32)>),
+    /// Their digest, and each asset with its rule and its `cost_max`.
+    Rules(u64, Vec<(AssetId, RuleId, u32)>),
     /// The reader does not carry this one of the accounts that it asked for, so none was read.
     NotCarried(AccountId),
     /// The accounts that were asked for hold more balances than one answer may.
@@ -178,7 +189,7 @@ pub struct Progress {
     pub index: LogIndex,
     /// Grows with every change to the keys.
     pub keys_version: u64,
-    /// Changes whenever the answer to [`Read::CallTimes`] does. It is 0 while no asset has a rule.
+    /// Changes whenever the answer to [`Read::Rules`] does. It is 0 while no asset has a rule.
     pub rules_digest: u64,
     /// The batch whose challenge was upheld.
     pub halted: Option<BatchNumber>,

@@ -3,10 +3,8 @@
 //! Nothing here can make a result wrong. A [`Trace`] is a fact about a rule, true whatever state it was
 //! found on, and the resolver uses it only where the exact state gives the same answers.
 
-use std::time::Duration;
-
 use bytes::{Buf, BufMut, Bytes};
-use keelhaul_clearing::{Account, AccountId, Amount, AssetId, BrokerId, Packed, RuleId, Seq, Transaction};
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, RuleId, Seq, Transaction};
 use keelhaul_rules::{Arguments, HostCall, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -213,30 +211,6 @@ pub struct Heartbeat {
     pub buffered_after: LogIndex,
 }
 
-/// A transaction whose rules take longer than this fails its trial.
-pub const TRIAL_TRANSACTION_TIME_MAX: Duration = Duration::from_millis(20);
-
-/// A broker's transactions, to be run before they are sequenced, only to see how long they take.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TrialRequest {
-    /// Whose they are.
-    pub broker: BrokerId,
-    /// Those that call rules.
-    pub transactions: Packed<Transaction>,
-    /// For this long after they have passed, the broker's trials from other gateways must wait. By then those
-    /// gateways will have heard if the transactions were slow in their turn.
-    pub hold: Duration,
-}
-
-/// What came of a [`TrialRequest`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TrialResult {
-    /// How long they took.
-    pub busy_us: u32,
-    /// If they failed: for how long all trials of this broker will fail. Otherwise 0.
-    pub barred_ms: u32,
-}
-
 /// To and from executors, and between resolvers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
@@ -257,8 +231,4 @@ pub enum SpeculationMessage {
     Adopt(Shard),
     /// Between resolvers.
     Heartbeat(Heartbeat),
-    /// From a gateway: asks for a trial, with balances from this resolver.
-    Trial { id: u64, resolver: NodeId, request: TrialRequest },
-    /// What came of it.
-    Tried { id: u64, result: TrialResult },
 }

@@ -20,12 +20,10 @@ mod program;
 mod runner;
 mod space;
 mod step;
-mod time_bound;
 mod watchdog;
 
 use keelhaul_rules::{Arguments, Failure, Host, InvalidRule, Returned};
 pub use runner::Runner;
-pub use time_bound::TimeBound;
 
 /// Makes one call in the interpreter, which can say why a call failed.
 pub fn explain(

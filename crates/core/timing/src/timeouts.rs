@@ -32,6 +32,9 @@ pub const API_RESPONSE_TIMEOUT: Duration = REQUEST_DEADLINE.saturating_sub(milli
 /// A client gives a gateway up when the promised answer is overdue.
 pub const CLIENT_ATTEMPT_TIMEOUT: Duration = REQUEST_DEADLINE.saturating_add(millis(500));
 
+/// A request that finds the cluster full waits this long for room, counted from its arrival, and is then refused.
+pub const QUEUE_DEADLINE: Duration = millis(140);
+
 /// An ordinary failover is over well within this time. A gateway treats anything longer as an outage.
 pub const FAILOVER_MAX: Duration = millis(1_200);
 /// A read barrier outlasts a failover, so that a read fails only in an outage.

@@ -9,7 +9,6 @@ use keelhaul_protocol::{
     speculation::{Cell, Chunk, ChunkHeader, Key, SpeculationMessage, Trace, Traces},
 };
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashSet;
 
 use super::{
@@ -62,9 +61,7 @@ pub(crate) struct Job {
     fetches: BTreeMap<u64, Packed<Key>>,
     hedge_at: Time,
     traces: Vec<Trace>,
-    pub busy: Duration,
-    /// The longest that one transaction took, as far as its cost explains that. The rest was a pause of the machine.
-    pub longest: Duration,
+    busy: Duration,
     repeated: u32,
 }
 
@@ -92,7 +89,6 @@ impl Job {
             hedge_at: Time::ZERO,
             traces: Vec::new(),
             busy: Duration::ZERO,
-            longest: Duration::ZERO,
             repeated: 0,
         };
         for movement in job.again.iter().flat_map(|(_, transaction)| transaction.movements()) {
@@ -179,11 +175,8 @@ impl Job {
         while spent < slice
             && let Some((seq, transaction)) = self.todo.pop()
         {
-            let (spent_before, cost_before) = (spent, context.counts.rule_cost);
             self.run_one(seq, transaction, held, context);
             spent = io.now() - began;
-            let explicable = worst_case_time((context.counts.rule_cost - cost_before) as u32);
-            self.longest = self.longest.max(explicable.min(spent - spent_before));
         }
         self.busy += spent;
         if !self.todo.is_empty() {

@@ -2,7 +2,7 @@
 //!
 //! Each chunk becomes a `job`, which runs its rules on a `speculative_view` of the state. The executor holds one
 //! `versioned_shard`, which the `shard_follower` keeps current from an archive. The `root_publisher` hands out the
-//! shard's roots and proofs. Gateways ask for `trials` of transactions that could take long.
+//! shard's roots and proofs.
 
 mod job;
 mod root_publisher;
@@ -10,7 +10,6 @@ mod shard_follower;
 mod speculative_view;
 #[cfg(test)]
 mod tests;
-mod trials;
 mod versioned_shard;
 
 use std::{collections::VecDeque, time::Duration};
@@ -29,7 +28,6 @@ use self::{
     job::{Counts, Job, JobContext},
     root_publisher::RootPublisher,
     shard_follower::ShardFollower,
-    trials::{Asker, Trials},
 };
 use keelhaul_speculation::{AccessPatterns, Rotation};
 
@@ -39,8 +37,6 @@ const SPECULATION_SLICE: Duration = Duration::from_millis(1);
 const HASHING_SLICE: usize = 100;
 /// Folding and hashing give way to chunks until they are this late. Then the two take turns.
 const UPKEEP_DELAY_MAX: Duration = Duration::from_millis(200);
-/// The whole log waits for a chunk, and only one broker for a trial, so trials give way for this long.
-const TRIAL_DELAY_MAX: Duration = Duration::from_millis(8);
 /// More than the resolvers give one executor at a time.
 const JOBS_MAX: usize = 8;
 /// How often an executor goes back to its preferred archive, so that the load stays spread over them.
@@ -54,7 +50,6 @@ pub struct Executor {
     /// Whether it has followed and hashed its shard as far as the archives have come.
     catch_up: CatchUp<Position>,
     jobs: VecDeque<Job>,
-    trials: Trials,
     context: JobContext,
     status: Periodic,
     rebalance: Periodic,
@@ -73,7 +68,6 @@ impl Executor {
             root_publisher: RootPublisher::default(),
             catch_up: CatchUp::default(),
             jobs: VecDeque::new(),
-            trials: Trials::default(),
             context: JobContext {
                 runner: Runner::new(),
                 access_patterns: AccessPatterns::default(),
@@ -107,17 +101,12 @@ impl Executor {
                 }
                 self.jobs.push_back(Job::start(chunk, audience, held, &mut self.context, io));
             }
-            (SpeculationMessage::Trial { id, resolver, request }, Some(held)) => {
-                let asker = Asker { gateway: from, id, broker: request.broker, hold: request.hold };
-                self.trials.start(asker, (resolver, request.transactions), held, &mut self.context, io);
-            }
             (SpeculationMessage::Fetch { id, before, keys }, Some(held)) => {
                 let cells = keys.iter().map(|key| held.read(key, before)).collect();
                 io.send(from, SpeculationMessage::Fetched { id, cells }.into());
             }
             (SpeculationMessage::Fetched { id, cells }, _) => {
-                let trials = self.trials.open.iter_mut().map(|(_, job)| job);
-                self.jobs.iter_mut().chain(trials).for_each(|job| job.on_fetched(id, &cells));
+                self.jobs.iter_mut().for_each(|job| job.on_fetched(id, &cells));
             }
             (SpeculationMessage::Adopt(shard), _) if shard != self.shard_follower.shard() => {
                 self.reload(shard)
@@ -188,10 +177,7 @@ impl Executor {
                 io.flush();
             }
         }
-        let gives_way = self.jobs.iter().any(Job::is_runnable) && now < self.trials.ran_at + TRIAL_DELAY_MAX;
-        let wake =
-            if gives_way { now } else { self.trials.run(SPECULATION_SLICE, held, &mut self.context, io) };
-        self.jobs.iter_mut().map(|job| job.hedge(&mut self.context.counts, io)).fold(wake, Time::min)
+        self.jobs.iter_mut().map(|job| job.hedge(&mut self.context.counts, io)).fold(Time::MAX, Time::min)
     }
 
     fn maintain_shard(&mut self, io: &mut dyn Io) -> Time {
@@ -222,10 +208,7 @@ impl Node for Executor {
         // A job's view of the state is laid over one shard's catalog, and means nothing over another's. Every
         // change of shard passes through a time in which none is loaded.
         match self.shard_follower.loaded() {
-            None => {
-                self.jobs.clear();
-                self.trials.open.clear();
-            }
+            None => self.jobs.clear(),
             Some(held) => held.catalog().feature_level().ensure_supported()?,
         }
         Ok(())
@@ -272,11 +255,6 @@ impl Node for Executor {
             )
             .counter("speculated_total", "Transactions executed ahead of their turn.", counts.speculated)
             .counter("speculated_again_total", "Transactions run again after a missing read.", counts.missed)
-            .counter(
-                "trials_failed_total",
-                "Transactions that took too long in their trial.",
-                self.trials.failed,
-            )
             .counter("rule_cost_total", "The cost of all rule calls made here.", counts.rule_cost)
             .counter("local_reads_total", "Balances read from its own shard.", counts.local_reads)
             .counter("remote_reads_total", "Balances read from other nodes.", counts.remote_reads)

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     archive::{CheckpointPage, Delta, Position},
     log::LogIndex,
     settlement::BatchNumber,
-    speculation::{Chunk, ChunkHeader, TRIAL_TRANSACTION_TIME_MAX, TrialRequest, TrialResult},
+    speculation::{Chunk, ChunkHeader},
 };
 use keelhaul_state::{Recording, State, WriteCoalescer};
 use keelhaul_workload::{Params, Workload};
@@ -32,7 +32,6 @@ struct TestIo {
     chunks_done: Vec<Seq>,
     /// The archives that were asked for a checkpoint.
     asked_for_checkpoint: Vec<NodeId>,
-    tried: Vec<(NodeId, TrialResult)>,
 }
 
 impl Io for TestIo {
@@ -46,9 +45,6 @@ impl Io for TestIo {
         }
         if let Message::Archive(ArchiveMessage::GetCheckpoint { .. }) = message {
             self.asked_for_checkpoint.push(to);
-        }
-        if let Message::Speculation(SpeculationMessage::Tried { result, .. }) = message {
-            self.tried.push((to, result));
         }
         if let Message::Speculation(SpeculationMessage::Traces(_))
         | Message::Archive(ArchiveMessage::Roots(_)) = message
@@ -241,62 +237,4 @@ fn an_executor_stops_when_its_shard_is_at_a_level_that_it_does_not_know() {
     let message = ArchiveMessage::Checkpoint(Shard::WHOLE, page).into();
     let failure = executor().receive(ARCHIVE, message, &mut TestIo::default()).unwrap_err();
     assert!(failure.to_string().contains("feature level 65535"), "{failure}");
-}
-
-#[test]
-fn a_slow_trial_bars_its_broker_unless_the_cost_shows_that_the_machine_paused() {
-    const GATEWAY: NodeId = NodeId { role: Role::Gateway, index: 0 };
-    let (mut executor, mut io) = (executor(), TestIo::default());
-    let with_most_scenarios = |mut write| {
-        if let Write::Asset { record, .. } = &mut write {
-            record.rule = RuleId(1);
-            record.param = Amount(1_000_000);
-            record.cost_max = 3_000_000;
-        }
-        write
-    };
-    load(&mut executor, Shard::WHOLE, venue().iter().map(with_most_scenarios).collect(), &mut io);
-    let (one, other) = (AccountId(1), AccountId(2));
-    let catalog = executor.shard_follower.loaded().unwrap().catalog();
-    let price = catalog.asset(BOND).unwrap().listing.security.unwrap().price;
-    let cheap = Movement::Transfer { from: one, to: other, asset: BOND, amount: Amount(1) };
-    let costly = Movement::Trade { buyer: one, seller: other, asset: BOND, quantity: Amount(100_000), price };
-    let slow = 2 * TRIAL_TRANSACTION_TIME_MAX;
-    for (broker, movement, step) in [
-        (1, cheap, slow),
-        (1, costly, Duration::ZERO),
-        (1, costly, slow),
-        (1, cheap, Duration::ZERO),
-        (2, cheap, Duration::ZERO),
-    ] {
-        let transaction = Transaction { by: BrokerId::VENUE, operation: Operation::Move(movement) };
-        let (broker, transactions) = (BrokerId(broker), [transaction].iter().collect());
-        let request = TrialRequest { broker, transactions, hold: Duration::ZERO };
-        io.step = step;
-        let trial = SpeculationMessage::Trial { id: 1, resolver: RESOLVER, request };
-        executor.receive(GATEWAY, trial.into(), &mut io).unwrap();
-        executor.advance(&mut io).unwrap();
-    }
-    assert!(
-        io.tried.iter().map(|(_, result)| result.barred_ms > 0).eq([false, false, true, true, false]),
-        "{:?}",
-        io.tried
-    );
-}
-
-#[test]
-fn gateways_take_turns_at_a_brokers_riskiest_requests() {
-    const HOLD: Duration = Duration::from_millis(150);
-    let (mut executor, mut io) = (executor(), TestIo::default());
-    load(&mut executor, Shard::WHOLE, Packed::default(), &mut io);
-    for (index, broker) in [(0, 1), (0, 1), (1, 1), (0, 1), (2, 2)] {
-        let request = TrialRequest { broker: BrokerId(broker), transactions: Packed::default(), hold: HOLD };
-        let trial = SpeculationMessage::Trial { id: 1, resolver: RESOLVER, request };
-        executor.receive(NodeId { role: Role::Gateway, index }, trial.into(), &mut io).unwrap();
-    }
-    for (turn, expected) in (0..).zip([&[0, 0, 2][..], &[1], &[0]]) {
-        io.now.set(HOLD * turn);
-        while executor.advance(&mut io).unwrap() <= io.now.get() {}
-        assert_eq!(Vec::from_iter(io.tried.drain(..).map(|(gateway, _)| gateway.index)), expected);
-    }
 }

@@ -149,14 +149,6 @@ impl ClusterView {
         self.reports.insert(from, (report, now));
     }
 
-    /// The nodes of a role that have lately reported that they are ready.
-    pub fn ready(&self, role: Role, now: Time) -> Vec<NodeId> {
-        let is_ready = |(report, heard_at): &(Report, Time)| {
-            report.not_ready.is_none() && now < *heard_at + REPORT_TIMEOUT
-        };
-        self.topology.of(role).filter(|id| self.reports.get(id).is_some_and(is_ready)).collect()
-    }
-
     pub fn committed(&self) -> LogIndex {
         self.sequencers.leader.map_or(LogIndex(0), |leader| leader.committed)
     }
@@ -243,7 +235,6 @@ impl ClusterView {
             backed_up: running_archives.map(|(status, _)| status.backed_up).min().unwrap_or_default(),
             backlog_bytes: self.backlog_bytes,
             backlog_budget_bytes: self.backlog_budget_bytes,
-            usage: Vec::new(),
         }
     }
 }

@@ -14,7 +14,6 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, Lookup},
     log::LogIndex,
     results::{Read, ResultMessage},
-    speculation::{SpeculationMessage, TrialRequest},
 };
 
 use crate::state_export::StateCursor;
@@ -28,22 +27,10 @@ const TIMER_RESOLUTION: Duration = Duration::from_millis(4);
 const PENDING_MAX: usize = 65_536;
 
 pub(crate) enum Query {
-    Read {
-        reader: BrokerId,
-        read: Read,
-        min_seq: Seq,
-        min_index: LogIndex,
-    },
+    Read { reader: BrokerId, read: Read, min_seq: Seq, min_index: LogIndex },
     Lookup(Lookup),
     Proof(AccountId, AssetId),
     State(Option<StateCursor>),
-    /// It goes to `executor` first, which reads what it lacks from `resolver`.
-    Trial {
-        executor: NodeId,
-        resolver: NodeId,
-        request: TrialRequest,
-        hedge: Duration,
-    },
 }
 
 impl Query {
@@ -51,7 +38,7 @@ impl Query {
         match self {
             Self::Read { .. } => Role::Resolver,
             Self::Lookup(_) | Self::State(_) => Role::Archive,
-            Self::Proof(..) | Self::Trial { .. } => Role::Executor,
+            Self::Proof(..) => Role::Executor,
         }
     }
 
@@ -68,7 +55,6 @@ impl Query {
             // Another archive may have another checkpoint, and then the reading starts over.
             Self::State(_) => 4 * HEDGE_PAGE,
             Self::Read { .. } | Self::Lookup(_) => HEDGE,
-            Self::Trial { hedge, .. } => *hedge,
         }
     }
 
@@ -83,9 +69,6 @@ impl Query {
                     min_index,
                     read: read.clone(),
                 });
-            }
-            Self::Trial { resolver, ref request, .. } => {
-                return SpeculationMessage::Trial { id, resolver, request: request.clone() }.into();
             }
             Self::Lookup(ref lookup) => ArchiveMessage::Lookup { id, lookup: lookup.clone() },
             Self::Proof(account, asset) => ArchiveMessage::GetProof { id, account, asset },
@@ -153,23 +136,13 @@ impl<Continuation> HedgedRequests<Continuation> {
     ) {
         let id = self.last_id.unwrap_or_else(|| io.random()).wrapping_add(1);
         self.last_id = Some(id);
-        let start = match query {
-            Query::Trial { executor, .. } => {
-                topology.of(Role::Executor).take_while(|&it| it != executor).count() as u16
-            }
-            _ => *self.answered_last.entry(query.role()).or_insert(id as u16),
-        };
+        let start = *self.answered_last.entry(query.role()).or_insert(id as u16);
         let lacking = BTreeSet::new();
         let mut pending =
             Pending { query, continuation, deadline, again_at: Time::ZERO, start, tries: 0, lacking };
         pending.send(id, topology, io);
         self.due = self.due.min(pending.again_at).min(deadline);
         self.open.insert(id, pending);
-    }
-
-    /// The node of a role that answered last, once one has been asked.
-    pub fn answered_last(&self, role: Role) -> Option<NodeId> {
-        self.answered_last.get(&role).map(|&index| NodeId { role, index })
     }
 
     /// Closes a query that `from` has answered.

@@ -1,5 +1,7 @@
 //! A call that must pass through the log, from its arrival to its answer.
 
+use std::time::Duration;
+
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     Time,
@@ -19,6 +21,8 @@ pub(crate) struct Job<Ticket> {
     pub ticket: Ticket,
     pub task: Task,
     pub arrived_at: Time,
+    /// How long before that it reached the socket.
+    pub waited: Duration,
     /// When it was put in a bundle, or until then when it arrived.
     pub sent_at: Time,
     /// It was in a bundle that was given up, and so may itself be what used its numbers.

@@ -1,12 +1,11 @@
 //! What a gateway tells its callers about the whole cluster, for the status and the console.
 
-use keelhaul_clearing::{BrokerId, FeatureLevel, Seq};
+use keelhaul_clearing::{FeatureLevel, Seq};
 use keelhaul_protocol::{
     NodeId, Report,
     api::{Code, Failure},
     results::Progress,
     settlement::{BatchNumber, SettlementProgress},
-    usage::BrokerUsage,
 };
 
 /// The cluster, as one gateway sees it.
@@ -34,8 +33,6 @@ pub struct Overview {
     pub backlog_bytes: u64,
     /// The size past which new transactions are refused.
     pub backlog_budget_bytes: u64,
-    /// What each broker has lately used, at all gateways together.
-    pub usage: Vec<(BrokerId, BrokerUsage)>,
 }
 
 impl Overview {

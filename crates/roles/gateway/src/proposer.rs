@@ -13,7 +13,6 @@ use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_protocol::{
     Io, NodeId, Report, Role, Time,
-    api::REQUEST_TRANSACTIONS_MAX,
     log::{Bundle, Channel, Committed, LogIndex, LogMessage, Proposal},
     results::ResultMessage,
     timing::{Backoff, LOG_HEDGE_DELAY, MovingAverage, SEQUENCER_PING_TIMEOUT},
@@ -23,6 +22,8 @@ use crate::{cluster_view::ClusterView, job::Job};
 
 /// A bundle is closed at this size, so that no entry holds up the log for long.
 const BUNDLE_BYTES: usize = 512 << 10;
+/// Or at this price. Its results come all at once, and a long wait for them would be taken for a stall.
+const BUNDLE_PRICE: Duration = Duration::from_millis(8);
 /// After this long the resolvers are asked again for an answer. It is many times what one takes after the commit.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(80);
 /// Both timeouts double with each try that fails, up to this.
@@ -194,14 +195,13 @@ impl<Ticket> Proposer<Ticket> {
     }
 
     fn take_bundle(&mut self, horizon: Time) -> Vec<Job<Ticket>> {
-        let (mut jobs, mut count, mut bytes) = (Vec::new(), 0, 0);
-        while count < REQUEST_TRANSACTIONS_MAX
+        let (mut jobs, mut price, mut bytes) = (Vec::new(), Duration::ZERO, 0);
+        while price < BUNDLE_PRICE
             && bytes < BUNDLE_BYTES
             && let Some(job) = self.unsent.pop_front_if(|job| job.arrived_at <= horizon)
         {
-            let (job_count, job_bytes) = job.task.size();
-            count += job_count;
-            bytes += job_bytes;
+            price += job.reservation.map_or(Duration::ZERO, |reservation| reservation.price);
+            bytes += job.task.size().1;
             jobs.push(job);
         }
         jobs
@@ -347,6 +347,11 @@ impl<Ticket> Proposer<Ticket> {
             self.hedge_attempts += 1;
         }
         Some(self.answer_timer.due.min(self.commit_timer.due))
+    }
+
+    /// Every job that it holds, sent or not.
+    pub fn jobs(&self) -> impl Iterator<Item = &Job<Ticket>> {
+        self.sent.iter().flat_map(|sent| &sent.jobs).chain(&self.unsent)
     }
 
     /// When the longest-waiting job in flight arrived.

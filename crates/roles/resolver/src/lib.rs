@@ -24,7 +24,6 @@
 mod archive_watch;
 mod block_buffer;
 mod block_fetcher;
-mod call_times;
 mod decoding;
 mod dispatch;
 mod entry;

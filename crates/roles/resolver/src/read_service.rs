@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AccountId, BrokerId, Seq, View};
+use keelhaul_clearing::{AccountId, BrokerId, RuleId, Seq, View};
 use keelhaul_protocol::{
     Io, NodeId, Time,
     api::{BROKER_QUERY_BALANCES_MAX, QUERY_BALANCES_MAX},
@@ -19,7 +19,7 @@ use keelhaul_protocol::{
     timing,
 };
 
-use super::{call_times::CallTimes, pipeline::Pipeline};
+use super::pipeline::Pipeline;
 
 /// A broker's reads take at most one part in so many of the time, and the venue's one in so many.
 const BROKER_TIME_DIVISOR: u32 = 16;
@@ -72,7 +72,6 @@ struct Reader {
 pub(crate) struct ReadService {
     readers: BTreeMap<BrokerId, Reader>,
     gateways: BTreeMap<NodeId, GatewayLoad>,
-    call_times: CallTimes,
 }
 
 impl ReadService {
@@ -92,8 +91,7 @@ impl ReadService {
     pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
         let (now, mut wake) = (io.now(), Time::MAX);
         self.readers.retain(|&broker, reader| {
-            wake =
-                wake.min(reader.serve(broker, pipeline, &mut self.gateways, &mut self.call_times, now, io));
+            wake = wake.min(reader.serve(broker, pipeline, &mut self.gateways, now, io));
             !reader.pending.is_empty() || reader.paid_up_at > now
         });
         wake
@@ -106,7 +104,6 @@ impl Reader {
         broker: BrokerId,
         pipeline: &Pipeline,
         gateways: &mut BTreeMap<NodeId, GatewayLoad>,
-        call_times: &mut CallTimes,
         now: Time,
         io: &mut dyn Io,
     ) -> Time {
@@ -126,7 +123,7 @@ impl Reader {
             let load = gateways.get_mut(&gateway).expect("it was noted when it asked");
             load.pending_size -= pending.size();
             if !is_expired(&pending) && load.paid_up_at <= now + GATEWAY_BURST {
-                let found = find(broker, &pending.read, pipeline, call_times);
+                let found = find(broker, &pending.read, pipeline);
                 let time = time_taken(&pending.read, &found);
                 self.paid_up_at = self.paid_up_at.max(now) + time * divisor;
                 load.paid_up_at = load.paid_up_at.max(now) + time * 3 / 2;
@@ -181,11 +178,16 @@ fn find_accounts(reader: BrokerId, accounts: &[AccountId], pipeline: &Pipeline) 
     ReadResult::Accounts(found)
 }
 
-fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, call_times: &mut CallTimes) -> ReadResult {
+fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline) -> ReadResult {
     match read {
         Read::Accounts(accounts) => find_accounts(reader, accounts, pipeline),
         Read::Stream(stream) => ReadResult::Stream(pipeline.registry.stream_next(stream)),
-        Read::CallTimes => call_times.read(pipeline.state.catalog()),
+        Read::Rules => {
+            let catalog = pipeline.state.catalog();
+            let with_rules = catalog.assets().filter(|(_, asset)| asset.rule != RuleId::NONE);
+            let assets = with_rules.map(|(id, asset)| (id, asset.rule, asset.cost_max));
+            ReadResult::Rules(catalog.rules_digest(), assets.collect())
+        }
         Read::Keys => ReadResult::Keys(pipeline.registry.keys_version(), pipeline.registry.keys()),
         Read::Brokers(ranges) => {
             let accounts = ranges.iter().flat_map(|&(first, count)| first.range(count));

@@ -7,7 +7,10 @@ use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 
 use keelhaul_clearing::Seq;
 use keelhaul_engine::{RuleCall, Source};
-use keelhaul_protocol::{results::Disposition, speculation::Traces, usage::RequestUsage};
+use keelhaul_protocol::{
+    results::{Disposition, RequestUsage},
+    speculation::Traces,
+};
 use keelhaul_rules::worst_case_time;
 
 /// An executor's work is taken to overlap with that of the others, unless one transaction takes longer than this.

@@ -29,6 +29,7 @@ impl Node for GatewayHost {
         let mut connection = self.connection.borrow_mut();
         connection.calls.drain(..).for_each(|(call_id, call)| self.gateway.call(call_id, call, io));
         let due = self.gateway.advance(io);
+        self.gateway.check_invariants();
         connection.replies.extend(self.gateway.take_replies());
         due
     }

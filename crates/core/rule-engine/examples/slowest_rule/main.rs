@@ -1,5 +1,4 @@
-//! Searches for the valid rule that takes longest for its cost, and holds each to `worst_case_time`, and its
-//! native code to the closer bound that `TimeBound` finds for it.
+//! Searches for the valid rule that takes longest for its cost, and holds each to `worst_case_time`.
 //!
 //!     cargo run --release -p keelhaul-rule-engine --example slowest_rule [ROUNDS OF RANDOM SEARCH]
 //!
@@ -11,7 +10,7 @@ mod shapes;
 
 use std::time::{Duration, Instant};
 
-use keelhaul_rule_engine::{Runner, TimeBound};
+use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, HostCall, Module, validate, worst_case_time};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -24,7 +23,6 @@ const COMPILED_PERIOD: Duration = Duration::from_millis(300);
 
 struct Timing {
     cost: u32,
-    own_bound: Duration,
     first_call: Duration,
     /// `None` if the module is too heavy to compile.
     compiled: Option<Compiled>,
@@ -41,8 +39,8 @@ fn main() {
     let plain = measure(&shapes::plain_loop(), LONG_CALL_COST);
     let plain_ns = plain.per_unit(plain.compiled.as_ref().expect("a plain loop is compiled").mean_call);
     println!(
-        "{:40}{:>9}{:>24}{:>24}{:>12}{:>12}{:>8}{:>8}{:>12}",
-        "", "cost", "first call", "once compiled", "longest", "compiling", "x plain", "bound", "own bound"
+        "{:40}{:>9}{:>24}{:>24}{:>12}{:>12}{:>8}{:>8}",
+        "", "cost", "first call", "once compiled", "longest", "compiling", "x plain", "bound"
     );
     let show = |name: &str, timing: &Timing| println!("{name:40}{}", timing.row(plain_ns));
     show("plain loop", &plain);
@@ -118,12 +116,7 @@ fn measure(module: &Module, cost: u32) -> Timing {
         let mean_call = calls.iter().sum::<Duration>() / calls.len() as u32;
         Compiled { mean_call, longest_call: calls.into_iter().max().expect("there was a call"), compilation }
     });
-    Timing {
-        cost,
-        own_bound: TimeBound::of(module).call_time(cost),
-        first_call: first_call(module, cost),
-        compiled,
-    }
+    Timing { cost, first_call: first_call(module, cost), compiled }
 }
 
 impl Timing {
@@ -141,12 +134,11 @@ impl Timing {
             });
         let worst = self.first_call.max(self.compiled.as_ref().map_or(Duration::ZERO, |it| it.mean_call));
         format!(
-            "{:>9}{:>24}{compiled:>24}{longest:>12}{compiling:>12}{:>8.0}{:>7.0}%{:>11.0}%",
+            "{:>9}{:>24}{compiled:>24}{longest:>12}{compiling:>12}{:>8.0}{:>7.0}%",
             self.cost,
             cell(self.first_call),
             self.per_unit(worst) / plain_ns,
             100.0 * worst.div_duration_f64(worst_case_time(self.cost)),
-            100.0 * self.compiled.as_ref().map_or(worst, |it| it.mean_call).div_duration_f64(self.own_bound),
         )
     }
 }

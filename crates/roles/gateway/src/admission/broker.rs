@@ -1,19 +1,18 @@
-//! What a gateway keeps for one broker: its queue of admitted requests, and what it has in flight and has used.
+//! What a gateway keeps for one broker: its requests that wait, what it has in flight, and what it has used.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use keelhaul_clearing::BrokerId;
-use keelhaul_protocol::Time;
+use keelhaul_protocol::{Time, log::StreamId};
 
 use super::{
-    cost::Cost,
-    pace::Pace,
-    shares::Shares,
-    trial::Trial,
-    usage::{OVERRUN_TOLERANCE, UsageRecord},
-    window::Work,
+    price::{CallTimes, Size},
+    shares::Holding,
 };
-use crate::call::Submission;
+use crate::{call::Submission, job::Job};
 
 /// About what a request costs in memory, besides its transactions.
 const REQUEST_BYTES: u64 = 256;
@@ -22,39 +21,30 @@ const REQUEST_BYTES: u64 = 256;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reservation {
     pub(super) broker: BrokerId,
-    /// How many transactions it has, and their size.
+    /// How many transactions it has, and their length.
     pub(super) count: u64,
     pub(super) bytes: u64,
-    pub(super) cost: Cost,
-    /// Whether the venue is stopping an abuse with it.
+    pub(super) size: Size,
     pub(super) is_urgent: bool,
-    /// What its broker's pace was charged for it.
-    pub(super) charged: Duration,
-    /// Whether it counts towards the window that heavy brokers share.
-    pub(super) is_heavy: bool,
-    /// The running totals of rule time when it was sent on: its broker's, and that of all who are not heavy.
-    pub(super) rule_time_before: Duration,
-    pub(super) ordinary_rule_time_before: Duration,
+    /// When it reached the gateway, and later when it was sent on.
+    pub(super) since: Time,
+    /// Once it is sent on: its price, and that of all that was then in flight.
+    pub price: Duration,
+    pub(super) in_flight: Duration,
 }
 
 impl Reservation {
-    pub(super) fn new(submission: &Submission, cost: Cost) -> Self {
+    pub(super) fn new(submission: &Submission, size: Size, is_urgent: bool, since: Time) -> Self {
         Self {
             broker: submission.broker,
             count: submission.transactions.len() as u64,
             bytes: submission.transactions.bytes().len() as u64,
-            cost,
-            is_urgent: false,
-            charged: Duration::ZERO,
-            is_heavy: false,
-            rule_time_before: Duration::ZERO,
-            ordinary_rule_time_before: Duration::ZERO,
+            size,
+            is_urgent,
+            since,
+            price: Duration::ZERO,
+            in_flight: Duration::ZERO,
         }
-    }
-
-    /// What it takes up in its broker's window.
-    pub(super) fn work(&self) -> Work {
-        Work { rules: self.cost.rules, transactions: self.count }
     }
 
     pub(super) fn memory_bytes(&self) -> u64 {
@@ -62,93 +52,96 @@ impl Reservation {
     }
 }
 
-/// An admitted request that has not been sent on yet.
-pub(super) struct Queued<Job> {
-    pub job: Job,
-    pub reservation: Reservation,
+/// Which brokers go before which.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Class {
+    /// The venue, when its next request stops an abuse.
+    Urgent,
+    Ordinary,
+    /// One that was lately refused for overload, or has stalled the log.
+    Restrained,
+}
+
+/// A broker's place in the fair queue. The least goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Turn {
+    pub class: Class,
+    in_flight: Duration,
     pub since: Time,
-    pub trial: Trial,
+    pub broker: BrokerId,
 }
 
-pub(super) struct Broker<Job> {
-    pub queue: VecDeque<Queued<Job>>,
-    pub queued_bytes: u64,
-    /// What was sent on and has no result yet.
-    pub in_flight: Work,
-    pub pace: Pace,
-    /// A broker has one trial at a time.
-    pub is_on_trial: bool,
-    /// The running total of the time that its rules have taken here.
-    pub rule_time: Duration,
-    pub usage: UsageRecord,
+pub(super) struct Broker<Ticket> {
+    pub queue: VecDeque<(Job<Ticket>, Reservation)>,
+    /// Its entry in the fair queue, which it has while any request waits.
+    pub turn: Option<Turn>,
+    /// The price of what was sent on and has no result yet.
+    pub in_flight: Duration,
+    /// The memory of its requests, waiting or in flight.
+    pub memory_bytes: u64,
+    pub restrained_until: Time,
+    /// For each stream whose waiting requests were last refused, the number after them.
+    pub gaps: BTreeMap<StreamId, u64>,
+    pub call_times: CallTimes,
+    pub holding: Holding,
+    /// The transactions that were refused, and the seconds that the rest took, in about the last second.
+    pub refusals: f64,
+    pub execution: f64,
 }
 
-impl<Job> Default for Broker<Job> {
+impl<Ticket> Default for Broker<Ticket> {
     fn default() -> Self {
         Self {
             queue: VecDeque::new(),
-            queued_bytes: 0,
-            in_flight: Work::default(),
-            pace: Pace::default(),
-            is_on_trial: false,
-            rule_time: Duration::ZERO,
-            usage: UsageRecord::default(),
+            turn: None,
+            in_flight: Duration::ZERO,
+            memory_bytes: 0,
+            restrained_until: Time::ZERO,
+            gaps: BTreeMap::new(),
+            call_times: CallTimes::default(),
+            holding: Holding::default(),
+            refusals: 0.0,
+            execution: 0.0,
         }
     }
 }
 
-impl<Job> Broker<Job> {
-    /// Adds a request at the back. An urgent one passes all others, except those that it `must_follow`.
-    pub fn enqueue(&mut self, request: Queued<Job>, must_follow: fn(&Job, &Job) -> bool) {
-        self.queued_bytes += request.reservation.memory_bytes();
-        let place = if request.reservation.is_urgent {
-            let before = self.queue.iter().rposition(|queued| must_follow(&request.job, &queued.job));
-            before.map_or(0, |before| before + 1)
+impl<Ticket> Broker<Ticket> {
+    pub fn is_restrained(&self, now: Time) -> bool {
+        now < self.restrained_until
+    }
+
+    /// Adds a request at the back. An urgent one goes to the front, unless it would pass another of its stream.
+    pub fn enqueue(&mut self, job: Job<Ticket>, reservation: Reservation) {
+        self.memory_bytes += reservation.memory_bytes();
+        if reservation.is_urgent && !self.queue.iter().any(|(other, _)| job.shares_stream_with(other)) {
+            self.queue.push_front((job, reservation));
         } else {
-            self.queue.len()
+            self.queue.push_back((job, reservation));
+        }
+    }
+
+    /// The entry that it should have in the fair queue.
+    pub fn next_turn(&self, now: Time) -> Option<Turn> {
+        let &(_, Reservation { broker, since, is_urgent, .. }) = self.queue.front()?;
+        let class = match (is_urgent, self.is_restrained(now)) {
+            (true, _) => Class::Urgent,
+            (false, false) => Class::Ordinary,
+            (false, true) => Class::Restrained,
         };
-        self.queue.insert(place, request);
+        Some(Turn { class, in_flight: self.in_flight, since, broker })
     }
 
-    pub fn dequeue(&mut self) -> Option<Job> {
-        let Queued { job, reservation, .. } = self.queue.pop_front()?;
-        self.queued_bytes -= reservation.memory_bytes();
-        Some(job)
-    }
-
-    /// Whether it has any request here that has not ended.
-    pub fn is_busy(&self) -> bool {
-        self.in_flight.transactions > 0 || !self.queue.is_empty() || self.is_on_trial
-    }
-
-    /// Whether the request at the front of the queue must pass a trial before it is sent on.
-    pub fn awaits_trial(&self, shares: &Shares) -> bool {
-        match self.queue[0].trial {
-            Trial::Needed(_) => !shares.is_quiet(&self.usage),
-            Trial::Running => true,
-            Trial::Passed | Trial::Failed(_) => false,
+    /// Notes that a request is refused, so that the next in its stream would be out of order.
+    pub fn add_gap(&mut self, submission: &Submission) {
+        if let Some((stream, first)) = &submission.stream {
+            self.gaps.insert(stream.clone(), first.saturating_add(submission.transactions.len() as u64));
         }
     }
 
-    /// How much of the `rule_time` of a request that has just ended counts as an overrun. `of_others` is the time that
-    /// the rules of brokers who are not heavy took while it was in flight.
-    pub fn overrun(
-        &self,
-        request: &Reservation,
-        rule_time: Duration,
-        of_others: Duration,
-        shares: &Shares,
-    ) -> Duration {
-        // What it had in flight before the request counts too, so many small requests overrun as a large one does.
-        let beyond = (self.rule_time - request.rule_time_before).saturating_sub(OVERRUN_TOLERANCE);
-        if request.cost.needs_trial() {
-            beyond.min(rule_time)
-        } else if shares.has_lighter_competitor(&self.usage, rule_time) {
-            // A large honest broker's short calls add up too, before they are compiled or on a machine that stutters.
-            // So short calls count half, and only beyond what the others' calls took meanwhile.
-            beyond.saturating_sub(of_others).min(rule_time) / 2
-        } else {
-            Duration::ZERO
-        }
+    /// Whether a request is the next in its stream after one that was just refused.
+    pub fn follows_gap(&mut self, submission: &Submission, now: Time) -> bool {
+        let Some((stream, first)) = &submission.stream else { return false };
+        self.gaps.remove(stream) == Some(*first) && self.is_restrained(now)
     }
 }

@@ -1,27 +1,18 @@
-//! Decides which submissions go on to the log, and when. Nothing that is sequenced can be undone, so every shared
-//! resource is reserved here, before.
+//! Decides which submissions go on to the log, and when: one fair queue, with one deadline, before one window.
 //!
-//! | a request that | is | see |
-//! |---|---|---|
-//! | could keep others waiting too long in the worst case | refused, with how much of it would fit | `cost` |
-//! | comes from a broker that is over its share of execution, the ledger or the state | refused, with which share and until when | `usage`, `shares` |
-//! | finds the whole cluster overloaded | refused at once, unless its broker asks for little | `overload` |
-//! | is ahead of its broker's rate limit, or would give the broker too much in flight | queued behind that broker's own requests | `pace`, `window`, `broker` |
-//! | has a transaction that could take long | run on an executor first, and refused if it does take long | `trial` |
-//! | is the venue's, and stops an abuse | *urgent*, and always sent on at once | `cost` |
+//! What is in the log can be neither reordered nor dropped, so the `window` keeps that queue short. It is measured in
+//! the `price` of requests, which follows what they really take. Whatever finds the window full waits here, and the
+//! `broker` that has least in flight goes next. A broker whose oldest request passes the deadline is refused, and is
+//! then *restrained* for a moment: it goes last, and its window, deadline and largest request are all smaller. Nothing
+//! ever decides whether the cluster is overloaded.
 //!
-//! A request passes through [`Admission::reserve`], [`Admission::enqueue`], [`Admission::next`] and
-//! [`Admission::finish`], in that order. The venue is trusted, so it has no shares. Its pace and window only keep its
-//! bulk work from delaying brokers. docs/shares.md describes all this as brokers see it.
+//! The backlog and the state fill up too slowly for a queue to guard them, so a broker has `shares` of those.
+//! docs/shares.md describes all this as brokers see it, and journal/admission-by-measurement.md has the reasons.
 
 mod broker;
-mod cost;
-mod overload;
-mod pace;
-mod refusals;
+mod metrics;
+mod price;
 mod shares;
-mod trial;
-mod usage;
 mod window;
 
 use std::{
@@ -29,451 +20,335 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{BrokerId, Packed, Transaction};
+use keelhaul_clearing::{BrokerId, Operation, Transaction};
 use keelhaul_protocol::{
-    NodeId, Report, Time,
-    api::{Code, Failure},
-    speculation::{TrialRequest, TrialResult},
-    timing::FAILOVER_MAX,
-    usage::{BrokerUsage, RequestUsage},
+    Time,
+    api::{Code, Failure, Share},
+    results::RequestUsage,
+    timing::{FAILOVER_MAX, Periodic, QUEUE_DEADLINE},
 };
 
-pub(crate) use self::{broker::Reservation, cost::is_urgent, shares::Backlog};
+pub(crate) use self::{broker::Reservation, shares::Backlog};
 use self::{
-    broker::{Broker, Queued},
-    cost::{CallTimes, Cost, RequestLimit},
-    overload::Overload,
-    refusals::{Refusals, overloaded, queue_too_long, too_large, too_slow_unless_quiet},
+    broker::{Broker, Class, Turn},
+    metrics::Refusals,
+    price::{AssetRules, Size},
     shares::Shares,
-    trial::Trial,
-    usage::OVERRUN_TOLERANCE,
-    window::Windows,
+    window::Window,
 };
-use crate::{call::Submission, settings::Settings};
+use crate::{call::Submission, job::Job, settings::Settings};
 
-/// A broker may be this far ahead of its pace, at all gateways together.
-const BURST: Duration = Duration::from_millis(10);
-/// The venue may be this far ahead at each gateway.
-const VENUE_BURST: Duration = BURST.saturating_mul(10);
-/// By this long after a stall, any gateway that knows which broker caused it has told the others.
-const OVERRUN_REPORT_DELAY: Duration = Duration::from_millis(20);
-/// How often the queues that could not move are looked at again.
-const QUEUE_POLL: Duration = Duration::from_millis(1);
-/// A broker's new requests are refused while its oldest has been queued for this long, stalls aside.
-const QUEUE_DELAY_MAX: Duration = Duration::from_millis(250);
-/// After a stall, a broker has this long to work off its queue.
-const CATCH_UP_TIME: Duration = Duration::from_millis(750);
-/// What is still queued after this long is refused, so that whatever is sent has time to get its result.
-pub(crate) const QUEUE_TIMEOUT: Duration = FAILOVER_MAX.saturating_add(QUEUE_DELAY_MAX);
-/// The memory that requests may take while they are in one broker's queue, and while they are in flight.
-const QUEUE_BYTES_MAX: u64 = 8 << 20;
-const IN_FLIGHT_BYTES_MAX: u64 = 64 << 20;
+/// However long the cluster stalls, nothing waits longer than this, so that what is sent has time to get its result.
+pub(crate) const QUEUE_TIMEOUT: Duration = FAILOVER_MAX.saturating_add(QUEUE_DEADLINE);
+/// How often the waiting requests are held to their deadline.
+const DEADLINE_POLL: Duration = Duration::from_millis(4);
+/// A broker that was refused for overload is restrained for this long.
+const RESTRAINT: Duration = Duration::from_millis(500);
+/// A restrained broker's deadline and largest request are divided by these.
+const RESTRAINED_DEADLINE_DIVISOR: u32 = 4;
+const RESTRAINED_REQUEST_DIVISOR: u32 = 16;
+/// A broker that has stalled the log is restrained for so many times as long, which leaves the others' p99 alone.
+const RESTRAINT_PER_STALL: u32 = 100;
+/// A price is only an average, so this bounds how far one request can exceed its own.
+const REQUEST_CALLS_MAX: u32 = 2_048;
+/// The longest that the calls to unvetted rules can take which one gateway has in flight.
+const RISK_MAX: Duration = Duration::from_millis(250);
+/// A request that calls them and takes longer than this has all of them suspended here, for this long.
+const UNVETTED_TIME_MAX: Duration = Duration::from_millis(25);
+const SUSPENSION: Duration = Duration::from_secs(600);
+/// The memory of all requests here. A broker may take no more of it than it leaves free.
+const MEMORY_BYTES_MAX: u64 = 256 << 20;
+/// An urgent request holds no more transactions than this, so that it cannot be a flood itself.
+const URGENT_TRANSACTIONS_MAX: usize = 256;
 
-/// What [`Admission::next`] hands back.
-pub(crate) enum Dequeued<Job> {
-    /// It is to be proposed, and its reservation to be given to [`Admission::finish`] in the end.
-    Send(Job, Reservation),
-    Refuse(Job, Failure),
-    /// It is to be sent to an executor, and can take this long there. [`Admission::on_tried`] must follow.
-    Try(TrialRequest, Duration),
+/// Whether a request is the venue's and only does what stops an abuse: freezing accounts, changing rules and taking
+/// back authorities.
+pub(crate) fn is_urgent(Submission { broker, transactions, .. }: &Submission) -> bool {
+    let stops_abuse = |transaction: Transaction| {
+        matches!(
+            transaction.operation,
+            Operation::SetFrozen { .. }
+                | Operation::SetRule { .. }
+                | Operation::SetAuthority { allowed: false, .. }
+        )
+    };
+    *broker == BrokerId::VENUE
+        && transactions.len() <= URGENT_TRANSACTIONS_MAX
+        && transactions.iter().all(stops_abuse)
 }
 
-pub(crate) struct Admission<Job> {
-    pub call_times: CallTimes,
-    /// A broker has overrun, here or elsewhere, so the next review should not wait.
-    pub is_review_due: bool,
-    overload: Overload,
+pub(crate) struct Admission<Ticket> {
+    pub rules: AssetRules,
+    window: Window,
+    /// The highest price of one request.
+    request_time_max: Duration,
     shares: Shares,
-    windows: Windows,
-    brokers: BTreeMap<BrokerId, Broker<Job>>,
-    /// The brokers whose queues may be able to move.
-    ready: VecDeque<BrokerId>,
-    /// Those whose queues could not, and when they are next looked at.
-    waiting: BTreeSet<BrokerId>,
-    poll_at: Time,
-    /// The time that the heavy brokers' requests in flight are expected to take.
-    heavy_in_flight: Duration,
-    /// The running total of the time that the rules of brokers who are not heavy have taken here.
-    ordinary_rule_time: Duration,
-    /// How many brokers have anything in flight.
-    busy_brokers: u64,
-    in_flight_bytes: u64,
+    /// Only the venue can make a key for another broker, so none need be forgotten.
+    brokers: BTreeMap<BrokerId, Broker<Ticket>>,
+    /// The fair queue: the brokers that have requests waiting.
+    turns: BTreeSet<Turn>,
+    refused: VecDeque<(Job<Ticket>, Failure)>,
+    risk_in_flight: Duration,
+    /// Until then no call to an unvetted rule is taken.
+    suspended_until: Time,
+    memory_bytes: u64,
+    deadline_timer: Periodic,
     reviewed_at: Time,
     refusals: Refusals,
-    trials_unanswered: u64,
 }
 
-impl<Job> Admission<Job> {
-    pub fn new(settings: &Settings, gateways: usize) -> Self {
+impl<Ticket> Admission<Ticket> {
+    pub fn new(settings: &Settings) -> Self {
+        let wait = Duration::from_millis(settings.window_ms);
         Self {
-            call_times: CallTimes::default(),
-            is_review_due: false,
-            overload: Overload::new(Duration::from_millis(settings.queue_delay_ms)),
+            rules: AssetRules::new(settings.vetted_rules.clone()),
+            window: Window::new(wait),
+            request_time_max: 2 * wait,
             shares: Shares::new(settings),
-            windows: Windows::new(Duration::from_millis(settings.broker_window_ms), gateways),
             brokers: BTreeMap::new(),
-            ready: VecDeque::new(),
-            waiting: BTreeSet::new(),
-            poll_at: Time::ZERO,
-            heavy_in_flight: Duration::ZERO,
-            ordinary_rule_time: Duration::ZERO,
-            busy_brokers: 0,
-            in_flight_bytes: 0,
+            turns: BTreeSet::new(),
+            refused: VecDeque::new(),
+            risk_in_flight: Duration::ZERO,
+            suspended_until: Time::ZERO,
+            memory_bytes: 0,
+            deadline_timer: Periodic::new(DEADLINE_POLL),
             reviewed_at: Time::ZERO,
-            refusals: Refusals::new(),
-            trials_unanswered: 0,
+            refusals: Refusals::default(),
         }
     }
 
-    /// Decides whether to take a submission. If so, the reservation must go to [`Self::enqueue`].
-    pub fn reserve(&mut self, submission: &Submission, now: Time) -> Result<Reservation, Failure> {
-        let count = submission.transactions.len() as u64;
-        let reservation = self.check(submission, now);
-        match (&reservation, &submission.stream) {
-            // A request that was too large comes back in pieces, so it is neither counted nor held against its stream.
-            (Err(failure), _) if failure.code == Code::TooLarge => {}
-            (Err(failure), stream) => {
-                self.note_refusal(submission.broker, count, failure, now);
-                if let Some((stream, first)) = stream {
-                    self.refusals.remember(stream, first.saturating_add(count), now);
-                }
+    /// Takes in a submission. [`Self::next`] hands it back, to be sent on or refused.
+    pub fn push(&mut self, job: Job<Ticket>, now: Time) {
+        let submission = job.submission().expect("only submissions need admission");
+        let (id, is_urgent) = (submission.broker, is_urgent(submission));
+        self.window.advance(now);
+        let size = if is_urgent { Ok(Size::default()) } else { self.check(submission, now) };
+        let broker = self.brokers.entry(id).or_default();
+        match size {
+            Ok(size) => {
+                let reservation =
+                    Reservation::new(submission, size, is_urgent, now.saturating_sub(job.waited));
+                self.memory_bytes += reservation.memory_bytes();
+                broker.enqueue(job, reservation);
+                self.schedule(id, now);
             }
-            (Ok(_), _) => {}
+            // It comes back in pieces, so it is not counted.
+            Err(failure) if failure.code == Code::TooLarge => self.refused.push_back((job, failure)),
+            Err(failure) => self.refuse(job, failure, now),
         }
-        reservation
     }
 
-    fn check(&mut self, submission: &Submission, now: Time) -> Result<Reservation, Failure> {
-        let Submission { broker: id, stream, transactions, .. } = submission;
-        self.brokers.entry(*id).or_default();
-        let refused_up_to = stream.as_ref().and_then(|(stream, _)| self.refusals.take_end(stream));
-        if is_urgent(submission) {
-            return Ok(Reservation { is_urgent: true, ..Reservation::new(submission, Cost::default()) });
-        }
-        let broker = &self.brokers[id];
-        if !self.has_room(broker, transactions.len() as u64) {
-            self.overload.on_refused(now);
-            return Err(overloaded());
-        }
-        let cost = self.cost_of(submission)?;
-        let broker = &self.brokers[id];
-        if *id != BrokerId::VENUE {
-            self.shares.check(&broker.usage, cost.calls > 0)?;
-        }
-        self.check_queue(broker, now)?;
-        // The log would refuse it as out of order, but only after the whole wait of the queue.
-        if refused_up_to.zip(stream.as_ref()).is_some_and(|(end, (_, first))| end == *first) {
+    /// The size of a request that may join the queue.
+    fn check(&mut self, submission: &Submission, now: Time) -> Result<Size, Failure> {
+        let broker = self.brokers.entry(submission.broker).or_default();
+        // The log would refuse it as out of order, but only after it had waited, and taken the room of another.
+        if broker.follows_gap(submission, now) {
+            broker.add_gap(submission);
             return Err(Code::Overloaded.because("the request before it in its stream was refused"));
         }
-        Ok(Reservation::new(submission, cost))
-    }
-
-    /// Whether the cluster as a whole can take `count` more transactions of this broker's.
-    fn has_room(&self, broker: &Broker<Job>, count: u64) -> bool {
-        let (in_flight, limit) = (self.overload.in_flight, self.overload.limit());
-        // A broker with less than half of an equal share is not the cause of an overload, so it may pass the limit.
-        // All such brokers together add about half the limit at most.
-        let is_light =
-            (broker.in_flight.transactions + count) * 2 * self.busy_brokers.max(self.shares.active as u64)
-                <= limit;
-        let fits = in_flight + count / 2 < limit || is_light;
-        in_flight == 0 || (fits && self.in_flight_bytes < IN_FLIGHT_BYTES_MAX)
-    }
-
-    fn cost_of(&mut self, submission: &Submission) -> Result<Cost, Failure> {
-        let Submission { broker: id, transactions, .. } = submission;
-        if *id == BrokerId::VENUE {
-            return Ok(CallTimes::cost_to_venue(transactions));
+        if broker.memory_bytes + self.memory_bytes > MEMORY_BYTES_MAX {
+            return Err(Code::Overloaded.because("too much of this broker's is under way"));
         }
-        // A single transaction, such as a group, cannot be split, so it may take more than a whole window.
-        let (window, is_quiet) = (self.windows.time, self.shares.is_quiet(&self.brokers[id].usage));
-        let limit = RequestLimit { rules: window * 2 / 3, single: window * 4 / 3, is_quiet };
-        self.call_times.cost_within(submission, limit).map_err(|fits| match fits {
-            0 => too_slow_unless_quiet(),
-            _ => too_large(fits),
-        })
-    }
-
-    fn check_queue(&self, broker: &Broker<Job>, now: Time) -> Result<(), Failure> {
-        // During a stall and just after it, a long queue is no fault of the broker's.
-        let is_excused = self.overload.is_stalled(now) || now < self.overload.resumed_at + CATCH_UP_TIME;
-        let is_slow = broker.queue.front().is_some_and(|oldest| now - oldest.since > QUEUE_DELAY_MAX);
-        // Under overload the log's own queue already takes up all the time that a request has.
-        if self.overload.is_shedding() && !broker.queue.is_empty() {
-            return Err(overloaded());
+        let transactions = submission.transactions.iter();
+        if submission.broker == BrokerId::VENUE {
+            let size = transactions.fold(Size::default(), |size, it| self.rules.add(size, &it));
+            return Ok(Size { risk: Duration::ZERO, ..size });
         }
-        if broker.queued_bytes > QUEUE_BYTES_MAX || (is_slow && !is_excused) {
-            return Err(queue_too_long(QUEUE_DELAY_MAX));
-        }
-        Ok(())
-    }
-
-    fn note_refusal(&mut self, broker: BrokerId, count: u64, failure: &Failure, now: Time) {
-        if failure.share.is_some() {
-            self.broker(broker).usage.here.refusals += count as f64;
-        }
-        self.refusals.count(broker, count, failure, now);
-    }
-
-    fn broker(&mut self, id: BrokerId) -> &mut Broker<Job> {
-        self.brokers.get_mut(&id).expect("a broker is remembered while it has requests here")
-    }
-
-    /// Puts a job in its broker's queue. [`Self::next`] hands it back.
-    pub fn enqueue(
-        &mut self,
-        job: Job,
-        reservation: Reservation,
-        transactions: Packed<Transaction>,
-        must_follow: fn(&Job, &Job) -> bool,
-        now: Time,
-    ) {
-        let trial = Trial::of(reservation.cost, transactions);
-        self.broker(reservation.broker).enqueue(Queued { job, reservation, since: now, trial }, must_follow);
-        self.ready.push_back(reservation.broker);
-    }
-
-    /// A job that has come to the end of its wait, if there is any.
-    pub fn next(&mut self, now: Time) -> Option<Dequeued<Job>> {
-        self.windows.advance(now);
-        if now >= self.poll_at {
-            self.poll_at = now + QUEUE_POLL;
-            self.ready.extend(std::mem::take(&mut self.waiting));
-        }
-        while let Some(&id) = self.ready.front() {
-            if let Some(dequeued) = self.next_of(id, now) {
-                return Some(dequeued);
+        self.shares.check(&broker.holding)?;
+        let is_restrained = broker.is_restrained(now);
+        let time_max = self.request_time_max / if is_restrained { RESTRAINED_REQUEST_DIVISOR } else { 1 };
+        let mut size = Size::default();
+        for (fits, transaction) in (0..).zip(transactions) {
+            size = self.rules.add(size, &transaction);
+            let is_too_slow = broker.call_times.exceeds(size, time_max);
+            // One transaction cannot be split, so its time alone never makes it too large.
+            if size.calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || (is_too_slow && fits > 0) {
+                return Err(too_large(fits));
             }
-            self.ready.pop_front();
-            if self.brokers.get(&id).is_some_and(|broker| !broker.queue.is_empty()) {
-                self.waiting.insert(id);
+            if !size.risk.is_zero() && now < self.suspended_until {
+                return Err(too_slow(
+                    "it calls an unvetted rule, and one of those was slow",
+                    self.suspended_until - now,
+                ));
+            }
+            if is_too_slow && is_restrained {
+                return Err(too_slow(
+                    "this broker's calls to rules have been slow",
+                    broker.restrained_until - now,
+                ));
             }
         }
-        None
+        Ok(size)
+    }
+
+    /// Brings a broker's entry in the fair queue up to date.
+    fn schedule(&mut self, id: BrokerId, now: Time) {
+        let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
+        let turn = broker.next_turn(now);
+        if turn != broker.turn {
+            broker.turn.inspect(|old| _ = self.turns.remove(old));
+            self.turns.extend(turn);
+            broker.turn = turn;
+        }
+    }
+
+    /// A job whose wait is over, if there is any. One that is not refused has a reservation for [`Self::finish`].
+    pub fn next(&mut self, now: Time) -> Option<Result<Job<Ticket>, (Job<Ticket>, Failure)>> {
+        self.window.advance(now);
+        if let Some(id) = self.next_in_turn(now) {
+            return Some(Ok(self.send(id, now)));
+        }
+        if !self.turns.is_empty() && self.deadline_timer.due(now) {
+            self.enforce_deadline(now);
+        }
+        self.refused.pop_front().map(Err)
     }
 
     /// When [`Self::next`] may have more, if nothing else happens.
     pub fn due(&self) -> Time {
-        if self.waiting.is_empty() { Time::MAX } else { self.poll_at }
+        if self.turns.is_empty() { Time::MAX } else { self.deadline_timer.next() }
     }
 
-    /// Deals with the request at the front of a broker's queue, unless that must wait.
-    fn next_of(&mut self, id: BrokerId, now: Time) -> Option<Dequeued<Job>> {
-        let broker = self.brokers.get(&id)?;
-        let &Queued { mut reservation, since, ref trial, .. } = broker.queue.front()?;
-        let refusal = match (id, trial) {
-            _ if reservation.is_urgent => None,
-            _ if now > since + QUEUE_TIMEOUT => Some(queue_too_long(QUEUE_DELAY_MAX)),
-            (BrokerId::VENUE, _) => None,
-            (_, &Trial::Failed(wait)) => Some(trial::too_slow(wait)),
-            // The broker may have gone over a share since this was queued.
-            _ => self.shares.check(&broker.usage, reservation.cost.calls > 0).err(),
+    fn next_in_turn(&self, now: Time) -> Option<BrokerId> {
+        let has_room = |turn: &&Turn| match turn.class {
+            Class::Urgent => true,
+            Class::Ordinary => self.window.has_room(now),
+            Class::Restrained => self.window.has_spare_room(),
         };
-        if refusal.is_none() && !reservation.is_urgent {
-            if !self.is_within_pace(id, now) {
-                return None;
+        let risk_max =
+            if now < self.suspended_until { Duration::ZERO } else { RISK_MAX - self.risk_in_flight };
+        let is_safe = |id: &BrokerId| self.brokers[id].queue[0].1.size.risk <= risk_max;
+        self.turns.iter().take_while(has_room).map(|turn| turn.broker).find(is_safe)
+    }
+
+    fn send(&mut self, id: BrokerId, now: Time) -> Job<Ticket> {
+        let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
+        let (job, reservation) = broker.queue.pop_front().expect("only a broker that waits has a turn");
+        let price = broker.call_times.price(reservation.size);
+        broker.in_flight += price;
+        self.window.on_sent(price, now);
+        self.risk_in_flight += reservation.size.risk;
+        self.schedule(id, now);
+        let reservation = Reservation { since: now, price, in_flight: self.window.in_flight, ..reservation };
+        Job { admitted_at: now, reservation: Some(reservation), ..job }
+    }
+
+    fn enforce_deadline(&mut self, now: Time) {
+        // The fair queue leaves all that a stall has piled up to the largest broker, which so waits longer than it.
+        let deadline = (QUEUE_DEADLINE + 2 * self.window.stalls(now)).min(QUEUE_TIMEOUT);
+        for Turn { class, since, broker, .. } in Vec::from_iter(self.turns.iter().copied()) {
+            let is_restrained = class == Class::Restrained;
+            let deadline =
+                if is_restrained { QUEUE_DEADLINE / RESTRAINED_DEADLINE_DIVISOR } else { deadline };
+            if now > since + deadline {
+                self.restrain(broker, RESTRAINT, now);
             }
-            if self.brokers[&id].awaits_trial(&self.shares) {
-                return self.begin_trial(id);
-            }
-            // If the log commits and yet no results come, a slow rule is the cause. It may be this broker's, sent
-            // through another gateway, so a costly request waits until that gateway has had time to report it.
-            let may_have_overrun =
-                self.overload.is_stalled(now) || now < self.overload.resumed_at + OVERRUN_REPORT_DELAY;
-            if may_have_overrun
-                && !self.windows.is_log_stalled
-                && self.windows.exceeds_gateway_part(reservation.cost.rules)
-            {
-                return None;
-            }
-            reservation = self.enter_window(reservation)?;
+            self.schedule(broker, now);
         }
-        let broker = self.brokers.get_mut(&id)?;
-        let job = broker.dequeue()?;
-        if let Some(failure) = refusal {
-            self.note_refusal(id, reservation.count, &failure, now);
-            return Some(Dequeued::Refuse(job, failure));
-        }
-        self.busy_brokers += u64::from(broker.in_flight.transactions == 0);
-        let in_flight = broker.in_flight + reservation.work();
-        self.windows.set(&mut broker.in_flight, in_flight);
-        broker.usage.here.backlog_bytes += reservation.bytes as f64;
-        self.in_flight_bytes += reservation.memory_bytes();
-        self.overload.on_sent(reservation.count, now);
-        Some(Dequeued::Send(job, reservation))
     }
 
-    /// Whether a broker's pace lets it send more.
-    fn is_within_pace(&mut self, id: BrokerId, now: Time) -> bool {
-        let Broker { pace, usage, .. } = self.brokers.get_mut(&id).expect("it has a request queued");
-        pace.repay(self.shares.execution_share(id, usage) * usage.local_fraction(self.windows.gateways), now);
-        let burst = if id == BrokerId::VENUE { VENUE_BURST } else { BURST / self.windows.gateways as u32 };
-        let is_ahead = pace.debt >= burst && self.shares.has_lighter_competitor(usage, pace.debt);
-        // Its results would also show it to be heavy, but they are stuck behind the queue that it is building.
-        if is_ahead && id != BrokerId::VENUE {
-            self.shares.mark_heavy(usage);
+    /// Restrains a broker, and refuses all its requests that wait: what follows a refusal in a stream is of no use.
+    fn restrain(&mut self, id: BrokerId, time: Duration, now: Time) {
+        let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
+        broker.restrained_until = broker.restrained_until.max(now + time);
+        broker.gaps.clear();
+        let queue = std::mem::take(&mut broker.queue);
+        for (job, reservation) in &queue {
+            job.submission().inspect(|submission| broker.add_gap(submission));
+            broker.memory_bytes -= reservation.memory_bytes();
+            self.memory_bytes -= reservation.memory_bytes();
         }
-        !is_ahead
+        for (job, _) in queue {
+            self.refuse(job, Code::Overloaded.because("more is offered than the cluster can take"), now);
+        }
     }
 
-    /// Gives a request its place in its broker's window, if there is room.
-    fn enter_window(&mut self, reservation: Reservation) -> Option<Reservation> {
-        let id = reservation.broker;
-        let Broker { in_flight, pace, rule_time, usage, .. } = self.brokers.get_mut(&id)?;
-        if !self.windows.has_room(
-            (id, *in_flight, usage),
-            (reservation.work(), reservation.cost),
-            &self.shares,
-            &self.overload,
-        ) {
-            return None;
+    fn refuse(&mut self, job: Job<Ticket>, failure: Failure, now: Time) {
+        if let Some(Submission { broker, transactions, .. }) = job.submission() {
+            self.brokers.entry(*broker).or_default().refusals += transactions.len() as f64;
+            self.refusals.count(*broker, transactions.len() as u64, &failure, now);
         }
-        let charged = pace.expected(reservation.cost, usage.is_active());
-        // Heavy brokers also share one window between them, so that their bursts do not land together, and so that
-        // a queue in the log holds them all back.
-        let is_heavy = usage.is_heavy && self.shares.has_lighter_competitor(usage, pace.debt + charged);
-        let is_full =
-            self.heavy_in_flight >= BURST + self.overload.commit_floor() && !self.windows.is_log_stalled;
-        if is_heavy && is_full {
-            return None;
-        }
-        self.heavy_in_flight += if is_heavy { charged } else { Duration::ZERO };
-        pace.charge(charged);
-        Some(Reservation {
-            charged,
-            is_heavy,
-            rule_time_before: *rule_time,
-            ordinary_rule_time_before: self.ordinary_rule_time,
-            ..reservation
-        })
-    }
-
-    /// Begins a trial, unless the broker has one already. It covers as many requests as a window holds.
-    fn begin_trial(&mut self, id: BrokerId) -> Option<Dequeued<Job>> {
-        let broker = self.brokers.get_mut(&id)?;
-        if std::mem::replace(&mut broker.is_on_trial, true) {
-            return None;
-        }
-        let requests = broker.queue.iter_mut().map(|queued| (&mut queued.trial, queued.reservation.cost));
-        let (request, time) = trial::begin(id, requests, &self.windows, &self.call_times);
-        Some(Dequeued::Try(request, time))
-    }
-
-    /// Ends a trial that two executors have not answered in time. Its own slowness may be why, so only requests that
-    /// can do little harm go on.
-    pub fn on_trial_unanswered(&mut self, id: BrokerId) {
-        self.trials_unanswered += 1;
-        let mut tried =
-            self.brokers[&id].queue.iter().filter(|queued| matches!(queued.trial, Trial::Running));
-        let is_risky = tried.any(|queued| self.windows.exceeds_gateway_part(queued.reservation.cost.rules));
-        let barred_ms = if is_risky { QUEUE_DELAY_MAX.as_millis() as u32 } else { 0 };
-        self.on_tried(id, TrialResult { busy_us: 0, barred_ms });
-    }
-
-    /// Ends a broker's trial, and charges its pace for the executor's time.
-    pub fn on_tried(&mut self, id: BrokerId, result: TrialResult) {
-        let broker = self.broker(id);
-        broker.is_on_trial = false;
-        broker.pace.charge(Duration::from_micros(result.busy_us.into()));
-        broker.queue.iter_mut().for_each(|queued| queued.trial.end(result));
-        self.ready.push_back(id);
+        self.refused.push_back((job, failure));
     }
 
     /// Notes that the log has committed a bundle, `delay` after it was proposed.
     pub fn on_commit(&mut self, delay: Duration, now: Time) {
-        self.windows.committed_at = now;
-        self.overload.on_commit(delay);
+        self.window.on_commit(delay, now);
     }
 
-    /// Notes that a bundle with `count` transactions was answered after `delay`. It comes before their [`Self::finish`].
-    pub fn on_results(&mut self, count: u64, delay: Duration, now: Time) {
-        self.overload.on_results(count, delay, now);
+    /// Notes that a resolver has finished more of the log.
+    pub fn on_progress(&mut self, now: Time) {
+        self.window.on_progress(now);
     }
 
     /// Ends a reservation. `usage` is what the request took, or `None` if it is not known to be sequenced.
-    pub fn finish(&mut self, reservation: Reservation, usage: Option<RequestUsage>) {
-        let Reservation { broker: id, count, bytes, cost, charged, is_heavy, .. } = reservation;
-        self.overload.in_flight -= count;
-        self.in_flight_bytes -= reservation.memory_bytes();
-        self.heavy_in_flight -= if is_heavy { charged } else { Duration::ZERO };
-        let broker = self.brokers.get_mut(&id).expect("a broker is remembered while it has requests here");
-        let in_flight = broker.in_flight - reservation.work();
-        self.windows.set(&mut broker.in_flight, in_flight);
+    pub fn finish(&mut self, reservation: Reservation, usage: Option<RequestUsage>, now: Time) {
+        let Reservation { broker: id, count, bytes, size, price, .. } = reservation;
+        self.window.on_result(price, reservation.in_flight, now - reservation.since, now);
+        let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
+        broker.in_flight -= price;
+        self.risk_in_flight -= size.risk;
+        broker.memory_bytes -= reservation.memory_bytes();
+        self.memory_bytes -= reservation.memory_bytes();
         if let Some(RequestUsage { rule_time, new_entries }) = usage {
-            let mut overrun = Duration::ZERO;
-            if id != BrokerId::VENUE {
-                broker.pace.settle(cost, charged, rule_time);
-                broker.rule_time += rule_time;
-                let of_others = self.ordinary_rule_time - reservation.ordinary_rule_time_before;
-                // The others are taken to have used as much at each of the other gateways.
-                let of_others = of_others * self.windows.gateways as u32;
-                overrun = broker.overrun(&reservation, rule_time, of_others, &self.shares);
+            broker.call_times.add(size.calls, rule_time);
+            broker.execution += (price::fixed(size) + rule_time).as_secs_f64();
+            broker.holding.add_sequenced(count, bytes, new_entries);
+            self.shares.add_backlog(bytes);
+            if !size.risk.is_zero() && rule_time > UNVETTED_TIME_MAX {
+                self.suspended_until = now + SUSPENSION;
             }
-            self.is_review_due |= overrun > OVERRUN_TOLERANCE;
-            broker.usage.add(count, (cost.fixed() + rule_time).as_secs_f64(), overrun, new_entries);
-            if id != BrokerId::VENUE && broker.usage.here.execution > self.shares.heavy_threshold() {
-                self.shares.mark_heavy(&mut broker.usage);
-            } else if id != BrokerId::VENUE && !broker.usage.is_heavy {
-                self.ordinary_rule_time += rule_time;
+            // No price would have let in a request that takes so long.
+            if id != BrokerId::VENUE && rule_time > 2 * self.request_time_max {
+                self.restrain(id, rule_time * RESTRAINT_PER_STALL, now);
             }
         } else {
-            broker.usage.add_unsequenced(bytes);
+            broker.holding.add_unsequenced(bytes);
         }
-        let (is_idle, has_queue) = (in_flight.transactions == 0, !broker.queue.is_empty());
-        self.busy_brokers -= u64::from(is_idle);
-        if has_queue {
-            self.ready.push_back(id);
-        }
+        self.schedule(id, now);
     }
 
-    /// Takes in what brokers have used at another gateway.
-    pub fn on_peer_usage(&mut self, gateway: NodeId, brokers: Vec<(BrokerId, BrokerUsage)>) {
-        self.is_review_due |= self.shares.on_report(gateway, brokers);
-    }
-
-    /// Lets past usage decay, adds up the gateways' counts, and returns this gateway's own for the others.
-    pub fn review(&mut self, backlog: Backlog, now: Time) -> Vec<(BrokerId, BrokerUsage)> {
+    /// Lets what the brokers have used fade. It should be called several times a second.
+    pub fn review(&mut self, backlog: Backlog, now: Time) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
-        self.overload.advance(now);
-        self.call_times.advance(now);
-        self.refusals.forget_old(now);
-        for id in self.shares.reported() {
-            self.brokers.entry(id).or_default();
-        }
-        let records = self.brokers.iter_mut().map(|(&id, broker)| (id, &mut broker.usage));
-        if self.shares.review(records, elapsed, backlog) > OVERRUN_TOLERANCE {
-            // The queue is one broker's doing, and that broker is being stopped. Refusing others would not help.
-            self.overload.excuse_all(now);
-        }
-        self.brokers.retain(|_, broker| {
-            broker.pace.decay(elapsed);
-            broker.is_busy() || !broker.usage.is_negligible()
-        });
-        let own = self.brokers.iter().map(|(&id, broker)| (id, broker.usage.here));
-        own.filter(|(_, usage)| *usage != BrokerUsage::default()).collect()
+        self.shares.review(self.brokers.values_mut().map(|broker| &mut broker.holding), elapsed, backlog);
+        self.age_rates(elapsed);
     }
 
-    /// What each broker has lately used, at all gateways together.
-    pub fn usage(&self) -> Vec<(BrokerId, BrokerUsage)> {
-        self.brokers.iter().map(|(&id, broker)| (id, broker.usage.total())).collect()
+    /// Asserts that the totals are those of the brokers' queues, and of the reservations that are `in_flight`.
+    pub fn check_invariants<'a>(&self, in_flight: impl Iterator<Item = &'a Reservation>) {
+        let (mut held, mut risk) = (BTreeMap::<_, (Duration, u64)>::new(), Duration::ZERO);
+        for reservation in in_flight {
+            let (price, bytes) = held.entry(reservation.broker).or_default();
+            *price += reservation.price;
+            *bytes += reservation.memory_bytes();
+            risk += reservation.size.risk;
+        }
+        for (id, broker) in &self.brokers {
+            let (price, bytes) = held.get(id).copied().unwrap_or_default();
+            let waiting: u64 = broker.queue.iter().map(|(_, reservation)| reservation.memory_bytes()).sum();
+            assert_eq!(broker.in_flight, price);
+            assert_eq!(broker.memory_bytes, bytes + waiting);
+            assert_eq!(broker.turn.is_some(), !broker.queue.is_empty());
+        }
+        let turns: BTreeSet<_> = self.brokers.values().filter_map(|broker| broker.turn).collect();
+        assert_eq!(self.turns, turns);
+        assert_eq!(self.window.in_flight, held.values().map(|&(price, _)| price).sum::<Duration>());
+        assert_eq!(self.memory_bytes, self.brokers.values().map(|broker| broker.memory_bytes).sum::<u64>());
+        assert!(self.risk_in_flight == risk && risk <= RISK_MAX);
     }
+}
 
-    /// Adds its metrics to a report.
-    pub fn report(&self, report: Report) -> Report {
-        let queued: usize = self.brokers.values().map(|broker| broker.queue.len()).sum();
-        let report = report
-            .gauge(
-                "transactions_in_flight",
-                "Transactions admitted and not yet answered.",
-                self.overload.in_flight,
-            )
-            .gauge("requests_queued", "Requests that wait for their broker's pace, window or trial.", queued)
-            .gauge("shedding", "Whether the cluster is taken to be overloaded.", self.overload.is_shedding())
-            .counter(
-                "trials_unanswered_total",
-                "Trials that no executor answered in time.",
-                self.trials_unanswered,
-            );
-        usage::report_heaviest(self.refusals.report(report), self.usage())
-    }
+fn too_large(fits: u32) -> Failure {
+    let message = match fits {
+        0 => "its first transaction calls unvetted rules that could keep others waiting too long: make fewer calls in \
+              one group, or have the venue vet them or lower their assets' `cost_max`"
+            .to_owned(),
+        _ => format!("this request could keep others waiting too long: send its first {fits} transactions alone"),
+    };
+    Code::TooLarge.because(message).with_fits(fits)
+}
+
+fn too_slow(message: &str, wait: Duration) -> Failure {
+    Code::Overloaded.because(message).over_share(Share::Execution, Some(wait))
 }

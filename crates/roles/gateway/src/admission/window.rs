@@ -1,156 +1,126 @@
-//! How much of one broker's work may be in the log and not yet executed.
+//! How much work a gateway may have in flight, which is between its proposal to the log and its result.
 //!
-//! Whatever is sequenced holds up all that comes after it, and cannot be taken back. So a broker has a window, and
-//! what does not fit waits at the gateway, behind only that broker's own requests. The window counts what the work
-//! *can* take, so it bounds the wait that a broker can cause however well it has behaved before.
-//!
-//! On top of its own window, a broker is *lent* a part of what the others have in flight, so that windows grow when
-//! results are slow for everybody.
+//! The log is executed in order. So if a request is answered after a delay `d`, and the work `w` was in flight when it
+//! was sent, then the cluster gets through at least `w / d` of this gateway's work in a second. By Little's law, that
+//! rate times the wait that we will bear is the window. A cluster with room to spare answers in a tenth of that wait,
+//! so the window is ten times what is in use. A full one gives its true rate.
 
 use std::time::Duration;
 
-use keelhaul_clearing::BrokerId;
-use keelhaul_protocol::Time;
+use keelhaul_protocol::{Time, timing::FAILOVER_MAX};
 
-use super::{
-    cost::Cost,
-    overload::Overload,
-    shares::{FRACTION_OF_OTHERS, Shares},
-    usage::UsageRecord,
-};
+/// The rate is never taken to be lower than this. It gives an idle gateway its window, and keeps a delay that has
+/// nothing to do with the load from closing it.
+const RATE_MIN: f64 = 0.05;
+/// A result widens the window by at most so many times its own price.
+const GROWTH: f64 = 3.0;
+/// A silence as long as this, while results are awaited, is a *stall*: the cluster has stopped, and is not merely full.
+const STALL_MIN: Duration = Duration::from_millis(50);
+/// A cluster that is nine tenths full needs this many times as long as a stall to work off what came meanwhile.
+const CATCH_UP_FACTOR: u32 = 10;
 
-/// However slow the cluster is, a window holds this many transactions: 100 ms of a broker that sends half the peak.
-const TRANSACTIONS_MIN: f64 = 4_096.0;
-/// On a faster one, it holds as many as get their results in this time, on top of a commit.
-const TRANSACTIONS_TIME: Duration = Duration::from_millis(20);
-/// Where the log is far away, a window grows to this many commits' time. The rules of a broker that sends half the
-/// peak *can* take about seven seconds each second, and each call is in flight for about two commits' time.
-const WINDOW_COMMITS: u32 = 16;
-/// A broker counts towards what is lent with at most a window divided by this, so a few cannot lend each other much.
-const LENDING_CAP_DIVISOR: u32 = 2;
-/// For short calls to popular rules so many times as much is lent, which is half of what the others have in flight.
-/// A broker that sends half the peak then keeps up even while results take four times as long as usual.
-const SHORT_CALLS_FACTOR: u32 = 4;
-/// The venue is lent so many times as many transactions, as it submits the trades between brokers, which are more than
-/// an eighth of all.
-const VENUE_FACTOR: u64 = 4;
-/// A slow rule does not stop commits, so this long without a commit is no broker's doing.
-const LOG_STALL_MIN: Duration = Duration::from_millis(50);
-
-/// An amount of work in flight.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Work {
-    /// The longest that its rules can take.
-    pub rules: Duration,
-    pub transactions: u64,
+pub(super) struct Window {
+    /// For how long work may wait in the log, once it is committed.
+    wait: Duration,
+    pub in_flight: Duration,
+    /// The seconds of this gateway's work that the cluster does in a second.
+    rate: f64,
+    commit_time: Duration,
+    /// When the first request was sent that came after the last commit.
+    uncommitted_since: Option<Time>,
+    /// When the cluster was last seen to work, or no result was awaited.
+    progress_at: Time,
+    /// The stalls that had ended by then, as far as they may not have been worked off.
+    stalls: Duration,
+    /// The part of them in which it was the log that stood still.
+    log_stalls: Duration,
 }
 
-impl std::ops::Add for Work {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self { rules: self.rules + other.rules, transactions: self.transactions + other.transactions }
-    }
-}
-
-impl std::ops::Sub for Work {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self { rules: self.rules - other.rules, transactions: self.transactions - other.transactions }
-    }
-}
-
-/// What all windows at this gateway have in common.
-pub(super) struct Windows {
-    /// A broker's window at all gateways together, before anything is lent.
-    pub time: Duration,
-    pub gateways: usize,
-    /// What all brokers have in flight here, as far as it counts towards lending.
-    lendable: Work,
-    /// When the log last committed anything of this gateway's, and whether that is as long ago as in a failover.
-    pub committed_at: Time,
-    pub is_log_stalled: bool,
-}
-
-impl Windows {
-    pub fn new(time: Duration, gateways: usize) -> Self {
+impl Window {
+    pub fn new(wait: Duration) -> Self {
         Self {
-            time,
-            gateways: gateways.max(1),
-            lendable: Work::default(),
-            committed_at: Time::ZERO,
-            is_log_stalled: false,
+            wait,
+            in_flight: Duration::ZERO,
+            rate: RATE_MIN,
+            commit_time: Duration::ZERO,
+            uncommitted_since: None,
+            progress_at: Time::ZERO,
+            stalls: Duration::ZERO,
+            log_stalls: Duration::ZERO,
         }
     }
 
+    /// Whether one more request may go. While the log commits nothing, as in an election, the window grows with the
+    /// time. What comes meanwhile then keeps its order, and is all at hand for the next leader.
+    pub fn has_room(&self, now: Time) -> bool {
+        self.is_within(self.wait + self.log_stalls + self.log_silence(now))
+    }
+
+    /// The same for a restrained broker, whose limit keeps the log's queue short enough to leave others room at every
+    /// gateway.
+    pub fn has_spare_room(&self) -> bool {
+        self.is_within(self.wait / 2)
+    }
+
+    fn is_within(&self, wait: Duration) -> bool {
+        self.in_flight.as_secs_f64() <= self.rate * (wait + self.commit_time).as_secs_f64()
+    }
+
+    fn log_silence(&self, now: Time) -> Duration {
+        self.uncommitted_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn on_sent(&mut self, price: Duration, now: Time) {
+        self.in_flight += price;
+        self.uncommitted_since.get_or_insert(now);
+    }
+
+    /// Notes how long the log took to commit a bundle. A log that is far away, or has slow disks, needs more in flight
+    /// to carry the same rate. But the log may also be what is full, so only so much of its time is allowed for.
+    pub fn on_commit(&mut self, delay: Duration, now: Time) {
+        if self.log_silence(now) >= STALL_MIN {
+            self.log_stalls += self.log_silence(now);
+        }
+        self.commit_time = delay.min(self.wait);
+        self.uncommitted_since = None;
+    }
+
+    /// Notes the end of a request, `delay` after it brought what was in flight to `work`.
+    pub fn on_result(&mut self, price: Duration, work: Duration, delay: Duration, now: Time) {
+        // The gateway that is first into an idle log measures the rate of the whole cluster, and not its own part. So
+        // the window grows as in TCP's slow start, with what is answered.
+        let measured = work.div_duration_f64(delay);
+        self.rate = measured.min(self.rate + GROWTH * price.div_duration_f64(self.wait)).max(RATE_MIN);
+        self.in_flight -= price;
+        self.uncommitted_since = None;
+        self.note_progress(now);
+    }
+
+    /// Notes that a resolver has finished more of the log. It may be working through another gateway's bundles.
+    pub fn on_progress(&mut self, now: Time) {
+        if self.log_silence(now) < STALL_MIN {
+            self.note_progress(now);
+        }
+    }
+
+    /// Must be called often while nothing is in flight. A pause of the gateway itself then counts as a stall too.
     pub fn advance(&mut self, now: Time) {
-        if self.lendable == Work::default() {
-            self.committed_at = now;
-        }
-        self.is_log_stalled = now > self.committed_at + LOG_STALL_MIN;
-    }
-
-    /// How much of what one broker has in flight counts towards lending.
-    fn counted(&self, in_flight: Work) -> Work {
-        Work {
-            rules: in_flight.rules.min(self.time / LENDING_CAP_DIVISOR),
-            transactions: in_flight
-                .transactions
-                .min(TRANSACTIONS_MIN as u64 / u64::from(LENDING_CAP_DIVISOR)),
+        if self.in_flight.is_zero() {
+            self.note_progress(now);
         }
     }
 
-    /// Whether rules that can take this long are more than one gateway's part of a window.
-    pub fn exceeds_gateway_part(&self, rules: Duration) -> bool {
-        rules > self.time / self.gateways as u32
+    fn note_progress(&mut self, now: Time) {
+        self.stalls = self.stalls(now);
+        self.log_stalls = self.log_stalls.min(self.stalls);
+        self.progress_at = now;
     }
 
-    /// Changes what a broker has in flight.
-    pub fn set(&mut self, in_flight: &mut Work, to: Work) {
-        self.lendable = self.lendable + self.counted(to) - self.counted(*in_flight);
-        *in_flight = to;
-    }
-
-    /// What a broker may have in flight on top of its own window. When everybody has much in flight, as after a
-    /// failover, a small part of that cannot be what keeps the others waiting.
-    fn lent(&self, in_flight: Work, usage: &UsageRecord) -> Work {
-        // The others are taken to have as much in flight at each of the other gateways as they have here.
-        let fraction = FRACTION_OF_OTHERS * self.gateways as f64 * usage.local_fraction(self.gateways);
-        let others = self.lendable - self.counted(in_flight);
-        Work {
-            rules: others.rules.mul_f64(fraction),
-            transactions: (others.transactions as f64 * fraction) as u64,
+    /// For how long the cluster has lately stood still.
+    pub fn stalls(&self, now: Time) -> Duration {
+        match now - self.progress_at {
+            silence if silence >= STALL_MIN => (self.stalls + silence).min(FAILOVER_MAX),
+            silence => self.stalls.saturating_sub(silence / CATCH_UP_FACTOR),
         }
-    }
-
-    /// Whether a broker's window has room for a request. An empty window takes any one.
-    pub fn has_room(
-        &self,
-        (id, in_flight, usage): (BrokerId, Work, &UsageRecord),
-        (work, cost): (Work, Cost),
-        shares: &Shares,
-        overload: &Overload,
-    ) -> bool {
-        // The venue's bulk work, such as its set-up, delays nobody while no broker is sending.
-        let is_alone = overload.in_flight == in_flight.transactions && !shares.are_others_active(usage);
-        if in_flight == Work::default() || (id == BrokerId::VENUE && is_alone) {
-            return true;
-        }
-        let (after, lent, local_fraction) =
-            (in_flight + work, self.lent(in_flight, usage), usage.local_fraction(self.gateways));
-        let own_time = self.time.max(WINDOW_COMMITS * overload.commit_floor()).mul_f64(local_fraction);
-        let own_count =
-            (overload.in_flight_at(TRANSACTIONS_TIME) * shares.part_of_idle(usage)).max(TRANSACTIONS_MIN);
-        let lent_count =
-            if id == BrokerId::VENUE { VENUE_FACTOR * lent.transactions } else { lent.transactions };
-        // Time is lent for popular rules, which could stall the venue without this broker's help. With any other rule
-        // a broker could cause a queue and then borrow against it, so it borrows only while the log is the cause.
-        let lent_time = match cost.calls_unpopular_rule {
-            true if !self.is_log_stalled => Duration::ZERO,
-            false if !cost.needs_trial() => SHORT_CALLS_FACTOR * lent.rules,
-            _ => lent.rules,
-        };
-        after.rules <= own_time + lent_time && after.transactions <= own_count as u64 + lent_count
     }
 }

@@ -11,7 +11,6 @@ mod submissions;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
     Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     api::{Code, Failure},
@@ -19,9 +18,7 @@ use keelhaul_protocol::{
     keys::Keyring,
     log::{KeyChange, LogMessage},
     results::ResultMessage,
-    speculation::SpeculationMessage,
     timing::{FAILOVER_MAX, Periodic},
-    usage::GatewayUsage,
 };
 
 use crate::{
@@ -32,7 +29,6 @@ use crate::{
     hedged_requests::{HedgedRequests, Query},
     job::{Job, Task},
     keys::Keys,
-    overview::Overview,
     proposer::Proposer,
     settings::Settings,
     stages::StageTimer,
@@ -40,8 +36,8 @@ use crate::{
 
 /// A job is not sent, or asked about, with less than this left of its time.
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
-/// How often gateways tell each other what brokers have used.
-const USAGE_PERIOD: Duration = Duration::from_millis(100);
+/// How often a gateway reviews the brokers' shares, and tells the others which keys it knows.
+const REVIEW_PERIOD: Duration = Duration::from_millis(100);
 /// Several probes may be lost before the gateway says that it cannot serve reads.
 const PROBE_PERIOD: Duration = FAILOVER_MAX.checked_div(5).unwrap();
 
@@ -60,17 +56,15 @@ enum Continuation<Ticket> {
     /// It only checks that a resolver answers.
     Probe,
     /// The assets' rules, or their limits on cost, have changed.
-    CallTimes,
-    /// This broker's queue waits for the outcome of the trial.
-    Trial(BrokerId),
+    Rules,
 }
 
 /// A gateway whose callers mark their calls with a `Ticket`.
 pub struct Gateway<Ticket = u64> {
     id: NodeId,
     cluster: ClusterView,
-    admission: Admission<Job<Ticket>>,
-    usage_timer: Periodic,
+    admission: Admission<Ticket>,
+    review_timer: Periodic,
     proposer: Proposer<Ticket>,
     requests: HedgedRequests<Continuation<Ticket>>,
     keys: Keys,
@@ -96,8 +90,8 @@ impl<Ticket> Gateway<Ticket> {
         Self {
             id,
             cluster: ClusterView::new(id, topology, settings.backlog_budget_bytes),
-            admission: Admission::new(&settings, topology.of(Role::Gateway).count()),
-            usage_timer: Periodic::new(USAGE_PERIOD),
+            admission: Admission::new(&settings),
+            review_timer: Periodic::new(REVIEW_PERIOD),
             proposer: Proposer::new(id, Duration::from_micros(settings.bundle_period_us)),
             requests: HedgedRequests::default(),
             keys: Keys::new(keys),
@@ -118,6 +112,11 @@ impl<Ticket> Gateway<Ticket> {
 
     /// Takes in a call. [`Node::advance`] must follow.
     pub fn call(&mut self, ticket: Ticket, call: Call, io: &mut dyn Io) {
+        self.call_late(ticket, call, Duration::ZERO, io);
+    }
+
+    /// As [`Self::call`], for one that has `waited` since it reached the socket. That counts towards its deadline.
+    pub fn call_late(&mut self, ticket: Ticket, call: Call, waited: Duration, io: &mut dyn Io) {
         let now = io.now();
         let task = match call {
             Call::Submit(submission) if submission.transactions.is_empty() => {
@@ -137,8 +136,7 @@ impl<Ticket> Gateway<Ticket> {
             Call::Prove(account, asset) => return self.request_for(ticket, Query::Proof(account, asset), io),
             Call::State(cursor) => return self.request_for(ticket, Query::State(cursor), io),
             Call::Overview => {
-                let overview = Overview { usage: self.admission.usage(), ..self.cluster.overview(now) };
-                return self.reply(ticket, Reply::Overview(Box::new(overview)));
+                return self.reply(ticket, Reply::Overview(Box::new(self.cluster.overview(now))));
             }
             Call::Ping => {
                 let log_round_trip = self.cluster.sequencers.round_trip(now).unwrap_or_default();
@@ -152,6 +150,7 @@ impl<Ticket> Gateway<Ticket> {
                 ticket,
                 task,
                 arrived_at: now,
+                waited,
                 admitted_at: now,
                 reservation: None,
                 sent_at: now,
@@ -172,6 +171,11 @@ impl<Ticket> Gateway<Ticket> {
         self.keys.keyring()
     }
 
+    /// Asserts what its parts promise each other. It is for tests, since it looks at every request.
+    pub fn check_invariants(&self) {
+        self.admission.check_invariants(self.proposer.jobs().filter_map(|job| job.reservation.as_ref()));
+    }
+
     fn is_connected(&self, now: Time) -> bool {
         self.cluster.is_connected(now) && self.keys.keyring().is_some()
     }
@@ -185,18 +189,11 @@ impl<Ticket> Gateway<Ticket> {
         self.replies.push((ticket, Err(failure)));
     }
 
-    /// Tells the other gateways what brokers have used here, and asks for the times of calls if they have changed.
-    fn share_usage(&mut self, io: &mut dyn Io) {
-        let now = io.now();
-        self.refresh_call_times(now, io);
-        // Both sides must be evaluated, as each resets its own trigger.
-        if self.usage_timer.due(now) | std::mem::take(&mut self.admission.is_review_due) {
-            let brokers = self.admission.review(self.cluster.backlog(), now);
-            let usage = GatewayUsage { keys_version: self.keys.version(), brokers };
-            self.cluster.on_keys_version(self.id, usage.keys_version);
-            for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
-                io.send(other, Message::Usage(usage.clone()));
-            }
+    fn review(&mut self, io: &mut dyn Io) {
+        self.admission.review(self.cluster.backlog(), io.now());
+        self.cluster.on_keys_version(self.id, self.keys.version());
+        for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
+            io.send(other, Message::KeysVersion(self.keys.version()));
         }
     }
 
@@ -237,16 +234,13 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Results(ResultMessage::Progress(progress)) => {
                 progress.feature_level.ensure_supported()?;
                 self.cluster.fork_guard.on_progress(from, progress.executed, now);
+                if progress.index > self.cluster.progress.index {
+                    self.admission.on_progress(now);
+                }
                 self.cluster.on_progress(progress, now);
             }
             Message::Results(ResultMessage::ReadResult { id, seq, found }) => {
                 self.on_read_result(from, id, seq, found, io)
-            }
-            Message::Speculation(SpeculationMessage::Tried { id, result }) => {
-                match self.requests.close(id, from) {
-                    Some(Continuation::Trial(broker)) => self.admission.on_tried(broker, result),
-                    other => other.into_iter().for_each(|continuation| self.give_up(continuation)),
-                }
             }
             Message::Archive(ArchiveMessage::Status(holding)) => {
                 self.cluster.on_archive_status(from, *holding, now)
@@ -254,10 +248,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Archive(message) => self.on_archive_message(from, message, io),
             Message::Settlement(settled) => self.cluster.on_settled(settled),
             Message::ForkCheck(check) => self.cluster.fork_guard.on_check(check),
-            Message::Usage(GatewayUsage { keys_version, brokers }) => {
-                self.cluster.on_keys_version(from, keys_version);
-                self.admission.on_peer_usage(from, brokers);
-            }
+            Message::KeysVersion(version) => self.cluster.on_keys_version(from, version),
             Message::Report(report) => self.cluster.on_report(from, report, now),
             _ => {}
         }
@@ -271,7 +262,10 @@ impl<Ticket> Node for Gateway<Ticket> {
         self.stages.log_slowest(io.now());
         self.refresh_keys(io);
         self.probe_resolvers(io);
-        self.share_usage(io);
+        self.refresh_rules(io);
+        if self.review_timer.due(io.now()) {
+            self.review(io);
+        }
         self.advance_admission(io);
         let ping_due = self.cluster.sequencers.ping(io);
         let proposer_due = self.advance_proposer(io);

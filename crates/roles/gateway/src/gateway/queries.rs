@@ -82,19 +82,19 @@ impl<Ticket> Gateway<Ticket> {
         }
     }
 
-    /// Asks how long calls to the assets' rules can take, if a resolver's digest shows that this has changed.
-    pub(super) fn refresh_call_times(&mut self, now: Time, io: &mut dyn Io) {
+    /// Asks which rules the assets have, if a resolver's digest shows that this has changed.
+    pub(super) fn refresh_rules(&mut self, io: &mut dyn Io) {
         let progress = &self.cluster.progress;
-        let times = &mut self.admission.call_times;
-        if times.digest != progress.rules_digest && !times.is_asking {
-            times.is_asking = true;
+        let rules = &mut self.admission.rules;
+        if rules.digest != progress.rules_digest && !rules.is_asking {
+            rules.is_asking = true;
             let query = Query::Read {
                 reader: BrokerId::VENUE,
-                read: Read::CallTimes,
+                read: Read::Rules,
                 min_seq: Seq(0),
                 min_index: progress.index,
             };
-            self.request(query, Continuation::CallTimes, now + REFRESH_TIMEOUT, io);
+            self.request(query, Continuation::Rules, io.now() + REFRESH_TIMEOUT, io);
         }
     }
 
@@ -134,8 +134,7 @@ impl<Ticket> Gateway<Ticket> {
             }
             Continuation::Keys => self.keys.is_asking = false,
             Continuation::Probe => {}
-            Continuation::Trial(broker) => self.admission.on_trial_unanswered(broker),
-            Continuation::CallTimes => self.admission.call_times.is_asking = false,
+            Continuation::Rules => self.admission.rules.is_asking = false,
         }
     }
 
@@ -151,7 +150,7 @@ impl<Ticket> Gateway<Ticket> {
         self.read_answered_at = io.now();
         match &found {
             ReadResult::Keys(version, changes) => self.keys.learn(*version, changes),
-            ReadResult::CallTimes(digest, times) => self.admission.call_times.learn(*digest, times),
+            ReadResult::Rules(digest, assets) => self.admission.rules.learn(*digest, assets),
             _ => {}
         }
         match (continuation, found) {

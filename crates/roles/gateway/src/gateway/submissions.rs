@@ -4,17 +4,15 @@ use std::time::Duration;
 
 use keelhaul_clearing::{Outcome, Seq};
 use keelhaul_protocol::{
-    Io, Role, Time,
+    Io, Time,
     api::{Code, Failure},
-    results::{BundleResult, Disposition},
-    speculation::{TrialRequest, TrialResult},
+    results::{BundleResult, Disposition, RequestUsage},
     timing::GATEWAY_CALL_TIMEOUT,
-    usage::RequestUsage,
 };
 
 use super::{Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
-    admission::{Dequeued, QUEUE_TIMEOUT, is_urgent},
+    admission::{QUEUE_TIMEOUT, is_urgent},
     call::{Reply, numbered},
     hedged_requests::Query,
     job::{Job, Task, outcome_unknown},
@@ -54,53 +52,26 @@ impl<Ticket> Gateway<Ticket> {
         if let Some(failure) = refusal {
             return self.refuse_unless_duplicate(job, failure, io);
         }
-        let Some(submission) = job.submission() else {
+        if is_submission {
+            self.admission.push(job, now);
+            self.advance_admission(io);
+        } else if self.proposer.unsent.len() < UNSENT_JOBS_MAX || matches!(job.task, Task::SetKey(..)) {
             // A flood of reads must not keep the venue from revoking the key that sends it.
-            if self.proposer.unsent.len() < UNSENT_JOBS_MAX || matches!(job.task, Task::SetKey(..)) {
-                return self.send(job);
-            }
-            return self.fail(job.ticket, Code::Overloaded.because("too many reads wait for the log"));
-        };
-        match self.admission.reserve(submission, now) {
-            Ok(reservation) => {
-                let transactions = submission.transactions.clone();
-                self.admission.enqueue(job, reservation, transactions, Job::shares_stream_with, now);
-                self.advance_admission(io);
-            }
-            Err(failure) => self.refuse_unadmitted(job, failure, io),
+            self.send(job);
+        } else {
+            self.fail(job.ticket, Code::Overloaded.because("too many reads wait for the log"));
         }
     }
 
-    /// Sends on or refuses whatever has waited long enough in its broker's queue.
+    /// Sends on or refuses whatever admission has decided about.
     pub(super) fn advance_admission(&mut self, io: &mut dyn Io) {
         let now = io.now();
-        while let Some(dequeued) = self.admission.next(now) {
-            match (dequeued, self.cluster.outage(now)) {
-                (Dequeued::Send(job, reservation), _) => {
-                    self.send(Job { admitted_at: now, reservation: Some(reservation), ..job });
-                }
-                // It was not the broker that kept its queue from moving.
-                (Dequeued::Refuse(job, _), Some(outage)) => {
-                    self.refuse_unless_duplicate(job, Code::Unavailable.because(outage), io);
-                }
-                (Dequeued::Refuse(job, failure), None) => self.refuse_unadmitted(job, failure, io),
-                (Dequeued::Try(request, hedge), _) => self.begin_trial(request, hedge, io),
+        while let Some(decision) = self.admission.next(now) {
+            match decision {
+                Ok(job) => self.send(job),
+                Err((job, failure)) => self.refuse_unadmitted(job, failure, io),
             }
         }
-    }
-
-    fn begin_trial(&mut self, request: TrialRequest, hedge: Duration, io: &mut dyn Io) {
-        let (now, broker) = (io.now(), request.broker);
-        // All gateways choose the same executor for a broker, so that its slow calls hold up only that one.
-        let executors = self.cluster.ready(Role::Executor, now);
-        let executor = executors.get(usize::from(broker.0) % executors.len().max(1));
-        let (Some(&executor), Some(resolver)) = (executor, self.requests.answered_last(Role::Resolver))
-        else {
-            // With nobody to run the trial, the request passes, and only its broker's window bounds the harm.
-            return self.admission.on_tried(broker, TrialResult::default());
-        };
-        let query = Query::Trial { executor, resolver, request, hedge };
-        self.request(query, Continuation::Trial(broker), now + 2 * hedge, io);
     }
 
     fn send(&mut self, job: Job<Ticket>) {
@@ -110,8 +81,11 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn refuse_unadmitted(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
-        // Overload passes in a moment, and asking about every request that it refuses would only add to it.
-        if failure.code == Code::Overloaded && failure.share.is_none() {
+        if let Some(outage) = self.cluster.outage(io.now()) {
+            // It was not the broker that kept its queue from moving.
+            self.refuse_unless_duplicate(job, Code::Unavailable.because(outage), io);
+        } else if failure.code == Code::Overloaded && failure.share.is_none() {
+            // Overload passes in a moment, and asking about every request that it refuses would only add to it.
             self.fail(job.ticket, failure);
         } else {
             self.refuse_unless_duplicate(job, failure, io);
@@ -135,7 +109,7 @@ impl<Ticket> Gateway<Ticket> {
             outage.is_some() || now >= job.arrived_at + GATEWAY_CALL_TIMEOUT - ROUND_TRIP_MAX
         };
         while let Some(mut job) = self.proposer.unsent.pop_front_if(is_lost) {
-            self.release(&mut job, None);
+            self.release(&mut job, None, io.now());
             let failure =
                 Code::Unavailable.because(outage.as_deref().unwrap_or("the cluster is not answering"));
             self.refuse_unless_duplicate(job, failure, io);
@@ -149,7 +123,7 @@ impl<Ticket> Gateway<Ticket> {
     fn abandon_channel(&mut self, io: &mut dyn Io) {
         self.cluster.await_resolvers();
         for mut job in self.proposer.abandon() {
-            self.release(&mut job, None);
+            self.release(&mut job, None, io.now());
             let failure = match job.task {
                 Task::Barrier(_) => Code::Unavailable.because("the cluster did not answer in time"),
                 _ => outcome_unknown(),
@@ -158,22 +132,19 @@ impl<Ticket> Gateway<Ticket> {
         }
     }
 
-    fn release(&mut self, job: &mut Job<Ticket>, usage: Option<RequestUsage>) {
+    fn release(&mut self, job: &mut Job<Ticket>, usage: Option<RequestUsage>, now: Time) {
         if let Some(reservation) = job.reservation.take() {
-            self.admission.finish(reservation, usage);
+            self.admission.finish(reservation, usage, now);
         }
     }
 
     pub(super) fn on_bundle_result(&mut self, answer: &BundleResult, io: &mut dyn Io) {
         let now = io.now();
         let jobs = self.proposer.take_answered(answer.channel, answer.number, now);
-        let Some(admitted_at) = jobs.iter().map(|job| job.admitted_at).min() else { return };
-        self.confirmed += answer.outcomes.len() as u64;
-        // Duplicates have no outcome, but they were in flight, and after a failover they are much of what is answered.
-        let answered: usize = jobs.iter().map(|job| job.task.size().0).sum();
-        if answered > 0 {
-            self.admission.on_results(answered as u64, now - admitted_at, now);
+        if jobs.is_empty() {
+            return;
         }
+        self.confirmed += answer.outcomes.len() as u64;
         self.cluster.note_executed(answer.seq);
         let (mut dispositions, mut outcomes) = ((0..).zip(&answer.dispositions), answer.outcomes.iter());
         let mut usages = answer.usage.iter().copied();
@@ -195,6 +166,7 @@ impl<Ticket> Gateway<Ticket> {
                     self.release(
                         &mut job,
                         matches!(disposition, Disposition::Sequenced { .. }).then_some(usage),
+                        now,
                     );
                     let timing = self.stages.timing(answer, place, job.arrived_at, job.sent_at, now);
                     self.finish_job(job, disposition, answer.seq, timing, &mut outcomes, io);

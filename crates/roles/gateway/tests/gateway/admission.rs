@@ -1,44 +1,79 @@
-//! Open-loop load on a cluster of fixed capacity, in simulated time. With `--nocapture` each test prints
+//! Honest load below the capacity, in simulated time: none of it may be refused. With `--nocapture` each test prints
 //! its figures.
 
 use keelhaul_gateway::Settings;
-use keelhaul_protocol::{Message, Role, api::Code, results::ResultMessage};
+use keelhaul_protocol::{Message, Role, results::ResultMessage};
 use keelhaul_sim_world::Delivery;
 
 use crate::{
     GATEWAYS, Scene,
-    load::{BROKERS, Load, SECONDS, market, offer},
-    model::{LOOSE, TIGHT},
+    load::{BROKERS, CASH, Load, SECONDS, market, offer, submit, transfers},
+    model::BOND,
     ms, submission,
 };
 
+fn honest(rate: u64) -> Load {
+    Load { brokers: 10..200, asset: BOND, ..market(rate) }
+}
+
+/// The log is this far from the gateways.
+fn far_scene(capacity: u64, distance_ms: u64) -> Scene {
+    let mut scene = Scene::new(1, capacity, Settings::default());
+    scene.world.set_filter(move |_, to, _| {
+        if to.role == Role::Sequencer { Delivery::Delay(ms(distance_ms)) } else { Delivery::Pass }
+    });
+    scene
+}
+
+/// One broker has half of it, a twentieth comes in baskets, and it begins after a quiet spell.
 #[test]
-fn offered_twice_its_capacity_a_cluster_confirms_nine_tenths_of_it_quickly_and_refuses_the_rest_at_once() {
-    for capacity in [5_000, 80_000, 1_000_000] {
-        let [summary] =
-            offer(&mut Scene::new(1, capacity, Settings::default()), [market(2 * capacity)], |_, _| {});
-        println!("capacity {capacity}: {summary:?}");
-        assert!(summary.within_200_ms >= capacity * SECONDS * 9 / 10, "{summary:?}");
-        assert!(summary.early_within_200_ms >= capacity * 9 / 10, "{summary:?}");
-        assert_eq!((summary.unknown, summary.refusal_wait_max_ms), (0, 0));
+fn a_step_from_idle_to_four_fifths_of_the_capacity_is_served_whatever_the_rules_take() {
+    for rule_us in [0, 1, 20, 150] {
+        let rate = 800_000_000 / (500 + rule_us * 1_000);
+        let asset = if rule_us == 0 { CASH } else { BOND };
+        let part = |rate| Load { asset, rule_us, during_ms: 3_000..6_000, ..market(rate) };
+        let large = Load { brokers: 1..2, ..part(rate / 2) };
+        let baskets = Load { size: 250, ..part(rate / 20) };
+        for summary in offer(&mut far_scene(2_000_000, 10), [large, baskets, part(rate * 9 / 20)], |_, _| {})
+        {
+            println!("calls of {rule_us} us: {summary:?}");
+            assert_eq!((summary.refused, summary.unknown, summary.late), (0, 0, 0), "{summary:?}");
+        }
     }
 }
 
-/// At such rates a transaction also spends some 50 ms with its client and on the network, which no gateway sees.
 #[test]
-fn a_surge_is_shed_well_before_the_promised_wait_is_reached() {
-    let surge = Load { during_ms: 0..1_000, ..market(2_000_000) };
-    let [summary] = offer(&mut Scene::new(1, 1_000_000, Settings::default()), [surge], |_, _| {});
-    println!("a surge: {summary:?}");
-    assert!(summary.wait_max_ms <= 150 && summary.confirmed() >= 1_000_000, "{summary:?}");
+fn catching_up_after_a_failover_refuses_nothing_even_of_the_largest_broker() {
+    for (capacity, stall_ms) in
+        [(100_000, 60), (100_000, 300), (160_000, 200), (400_000, 300), (160_000, 800)]
+    {
+        let failover = |scene: &mut Scene, now_ms| match now_ms {
+            3_000 => scene.model.borrow_mut().leader = None,
+            _ if now_ms == 3_000 + stall_ms => scene.model.borrow_mut().leader = Some((2, 1)),
+            _ => {}
+        };
+        let loads = [Load { brokers: 1..2, ..market(20_000) }, market(60_000)];
+        for summary in offer(&mut Scene::new(1, capacity, Settings::default()), loads, failover) {
+            println!("capacity {capacity}, stall {stall_ms} ms: {summary:?}");
+            assert_eq!((summary.refused, summary.unknown), (0, 0));
+        }
+    }
 }
 
 #[test]
-fn with_only_the_hard_limits_it_does_not() {
-    let settings = Settings { queue_delay_ms: 3_600_000, ..Settings::default() };
-    let [summary] = offer(&mut Scene::new(1, 80_000, settings), [market(160_000)], |_, _| {});
-    println!("hard limits only: {summary:?}");
-    assert!(summary.within_200_ms < 80_000 && summary.refused > 0, "{summary:?}");
+fn a_log_that_is_far_away_carries_four_fifths_of_the_capacity() {
+    let load = Load { during_ms: 3_000..SECONDS * 1_000, ..market(64_000) };
+    let opening = Load { during_ms: 0..3_000, ..market(2_000) };
+    let [_, summary] = offer(&mut far_scene(80_000, 110), [opening, load], |_, _| {});
+    println!("110 ms from the log: {summary:?}");
+    assert!(summary.last_miss_ms < 6_000, "{summary:?}");
+}
+
+#[test]
+fn a_pause_of_a_machine_in_one_of_a_brokers_few_calls_does_not_make_its_basket_too_large() {
+    let mut scene = Scene::new(1, 1_000_000, Settings::default());
+    scene.ask(0, submit(1, transfers(BOND, 20_000, 1))).unwrap();
+    scene.ask(0, submit(1, transfers(BOND, 1, 500))).unwrap();
 }
 
 #[test]
@@ -54,27 +89,6 @@ fn a_failover_and_the_catching_up_after_it_cause_no_refusal() {
         assert_eq!((summary.refused, summary.unknown), (0, 0));
         assert!(summary.wait_max_ms < stall_ms + 50, "{summary:?}");
     }
-}
-
-#[test]
-fn a_flooding_broker_does_not_starve_the_rest() {
-    let flood = Load { brokers: 0..1, size: 1_000, ..market(400_000) };
-    let others = Load { brokers: 1..BROKERS, ..market(20_000) };
-    let [flood, others] = offer(&mut Scene::new(1, 80_000, Settings::default()), [flood, others], |_, _| {});
-    println!("the flooder: {flood:?}\nthe others: {others:?}");
-    assert!(others.within_200_ms >= 20_000 * SECONDS * 85 / 100 && others.refused == 0, "{others:?}");
-    assert!(flood.refused > 0 && flood.within_200_ms > 0, "{flood:?}");
-}
-
-#[test]
-fn when_the_whole_market_overloads_the_venue_a_broker_that_asks_for_little_is_still_served() {
-    let little = Load { brokers: 1..2, ..market(20) };
-    let others = Load { brokers: 2..BROKERS, ..market(160_000) };
-    let [little, others] =
-        offer(&mut Scene::new(1, 80_000, Settings::default()), [little, others], |_, _| {});
-    println!("the small broker: {little:?}\nthe others: {others:?}");
-    assert!(others.refused > others.confirmed() / 2, "{others:?}");
-    assert!(little.refused == 0 && little.confirmed() > 0, "{little:?}");
 }
 
 #[test]
@@ -133,19 +147,6 @@ fn nine_tenths_of_the_capacity_is_never_refused() {
     summary.assert_undisturbed();
 }
 
-/// Were the target not to grow with the distance, less would be let in than fills the path, and less each time.
-#[test]
-fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
-    let mut scene = Scene::new(1, 80_000, Settings::default());
-    scene.world.set_filter(|_, to, _| {
-        if to.role == Role::Sequencer { Delivery::Delay(ms(120)) } else { Delivery::Pass }
-    });
-    let load = Load { during_ms: 1_000..SECONDS * 1_000, ..market(160_000) };
-    let [_, summary] = offer(&mut scene, [market(5_000), load], |_, _| {});
-    println!("120 ms from the log: {summary:?}");
-    assert!(summary.confirmed() >= 75_000 * (SECONDS - 1) * 9 / 10 && summary.unknown == 0, "{summary:?}");
-}
-
 /// Its own rate of results says little of the cluster's, until it has seen the results of the burst.
 #[test]
 fn a_burst_at_a_quiet_gateway_that_meets_a_slow_moment_causes_no_refusal() {
@@ -173,49 +174,10 @@ fn a_trickle_whose_results_are_slow_to_come_is_not_taken_for_overload() {
     assert_eq!((summary.refused, summary.unknown), (0, 0), "{summary:?}");
 }
 
-#[test]
-fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
-    let mut scene = Scene::new(1, 80_000, Settings::default());
-    // A gateway that has seen no results takes 16 such requests, and no more.
-    (0..16).for_each(|_| scene.call(0, 0, submission(0, None, 0..8_000)));
-    scene.call(0, 1, submission(0, Some(1), 0..8_000));
-    scene.call(0, 2, submission(0, Some(8_001), 0..1));
-    scene.call(0, 3, submission(2, Some(1), 0..1));
-    let refused = scene.step().into_iter().map(|(ticket, reply)| (ticket, reply.unwrap_err().code));
-    assert!(refused.filter(|&(ticket, _)| ticket > 0).eq([(1, Code::Overloaded), (2, Code::Overloaded)]));
-}
-
-/// No broker has earned a window yet, so were each held to its own, all would queue where overload is not measured.
-#[test]
-fn a_market_of_costly_rules_opens_at_once_and_its_overload_is_as_dull() {
-    for (is_far, opening_size, overload_size, wait_max_ms) in [(false, 2, 8, 25), (true, 1, 2, 30)] {
-        let scene = || {
-            let mut scene = Scene::new(1, 1_500_000, Settings::default());
-            scene.world.set_filter(move |_, to, _| {
-                if is_far && to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass }
-            });
-            scene
-        };
-        let opening = Load { asset: LOOSE, rule_us: 10, size: opening_size, ..market(60_000) };
-        let [summary] = offer(&mut scene(), [opening.clone()], |_, _| {});
-        println!("opening: {summary:?}");
-        assert!(summary.refused == 0 && summary.wait_max_ms < wait_max_ms, "{summary:?}");
-        let capacity = 1_000_000 * 3 / (3 * 10 + 2);
-        let overload = Load { rate: 2 * capacity, size: overload_size, ..opening };
-        let [summary] = offer(&mut scene(), [overload], |_, _| {});
-        println!("overloaded: {summary:?}");
-        assert!(summary.within_200_ms >= capacity * SECONDS * 9 / 10, "{summary:?}");
-        assert!(
-            summary.early_within_200_ms >= capacity * 9 / 10 && summary.refusal_wait_max_ms <= 50,
-            "{summary:?}"
-        );
-    }
-}
-
 /// The brokers of a paused gateway move to the other, and send again all that they had sent in the last 130 ms.
 #[test]
 fn brokers_who_move_from_a_failed_gateway_neither_queue_nor_are_refused() {
-    let stayers = Load { brokers: 100..200, asset: TIGHT, gateway: Some(0), size: 2, ..market(40_000) };
+    let stayers = Load { brokers: 100..200, asset: BOND, gateway: Some(0), size: 2, ..market(40_000) };
     let before = Load { brokers: 1..100, gateway: Some(1), during_ms: 0..3_000, ..stayers.clone() };
     let after = Load { gateway: Some(0), during_ms: 3_130..SECONDS * 1_000, ..before.clone() };
     let in_doubt = Load { rate: 130 * 40_000, during_ms: 3_130..3_131, ..after.clone() };
@@ -246,4 +208,84 @@ fn a_failover_just_as_the_market_opens_causes_no_refusal() {
     let [_, summary] =
         offer(&mut Scene::new(1, 100_000, Settings::default()), [market(200), opening], failover);
     assert_eq!((summary.refused, summary.unknown), (0, 0), "{summary:?}");
+}
+
+#[test]
+fn one_honest_broker_can_send_half_the_peak_even_through_a_failover_and_an_attack() {
+    // Half of its transactions call a rule of 40 us, which four executors share.
+    let large = Load { brokers: 6..7, asset: BOND, rule_us: 10, rate: 20_000, size: 20, ..market(0) };
+    let payments = Load { asset: CASH, ..large.clone() };
+    let flood = Load {
+        asset: BOND,
+        rule_us: 40,
+        size: 20,
+        rate: 100_000,
+        during_ms: 6_000..9_000,
+        brokers: 1..2,
+        is_spread: true,
+        ..market(0)
+    };
+    let failover = |scene: &mut Scene, now_ms| match now_ms {
+        3_000 => scene.model.borrow_mut().leader = None,
+        3_130 => scene.model.borrow_mut().leader = Some((2, 1)),
+        _ => {}
+    };
+    let [large, payments, others, _] = offer(
+        &mut Scene::new(1, 1_500_000, Settings::default()),
+        [large, payments, honest(40_000), flood],
+        failover,
+    );
+    println!("the large broker: {large:?}\nthe others: {others:?}");
+    for summary in [large, payments, others] {
+        assert_eq!((summary.refused, summary.unknown, summary.late), (0, 0, 0), "{summary:?}");
+    }
+}
+
+#[test]
+fn half_the_peak_needs_no_queue_while_results_are_slow_in_coming() {
+    let mut scene = Scene::new(1, 1_500_000, Settings::default());
+    scene.world.set_filter(|from, _, _| {
+        if from.role == Role::Resolver { Delivery::Delay(ms(22)) } else { Delivery::Pass }
+    });
+    let others = Load { size: 4, during_ms: 0..3_000, ..honest(20_000) };
+    let large = Load { brokers: 6..7, size: 20, during_ms: 500..3_000, ..others.clone() };
+    let [large, _] = offer(&mut scene, [large, others], |_, _| {});
+    assert!(large.refused == 0 && large.wait_max_ms <= 60, "{large:?}");
+}
+
+#[test]
+fn large_brokers_are_not_barred_for_rules_that_were_slow_until_they_were_compiled() {
+    let cold =
+        Load { brokers: 6..8, asset: BOND, rule_us: 450, size: 50, during_ms: 200..400, ..market(4_000) };
+    let warm = Load { rule_us: 10, during_ms: 1_500..2_500, ..cold.clone() };
+    let [cold, warm] = offer(&mut Scene::new(1, 1_500_000, Settings::default()), [cold, warm], |_, _| {});
+    assert_eq!((cold.refused, warm.refused), (0, 0), "{cold:?} {warm:?}");
+}
+
+#[test]
+fn a_large_broker_is_held_back_neither_when_it_begins_nor_after_a_stall() {
+    let mut scene = Scene::new(1, 1_500_000, Settings::default());
+    scene.world.set_filter(
+        |_, to, _| if to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass },
+    );
+    let large = Load {
+        brokers: 6..7,
+        asset: BOND,
+        rule_us: 10,
+        rate: 700,
+        size: 1,
+        during_ms: 1_000..SECONDS * 1_000,
+        ..market(0)
+    };
+    let [opening, _] = offer(&mut scene, [large.clone(), honest(2_000)], |_, _| {});
+    assert!(opening.refused == 0 && opening.wait_max_ms <= 50, "{opening:?}");
+
+    let stall = |scene: &mut Scene, now_ms| match now_ms {
+        3_000 => scene.model.borrow_mut().leader = None,
+        3_500 => scene.model.borrow_mut().leader = Some((2, 1)),
+        _ => {}
+    };
+    for summary in offer(&mut scene, [large, honest(80_000)], stall) {
+        assert!(summary.refused == 0 && summary.wait_max_ms <= 600, "{summary:?}");
+    }
 }

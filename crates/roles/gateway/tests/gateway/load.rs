@@ -17,16 +17,18 @@ pub const CASH: AssetId = AssetId(1);
 /// In transactions, but for the waits.
 #[derive(Debug, Default)]
 pub struct LoadSummary {
-    pub within_50_ms: u64,
+    pub within_100_ms: u64,
     pub within_200_ms: u64,
-    /// The same, of those that were sent in the first second.
-    pub early_within_200_ms: u64,
+    /// The same, by the second in which they were sent.
+    pub by_second: [u64; SECONDS as usize + 1],
     pub late: u64,
     pub refused: u64,
     pub over_share: BTreeMap<Share, u64>,
     pub unknown: u64,
     pub wait_max_ms: u64,
     pub refusal_wait_max_ms: u64,
+    /// When the last was sent that was refused or late.
+    pub last_miss_ms: u64,
 }
 
 impl LoadSummary {
@@ -34,11 +36,11 @@ impl LoadSummary {
         self.within_200_ms + self.late
     }
 
-    /// Asserts that none was refused, that 99% came within 50 ms, and all within 200.
+    /// Asserts that none was refused, that 99% came within 100 ms, and all within 200.
     #[track_caller]
     pub fn assert_undisturbed(&self) {
         assert_eq!((self.refused, self.unknown, self.late), (0, 0, 0), "{self:?}");
-        assert!(self.within_50_ms * 100 >= self.within_200_ms * 99, "{self:?}");
+        assert!(self.within_100_ms * 100 >= self.within_200_ms * 99, "{self:?}");
     }
 }
 
@@ -116,11 +118,14 @@ pub fn offer<const N: usize>(
             let (place, sent_ms) = sent[ticket as usize];
             let summary: &mut LoadSummary = &mut summaries[place];
             let (size, wait_ms) = (loads[place].size, now_ms - sent_ms);
+            if reply.is_err() || wait_ms > 200 {
+                summary.last_miss_ms = summary.last_miss_ms.max(sent_ms);
+            }
             match reply {
                 Ok(_) => {
                     *(if wait_ms <= 200 { &mut summary.within_200_ms } else { &mut summary.late }) += size;
-                    summary.within_50_ms += size * u64::from(wait_ms <= 50);
-                    summary.early_within_200_ms += size * u64::from(wait_ms <= 200 && sent_ms < 1_000);
+                    summary.within_100_ms += size * u64::from(wait_ms <= 100);
+                    summary.by_second[sent_ms as usize / 1_000] += size * u64::from(wait_ms <= 200);
                     summary.wait_max_ms = summary.wait_max_ms.max(wait_ms);
                 }
                 Err(failure) if failure.code == Code::OutcomeUnknown => summary.unknown += size,

@@ -4,6 +4,7 @@ mod admission;
 mod faults;
 mod load;
 mod model;
+mod overload;
 mod shares;
 mod streams;
 
@@ -53,13 +54,8 @@ struct Scene {
 impl Scene {
     /// Ready gateways, in front of a cluster that serves `rate` transactions a second.
     fn new(seed: u64, rate: u64, settings: Settings) -> Self {
-        let counts = [
-            (Role::Gateway, GATEWAYS),
-            (Role::Sequencer, 3),
-            (Role::Resolver, 1),
-            (Role::Executor, 2),
-            (Role::Archive, 3),
-        ];
+        let counts =
+            [(Role::Gateway, GATEWAYS), (Role::Sequencer, 3), (Role::Resolver, 1), (Role::Archive, 3)];
         let nodes =
             counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }));
         let topology =
@@ -90,7 +86,15 @@ impl Scene {
     /// Lets a millisecond pass, and gives the replies that came.
     fn step(&mut self) -> Vec<(u64, Result<Reply, Failure>)> {
         self.world.run_for(ms(1));
-        let take = |index| self.world.call(gateway(index), |node: &mut Gateway, _| node.take_replies());
+        let is_checked = self.world.now().as_millis().is_multiple_of(64);
+        let take = |index| {
+            self.world.call(gateway(index), |node: &mut Gateway, _| {
+                if is_checked {
+                    node.check_invariants();
+                }
+                node.take_replies()
+            })
+        };
         (0..GATEWAYS).filter_map(take).flatten().collect()
     }
 

@@ -15,24 +15,16 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, ArchiveStatus, Lookup, LookupResult, TransactionRange},
     history::ExecutedBundle,
     log::{Command, Committed, LogIndex, LogMessage, Proposal, Request, SequencerStatus, StreamId},
-    results::{BundleResult, Disposition, Progress, Read, ReadResult, ResultMessage},
-    speculation::{SpeculationMessage, TRIAL_TRANSACTION_TIME_MAX, TrialResult},
-    usage::RequestUsage,
+    results::{BundleResult, Disposition, Progress, Read, ReadResult, RequestUsage, ResultMessage},
 };
 use keelhaul_sequencing::{Admitted, Registry};
 
-/// Assets whose issuers have declared a `cost_max` of 400,000, and ones that are left at the default. Of each, one has
-/// a rule like the stress charge, and the other a rule that can be as slow as any.
-pub const TIGHT: AssetId = AssetId(2);
-pub const TIGHT_SLOWEST: AssetId = AssetId(4);
-pub const LOOSE: AssetId = AssetId(3);
-pub const LOOSE_SLOWEST: AssetId = AssetId(5);
-const CALL_TIMES: [(AssetId, RuleId, u32); 4] = [
-    (TIGHT, RuleId(1), 480),
-    (TIGHT_SLOWEST, RuleId(2), 4_850),
-    (LOOSE, RuleId(3), 10_500),
-    (LOOSE_SLOWEST, RuleId(4), 120_050),
-];
+/// An asset whose rule is left at the default `cost_max`, and two with another rule, one of them at 400,000.
+pub const BOND: AssetId = AssetId(2);
+pub const EXOTIC: AssetId = AssetId(3);
+pub const CAPPED_EXOTIC: AssetId = AssetId(4);
+const RULES: [(AssetId, RuleId, u32); 3] =
+    [(BOND, RuleId(1), 10_000_000), (EXOTIC, RuleId(2), 10_000_000), (CAPPED_EXOTIC, RuleId(2), 400_000)];
 
 #[derive(Default)]
 pub struct Model {
@@ -48,8 +40,6 @@ pub struct Model {
     pub forgetful: Vec<u16>,
     /// Whether they can read it from the store all the same.
     pub has_store: bool,
-    /// Whether rules take no time in a trial, whatever they take in their turn.
-    pub fools_trials: bool,
     pub registry: Registry,
     /// Each transaction's mark, in sequence order.
     pub marks: Vec<u64>,
@@ -187,7 +177,7 @@ impl Model {
     fn find(&self, read: &Read) -> ReadResult {
         match read {
             Read::Stream(stream) => ReadResult::Stream(self.registry.stream_next(stream)),
-            Read::CallTimes => ReadResult::CallTimes(1, CALL_TIMES.to_vec()),
+            Read::Rules => ReadResult::Rules(1, RULES.to_vec()),
             _ => ReadResult::Keys(self.registry.keys_version(), self.registry.keys()),
         }
     }
@@ -255,13 +245,6 @@ impl Node for Part {
             Message::Archive(ArchiveMessage::Lookup { id, lookup }) if model.has_store => {
                 Message::Archive(ArchiveMessage::LookupResult { id, result: model.read_store(&lookup) })
             }
-            Message::Speculation(SpeculationMessage::Trial { id, request, .. }) => {
-                let transactions = request.transactions;
-                let times = || transactions.iter().filter(|_| !model.fools_trials).map(|it| rule_time(&it));
-                let barred_ms = if times().any(|time| time > TRIAL_TRANSACTION_TIME_MAX) { 1_000 } else { 0 };
-                let result = TrialResult { busy_us: times().sum::<Duration>().as_micros() as u32, barred_ms };
-                SpeculationMessage::Tried { id, result }.into()
-            }
             _ => return Ok(()),
         };
         io.send(from, reply);
@@ -281,8 +264,7 @@ impl Node for Part {
             }
         }
         let (message, period_ms) = match self.id.role {
-            Role::Resolver => (Message::Results(ResultMessage::Progress(model.progress())), 50),
-            Role::Executor => (Message::Report(Report::healthy()), 100),
+            Role::Resolver => (Message::Results(ResultMessage::Progress(model.progress())), 25),
             Role::Archive => {
                 let status = ArchiveStatus { backlog_bytes: model.backlog_bytes, ..ArchiveStatus::default() };
                 (Message::Archive(ArchiveMessage::Status(status.into())), 100)

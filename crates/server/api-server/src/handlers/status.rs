@@ -11,7 +11,6 @@ use keelhaul_protocol::{
     results::Read,
     settlement::{BatchNumber, Header, SettlementProgress},
     timing::READ_BARRIER_TIMEOUT,
-    usage::BrokerUsage,
 };
 use tokio::time::timeout;
 
@@ -76,12 +75,6 @@ pub async fn status(
         feature_level: progress.feature_level.0.into(),
         halted: progress.halted.map(|batch| batch.0),
         batch: header.flatten().map(|header| describe(&header, settled)),
-        usage: overview
-            .usage
-            .iter()
-            .filter(|(user, _)| broker == BrokerId::VENUE || broker == *user)
-            .map(describe_usage)
-            .collect(),
         hottest: hottest
             .map(|&(account, share)| rpc::HotAccount { account: account.0, share_bps: share.into() })
             .collect(),
@@ -139,12 +132,6 @@ pub fn describe(header: &Header, settled: &SettlementProgress) -> rpc::Batch {
         results_hash: hex::encode(header.results_hash),
         stage: stage(header.last, settled).to_owned(),
     }
-}
-
-fn describe_usage(&(broker, usage): &(BrokerId, BrokerUsage)) -> rpc::BrokerUsage {
-    let BrokerUsage { throughput, execution, overrun_seconds, backlog_bytes, new_entries, refusals } = usage;
-    let broker = broker.0.into();
-    rpc::BrokerUsage { broker, throughput, execution, overrun_seconds, backlog_bytes, new_entries, refusals }
 }
 
 fn describe_node(NodeView { id, is_up, report, .. }: NodeView) -> rpc::NodeStatus {

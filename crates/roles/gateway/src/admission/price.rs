@@ -1,0 +1,101 @@
+//! What a request is expected to take. A *price* is a time for which everything behind the request in the log waits.
+//!
+//! Prices only have to be right relative to each other, since the window measures how much of them the cluster gets
+//! through.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use keelhaul_clearing::{AssetId, RuleId, Transaction};
+use keelhaul_rules::worst_case_time;
+use rustc_hash::FxHashMap;
+
+/// The price of the checks and legs of one movement, with its way through the log and onto the disks.
+const MOVEMENT_TIME: Duration = Duration::from_micros(1);
+/// The price of a call to a rule, for a broker that has made none.
+const FIRST_CALL_TIME: Duration = Duration::from_micros(10);
+/// A broker's calls are priced at the mean of about so many of its latest.
+const CALLS_REMEMBERED: f64 = 256.0;
+
+/// What can be known of some transactions before they run.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Size {
+    /// A transaction that moves nothing counts as one.
+    pub movements: u32,
+    /// Calls to rules.
+    pub calls: u32,
+    /// The longest that those of the calls can take whose rules the venue has not vetted.
+    pub risk: Duration,
+}
+
+/// The price of a request without its calls. The request itself counts as one more movement.
+pub(super) fn fixed(size: Size) -> Duration {
+    MOVEMENT_TIME * (size.movements + 1)
+}
+
+/// Which assets have a rule.
+pub(crate) struct AssetRules {
+    /// A resolver announces this digest of the assets' rules, so that a gateway asks for them only when they change.
+    pub digest: u64,
+    /// Whether a query for them is under way.
+    pub is_asking: bool,
+    /// `None` if the venue vouches for every rule that it installs.
+    vetted: Option<BTreeSet<u32>>,
+    /// The risk of one call. Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
+    assets: FxHashMap<AssetId, Duration>,
+}
+
+impl AssetRules {
+    pub(super) fn new(vetted: Option<BTreeSet<u32>>) -> Self {
+        Self { digest: 0, is_asking: false, vetted, assets: FxHashMap::default() }
+    }
+
+    /// Takes in each asset that has a rule, with that rule and the asset's `cost_max`.
+    pub fn learn(&mut self, digest: u64, assets: &[(AssetId, RuleId, u32)]) {
+        let is_vetted = |rule: RuleId| self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
+        let risk = |rule, cost_max| if is_vetted(rule) { Duration::ZERO } else { worst_case_time(cost_max) };
+        self.assets = assets.iter().map(|&(asset, rule, cost_max)| (asset, risk(rule, cost_max))).collect();
+        self.digest = digest;
+    }
+
+    /// The size of some transactions with one more.
+    pub(super) fn add(&self, mut size: Size, transaction: &Transaction) -> Size {
+        let movements = transaction.movements();
+        size.movements += movements.len().max(1) as u32;
+        for &risk in movements.iter().filter_map(|movement| self.assets.get(&movement.asset())) {
+            size.calls += 1;
+            size.risk += risk;
+        }
+        size
+    }
+}
+
+/// What one broker's latest calls took, as the resolvers measured it. Both sums fade as it makes more calls.
+#[derive(Default)]
+pub(super) struct CallTimes {
+    calls: f64,
+    seconds: f64,
+}
+
+impl CallTimes {
+    pub fn add(&mut self, calls: u32, time: Duration) {
+        if calls > 0 {
+            let kept = (-f64::from(calls) / CALLS_REMEMBERED).exp();
+            let weight = (1.0 - kept) * CALLS_REMEMBERED;
+            self.calls = self.calls * kept + weight;
+            self.seconds = self.seconds * kept + weight * time.as_secs_f64() / f64::from(calls);
+        }
+    }
+
+    /// The best guess at what a request will take.
+    pub fn price(&self, size: Size) -> Duration {
+        let call = if self.calls > 0.0 { self.seconds / self.calls } else { FIRST_CALL_TIME.as_secs_f64() };
+        fixed(size) + Duration::from_secs_f64(call * f64::from(size.calls))
+    }
+
+    /// Whether a request is known to take longer than `limit`. A few calls prove little, as a machine may have paused
+    /// in one of them, so the calls that the broker has yet to make are taken to be free.
+    pub fn exceeds(&self, size: Size, limit: Duration) -> bool {
+        let calls = self.seconds / CALLS_REMEMBERED * f64::from(size.calls);
+        MOVEMENT_TIME.as_secs_f64() * f64::from(size.movements) + calls > limit.as_secs_f64()
+    }
+}

@@ -1,0 +1,159 @@
+//! More than the capacity, from the whole market or from a few flooders, in simulated time.
+
+use keelhaul_clearing::AssetId;
+use keelhaul_gateway::{Gateway, Settings};
+use keelhaul_protocol::{Role, api::Code, timing::QUEUE_DEADLINE};
+use keelhaul_sim_world::Delivery;
+
+use crate::{
+    Scene, gateway,
+    load::{BROKERS, CASH, Load, SECONDS, market, offer},
+    model::BOND,
+    ms, submission,
+};
+
+#[test]
+fn offered_up_to_ten_times_its_capacity_a_cluster_confirms_nine_tenths_of_it_in_time_in_every_second() {
+    for (rule_us, factor, brokers) in [(0, 2, 200), (0, 10, 200), (10, 2, 1), (10, 10, 3), (100, 5, 200)] {
+        let capacity = 1_000_000 / (1 + rule_us);
+        let asset = if rule_us == 0 { CASH } else { BOND };
+        let part =
+            |rate, during_ms| Load { brokers: 1..1 + brokers, asset, rule_us, during_ms, ..market(rate) };
+        let loads = [part(factor * capacity, 0..3_000), part(capacity * 4 / 5, 3_000..6_000)];
+        let [overload, after] = offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, |_, _| {});
+        println!("{factor} times {capacity}: {overload:?}\n    after: {after:?}");
+        assert!(overload.by_second[..3].iter().all(|&served| served >= capacity * 9 / 10), "{overload:?}");
+        assert!(overload.unknown == 0 && overload.refusal_wait_max_ms <= 200, "{overload:?}");
+        assert!(after.last_miss_ms < 4_000, "{after:?}");
+    }
+}
+
+#[test]
+fn with_admission_switched_off_it_does_not() {
+    let settings = Settings { window_ms: 3_600_000, ..Settings::default() };
+    let load = Load { during_ms: 0..2_000, ..market(160_000) };
+    let [summary] = offer(&mut Scene::new(1, 80_000, settings), [load], |_, _| {});
+    assert!(summary.within_200_ms < 80_000 && summary.refused == 0, "{summary:?}");
+}
+
+#[test]
+fn a_stall_long_ago_does_not_put_off_the_refusals() {
+    let stall = |scene: &mut Scene, now_ms| match now_ms {
+        1_000 => scene.model.borrow_mut().leader = None,
+        1_300 => scene.model.borrow_mut().leader = Some((2, 1)),
+        _ => {}
+    };
+    let overload = Load { during_ms: 6_000..8_000, ..market(160_000) };
+    let [_, summary] =
+        offer(&mut Scene::new(1, 80_000, Settings::default()), [market(2_000), overload], stall);
+    assert!(summary.refused > 0 && summary.refusal_wait_max_ms <= 200, "{summary:?}");
+}
+
+#[test]
+fn floods_of_payments_keep_nobody_else_waiting() {
+    flood(CASH, 1, 8_000);
+}
+
+#[test]
+fn floods_of_ordinary_calls_keep_nobody_else_waiting() {
+    flood(BOND, 40, 20);
+}
+
+#[test]
+fn floods_of_the_costliest_calls_keep_nobody_else_waiting() {
+    flood(BOND, 2_400, 1);
+}
+
+/// One broker floods a quiet market, and then five flood the close. Their first second is left out.
+fn flood(asset: AssetId, rule_us: u64, size: u64) {
+    for (count, honest_rate) in [(1, 2_000), (5, 80_000)] {
+        let flood = Load {
+            brokers: 1..1 + count,
+            asset,
+            rule_us,
+            size,
+            rate: size * 2_000,
+            is_spread: true,
+            ..market(0)
+        };
+        let honest = |during_ms| Load { brokers: 10..200, asset: BOND, during_ms, ..market(honest_rate) };
+        let loads = [flood, honest(0..1_000), honest(1_000..SECONDS * 1_000)];
+        let [flood, first, later] =
+            offer(&mut Scene::new(1, 1_500_000, Settings::default()), loads, |_, _| {});
+        println!(
+            "{count} with calls of {rule_us} us: {flood:?}\n    at first: {first:?}\n    later: {later:?}"
+        );
+        assert!(flood.confirmed() > 0 && flood.refused > 0 && first.refused == 0, "{flood:?} {first:?}");
+        later.assert_undisturbed();
+    }
+}
+
+/// The large broker has more than an equal share, and at a gateway of its own it has no flooder to go before.
+#[test]
+fn when_a_flooder_meets_a_burst_the_flooder_is_the_one_refused() {
+    for (flooded, used) in [(None, None), (Some(0), Some(1))] {
+        let flood =
+            Load { brokers: 1..4, size: 2_000, is_spread: true, gateway: flooded, ..market(4_000_000) };
+        let part = |brokers, during_ms| Load { brokers, during_ms, gateway: used, ..market(200_000) };
+        let [day, close] = [1_000..6_000, 3_000..6_000];
+        let loads = [
+            flood,
+            part(5..6, day.clone()),
+            part(10..BROKERS, day),
+            part(5..6, close.clone()),
+            part(10..BROKERS, close),
+        ];
+        let [flood, _, _, large, others] =
+            offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, |_, _| {});
+        println!("the flooders: {flood:?}\nthe large broker: {large:?}\nthe others: {others:?}");
+        assert!(flood.refused > 0 && flood.within_200_ms > 0, "{flood:?}");
+        assert_eq!((large.last_miss_ms, others.last_miss_ms), (0, 0), "{large:?} {others:?}");
+    }
+}
+
+#[test]
+fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
+    let mut scene = Scene::new(1, 40_000, Settings::default());
+    scene.call(0, 0, submission(1, None, 0..8_000));
+    // The time for which it waited in its socket counts, so it is refused as soon as it finds the window full.
+    let late = submission(2, Some(1), 0..10);
+    scene.world.call(gateway(0), |node: &mut Gateway, io| node.call_late(1, late, QUEUE_DEADLINE * 2, io));
+    scene.call(0, 2, submission(2, Some(11), 0..1));
+    scene.call(0, 3, submission(3, Some(1), 0..1));
+    let refused = scene.step().into_iter().map(|(ticket, reply)| (ticket, reply.unwrap_err().code));
+    assert!(refused.eq([(1, Code::Overloaded), (2, Code::Overloaded)]));
+}
+
+#[test]
+fn a_flooding_broker_does_not_starve_the_rest() {
+    let flood = Load { brokers: 0..1, size: 1_000, ..market(400_000) };
+    let others = Load { brokers: 1..BROKERS, ..market(20_000) };
+    let [flood, others] = offer(&mut Scene::new(1, 80_000, Settings::default()), [flood, others], |_, _| {});
+    println!("the flooder: {flood:?}\nthe others: {others:?}");
+    assert!(others.within_200_ms >= 20_000 * SECONDS * 85 / 100 && others.refused == 0, "{others:?}");
+    assert!(flood.refused > 0 && flood.within_200_ms > 0, "{flood:?}");
+}
+
+#[test]
+fn when_the_whole_market_overloads_the_venue_a_broker_that_asks_for_little_is_still_served() {
+    let little = Load { brokers: 1..2, ..market(20) };
+    let others = Load { brokers: 2..BROKERS, ..market(160_000) };
+    let [little, others] =
+        offer(&mut Scene::new(1, 80_000, Settings::default()), [little, others], |_, _| {});
+    println!("the small broker: {little:?}\nthe others: {others:?}");
+    assert!(others.refused > others.confirmed() / 2, "{others:?}");
+    assert!(little.refused == 0 && little.confirmed() > 0, "{little:?}");
+}
+
+/// Were the target not to grow with the distance, less would be let in than fills the path, and less each time.
+#[test]
+fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
+    let mut scene = Scene::new(1, 80_000, Settings::default());
+    scene.world.set_filter(|_, to, _| {
+        if to.role == Role::Sequencer { Delivery::Delay(ms(120)) } else { Delivery::Pass }
+    });
+    let load = Load { during_ms: 1_000..SECONDS * 1_000, ..market(160_000) };
+    let [_, summary] = offer(&mut scene, [market(5_000), load], |_, _| {});
+    println!("120 ms from the log: {summary:?}");
+    assert!(summary.confirmed() >= 75_000 * (SECONDS - 1) * 9 / 10 && summary.unknown == 0, "{summary:?}");
+}
