@@ -4,7 +4,7 @@ use keelhaul_client::rpc::{self, keelhaul_client::KeelhaulClient};
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::{Caller, Venue, assert_refused, transfer, until};
+use crate::{Caller, Venue, assert_refused, replayed, transfer, until};
 
 /// A rule that charges 7 for anything.
 const CHARGING_RULE: &str =
@@ -56,7 +56,7 @@ async fn a_trade_can_be_booked_by_everyone_whose_business_it_is_and_by_nobody_el
         .unwrap();
     assert_eq!(
         venue.broker(1, 0).post("/v1/transactions", request).await.unwrap(),
-        results,
+        replayed(results),
         "a repeat has them too"
     );
 

@@ -5,7 +5,7 @@ use keelhaul_client::rpc::{self, keelhaul_client::KeelhaulClient, transaction::O
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::{Caller, Venue, assert_refused, transfer, until};
+use crate::{Caller, Venue, assert_refused, replayed, transfer, until};
 
 #[tokio::test]
 async fn the_api_keeps_to_its_description() {
@@ -27,7 +27,7 @@ async fn streams_apply_each_number_once(here: &Caller, there: &Caller) {
         {"seq": "6", "status": "insufficient_funds", "amount": "0"},
     ]});
     assert_eq!(here.submit("desk", 1, txs.clone()).await.unwrap(), results);
-    assert_eq!(there.submit("desk", 1, txs.clone()).await.unwrap(), results);
+    assert_eq!(there.submit("desk", 1, txs.clone()).await.unwrap(), replayed(results));
     assert_eq!(assert_refused(there.submit("desk", 2, txs.clone()).await, 409, "stream_conflict")["next"], 3);
     assert_eq!(assert_refused(there.submit("desk", 4, txs).await, 409, "out_of_order")["next"], 3);
     assert_eq!(there.get("/v1/streams/desk").await.unwrap(), json!({"next": 3}));
@@ -78,7 +78,7 @@ async fn typed_grpc_means_the_same_as_json(caller: &Caller) {
     assert_eq!(submit(0).await.unwrap_err().code(), tonic::Code::InvalidArgument);
     let results = until(async || submit(7).await.ok()).await;
     let txs = json!([transfer(11, 12, 7), {"op": "atomic", "txs": vec![transfer(11, 12, 7); 2]}]);
-    assert_eq!(caller.submit("typed", 1, txs).await.unwrap(), json!({"results": results}));
+    assert_eq!(caller.submit("typed", 1, txs).await.unwrap(), json!({"results": results, "replayed": true}));
 }
 
 async fn a_transaction_becomes_final_and_its_balance_provable(caller: &Caller) {

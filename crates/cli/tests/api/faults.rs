@@ -10,7 +10,7 @@ use reqwest::Method;
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::{PROGRAM, Refused, Venue, assert_refused, transfer, until};
+use crate::{PROGRAM, Refused, Venue, assert_refused, replayed, transfer, until};
 
 #[derive(Clone, Copy, PartialEq)]
 enum GatewayFault {
@@ -117,7 +117,7 @@ async fn without_a_majority_writes_are_refused_and_reads_of_a_prefix_go_on() {
     for path in ["/v1/log?from=6", "/v1/transactions/6"] {
         assert_refused(broker.call_once(Method::GET, path, String::new()).await, 503, "unavailable");
     }
-    assert_eq!(broker.submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap(), acknowledged);
+    assert_eq!(broker.submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap(), replayed(acknowledged));
 
     sequencers.iter().for_each(|&id| venue.cluster.resume(id).unwrap());
     let next = broker.submit("desk", 2, json!([transfer(10, 11, 7)])).await.unwrap();

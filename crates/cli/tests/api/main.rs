@@ -8,6 +8,7 @@ mod faults;
 mod floods;
 #[path = "../common/gateways.rs"]
 mod gateways;
+mod ids;
 mod memory;
 #[path = "../common/programs.rs"]
 mod programs;
@@ -132,6 +133,12 @@ impl Caller {
     async fn submit(&self, stream: &str, first: u64, txs: Value) -> Result<Value, Refused> {
         self.post("/v1/transactions", json!({"stream": stream, "first": first, "txs": txs})).await
     }
+}
+
+/// What a repeat of an acknowledged request is told.
+fn replayed(mut acknowledgement: Value) -> Value {
+    acknowledgement["replayed"] = true.into();
+    acknowledgement
 }
 
 fn transfer(from: u32, to: u32, amount: u64) -> Value {

@@ -12,8 +12,8 @@ use keelhaul_clearing::{
 use keelhaul_client::{Client, Code};
 use keelhaul_manifest::Manifest;
 use keelhaul_node::Options;
-use keelhaul_protocol::api::{self, REQUEST_TRANSACTIONS_MAX};
-use keelhaul_sequencing::{STREAMS_PER_BROKER_MAX, TEMPORARY_STREAMS_PER_BROKER_MAX};
+use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
+use keelhaul_sequencing::STREAMS_PER_BROKER_MAX;
 use tempfile::TempDir;
 
 use crate::{broker::Connection, gateways::each_gateway_alone, start, until};
@@ -50,13 +50,8 @@ fn stream_name(number: u32) -> String {
     format!("{number:0STREAM_NAME_BYTES$}")
 }
 
-fn temporary_stream_name(number: u32) -> String {
-    format!("{:x<STREAM_NAME_BYTES$}", api::temporary_stream_name(number.into(), 0))
-}
-
-/// Its stream is the broker's oldest, so that its end does not shut out those that are opened later.
 async fn submit_all(client: &Client, transactions: &[Transaction]) {
-    let stream = client.stream(&api::temporary_stream_name(0, 1), 1);
+    let stream = client.new_stream();
     for request in transactions.chunks(REQUEST_TRANSACTIONS_MAX) {
         stream.submit(request.iter().collect()).await.unwrap();
     }
@@ -90,37 +85,35 @@ async fn open_venue(venue: &Client, scale: &Scale) {
     stream::iter(brokers).for_each_concurrent(WINDOW, add_key).await;
 }
 
-/// How many permanent and temporary streams a broker opens.
-fn stream_counts(is_greedy: bool) -> (u32, u32) {
-    if is_greedy { (STREAMS_PER_BROKER_MAX, TEMPORARY_STREAMS_PER_BROKER_MAX + 1) } else { (20, 20) }
+/// How many streams a broker opens, besides the one for its groups.
+fn stream_count(is_greedy: bool) -> u32 {
+    if is_greedy { STREAMS_PER_BROKER_MAX - 1 } else { 20 }
 }
 
 async fn reach_limits(client: Client, broker: u16, is_greedy: bool) {
-    let (permanent, temporary) = stream_counts(is_greedy);
     let group = Transaction {
         by: BrokerId(broker),
         operation: Operation::Atomic(vec![payment(broker); GROUP_MOVEMENTS]),
     };
     submit_all(&client, &vec![group; if is_greedy { REQUEST_TRANSACTIONS_MAX } else { 1 }]).await;
-    let names = (0..permanent).map(stream_name).chain((0..temporary).map(temporary_stream_name));
+    let names = (0..stream_count(is_greedy)).map(stream_name);
     let open = async |name: String| drop(client.stream(&name, 1).submit(one_payment(broker)).await.unwrap());
     stream::iter(names).for_each_concurrent(WINDOW, open).await;
 }
 
 async fn check_limits(client: Client, broker: u16, is_greedy: bool) {
-    let (permanent, temporary) = stream_counts(is_greedy);
-    for name in [stream_name(0), stream_name(permanent - 1), temporary_stream_name(temporary - 1)] {
+    let streams = stream_count(is_greedy);
+    for name in [stream_name(0), stream_name(streams - 1)] {
         assert_eq!(client.stream_next(&name).await.unwrap(), 2);
     }
     if is_greedy {
         let refusal =
             async |name: String| client.stream(&name, 1).submit(one_payment(broker)).await.unwrap_err().code;
-        assert_eq!(refusal(stream_name(permanent)).await, Code::Forbidden);
-        assert_eq!(refusal(temporary_stream_name(0)).await, Code::Pruned);
+        assert_eq!(refusal(stream_name(streams)).await, Code::Forbidden);
     }
     let (accounts, groups) = if is_greedy { (ACCOUNTS_PER_BROKER, REQUEST_TRANSACTIONS_MAX) } else { (2, 1) };
     let reply = client.query(&Vec::from_iter(first_account(broker).range(accounts))).await.unwrap();
-    let paid = u64::from(permanent + temporary) + (groups * GROUP_MOVEMENTS) as u64;
+    let paid = u64::from(streams) + (groups * GROUP_MOVEMENTS) as u64;
     assert_eq!(reply.accounts[1].balances[&1], (1 << 40) + paid, "each payment was made once");
 }
 

@@ -13,7 +13,7 @@ use crate::{
     Hash, Shard,
     chain::{ChainHash, Link},
     history::{ExecutedBundle, Particulars, Statement, StatementQuery},
-    log::{Command, LogIndex, Request, StreamId},
+    log::{Command, LogIndex, Reference, Request},
     settlement::{BatchNumber, Header},
 };
 
@@ -111,8 +111,6 @@ pub enum Lookup {
     /// Up to `limit` transactions from `from` on, once the archive has reached `min_seq`.
     /// The answer may stop early at a size limit.
     History { from: Seq, limit: u32, min_seq: Seq },
-    /// What these numbers of a stream were used for, once the archive has seen them all used.
-    StreamRange { stream: StreamId, first: u64, count: u32 },
     /// Up to `limit` finished headers from `from` on, perhaps none.
     Headers { from: BatchNumber, limit: u32 },
     /// The header of the batch that holds a transaction, if it is finished.
@@ -125,8 +123,9 @@ pub enum Lookup {
     Entries { from: Seq, limit: u32, min_seq: Seq },
     /// A page of an account's statement.
     Statement(StatementQuery),
-    /// The transaction that has this number in a stream, however old, once the archive has reached `min_seq`.
-    Reference { stream: StreamId, number: u64, min_seq: Seq },
+    /// The first transaction that has this reference, however old, once the archive has reached `min_seq`. An archive
+    /// that would need its store for that, and cannot read it, answers `Pruned`.
+    Reference { reference: Reference, min_seq: Seq },
     /// How far a broker other than the venue may move on from `from` without passing an entry that it would see.
     Skip { broker: BrokerId, from: Seq },
 }
@@ -147,7 +146,6 @@ pub struct TransactionRange {
 #[expect(missing_docs, reason = "they mirror `Lookup`")]
 pub enum LookupResult {
     History(TransactionRange),
-    StreamRange(Vec<TransactionRange>),
     Headers(Vec<Header>),
     HeaderOf(Option<Header>),
     Roots(Box<ShardRoots>),

@@ -1,12 +1,12 @@
 //! The past, as brokers see it: executed transactions with their time and their references, and statements.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Operation, Outcome, Packed, Seq, SettledLeg,
-    Status, Terms, Transaction, for_each_leg,
+    AccountId, Amount, AssetId, Date, Detail, LegKind, Operation, Outcome, Packed, Seq, SettledLeg, Status,
+    Terms, Transaction, for_each_leg,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Timestamp, log::StreamId};
+use crate::{Timestamp, log::Reference};
 
 /// What a block must carry, beyond its outcomes, for its entries to be shown without executing them again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,25 +26,14 @@ pub struct ExecutedBundle {
     pub first: Seq,
     /// When they were sequenced.
     pub time: Timestamp,
-    /// For each request: how many of the transactions it brought, and its stream with the first one's number.
-    pub requests: Packed<(u32, Option<(StreamId, u64)>)>,
+    /// For each request: how many of the transactions it brought, and the first one's reference.
+    pub requests: Packed<(u32, Option<Reference>)>,
     /// The transactions.
     pub transactions: Packed<Transaction>,
     /// One for each.
     pub outcomes: Packed<Outcome>,
     /// The rest.
     pub particulars: Particulars,
-}
-
-/// A submitter's own name for a transaction. It is encoded as a stream and a number are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reference<'a> {
-    /// The broker whose stream it is.
-    pub broker: BrokerId,
-    /// The stream's name.
-    pub stream: &'a str,
-    /// The transaction's number in it.
-    pub number: u64,
 }
 
 /// One executed transaction, as the log shows it.
@@ -63,7 +52,7 @@ pub struct Entry<'a> {
     /// What else execution found.
     pub detail: Option<Detail>,
     /// The submitter's reference, if it gave one.
-    pub reference: Option<Reference<'a>>,
+    pub reference: Option<Reference<&'a str>>,
 }
 
 impl Entry<'_> {
@@ -102,11 +91,11 @@ impl ExecutedBundle {
     }
 
     /// Each request: its first sequence number, how many transactions it has, and the first one's reference.
-    pub fn requests(&self) -> impl Iterator<Item = (Seq, u32, Option<Reference<'_>>)> {
+    pub fn requests(&self) -> impl Iterator<Item = (Seq, u32, Option<Reference<&str>>)> {
         let mut rest = &self.requests.bytes()[..];
         let mut next = self.first;
         (0..self.requests.len()).map(move |_| {
-            let ((count, reference), tail): ((u32, Option<Reference>), _) =
+            let ((count, reference), tail): ((u32, Option<Reference<&str>>), _) =
                 postcard::take_from_bytes(rest).expect("a packed list holds whole items");
             rest = tail;
             let first = next;
@@ -115,21 +104,24 @@ impl ExecutedBundle {
         })
     }
 
-    /// The transaction that has a reference, if it is one of these.
-    pub fn find(&self, wanted: Reference) -> Option<Seq> {
-        self.requests().find_map(|(first, count, reference)| {
-            let reference =
-                reference.filter(|it| (it.broker, it.stream) == (wanted.broker, wanted.stream))?;
-            let place = wanted.number.checked_sub(reference.number)?;
-            (place < count.into()).then(|| Seq(first.0 + place))
+    /// The first transaction that has a reference, if it is one of these.
+    pub fn find(&self, wanted: Reference<&str>) -> Option<Seq> {
+        if wanted.id().is_some_and(|id| !id.window_ms().contains(&self.time.0)) {
+            return None;
+        }
+        self.requests().find_map(|(first, count, reference)| match (reference?, wanted) {
+            (Reference::Stream(stream, start), Reference::Stream(same, number)) if stream == same => {
+                let place = number.checked_sub(start)?;
+                (place < count.into()).then(|| Seq(first.0 + place))
+            }
+            (reference, _) => (reference == wanted).then_some(first),
         })
     }
 
     /// Decodes the entries.
     pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
         let references = self.requests().flat_map(|(_, count, first)| {
-            (0..u64::from(count))
-                .map(move |place| first.map(|it| Reference { number: it.number + place, ..it }))
+            (0..u64::from(count)).map(move |place| first.map(|it| it.advanced(place)))
         });
         let mut details = self.particulars.details.iter().peekable();
         let mut date = self.particulars.date;

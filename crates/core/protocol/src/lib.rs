@@ -23,7 +23,7 @@ mod topology;
 
 use serde::{Deserialize, Serialize};
 
-pub use keelhaul_public_types::api;
+pub use keelhaul_public_types::{RequestId, api};
 pub use keelhaul_timing::{self as timing, Time};
 pub use node::{Fatal, Io, Node};
 pub use replica_client::ReplicaClient;

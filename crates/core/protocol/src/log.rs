@@ -6,7 +6,7 @@ use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Hash, NodeId, Time, Timestamp,
+    Hash, NodeId, RequestId, Time, Timestamp,
     chain::Link,
     keys::{HaltOrder, KeyGrant, KeyProof},
     settlement::BatchNumber,
@@ -93,19 +93,67 @@ impl Bundle {
 pub const STREAM_NAME_BYTES_MAX: usize = 128;
 
 /// One of a broker's streams.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct StreamId {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId<Name = String> {
     /// The broker whose key was shown.
     pub broker: BrokerId,
     /// The broker's name for it.
-    pub name: String,
+    pub name: Name,
 }
 
-impl StreamId {
-    /// When the stream says that it was opened, if it is a temporary one.
-    pub fn opened_at(&self) -> Option<u64> {
-        let (seconds, _) = self.name.strip_prefix(crate::api::TEMPORARY_STREAM_PREFIX)?.split_once('.')?;
-        seconds.parse().ok()
+/// A broker's own name for a request, by which it is applied only once. Each of its transactions has one too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Reference<Name = String> {
+    /// A stream, and the number in it of the request's first transaction.
+    Stream(StreamId<Name>, u64),
+    /// The broker whose key was shown, and an id that all the request's transactions share.
+    Id(BrokerId, RequestId),
+}
+
+impl<Name: AsRef<str>> Reference<Name> {
+    /// Whose it is.
+    pub fn broker(&self) -> BrokerId {
+        match *self {
+            Self::Stream(StreamId { broker, .. }, _) | Self::Id(broker, _) => broker,
+        }
+    }
+
+    /// Its stream and number, if that is what it is.
+    pub fn stream(&self) -> Option<(&StreamId<Name>, u64)> {
+        if let Self::Stream(stream, number) = self { Some((stream, *number)) } else { None }
+    }
+
+    /// Its id, if that is what it is.
+    pub fn id(&self) -> Option<RequestId> {
+        if let Self::Id(_, id) = *self { Some(id) } else { None }
+    }
+
+    /// The reference of the transaction that comes so many later in the same request.
+    #[must_use]
+    pub fn advanced(self, count: u64) -> Self {
+        match self {
+            Self::Stream(stream, number) => Self::Stream(stream, number + count),
+            id @ Self::Id(..) => id,
+        }
+    }
+
+    /// The same, with a borrowed name.
+    pub fn borrowed(&self) -> Reference<&str> {
+        self.convert()
+    }
+
+    /// The same, with a name of its own.
+    pub fn owned(&self) -> Reference {
+        self.convert()
+    }
+
+    fn convert<'a, Other: From<&'a str>>(&'a self) -> Reference<Other> {
+        match *self {
+            Self::Stream(StreamId { broker, ref name }, number) => {
+                Reference::Stream(StreamId { broker, name: name.as_ref().into() }, number)
+            }
+            Self::Id(broker, id) => Reference::Id(broker, id),
+        }
     }
 }
 
@@ -114,8 +162,8 @@ impl StreamId {
 pub enum Request {
     /// Sequences all of these or none.
     Submit {
-        /// The stream, and the first transaction's number in it.
-        stream: Option<(StreamId, u64)>,
+        /// Its id, or its place in a stream.
+        reference: Option<Reference>,
         /// The transactions.
         transactions: Packed<Transaction>,
     },

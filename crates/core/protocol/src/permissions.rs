@@ -17,7 +17,7 @@ use crate::{
     api::REQUEST_BYTES_MAX,
     archive::{ArchiveMessage, Lookup},
     ledger::LedgerMessage,
-    log::{Bundle, LogMessage, STREAM_NAME_BYTES_MAX},
+    log::{Bundle, LogMessage, Reference, STREAM_NAME_BYTES_MAX},
     results::ResultMessage,
     speculation::{SpeculationMessage, Traces},
 };
@@ -155,7 +155,7 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::Lookup { lookup, .. } => {
             // An archive cuts its answers short by itself, whatever limit is asked for.
             let is_modest = match lookup {
-                Lookup::StreamRange { stream, .. } | Lookup::Reference { stream, .. } => {
+                Lookup::Reference { reference: Reference::Stream(stream, _), .. } => {
                     stream.name.len() <= STREAM_NAME_BYTES_MAX
                 }
                 _ => true,

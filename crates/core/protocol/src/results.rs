@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash,
     keys::KeyGrant,
-    log::{Channel, LogIndex, STREAM_NAME_BYTES_MAX, StreamId},
+    log::{Channel, LogIndex, Reference, STREAM_NAME_BYTES_MAX, StreamId},
     settlement::BatchNumber,
 };
 
@@ -21,14 +21,16 @@ use crate::{
 pub enum Disposition {
     /// Its transactions have the numbers from `first` on.
     Sequenced { first: Seq, count: u32 },
-    /// Nothing was added, as its first number was used before. An archive can look up which transactions had it.
-    Repeat { next: u64 },
+    /// Nothing was added, as its reference was used before, or may have been.
+    Repeat(Precedent),
     /// Nothing was added, as it would leave a gap in its stream.
     OutOfOrder { next: u64 },
     /// Nothing was added, as it would open one stream more than a broker may have.
     TooManyStreams,
-    /// Nothing was added, as its temporary stream has ended. What the stream's numbers were used for is forgotten.
-    StreamEnded,
+    /// Nothing was added, as its id's time is too far ahead of the log's.
+    IdAhead,
+    /// Nothing was added, as its broker has all the live ids that there is room for.
+    TooManyIds,
     /// The key was not added, as there is no room for more.
     TooManyKeys,
     /// Nothing was added, as the venue is halted.
@@ -41,6 +43,31 @@ pub enum Disposition {
     LastVenueKey,
     /// Nothing was added, as by then the key that it came with did not allow it.
     Unauthorized,
+}
+
+/// Why a request's reference cannot be taken for a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum Precedent {
+    /// Its first number is used, and its stream expects `next`.
+    Stream { next: u64 },
+    /// Its id was given to the request whose transactions begin at `first`.
+    Id { first: Seq },
+    /// Its id will never be applied from here on, and only the history says whether it was. If that does not hold it,
+    /// it `may_be_lost` all the same, in a stretch that was recovered without its ids.
+    OldId { may_be_lost: bool },
+}
+
+/// What a resolver remembers of the request that a repeat repeats.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum Original {
+    /// It had the same transactions, with these results from `first` on.
+    Same { first: Seq, outcomes: Packed<Outcome> },
+    /// It had other transactions.
+    Different,
+    /// An archive must be asked.
+    NotKept,
 }
 
 /// What became of a bundle. It never changes.
@@ -58,6 +85,8 @@ pub struct BundleResult {
     pub dispositions: Vec<Disposition>,
     /// One for each transaction that was sequenced.
     pub outcomes: Packed<Outcome>,
+    /// One for each request that is a repeat. Two resolvers may remember different ones.
+    pub originals: Vec<Original>,
     /// What each request took, or nothing if none took anything.
     pub usage: Vec<RequestUsage>,
     /// How long it took the resolver that sends this.
@@ -95,6 +124,8 @@ pub enum Read {
     Accounts(Vec<AccountId>),
     /// The next number of a stream.
     Stream(StreamId),
+    /// Whether a request with this reference would be a repeat.
+    Precedent(Reference),
     /// Every change made to the keys that the cluster started with.
     Keys,
     /// Every asset that has a rule.
@@ -126,7 +157,10 @@ impl Read {
             }
             Self::Assets(assets) => (assets.len(), READ_RECORDS_MAX),
             Self::AssetsFrom { limit, .. } => (*limit as usize, READ_RECORDS_MAX + 1),
-            Self::Stream(stream) => (stream.name.len(), STREAM_NAME_BYTES_MAX),
+            Self::Precedent(Reference::Id(..)) => (1, 1),
+            Self::Stream(stream) | Self::Precedent(Reference::Stream(stream, _)) => {
+                (stream.name.len(), STREAM_NAME_BYTES_MAX)
+            }
             Self::Keys | Self::Rules | Self::Account(_) | Self::OpenRanges => (1, 1),
         };
         (size <= most).then_some(size)
@@ -160,6 +194,8 @@ pub enum ReadResult {
     Accounts(Vec<Option<Holdings>>),
     /// The stream's next number.
     Stream(u64),
+    /// The precedent, and the last transaction that was sequenced when that was found.
+    Precedent(Option<Precedent>, Seq),
     /// The version, and each changed key's id and grant; `None` if it is revoked.
     Keys(u64, Vec<(Hash, Option<KeyGrant>)>),
     /// In the order asked; `None` where there is no such account.

@@ -13,14 +13,6 @@ pub const QUERY_BALANCES_MAX: usize = 1_000_000;
 /// The same for a broker. A resolver copies this many in a few milliseconds.
 pub const BROKER_QUERY_BALANCES_MAX: usize = 100_000;
 
-/// How the name of a *temporary* stream begins. The venue forgets one once the broker has opened many newer ones.
-pub const TEMPORARY_STREAM_PREFIX: &str = "tmp.";
-
-/// A name for a temporary stream. `opened_at` is in seconds since the Unix epoch.
-pub fn temporary_stream_name(opened_at: u64, nonce: u64) -> String {
-    format!("{TEMPORARY_STREAM_PREFIX}{opened_at}.{nonce:016x}")
-}
-
 /// Why a request failed. Every code but [`Code::OutcomeUnknown`] means that the request added nothing to
 /// the sequence, and never will.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

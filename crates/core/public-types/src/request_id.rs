@@ -1,6 +1,6 @@
 //! The id that makes a request safe to send again.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{fmt, ops::RangeInclusive, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use uuid::{Builder, Uuid, Variant, fmt::Hyphenated};
@@ -26,6 +26,12 @@ impl RequestId {
     /// When it was made, in milliseconds since 1970.
     pub fn made_at_ms(self) -> u64 {
         (u128::from_be_bytes(self.0) >> 80) as u64
+    }
+
+    /// The times by the venue's clock at which it can be applied.
+    pub fn window_ms(self) -> RangeInclusive<u64> {
+        let [lead, age] = [Self::LEAD_MAX, Self::AGE_MAX].map(|time| time.as_millis() as u64);
+        self.made_at_ms().saturating_sub(lead)..=self.made_at_ms() + age
     }
 }
 

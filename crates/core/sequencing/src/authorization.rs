@@ -9,7 +9,7 @@ use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use keelhaul_protocol::{
     api::REQUEST_TRANSACTIONS_MAX,
     keys::{KeyGrant, KeyProof, Keyring},
-    log::{Bundle, Request},
+    log::{Bundle, Reference, Request},
 };
 
 use crate::Registry;
@@ -27,8 +27,8 @@ impl Submitter {
     /// Decodes and checks all of a request. This is nearly all the work of authorizing it, and needs no state.
     pub fn of(request: &Request) -> Self {
         match request {
-            Request::Submit { stream, transactions } => {
-                Self::of_transactions(stream.as_ref().map(|(stream, _)| stream.broker), transactions)
+            Request::Submit { reference, transactions } => {
+                Self::of_transactions(reference.as_ref().map(Reference::broker), transactions)
             }
             Request::SetKey(_) => Self::Broker(BrokerId::VENUE),
             Request::Unauthorized => Self::Nobody,

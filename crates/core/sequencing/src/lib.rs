@@ -2,10 +2,11 @@
 //!
 //! Sequencers only order commands. What a command *means* is decided here, from the log alone, so every
 //! resolver and archive reaches the same decision without talking. Repeats are dropped twice over: a
-//! gateway's bundles by their number in its channel, and a broker's requests by their number in its stream.
+//! gateway's bundles by their number in its channel, and a broker's requests by their id or their number in its stream.
 
 mod authorization;
 mod channels;
+mod ids;
 mod paged_map;
 mod pages;
 mod streams;
@@ -18,15 +19,16 @@ use keelhaul_protocol::{
     archive::Position,
     chain::{Fork, Link},
     keys::KeyGrant,
-    log::{Bundle, Command, KeyChange, LogIndex, Request, StreamId},
-    results::Disposition,
+    log::{Bundle, Command, KeyChange, LogIndex, Reference, Request, StreamId},
+    results::{Disposition, Precedent},
     settlement::BatchNumber,
 };
 use serde::{Deserialize, Serialize};
 
 pub use crate::authorization::{Authorizer, Submitter};
-pub use crate::streams::{STREAMS_PER_BROKER_MAX, StreamKey, TEMPORARY_STREAMS_PER_BROKER_MAX};
-use crate::{channels::Channels, streams::Streams};
+pub use crate::ids::IDS_MAX;
+pub use crate::streams::{STREAMS_PER_BROKER_MAX, StreamKey};
+use crate::{channels::Channels, ids::Ids, streams::Streams};
 
 /// The most API keys that can ever be added. A revoked key is remembered too, and gateways are sent all of them in
 /// one message, of at most 3 MB, at each change.
@@ -64,7 +66,7 @@ impl Admitted {
     }
 }
 
-/// All that the log so far says, short of executing it. A copy is cheap, however many streams there are.
+/// All that the log so far says, short of executing it. A copy is cheap, however many streams and ids there are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registry {
     position: Position,
@@ -75,6 +77,7 @@ pub struct Registry {
     halted: Option<BatchNumber>,
     channels: Channels,
     streams: Streams,
+    ids: Ids,
     /// Not serialized with the rest, since a checkpoint holds it in pages.
     #[serde(skip)]
     keys: BTreeMap<Hash, Option<KeyGrant>>,
@@ -112,13 +115,19 @@ impl Registry {
         }
         // A new leader's clock may be behind the last one's, and any clock may be set back.
         self.time = self.time.max(bundle.time);
+        self.ids.forget_old(self.time);
         Admitted::Bundle(bundle.requests.iter().map(|request| self.admit_request(request)).collect())
     }
 
     fn admit_request(&mut self, request: &Request) -> Disposition {
         match request {
-            Request::Submit { stream, transactions } => {
-                self.submit(stream.as_ref(), transactions.len() as u32)
+            Request::Submit { reference, transactions } => {
+                let (first, count) = (Seq(self.position.seq.0 + 1), transactions.len() as u32);
+                if let Err(refusal) = self.take_reference(reference.as_ref(), first, count) {
+                    return refusal;
+                }
+                self.position.seq.0 += u64::from(count);
+                Disposition::Sequenced { first, count }
             }
             Request::SetKey(change) => self.set_key(change),
             Request::Unauthorized => Disposition::Unauthorized,
@@ -150,28 +159,54 @@ impl Registry {
         Disposition::KeySet
     }
 
-    fn submit(&mut self, stream: Option<&(StreamId, u64)>, count: u32) -> Disposition {
-        let stream = stream.map(|(id, number)| (self.streams.find(id), *number));
-        // A repeat comes before the halt, so that a broker can still learn what it was told before.
-        match &stream {
-            Some((stream, _)) if self.streams.has_ended(stream) => return Disposition::StreamEnded,
-            Some((stream, number)) if *number < stream.next() => {
-                return Disposition::Repeat { next: stream.next() };
+    /// A repeat comes before the halt, so that a broker can still learn what it was told before.
+    fn take_reference(
+        &mut self,
+        reference: Option<&Reference>,
+        first: Seq,
+        count: u32,
+    ) -> Result<(), Disposition> {
+        let unless_halted = self.halted.map_or(Ok(()), |_| Err(Disposition::Halted));
+        match reference {
+            None => unless_halted,
+            Some(&Reference::Id(broker, id)) => match self.ids.precedent(broker, id, self.time) {
+                Some(precedent) => Err(Disposition::Repeat(precedent)),
+                None => unless_halted.and_then(|()| self.ids.take(broker, id, first, self.time)),
+            },
+            Some(&Reference::Stream(ref stream, number)) => {
+                let key = StreamKey::of(stream);
+                let next = self.streams.next(key);
+                if number < next {
+                    return Err(Disposition::Repeat(Precedent::Stream { next }));
+                }
+                unless_halted?;
+                if number > next {
+                    return Err(Disposition::OutOfOrder { next });
+                }
+                self.streams.advance(stream.broker, key, next, count)
             }
-            _ if self.halted.is_some() => return Disposition::Halted,
-            Some((stream, number)) if *number > stream.next() => {
-                return Disposition::OutOfOrder { next: stream.next() };
-            }
-            _ => {}
         }
-        let first = Seq(self.position.seq.0 + 1);
-        if let Some((stream, _)) = &stream
-            && let Err(refusal) = self.streams.advance(stream, first, count)
-        {
-            return refusal;
+    }
+
+    /// Why a request with this reference would not be taken for a new one, if it came next.
+    pub fn precedent(&self, reference: &Reference) -> Option<Precedent> {
+        match *reference {
+            Reference::Id(broker, id) => self.ids.precedent(broker, id, self.time),
+            Reference::Stream(ref stream, number) => Some(self.stream_next(stream))
+                .filter(|&next| number < next)
+                .map(|next| Precedent::Stream { next }),
         }
-        self.position.seq.0 += u64::from(count);
-        Disposition::Sequenced { first, count }
+    }
+
+    /// Notes that the entries which come next were recovered without their ids, and that none was sequenced after
+    /// `until`. An id that could have been among them is never again taken for new, nor said to have expired.
+    pub fn lose_ids_through(&mut self, until: Timestamp) {
+        self.ids.lost.push((self.time, until));
+    }
+
+    /// How many ids it remembers.
+    pub fn id_count(&self) -> usize {
+        self.ids.len()
     }
 
     /// How much of the log it has taken in.
@@ -186,7 +221,7 @@ impl Registry {
 
     /// The number that a stream expects next.
     pub fn stream_next(&self, stream: &StreamId) -> u64 {
-        self.streams.find(stream).next()
+        self.streams.next(StreamKey::of(stream))
     }
 
     /// The batch whose challenge was upheld.

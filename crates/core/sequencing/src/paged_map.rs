@@ -1,10 +1,10 @@
 //! A sorted map that is small in memory and cheap to copy.
 //!
 //! The registry is copied at every point where a checkpoint might be taken, on a thread that must not stall, and it
-//! may hold 13 million streams. So the entries lie in shared pages, and a page is copied only when one of its
+//! may hold millions of streams and ids. So the entries lie in shared pages, and a page is copied only when one of its
 //! holders changes it.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// A page that grows beyond this is split in two. Copying one, or inserting into it, takes under a microsecond.
 const PAGE_ENTRIES_MAX: usize = 512;
@@ -53,19 +53,8 @@ impl<K: Copy + Ord + Default, V: Copy> PagedMap<K, V> {
         }
     }
 
-    pub fn remove(&mut self, key: K) {
-        let Some((&start, page)) = self.pages.range_mut(..=key).next_back() else { return };
-        Arc::make_mut(page).retain(|&(other, _)| other != key);
-        if page.is_empty() && start != K::default() {
-            self.pages.remove(&start);
-        }
-    }
-
-    pub fn range(&self, keys: RangeInclusive<K>) -> impl Iterator<Item = (K, V)> {
-        let first_page =
-            self.pages.range(..=keys.start()).next_back().map_or(K::default(), |(&start, _)| start);
-        let entries = self.pages.range(first_page..=*keys.end()).flat_map(|(_, page)| page.iter().copied());
-        entries.filter(move |(key, _)| keys.contains(key))
+    pub fn len(&self) -> usize {
+        self.pages.values().map(|page| page.len()).sum()
     }
 
     pub fn into_entries(self) -> impl Iterator<Item = (K, V)> {
@@ -88,21 +77,15 @@ fn it_behaves_as_a_plain_map_and_leaves_its_copies_alone() {
     let mut copies = Vec::new();
     for step in 0..40_000u64 {
         let key = step * step % 9_973;
-        // Removals come in long runs, so that whole pages are emptied.
-        if step / 5_000 % 3 == 2 {
-            paged.remove(step % 5_000);
-            plain.remove(&(step % 5_000));
-        } else {
-            paged.insert(key, step);
-            plain.insert(key, step);
-        }
+        paged.insert(key, step);
+        plain.insert(key, step);
         assert_eq!(paged.get(key / 2), plain.get(&(key / 2)).copied());
         if step % 1_000 == 0 {
             copies.push((paged.clone(), plain.clone()));
         }
     }
     for (paged, plain) in copies {
-        assert!(paged.range(700..=4_000).eq(plain.range(700..=4_000).map(|(&key, &value)| (key, value))));
+        assert_eq!(paged.len(), plain.len());
         assert!(paged.into_entries().eq(plain));
     }
 }

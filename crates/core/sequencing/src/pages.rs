@@ -3,10 +3,14 @@
 //! Equal registries give equal pages, because every archive must write the same bytes.
 
 use bytes::Bytes;
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{Hash, keys::KeyGrant};
 use serde::{Deserialize, Serialize};
 
-use crate::{Registry, StreamKey, streams::TemporaryStream};
+use crate::{
+    Registry, StreamKey,
+    ids::{Bucket, BucketKey, Suffix},
+};
 
 /// At under 50 bytes an entry, a page has at most 200 KB.
 const PAGE_ENTRIES: usize = 4_096;
@@ -16,20 +20,24 @@ enum Page {
     /// All but the entries of the large maps. It comes first.
     Head(Box<Registry>),
     Keys(Vec<(Hash, Option<KeyGrant>)>),
-    PermanentStreams(Vec<(StreamKey, u64)>),
-    TemporaryStreams(Vec<(StreamKey, TemporaryStream)>),
+    Streams(Vec<(StreamKey, u64)>),
+    /// Some of one bucket, with its base.
+    Ids(BucketKey, Seq, Vec<(Suffix, u32)>),
 }
 
 impl Registry {
     /// Encodes it, a page at a time.
     pub fn into_pages(mut self) -> impl Iterator<Item = Bytes> + Send {
         let keys = in_pages(std::mem::take(&mut self.keys).into_iter());
-        let permanent = in_pages(std::mem::take(&mut self.streams.permanent).into_entries());
-        let temporary = in_pages(std::mem::take(&mut self.streams.temporary).into_entries());
+        let streams = in_pages(std::mem::take(&mut self.streams.next).into_entries());
+        let ids =
+            std::mem::take(&mut self.ids.buckets).into_iter().flat_map(|(key, Bucket { base, offsets })| {
+                in_pages(offsets.into_entries()).map(move |offsets| Page::Ids(key, base, offsets))
+            });
         let pages = std::iter::once(Page::Head(Box::new(self)))
             .chain(keys.map(Page::Keys))
-            .chain(permanent.map(Page::PermanentStreams))
-            .chain(temporary.map(Page::TemporaryStreams));
+            .chain(streams.map(Page::Streams))
+            .chain(ids);
         pages.map(|page| postcard::to_stdvec(&page).expect("encoding into memory cannot fail").into())
     }
 
@@ -38,11 +46,13 @@ impl Registry {
         match postcard::from_bytes(page)? {
             Page::Head(head) => *self = *head,
             Page::Keys(keys) => self.keys.extend(keys),
-            Page::PermanentStreams(streams) => {
-                streams.into_iter().for_each(|(key, next)| self.streams.permanent.insert(key, next));
+            Page::Streams(streams) => {
+                streams.into_iter().for_each(|(key, next)| self.streams.next.insert(key, next))
             }
-            Page::TemporaryStreams(streams) => {
-                streams.into_iter().for_each(|(key, stream)| self.streams.temporary.insert(key, stream));
+            Page::Ids(key, base, offsets) => {
+                let bucket =
+                    self.ids.buckets.entry(key).or_insert(Bucket { base, offsets: Default::default() });
+                offsets.into_iter().for_each(|(suffix, offset)| bucket.offsets.insert(suffix, offset));
             }
         }
         Ok(())

@@ -4,7 +4,7 @@ use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operatio
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
     keys::{KeyGrant, KeyProof},
-    log::{Bundle, Channel, Command, KeyChange, LogIndex, Request, StreamId},
+    log::{Bundle, Channel, Command, KeyChange, LogIndex, Reference, Request, StreamId},
     results::Disposition,
 };
 use keelhaul_sequencing::{Admitted, Authorizer, Registry, Submitter};
@@ -52,7 +52,7 @@ fn transfer(by: u16, amount: u64) -> Transaction {
 }
 
 fn transfers_by(brokers: &[u16]) -> Request {
-    Request::Submit { stream: None, transactions: brokers.iter().map(|&by| transfer(by, 1)).collect() }
+    Request::Submit { reference: None, transactions: brokers.iter().map(|&by| transfer(by, 1)).collect() }
 }
 
 fn set_key(author: &str, key: &str, grant: Option<KeyGrant>) -> Request {
@@ -84,9 +84,9 @@ fn a_brokers_key_acts_for_that_broker_alone() {
     for forged in [&[0][..], &[8], &[7, 8], &[8, 7], &[7, 0, 7]] {
         assert!(!venue.takes(transfers_by(forged), "seven"), "{forged:?}");
     }
-    let stream = Some((StreamId { broker: BrokerId(8), name: "theirs".into() }, 1));
+    let reference = Some(Reference::Stream(StreamId { broker: BrokerId(8), name: "theirs".into() }, 1));
     assert!(
-        !venue.takes(Request::Submit { stream, transactions: [transfer(7, 1)].iter().collect() }, "seven")
+        !venue.takes(Request::Submit { reference, transactions: [transfer(7, 1)].iter().collect() }, "seven")
     );
     assert!(!venue.takes(set_key("seven", "mine", Some(KeyGrant::full(BrokerId::VENUE))), "seven"));
 }
@@ -97,7 +97,7 @@ fn what_is_malformed_is_never_sequenced_even_with_the_venues_key() {
     let miscounted = [0, 1, 3, u32::MAX].map(|count| Packed::from_parts(count, whole.bytes().clone()));
     let others = [Packed::from_parts(1, vec![0xff; 40].into()), [transfer(0, u64::MAX)].iter().collect()];
     for transactions in miscounted.into_iter().chain(others) {
-        assert!(!Venue::default().takes(Request::Submit { stream: None, transactions }, "venue"));
+        assert!(!Venue::default().takes(Request::Submit { reference: None, transactions }, "venue"));
     }
 }
 

@@ -3,11 +3,14 @@
 use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction};
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
-    log::{Bundle, Channel, Command, Request, StreamId},
-    results::Disposition::{self, Halted, OutOfOrder, Repeat, Sequenced, StreamEnded},
+    log::{Bundle, Channel, Command, Reference, Request, StreamId},
+    results::{
+        Disposition::{self, Halted, OutOfOrder, Repeat, Sequenced},
+        Precedent,
+    },
     settlement::BatchNumber,
 };
-use keelhaul_sequencing::{Admitted, Registry, STREAMS_PER_BROKER_MAX, TEMPORARY_STREAMS_PER_BROKER_MAX};
+use keelhaul_sequencing::{Admitted, Registry, STREAMS_PER_BROKER_MAX};
 
 fn admit(registry: &mut Registry, command: &Command) -> Admitted {
     registry.admit(registry.position().index.next(), Default::default(), command).unwrap()
@@ -32,8 +35,9 @@ fn submit_on(registry: &mut Registry, broker: u16, name: &str, first: u64, count
     let (gateway, opened) = (NodeId { role: Role::Gateway, index: 0 }, registry.position().index);
     let channel = Channel { gateway, nonce: 0, opened };
     let transaction = Transaction { by: BrokerId(broker), operation: Operation::SetDate { date: Date(1) } };
-    let stream = Some((StreamId { broker: BrokerId(broker), name: name.into() }, first));
-    let requests = vec![Request::Submit { stream, transactions: vec![transaction; count].iter().collect() }];
+    let reference = Some(Reference::Stream(StreamId { broker: BrokerId(broker), name: name.into() }, first));
+    let requests =
+        vec![Request::Submit { reference, transactions: vec![transaction; count].iter().collect() }];
     match admit(
         registry,
         &Command::Bundle(Bundle {
@@ -55,7 +59,7 @@ fn each_number_of_a_stream_is_used_once_and_in_order_even_after_a_checkpoint() {
     assert_eq!(submit(&mut registry, 1, 2, 3), OutOfOrder { next: 1 });
     assert_eq!(submit(&mut registry, 1, 1, 3), Sequenced { first: Seq(1), count: 3 });
     let mut registry = through_a_checkpoint(&registry);
-    assert_eq!(submit(&mut registry, 1, 1, 3), Repeat { next: 4 });
+    assert_eq!(submit(&mut registry, 1, 1, 3), Repeat(Precedent::Stream { next: 4 }));
     assert_eq!(submit(&mut registry, 2, 1, 1), Sequenced { first: Seq(4), count: 1 });
     assert_eq!(submit(&mut registry, 1, 4, 2), Sequenced { first: Seq(5), count: 2 });
 }
@@ -66,7 +70,7 @@ fn a_halt_refuses_new_transactions_but_still_knows_repeats() {
     submit(&mut registry, 1, 1, 3);
     admit(&mut registry, &Command::Halt(BatchNumber(1)));
     assert_eq!(submit(&mut registry, 1, 4, 1), Halted);
-    assert_eq!(submit(&mut registry, 1, 1, 3), Repeat { next: 4 });
+    assert_eq!(submit(&mut registry, 1, 1, 3), Repeat(Precedent::Stream { next: 4 }));
 }
 
 #[test]
@@ -76,33 +80,6 @@ fn no_batch_is_empty() {
     submit(&mut registry, 1, 1, 1);
     assert_eq!(admit(&mut registry, &Command::Seal), Admitted::Sealed(BatchNumber(1)));
     assert_eq!(admit(&mut registry, &Command::Seal), Admitted::Nothing);
-}
-
-#[test]
-fn temporary_streams_never_run_out_and_none_is_applied_twice() {
-    let mut registry = Registry::default();
-    let name = |number: u64| keelhaul_protocol::api::temporary_stream_name(1_000 + number / 10, number);
-    let (busy, count) = (
-        keelhaul_protocol::api::temporary_stream_name(0, 0),
-        3 * u64::from(TEMPORARY_STREAMS_PER_BROKER_MAX),
-    );
-    for number in 0..count {
-        assert!(matches!(submit_on(&mut registry, 1, &name(number), 1, 1), Sequenced { .. }));
-        if number % 100 == 0 {
-            let disposition = submit_on(&mut registry, 1, &busy, 1 + number / 100, 1);
-            assert!(matches!(disposition, Sequenced { .. }), "a stream that is in use does not end");
-        }
-    }
-    let mut registry = through_a_checkpoint(&registry);
-    let resent: Vec<_> = (0..count).map(|number| submit_on(&mut registry, 1, &name(number), 1, 1)).collect();
-    let (ended, kept) = resent.split_at(resent.partition_point(|&disposition| disposition == StreamEnded));
-    assert!(ended.iter().all(|&disposition| disposition == StreamEnded));
-    assert!(kept.iter().all(|&disposition| disposition == Repeat { next: 2 }));
-    assert!((7_000..=TEMPORARY_STREAMS_PER_BROKER_MAX as usize).contains(&kept.len()));
-    assert!(
-        matches!(submit_on(&mut registry, 2, &name(0), 1, 1), Sequenced { .. }),
-        "it is another broker's"
-    );
 }
 
 #[test]

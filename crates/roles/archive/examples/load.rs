@@ -17,7 +17,7 @@ use keelhaul_disk::FileDisk;
 use keelhaul_protocol::{
     Io, Message, Node, NodeId, Role, Time, Topology,
     archive::{ArchiveMessage, Block, ShardRoots},
-    log::{Bundle, Channel, Command, LogIndex, Request, StreamId},
+    log::{Bundle, Channel, Command, LogIndex, Reference, Request, StreamId},
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -114,10 +114,10 @@ impl Log {
         let transaction = Transaction { by: BrokerId(100), operation: Operation::Move(transfer) };
         let broker = self.bundles as usize % STREAMS;
         let stream = StreamId { broker: BrokerId(broker as u16), name: "desk".to_owned() };
-        let stream = Some((stream, self.streams[broker] + 1));
+        let reference = Some(Reference::Stream(stream, self.streams[broker] + 1));
         let transactions = std::iter::repeat_n(&transaction, count as usize).collect();
         let channel = Channel { gateway: ARCHIVE, nonce: 0, opened: LogIndex(0) };
-        let requests = vec![Request::Submit { stream, transactions }];
+        let requests = vec![Request::Submit { reference, transactions }];
         let command = Command::Bundle(Bundle {
             channel,
             number: self.bundles,

@@ -33,7 +33,7 @@ impl HistoryService {
         match *lookup {
             Lookup::Entries { from, .. } => from <= storage.floor().seq && !self.historian.lacks(from),
             Lookup::Statement(_) => true,
-            Lookup::Reference { .. } | Lookup::Skip { .. } => self.historian.can_answer(lookup),
+            Lookup::Skip { .. } => self.historian.can_answer(lookup),
             _ => false,
         }
     }

@@ -1,18 +1,18 @@
 //! Reading the segments: by block, by sequence number, and by a stream's numbers.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use keelhaul_clearing::{Outcome, Packed, Packer, Seq, Transaction};
 use keelhaul_protocol::{
     archive::{Block, Position, TransactionRange},
     history::ExecutedBundle,
-    log::{LogIndex, StreamId},
+    log::{LogIndex, Reference, StreamId},
 };
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     files::Files,
-    records::{Extent, ReadError},
+    records::ReadError,
     storage::{
         self, Storage,
         recent_bundles::executed_bundle,
@@ -24,37 +24,6 @@ use crate::{
 const ANSWER_BYTES: u64 = 512 << 10;
 /// More than most transactions take of a history file.
 const TRANSACTION_BYTES: u64 = 128;
-
-/// About five seconds of history at the market close.
-const CACHE_BYTES_MAX: u64 = 16 << 20;
-
-/// The entries that recent lookups of repeats have read, by segment and extent. After an outage one entry may hold
-/// thousands of requests, and each of them is looked up.
-#[derive(Default)]
-pub(crate) struct RecordCache {
-    entries: BTreeMap<(LogIndex, u64, u64), Vec<HistoryRecord>>,
-    size_bytes: u64,
-}
-
-impl RecordCache {
-    fn read(
-        &mut self,
-        files: &mut Files,
-        segment: LogIndex,
-        extent: Extent,
-    ) -> Result<&[HistoryRecord], ReadError> {
-        let key = (segment, extent.offset, extent.end.min(extent.offset + STREAM_SPAN_BYTES));
-        if !self.entries.contains_key(&key) {
-            if self.size_bytes > CACHE_BYTES_MAX {
-                *self = Self::default();
-            }
-            let began = files.read_bytes;
-            self.entries.insert(key, files.read(extent, STREAM_SPAN_BYTES)?.collect());
-            self.size_bytes += files.read_bytes - began;
-        }
-        Ok(&self.entries[&key])
-    }
-}
 
 /// At least one of the blocks after an entry, which must have a successor whose writes are kept.
 pub(crate) fn blocks(storage: &Storage, files: &mut Files, after: LogIndex) -> Result<Vec<Block>, ReadError> {
@@ -171,50 +140,22 @@ pub(crate) fn bundles(
     Ok(bundles)
 }
 
-/// What the first few of some used numbers of a stream stand for. Nothing means that it was pruned.
-pub(crate) fn stream_range(
+/// The transaction that has a used number of a stream, unless it was pruned.
+pub(crate) fn find_number(
     storage: &Storage,
     files: &mut Files,
-    record_cache: &mut RecordCache,
     stream: &StreamId,
-    mut numbers: Range<u64>,
-) -> Result<Vec<TransactionRange>, ReadError> {
-    let mut runs = Vec::new();
+    number: u64,
+) -> Result<Option<Seq>, ReadError> {
     for segment in storage.segments().rev() {
-        let Some(offset) = segment.locate(files, stream, numbers.start)? else { continue };
-        for entry in record_cache.read(files, segment.start.index, segment.entries(offset))? {
-            take_numbers(entry, stream, &mut numbers, &mut runs);
-            if numbers.is_empty() {
-                break;
-            }
-        }
+        let Some(offset) = segment.locate(files, stream, number)? else { continue };
+        let wanted = Reference::Stream(stream.clone(), number);
+        let mut entries = files.read::<HistoryRecord>(segment.entries(offset), STREAM_SPAN_BYTES)?;
+        let found = entries.find_map(|entry| executed_bundle(&entry).find(wanted.borrowed()));
         // A stream's index leads to each of its numbers.
-        if runs.is_empty() {
-            return Err(ReadError::Damaged(segment.history().file));
-        }
-        break;
+        return found.map(Some).ok_or(ReadError::Damaged(segment.history().file));
     }
-    Ok(runs)
-}
-
-/// Moves the first of `numbers` to `runs`, as far as one entry holds them.
-fn take_numbers(
-    entry: &HistoryRecord,
-    stream: &StreamId,
-    numbers: &mut Range<u64>,
-    runs: &mut Vec<TransactionRange>,
-) {
-    for submission in entry.submissions() {
-        let Some(&(_, first)) = submission.stream.filter(|(id, _)| id == stream) else { continue };
-        let end = numbers.end.min(first + submission.transactions.len() as u64);
-        if (first..end).contains(&numbers.start) {
-            let seq = |number| submission.first.0 + number - first;
-            let mut run = RangeBuilder::new(seq(numbers.start)..seq(end));
-            run.take(entry);
-            runs.push(run.finish());
-            numbers.start = end;
-        }
-    }
+    Ok(None)
 }
 
 /// Gathers a range of sequence numbers from consecutive entries.

@@ -6,7 +6,7 @@ use keelhaul_protocol::{
     Hash,
     archive::{Lookup, LookupResult},
     keys::{KeyGrant, KeyProof},
-    log::StreamId,
+    log::{Reference, StreamId},
     results::{Read, ReadResult},
     settlement::BatchNumber,
 };
@@ -35,12 +35,28 @@ pub struct Submission {
     pub broker: BrokerId,
     /// The proof that it was.
     pub key: KeyProof,
-    /// The stream, and the first transaction's number in it.
-    pub stream: Option<(StreamId, u64)>,
+    /// Its id, or its place in a stream.
+    pub reference: Option<Reference>,
     /// The transactions.
     pub transactions: Packed<Transaction>,
     /// Whether the answer must have the legs, which only an archive can give.
     pub wants_legs: bool,
+}
+
+impl Submission {
+    /// Its stream, and the first transaction's number in it.
+    pub fn stream(&self) -> Option<(&StreamId, u64)> {
+        self.reference.as_ref()?.stream()
+    }
+}
+
+/// How a submission came by its results.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Provenance {
+    /// Whether any of them are those of an earlier request.
+    pub is_replayed: bool,
+    /// Where its time went, unless all of them are.
+    pub timing: Option<Timing>,
 }
 
 /// A request to a gateway. Each gets the [`Reply`] that its comment names.
@@ -70,8 +86,8 @@ pub enum Call {
 /// What came of a [`Call`].
 #[derive(Clone, Debug)]
 pub enum Reply {
-    /// The acknowledgement, and where its time went unless all its transactions had been sequenced before.
-    Results(Results, Option<Timing>),
+    /// The acknowledgement.
+    Results(Results, Provenance),
     /// The last sequence number given out when the call passed through the log.
     Reached(Seq),
     /// What a resolver read, after exactly this many transactions.

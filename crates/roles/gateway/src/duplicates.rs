@@ -1,22 +1,23 @@
-//! Requests whose stream numbers were used before.
+//! Finding the original of a request whose id or stream numbers were used before, when no resolver remembers it.
 //!
-//! The log says only that the numbers are taken. An archive knows for what, and if it was for the same transactions,
-//! their original results are the answer. A duplicate costs the log almost nothing, so admission lets many through.
-//! But each has an archive read its disk, and all brokers share the archives, so each broker's lookups are bounded.
+//! An archive says where the original is, and gives its entries from its files or from the store. If they hold the
+//! same transactions, their results are the answer. A duplicate costs the log almost nothing, so admission lets many
+//! through. But all brokers share the archives, so each broker's lookups are bounded.
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{BrokerId, Packed, Seq};
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
-    Time,
-    api::{Code, Failure},
-    archive::{Lookup, LookupResult, TransactionRange},
-    history::{ExecutedBundle, Reference},
+    api::{Code, Failure, REQUEST_TRANSACTIONS_MAX},
+    archive::{Lookup, LookupResult},
+    history::ExecutedBundle,
+    log::Reference,
+    results::Precedent,
 };
 
 use crate::{
-    call::{Submission, numbered},
-    job::{Job, Task},
+    call::{Results, Submission},
+    job::outcome_unknown,
 };
 
 /// Several times what a client has in doubt when its gateway dies.
@@ -28,6 +29,12 @@ const CROWDED_WEIGHT_EACH: usize = 2;
 /// A request weighs 1, and 1 more for each so many bytes: what an archive reads at a time.
 const WEIGHT_BYTES: usize = 16 << 10;
 
+/// The room that one lookup holds, until it is given back to [`DuplicateLookups::end`].
+pub(crate) struct Permit {
+    broker: BrokerId,
+    weight: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct DuplicateLookups {
     weights: BTreeMap<BrokerId, usize>,
@@ -36,134 +43,182 @@ pub(crate) struct DuplicateLookups {
 }
 
 impl DuplicateLookups {
-    /// Whether a lookup may begin. If so, it must be ended later. The venue may speak for all brokers at once.
-    pub fn begin(&mut self, submission: &Submission) -> bool {
-        let held = self.weights.entry(submission.broker).or_default();
-        let has_room = *held < WEIGHT_MAX || submission.broker == BrokerId::VENUE;
-        if has_room {
-            *held += weight(submission);
-            self.total_weight += weight(submission);
+    /// Lets a lookup begin, if its broker has room. The venue may speak for all brokers at once.
+    pub fn begin(&mut self, submission: &Submission) -> Option<Permit> {
+        let (broker, weight) = (submission.broker, 1 + submission.transactions.bytes().len() / WEIGHT_BYTES);
+        let held = self.weights.entry(broker).or_default();
+        (*held < WEIGHT_MAX || broker == BrokerId::VENUE).then(|| {
+            *held += weight;
+            self.total_weight += weight;
             self.begun += 1;
-        }
-        has_room
+            Permit { broker, weight }
+        })
     }
 
     /// As [`Self::begin`], for a request that is about to be refused and is not known to be a duplicate.
-    pub fn begin_for_refusal(&mut self, submission: &Submission) -> bool {
+    pub fn begin_for_refusal(&mut self, submission: &Submission) -> Option<Permit> {
         let held = self.weights.get(&submission.broker).copied().unwrap_or(0);
-        (self.total_weight < CROWDED_WEIGHT || held < CROWDED_WEIGHT_EACH) && self.begin(submission)
+        (self.total_weight < CROWDED_WEIGHT || held < CROWDED_WEIGHT_EACH).then(|| self.begin(submission))?
     }
 
-    pub fn end(&mut self, submission: &Submission) {
-        self.total_weight -= weight(submission);
-        *self.weights.get_mut(&submission.broker).expect("the lookup was begun") -= weight(submission);
+    pub fn end(&mut self, Permit { broker, weight }: Permit) {
+        self.total_weight -= weight;
+        *self.weights.get_mut(&broker).expect("the lookup was begun") -= weight;
     }
 }
 
-fn weight(submission: &Submission) -> usize {
-    1 + submission.transactions.bytes().len() / WEIGHT_BYTES
+/// The search for one request's original. Each transaction that is found leaves the front of the submission, and its
+/// result is kept. Any that remain at the end are new numbers of a stream.
+pub(crate) struct Search {
+    pub permit: Permit,
+    pub precedent: Precedent,
+    /// The end of an entry of the log, which no part of the original comes after.
+    through: Seq,
+    /// The next transaction to compare.
+    from: Seq,
 }
 
-/// Compares a job with what an archive says that its numbers were used for. If they agree, the transactions that
-/// were applied before leave the job, and their results are kept in it. Any that remain are new.
-pub(crate) fn match_original<Ticket>(
-    job: &mut Job<Ticket>,
-    next: u64,
-    result: LookupResult,
-) -> Result<(), Failure> {
-    let Task::Submit { submission, original_results } = &mut job.task else {
-        panic!("only a submission can be a duplicate")
-    };
-    // If all that is pruned was there before this attempt, then this attempt did not use the numbers.
-    job.is_in_doubt &= !matches!(result, LookupResult::Pruned(kept) if kept.0 <= job.arrived_after.0 + 1);
-    let LookupResult::StreamRange(runs) = result else {
-        return Err(job.unless_in_doubt(beyond_comparison(next)));
-    };
-    if !runs.iter().all(|run| strip(submission, run)) {
-        return Err(conflict(next));
-    }
-    original_results.extend(runs.iter().flat_map(|run| numbered(run.first, run.outcomes.iter())));
-    Ok(())
-}
-
-fn conflict(next: u64) -> Failure {
-    Code::StreamConflict.because("these numbers were used for other transactions").with_next(next)
-}
-
-pub(crate) fn beyond_comparison(next: u64) -> Failure {
-    let message = "these numbers were used long ago, and the store cannot now say for what: if these transactions \
-                   are new, they were not applied, so send them again from `next`";
-    Code::AlreadyApplied.because(message).with_next(next)
-}
-
-/// Compares a request with the store, which keeps all history, once the archives have pruned its numbers. Otherwise a
-/// broker that has lost count would be told that a new payment was already applied.
-pub(crate) struct StoreComparison {
-    /// The first number that is not compared yet.
-    number: u64,
-    /// The number that the stream expects.
-    pub next: u64,
-    pub deadline: Time,
-}
-
-impl StoreComparison {
-    pub fn new(submission: &Submission, next: u64, deadline: Time) -> Self {
-        Self { number: submission.stream.as_ref().map_or(next, |&(_, first)| first), next, deadline }
+impl Search {
+    /// Gives the search, and its first lookup.
+    pub fn begin(
+        submission: &Submission,
+        precedent: Precedent,
+        through: Seq,
+        permit: Permit,
+    ) -> (Self, Lookup) {
+        let mut search = Self { permit, precedent, through, from: Seq(0) };
+        let lookup = match precedent {
+            Precedent::Id { first } => search.read_from(first, submission.transactions.len()),
+            _ => search.locate(submission),
+        };
+        (search, lookup)
     }
 
-    /// Takes the answer to the last lookup, and gives the next lookup or the verdict.
-    pub fn step(&mut self, submission: &Submission, found: Option<LookupResult>) -> Result<Lookup, Failure> {
-        let (stream, first) =
-            submission.stream.as_ref().expect("only a request on a stream can be a duplicate");
-        let end = self.next.min(first + submission.transactions.len() as u64);
-        match found {
-            None => {}
-            Some(LookupResult::Reference(Some(from))) => {
-                return Ok(Lookup::Entries { from, limit: (end - self.number) as u32, min_seq: from });
+    /// Takes the answer to the last lookup, and gives the next one unless the search is over.
+    pub fn step(
+        &mut self,
+        submission: &mut Submission,
+        results: &mut Results,
+        found: LookupResult,
+    ) -> Result<Option<Lookup>, Failure> {
+        match (found, self.precedent) {
+            (LookupResult::Reference(Some(first)), _) => {
+                // A stream's numbers that did not lie together may be spread over many entries.
+                let count =
+                    if results.is_empty() { submission.transactions.len() } else { REQUEST_TRANSACTIONS_MAX };
+                Ok(Some(self.read_from(first, count)))
             }
-            Some(LookupResult::Entries(bundles)) => {
-                let before = self.number;
-                let mut offered = submission.transactions.iter().skip((self.number - first) as usize);
-                for entry in bundles.iter().flat_map(ExecutedBundle::entries) {
-                    let wanted =
-                        Reference { broker: stream.broker, stream: &stream.name, number: self.number };
-                    if self.number == end || entry.reference != Some(wanted) {
-                        continue;
-                    }
-                    if offered.next() != Some(entry.transaction) {
-                        return Err(conflict(self.next));
-                    }
-                    self.number += 1;
-                }
-                if self.number == before {
-                    return Err(beyond_comparison(self.next));
-                }
+            (LookupResult::Reference(None), Precedent::OldId { may_be_lost: false }) => Err(Code::Expired
+                .because("this id is too old to be taken, and was never applied: make a new one")),
+            (LookupResult::Entries(bundles), Precedent::Stream { next }) => {
+                self.compare_numbers(submission, results, &bundles, next)
             }
-            Some(_) => return Err(beyond_comparison(self.next)),
+            (LookupResult::Entries(bundles), _) => self.compare_whole(submission, results, &bundles),
+            _ => Err(self.beyond_comparison()),
         }
-        if self.number == end {
-            let message = "the transactions with numbers before `next` were applied long ago: look up their results \
-                           by stream and number";
-            return Err(Code::AlreadyApplied.because(message).with_next(self.next));
+    }
+
+    fn locate(&self, submission: &Submission) -> Lookup {
+        Lookup::Reference { reference: reference(submission).clone(), min_seq: self.through }
+    }
+
+    /// The entry after the last that is expected shows whether the original was longer.
+    fn read_from(&mut self, from: Seq, count: usize) -> Lookup {
+        self.from = from;
+        Lookup::Entries { from, limit: count as u32 + 1, min_seq: from }
+    }
+
+    /// A request with an id must be its original, no more and no less. That one's transactions lie together.
+    fn compare_whole(
+        &mut self,
+        submission: &mut Submission,
+        results: &mut Results,
+        bundles: &[ExecutedBundle],
+    ) -> Result<Option<Lookup>, Failure> {
+        let (from, mut has_ended) = (self.from, false);
+        for entry in bundles.iter().flat_map(ExecutedBundle::entries).skip_while(|entry| entry.seq < from) {
+            has_ended = entry.reference != Some(reference(submission).borrowed());
+            if has_ended {
+                break;
+            }
+            if submission.transactions.pop_front() != Some(entry.transaction) {
+                return Err(conflict(self.precedent));
+            }
+            results.push((entry.seq, entry.outcome));
+            self.from.0 += 1;
         }
-        // The stream's later numbers may be anywhere further on.
-        Ok(Lookup::Reference { stream: stream.clone(), number: self.number, min_seq: Seq(0) })
+        if results.is_empty() || (self.from == from && !has_ended) {
+            Err(self.beyond_comparison())
+        } else if !has_ended && self.from <= self.through {
+            Ok(Some(self.read_from(self.from, submission.transactions.len())))
+        } else if submission.transactions.is_empty() {
+            Ok(None)
+        } else {
+            Err(conflict(self.precedent))
+        }
+    }
+
+    /// A stream's numbers are compared one by one, since they may have been used in other portions.
+    fn compare_numbers(
+        &self,
+        submission: &mut Submission,
+        results: &mut Results,
+        bundles: &[ExecutedBundle],
+        next: u64,
+    ) -> Result<Option<Lookup>, Failure> {
+        let found_before = results.len();
+        for entry in bundles.iter().flat_map(ExecutedBundle::entries) {
+            if entry.reference != Some(reference(submission).borrowed()) {
+                continue;
+            }
+            if submission.transactions.pop_front() != Some(entry.transaction) {
+                return Err(conflict(self.precedent));
+            }
+            results.push((entry.seq, entry.outcome));
+            submission.reference = submission.reference.take().map(|reference| reference.advanced(1));
+            if submission.transactions.is_empty()
+                || submission.stream().is_some_and(|(_, number)| number == next)
+            {
+                return Ok(None);
+            }
+        }
+        if results.len() == found_before {
+            Err(self.beyond_comparison())
+        } else {
+            Ok(Some(self.locate(submission)))
+        }
+    }
+
+    /// What is said if the archives answer, but cannot show the original.
+    fn beyond_comparison(&self) -> Failure {
+        let Precedent::Stream { next } = self.precedent else { return self.unanswered() };
+        let message = "these numbers were used long ago, and the store cannot now say for what: if these transactions \
+                       are new, they were not applied, so send them again from `next`";
+        Code::AlreadyApplied.because(message).with_next(next)
+    }
+
+    /// What is said if they do not answer. A refusal on a stream would let the broker think that its numbers are free.
+    pub fn unanswered(&self) -> Failure {
+        match self.precedent {
+            Precedent::Stream { .. } => outcome_unknown(),
+            _ => Code::Unavailable.because(
+                "this id may have been applied, but its history cannot be read: send it again, and not with a new id",
+            ),
+        }
     }
 }
 
-/// Takes a run's transactions off the front of a submission, if that is what it begins with. Encodings are
-/// canonical and delimit themselves, so equal bytes are equal transactions.
-fn strip(submission: &mut Submission, run: &TransactionRange) -> bool {
-    let (offered, used) = (&submission.transactions, &run.transactions);
-    let is_prefix = offered.bytes().starts_with(used.bytes());
-    if is_prefix {
-        let rest = offered.bytes().slice(used.bytes().len()..);
-        submission.transactions = Packed::from_parts((offered.len() - used.len()) as u32, rest);
-        if let Some((_, first)) = &mut submission.stream {
-            *first += used.len() as u64;
+fn reference(submission: &Submission) -> &Reference {
+    submission.reference.as_ref().expect("only a request with a reference can be a duplicate")
+}
+
+pub(crate) fn conflict(precedent: Precedent) -> Failure {
+    match precedent {
+        Precedent::Stream { next } => {
+            Code::StreamConflict.because("these numbers were used for other transactions").with_next(next)
         }
+        _ => Code::IdConflict.because("this id was used for other transactions: give each request its own"),
     }
-    is_prefix
 }
 
 #[test]
@@ -171,13 +226,14 @@ fn a_flood_of_refusals_makes_few_lookups_and_leaves_every_broker_some() {
     let of = |broker| Submission {
         broker: BrokerId(broker),
         key: keelhaul_protocol::keys::KeyProof::of("key"),
-        stream: None,
-        transactions: Packed::default(),
+        reference: None,
+        transactions: Default::default(),
         wants_legs: false,
     };
     let mut lookups = DuplicateLookups::default();
-    let begun = (0..200_000u32).filter(|&count| lookups.begin_for_refusal(&of((count % 200) as u16))).count();
+    let begun =
+        (0..200_000u32).filter_map(|count| lookups.begin_for_refusal(&of((count % 200) as u16))).count();
     assert_eq!(begun, CROWDED_WEIGHT);
-    assert!(lookups.begin_for_refusal(&of(200)), "a broker that has none still gets one");
-    assert!(lookups.begin(&of(1)), "so does a known repeat");
+    assert!(lookups.begin_for_refusal(&of(200)).is_some(), "a broker that has none still gets one");
+    assert!(lookups.begin(&of(1)).is_some(), "so does a known repeat");
 }

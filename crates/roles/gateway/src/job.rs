@@ -45,8 +45,7 @@ impl<Ticket> Job<Ticket> {
     }
 
     pub fn shares_stream_with(&self, other: &Self) -> bool {
-        let [one, other] =
-            [self, other].map(|job| job.submission()?.stream.as_ref().map(|(stream, _)| stream));
+        let [one, other] = [self, other].map(|job| job.submission()?.stream().map(|(stream, _)| stream));
         one.is_some() && one == other
     }
 
@@ -85,9 +84,10 @@ impl Task {
     /// What it adds to a bundle.
     pub fn request(&self) -> Option<(Request, KeyProof)> {
         match self {
-            Self::Submit { submission: Submission { stream, transactions, key, .. }, .. } => {
-                Some((Request::Submit { stream: stream.clone(), transactions: transactions.clone() }, *key))
-            }
+            Self::Submit { submission: Submission { reference, transactions, key, .. }, .. } => Some((
+                Request::Submit { reference: reference.clone(), transactions: transactions.clone() },
+                *key,
+            )),
             Self::SetKey(change, author) => Some((Request::SetKey(change.clone()), *author)),
             Self::Barrier(_) => None,
         }

@@ -31,9 +31,9 @@ mod settings;
 mod stages;
 mod state_export;
 
-pub use call::{Call, Reply, Results, Submission};
+pub use call::{Call, Provenance, Reply, Results, Submission};
 pub use gateway::Gateway;
 pub use overview::{NodeView, Overview};
 pub use settings::Settings;
-pub use stages::{RequestId, Timing};
+pub use stages::{RequestName, Timing};
 pub use state_export::{StateCursor, StatePage};

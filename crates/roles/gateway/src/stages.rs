@@ -15,7 +15,7 @@ const COMMITS_KEPT: usize = 8192;
 
 /// Names a request that reached the log, as in `gateway-2/88123/4`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RequestId {
+pub struct RequestName {
     /// The gateway that took it.
     pub gateway: NodeId,
     /// The log entry that holds it.
@@ -24,7 +24,7 @@ pub struct RequestId {
     pub place: u32,
 }
 
-impl fmt::Display for RequestId {
+impl fmt::Display for RequestName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}/{}/{}", self.gateway, self.entry.0, self.place)
     }
@@ -34,7 +34,7 @@ impl fmt::Display for RequestId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
     /// Which request it was.
-    pub id: RequestId,
+    pub id: RequestName,
     /// In the gateway, until its bundle was proposed.
     pub queue: Duration,
     /// Until the gateway heard that a majority of the sequencers had it on disk.
@@ -118,7 +118,7 @@ impl StageTimer {
         // The result may have overtaken the news of the commit.
         let committed_at = heard.map_or(now, |&(_, at)| at).clamp(sent_at, now - in_resolver);
         Timing {
-            id: RequestId { gateway: result.channel.gateway, entry: result.index, place },
+            id: RequestName { gateway: result.channel.gateway, entry: result.index, place },
             queue: sent_at - arrived_at,
             commit: committed_at - sent_at,
             executors,

@@ -19,7 +19,7 @@ use keelhaul_protocol::{
     NodeId, Report, Role, Timestamp,
     archive::{Lookup, LookupResult},
     history::{ExecutedBundle, Particulars, StatementQuery},
-    log::StreamId,
+    log::{Reference, StreamId},
 };
 use keelhaul_state::Serial;
 use keelhaul_store::Location;
@@ -59,7 +59,7 @@ fn execute(count: u64) -> Receiver<ExecutedBundle> {
             serial.state().prefetch_for(&transactions);
             for (place, transaction) in (0..).zip(&transactions) {
                 let number = numbers.entry(transaction.by).and_modify(|number| *number += 1).or_insert(1);
-                requests.push(&(1, Some((stream_of(transaction.by), *number))));
+                requests.push(&(1, Some(Reference::Stream(stream_of(transaction.by), *number))));
                 let (outcome, detail) = serial.execute_in_detail(transaction);
                 outcomes.push(&outcome);
                 detail.into_iter().for_each(|detail| details.push(&(place, detail)));
@@ -193,7 +193,8 @@ fn main() -> std::io::Result<()> {
     driver.time("a lookup by reference, with its entry", |driver| {
         let (stream, min_seq) = (stream_of(BrokerId(rng.random_range(0..=200))), Seq(transactions));
         let number = rng.random_range(1..transactions / 1000);
-        let LookupResult::Reference(Some(from)) = driver.ask(Lookup::Reference { stream, number, min_seq })
+        let LookupResult::Reference(Some(from)) =
+            driver.ask(Lookup::Reference { reference: Reference::Stream(stream, number), min_seq })
         else {
             return 0;
         };

@@ -7,7 +7,6 @@ use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     NodeId, Time,
     archive::{Lookup, LookupResult},
-    history::Reference,
     timing::{GATEWAY_CALL_TIMEOUT, LogLimiter},
 };
 use keelhaul_store::Store;
@@ -54,12 +53,8 @@ fn answer(snapshot: &Snapshot, lookup: &Lookup) -> io::Result<LookupResult> {
             snapshot.tail.last().map(|unstored| unstored.bundle.clone()).into_iter().collect(),
         ),
         Lookup::Statement(query) => LookupResult::Statement(statement(snapshot, query)?),
-        Lookup::Reference { ref stream, number, .. } => {
-            LookupResult::Reference(snapshot.find(Reference {
-                broker: stream.broker,
-                stream: &stream.name,
-                number,
-            })?)
+        Lookup::Reference { ref reference, .. } => {
+            LookupResult::Reference(snapshot.find(reference.borrowed())?)
         }
         Lookup::Skip { broker, from } => LookupResult::Skip(snapshot.skip(broker, from)?),
         _ => unreachable!("only a question with a reach is taken in"),

@@ -3,7 +3,10 @@
 use std::{io, sync::Arc, thread};
 
 use keelhaul_clearing::{AssetId, BrokerId, Seq, Terms};
-use keelhaul_protocol::history::{Entry, ExecutedBundle, Reference};
+use keelhaul_protocol::{
+    history::{Entry, ExecutedBundle},
+    log::Reference,
+};
 use keelhaul_store::Store;
 use rustc_hash::FxHashMap;
 
@@ -69,19 +72,28 @@ impl Snapshot {
         transactions::read(&transactions::open(&self.files, self.catalog.file_of(from))?, from, limit)
     }
 
-    /// The transaction that has a reference.
-    pub fn find(&self, reference: Reference) -> io::Result<Option<Seq>> {
-        if let Some(seq) = self.tail.iter().rev().find_map(|unstored| unstored.bundle.find(reference)) {
-            return Ok(Some(seq));
+    /// The first transaction that has a reference.
+    pub fn find(&self, reference: Reference<&str>) -> io::Result<Option<Seq>> {
+        // The store may have cut a request in two, and then a tail that was fed from there lacks its beginning.
+        let unstored = self.tail.iter().find_map(|unstored| unstored.bundle.find(reference));
+        if unstored.is_some() && reference.id().is_none() {
+            return Ok(unstored);
         }
-        let floors =
-            self.read_each(&self.catalog.runs, |run| references::floor(&self.files, run, reference))?;
-        let Some(floor) = floors.into_iter().flatten().max() else { return Ok(None) };
-        let found = self.stored_entries(floor, usize::MAX)?.iter().find_map(|bundle| bundle.find(reference));
-        if found.is_none() {
-            self.check_file_is_whole(floor)?;
+        let candidates =
+            self.read_each(&self.catalog.runs, |run| references::candidates(&self.files, run, reference))?;
+        let mut candidates = candidates.concat();
+        // Of a stream, only the last indexed number before the one that is wanted can share its row group.
+        candidates.sort_unstable();
+        let skipped = if reference.id().is_some() { 0 } else { candidates.len().saturating_sub(1) };
+        for &candidate in &candidates[skipped..] {
+            let found =
+                self.stored_entries(candidate, usize::MAX)?.iter().find_map(|bundle| bundle.find(reference));
+            if found.is_some() {
+                return Ok(found);
+            }
+            self.check_file_is_whole(candidate)?;
         }
-        Ok(found)
+        Ok(unstored)
     }
 
     /// A transaction from `from` on, before which a broker other than the venue has no entry. It is at most the first

@@ -10,7 +10,7 @@ use std::{
 use keelhaul_protocol::{
     Io, NodeId, Time,
     log::Channel,
-    results::{BundleResult, ResultMessage},
+    results::{BundleResult, Original, ResultMessage},
 };
 
 /// Results are kept for a gateway that asks again, up to about this many bytes a gateway.
@@ -34,7 +34,12 @@ pub(crate) struct GatewayService {
 
 /// Roughly the memory that a result holds, with an allowance for its fixed part.
 fn size(result: &BundleResult) -> usize {
-    256 + result.outcomes.bytes().len() + size_of_val(&result.dispositions[..])
+    let replayed = |original: &Original| match original {
+        Original::Same { outcomes, .. } => size_of::<Original>() + outcomes.bytes().len(),
+        _ => size_of::<Original>(),
+    };
+    let originals: usize = result.originals.iter().map(replayed).sum();
+    256 + result.outcomes.bytes().len() + size_of_val(&result.dispositions[..]) + originals
 }
 
 impl GatewayService {

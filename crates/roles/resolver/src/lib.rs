@@ -11,6 +11,7 @@
 //! | `pipeline` | queues them, has them decoded by `decoding`, and executes each on the exact state |
 //! | `validator` | drives the engine, which takes a rule's verdict from a trace if that still holds, or else runs the rule |
 //! | `gateway_service`, `read_service` | send gateways their results, and answer their reads |
+//! | `recent_requests` | remembers the latest results, to answer repeats |
 //! | `block_buffer` | keeps finished blocks for the archives and the other resolver |
 //!
 //! The others only decide who does which work, and can change no result:
@@ -33,6 +34,7 @@ mod intake;
 mod pipeline;
 mod read_predictor;
 mod read_service;
+mod recent_requests;
 mod settings;
 mod state_loader;
 mod subscription;
@@ -333,6 +335,11 @@ impl Node for Resolver {
                 "block_buffer_bytes",
                 "Size of the blocks held for the archives.",
                 self.block_buffer.bytes(),
+            )
+            .gauge(
+                "live_ids",
+                "Request ids that are young enough to be remembered.",
+                self.pipeline.registry.id_count(),
             )
             .counter("log_hedges_total", "Times that entries were overdue.", self.subscription.hedges)
             .counter("executions_total", "Executions of transactions, repeats included.", executions);

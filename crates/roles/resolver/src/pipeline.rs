@@ -25,6 +25,7 @@ use crate::{
     decoding::{DECODED_MAX, DecodedQueue, Decoding, decode},
     entry::Entry,
     intake::Intake,
+    recent_requests::RecentRequests,
     validator::Validator,
 };
 
@@ -47,6 +48,7 @@ pub(crate) struct Pipeline {
     discarded: Vec<Arc<Block>>,
     /// The business date before the front entry.
     date: Date,
+    recent_requests: RecentRequests,
 }
 
 impl Pipeline {
@@ -63,6 +65,7 @@ impl Pipeline {
             decoded: position.index,
             packed: VecDeque::new(),
             discarded: Vec::new(),
+            recent_requests: RecentRequests::default(),
         }
     }
 
@@ -257,6 +260,7 @@ impl Pipeline {
                 let (channel, number, outcomes) = (bundle.channel, bundle.number, outcomes.clone());
                 Some(BundleResult {
                     usage: validator.usage.take(&dispositions, &new_entries, executors),
+                    originals: self.recent_requests.finish(&bundle.requests, &dispositions, &outcomes),
                     channel,
                     number,
                     index,

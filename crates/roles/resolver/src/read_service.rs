@@ -188,6 +188,9 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline) -> ReadResult {
             let assets = with_rules.map(|(id, asset)| (id, asset.rule, asset.cost_max));
             ReadResult::Rules(catalog.rules_digest(), assets.collect())
         }
+        Read::Precedent(reference) => {
+            ReadResult::Precedent(pipeline.registry.precedent(reference), pipeline.sequenced())
+        }
         Read::Keys => ReadResult::Keys(pipeline.registry.keys_version(), pipeline.registry.keys()),
         Read::Brokers(ranges) => {
             let accounts = ranges.iter().flat_map(|&(first, count)| first.range(count));

@@ -29,14 +29,13 @@ use std::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 pub use feed::Feed;
 pub use keelhaul_api_types as rpc;
 use keelhaul_clearing::{BrokerId, Outcome, Seq};
 use keelhaul_manifest::Manifest;
-use keelhaul_public_types::api::temporary_stream_name;
 pub use keelhaul_public_types::api::{Code, Failure};
 pub use reads::{Entry, LogPage};
 pub use stream::Stream;
@@ -150,10 +149,10 @@ impl Client {
         Stream::open(self.clone(), name, next)
     }
 
-    /// Opens a new temporary stream, which does not count against the broker's limit of streams.
+    /// Opens a stream with a new, random name. A broker may open only 65,536 streams, ever, so this is for a sender
+    /// that lasts and needs its requests in order.
     pub fn new_stream(&self) -> Stream {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.stream(&temporary_stream_name(now.as_secs(), rand::random()), 1)
+        self.stream(&format!("{:032x}", rand::random::<u128>()), 1)
     }
 
     /// Opens a stream where it left off.

@@ -7,8 +7,8 @@
 use keelhaul_api_types::{self as rpc, typed};
 use keelhaul_clearing::{BrokerId, Seq, SettledLeg, json};
 use keelhaul_protocol::{
-    history::{Entry, ExecutedBundle, Reference},
-    log::StreamId,
+    history::{Entry, ExecutedBundle},
+    log::Reference,
 };
 use rustc_hash::FxHashMap;
 
@@ -24,7 +24,7 @@ pub const STRETCH_ENTRIES_MAX: u64 = 8_192;
 pub struct Stretch {
     first: Seq,
     /// Each without its reference, which is beside it.
-    entries: Vec<(Entry<'static>, Option<(StreamId, u64)>)>,
+    entries: Vec<(Entry<'static>, Option<Reference>)>,
     /// For each broker but the venue, the places of the entries that it sees.
     visible: FxHashMap<BrokerId, Vec<u32>>,
 }
@@ -52,10 +52,8 @@ impl Stretch {
             admit(entry.transaction.by);
             for_each_account(&entry, known, |account| known.broker(account).into_iter().for_each(&mut admit));
             let Entry { seq, time, date, transaction, outcome, detail, reference } = entry;
-            let owned =
-                |Reference { broker, stream, number }| (StreamId { broker, name: stream.to_owned() }, number);
             let entry = Entry { seq, time, date, transaction, outcome, detail, reference: None };
-            stretch.entries.push((entry, reference.map(owned)));
+            stretch.entries.push((entry, reference.as_ref().map(Reference::owned)));
         }
         stretch
     }
@@ -108,13 +106,15 @@ impl Stretch {
     pub fn show(&self, seq: Seq, broker: BrokerId, form: Form, known: &Known) -> rpc::LogEntry {
         let (entry, reference) = &self.entries[(seq.0 - self.first.0) as usize];
         let reference =
-            reference.as_ref().filter(|(stream, _)| [BrokerId::VENUE, stream.broker].contains(&broker));
+            reference.as_ref().filter(|reference| [BrokerId::VENUE, reference.broker()].contains(&broker));
+        let stream = reference.and_then(Reference::stream);
         rpc::LogEntry {
             time: entry.time.to_string(),
             date: entry.date.to_string(),
             legs: self.legs(seq, broker, known),
-            stream: reference.map(|(stream, _)| stream.name.clone()),
-            number: reference.map(|&(_, number)| number),
+            id: reference.and_then(Reference::id).map(|id| id.to_string()),
+            stream: stream.map(|(stream, _)| stream.name.clone()),
+            number: stream.map(|(_, number)| number),
             member: entry.failed_member().map(u32::from),
             ..brief(entry, form)
         }
@@ -146,7 +146,7 @@ pub fn brief(entry: &Entry, form: Form) -> rpc::LogEntry {
 /// More than an entry takes, in JSON or in gRPC.
 pub fn size_bytes(entry: &rpc::LogEntry) -> usize {
     const ENVELOPE_BYTES: usize = 128;
-    const PARTICULARS_BYTES: usize = 128;
+    const PARTICULARS_BYTES: usize = 176;
     const LEG_BYTES: usize = 112;
     let text_bytes = entry.tx.len() * if entry.transaction.is_some() { 2 } else { 1 };
     // Each character of a stream's name may be escaped.

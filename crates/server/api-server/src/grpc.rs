@@ -60,6 +60,13 @@ macro_rules! serve {
     ($($name:ident: $module:ident::$handler:ident($request:ident) -> $reply:ident;)*) => {
         #[tonic::async_trait]
         impl Keelhaul for Grpc {
+            async fn submit(&self, request: Request<rpc::SubmitRequest>) -> Result<Response<rpc::SubmitReply>, Status> {
+                let caller = caller(&request).clone();
+                let (metadata, _, mut request) = request.into_parts();
+                request.id = handlers::submit::id_of(request.id, metadata.as_ref()).map_err(status_of)?;
+                handlers::submit::submit_message(&self.0, &caller, request).await.map(Response::new).map_err(status_of)
+            }
+
             type SessionStream = BoxStream<'static, Result<rpc::Answers, Status>>;
 
             async fn session(
@@ -88,7 +95,6 @@ macro_rules! serve {
 }
 
 serve! {
-    submit: submit::submit_message(SubmitRequest) -> SubmitReply;
     query: reads::query(QueryRequest) -> QueryReply;
     get_stream: reads::stream(StreamRequest) -> StreamReply;
     get_log: log::log(LogRequest) -> LogReply;

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, Mutex},
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use keelhaul_clearing::{BrokerId, Seq};
@@ -32,8 +32,6 @@ use crate::{
 
 /// A gateway that has just started learns the keys within this time, if it can reach a resolver.
 const KEYS_WAIT_MAX: Duration = Duration::from_millis(1_500);
-/// How far a client's clock may be ahead when it names a temporary stream.
-const CLOCK_SKEW_MAX: Duration = Duration::from_secs(5 * 60);
 
 #[derive(Clone)]
 pub struct Service {
@@ -166,13 +164,5 @@ pub fn stream_id(broker: BrokerId, name: String) -> Result<StreamId, Failure> {
     if name.is_empty() || name.len() > STREAM_NAME_BYTES_MAX || name.contains(char::is_control) {
         return Err(Code::Malformed.because("field `stream` must be 1 to 128 bytes of printable text"));
     }
-    let stream = StreamId { broker, name };
-    // When such a stream ended, every new one of its broker would be refused until that time had come.
-    let latest = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + CLOCK_SKEW_MAX;
-    if stream.opened_at().is_some_and(|opened_at| opened_at > latest.as_secs()) {
-        return Err(
-            Code::Malformed.because("field `stream` names an opening time in the future: check your clock")
-        );
-    }
-    Ok(stream)
+    Ok(StreamId { broker, name })
 }

@@ -134,8 +134,8 @@ impl Session {
         let (sender, reply) = oneshot::channel();
         tokio::spawn(async move {
             let reply = match reply.await {
-                Ok(Ok(Reply::Results(results, timing))) => {
-                    legs.add_to(submit::acknowledge(&results, timing, false), &ticket.memory).await
+                Ok(Ok(Reply::Results(results, provenance))) => {
+                    legs.add_to(submit::acknowledge(&results, provenance, false), &ticket.memory).await
                 }
                 Ok(Ok(_)) => wrong_reply_kind(),
                 Ok(Err(failure)) => Err(failure),
@@ -171,8 +171,8 @@ fn gather(bursts: Vec<Replies>) -> Answers {
     let mut message = Answers::default();
     for (ticket, reply) in bursts.into_iter().flatten() {
         let result = match reply {
-            Ok(Reply::Results(results, timing)) => {
-                answer::Result::Reply(submit::acknowledge(&results, timing, ticket.packed))
+            Ok(Reply::Results(results, provenance)) => {
+                answer::Result::Reply(submit::acknowledge(&results, provenance, ticket.packed))
             }
             Ok(pong) => {
                 let Reply::Pong { is_connected, log_round_trip } = pong else {

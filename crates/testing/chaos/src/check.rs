@@ -94,7 +94,7 @@ fn await_ledger(ledger: &mut RemoteLedger, end: Seq, must_settle: bool) -> Resul
 /// What the cluster held before the load began, the set-up too, is taken as acknowledged at time 0.
 fn earlier_work(log: &Log) -> Option<Exchange<Submit, Vec<(Seq, Outcome)>>> {
     (!log.is_empty()).then(|| Exchange {
-        request: Submit { stream: None, transactions: log.iter().map(|entry| &entry.0).collect() },
+        request: Submit { reference: None, transactions: log.iter().map(|entry| &entry.0).collect() },
         sent: Time::ZERO,
         returned: Time::ZERO,
         due: Due::Nothing,
@@ -123,7 +123,7 @@ fn check_lost_majorities(record: &Record) -> Result<(), Violation> {
 #[cfg(test)]
 mod tests {
     use keelhaul_clearing::{BrokerId, Packed};
-    use keelhaul_protocol::log::StreamId;
+    use keelhaul_protocol::log::{Reference, StreamId};
 
     use super::*;
 
@@ -132,7 +132,10 @@ mod tests {
     fn passes(submits: &[(u64, u64)]) -> bool {
         let stream = StreamId { broker: BrokerId::VENUE, name: "desk".into() };
         let submit = |&(number, second)| Exchange {
-            request: Submit { stream: Some((stream.clone(), number)), transactions: Packed::default() },
+            request: Submit {
+                reference: Some(Reference::Stream(stream.clone(), number)),
+                transactions: Packed::default(),
+            },
             sent: Time::from_secs(second),
             returned: Time::from_secs(second),
             due: Due::Nothing,

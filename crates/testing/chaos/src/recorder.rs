@@ -8,7 +8,7 @@ use std::{
 use keelhaul_clearing::{Outcome, Seq};
 use keelhaul_client::rpc::StatusReply;
 use keelhaul_history_checker::{Exchange, Observation, Question, Record, Submit};
-use keelhaul_protocol::{NodeId, Time};
+use keelhaul_protocol::{NodeId, Time, log::Reference};
 
 /// An outage of some seconds reaches this, and further reads are left out.
 const READS_IN_FLIGHT_MAX: usize = 2_000;
@@ -107,16 +107,25 @@ impl Recorder {
         let mut next_numbers = BTreeMap::new();
         for submit in &mut submits {
             let is_numbered = submit.answer.is_ok() || submit.is_in_doubt();
-            let Some((stream, first @ 0)) = &mut submit.request.stream else { continue };
+            let Some(Reference::Stream(stream, first @ 0)) = &mut submit.request.reference else { continue };
             if is_numbered {
                 let next = next_numbers.entry(stream.clone()).or_insert(1);
                 *first = *next;
                 *next += submit.request.transactions.len() as u64;
             } else {
-                submit.request.stream = None;
+                submit.request.reference = None;
             }
         }
         let (gateways, reads) = self.reads.drain(..).unzip();
-        (Record { submits, reads, incidents: Vec::new(), results_kept: RESULTS_KEPT }, gateways)
+        (
+            Record {
+                submits,
+                reads,
+                incidents: Vec::new(),
+                results_kept: RESULTS_KEPT,
+                epoch: Default::default(),
+            },
+            gateways,
+        )
     }
 }

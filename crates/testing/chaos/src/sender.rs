@@ -15,7 +15,7 @@ use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq, Transaction};
 use keelhaul_client::{Client, Failure, Options, Stream};
 use keelhaul_history_checker::{Due, Exchange, Question, Submit};
 use keelhaul_manifest::Manifest;
-use keelhaul_protocol::log::StreamId;
+use keelhaul_protocol::log::{Reference, StreamId};
 use keelhaul_workload::Lane;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -89,8 +89,10 @@ impl Sender {
             let transactions: Vec<_> = self.traffic.by_ref().take(turns(self.rate, tick).len()).collect();
             let requests = transactions.chunks(transactions.len().div_ceil(STREAMS).max(1));
             for ((id, stream), request) in self.streams.iter().zip(requests) {
-                let request =
-                    Submit { stream: Some((id.clone(), 0)), transactions: request.iter().collect() };
+                let request = Submit {
+                    reference: Some(Reference::Stream(id.clone(), 0)),
+                    transactions: request.iter().collect(),
+                };
                 self.submit(stream, request, tick);
             }
             self.read_balances(&transactions, tick);
@@ -105,10 +107,12 @@ impl Sender {
     fn echo(&mut self, tick: u32) {
         let id = stream_id(format!("{}-echo-{tick}", self.name));
         let transactions: Vec<_> = self.traffic.by_ref().take(ECHO_TRANSACTIONS).collect();
-        let new = Submit { stream: Some((id, 1)), transactions: transactions.iter().collect() };
+        let new =
+            Submit { reference: Some(Reference::Stream(id, 1)), transactions: transactions.iter().collect() };
         for request in self.echoes.choose(&mut self.rng).cloned().into_iter().chain([new.clone()]) {
-            let (id, first) = request.stream.as_ref().expect("an echo has a stream");
-            self.submit(&self.writer.stream(&id.name, *first), request, tick);
+            let (id, first) =
+                request.reference.as_ref().and_then(Reference::stream).expect("an echo has a stream");
+            self.submit(&self.writer.stream(&id.name, first), request, tick);
         }
         self.echoes.push(new);
         self.echoes.drain(..self.echoes.len().saturating_sub(ECHOES_MAX));

@@ -65,7 +65,7 @@ fn a_refusal_lasts_until_the_next_acknowledgement() {
     let ms = Duration::from_millis;
     let submit = |(sent, returned, is_acknowledged): (u64, u64, bool)| Exchange {
         request: Submit {
-            stream: None,
+            reference: None,
             transactions: keelhaul_workload::conflict::random(1, 2).iter().collect(),
         },
         sent: ms(sent),

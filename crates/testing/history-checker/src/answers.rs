@@ -2,38 +2,66 @@
 
 use std::{fmt::Debug, time::Duration};
 
-use keelhaul_protocol::{api::Code, log::StreamId};
+use keelhaul_protocol::{
+    api::Code,
+    log::{Reference, StreamId},
+};
 
 use crate::{
-    Due, Exchange, Failed, Log, Record, Violation, frontier::Frontier, placement::Streams, record::Attempt,
-    violation::require,
+    Due, Exchange, Failed, Log, Record, Submit, Violation, frontier::Frontier, placement::Streams,
+    record::Attempt, violation::require,
 };
 
 const DEADLINE: Duration = Duration::from_secs(5);
+/// An id is promised to be taken from this long before its time, until this long after.
+const ID_LEAD: Duration = Duration::from_secs(10);
+const ID_AGE: Duration = Duration::from_secs(60);
 
-pub(crate) fn check(record: &Record, log: &Log, seen: &Frontier, streams: &Streams) -> Result<(), Violation> {
+pub(crate) fn check<'a>(
+    record: &'a Record,
+    log: &Log,
+    seen: &Frontier,
+    streams: &Streams<'a>,
+) -> Result<(), Violation> {
     record.reads.iter().try_for_each(check_deadline)?;
     for attempt in &record.submits {
         check_deadline(attempt)?;
+        let (Submit { reference, transactions }, at) = (&attempt.request, attempt.returned);
+        let used = reference.as_ref().map_or(&[][..], |reference| streams.used_from(reference));
+        let differs = || transactions.iter().zip(used).any(|(sent, seq)| sent != log[seq.0 as usize - 1].0);
+        let made_at =
+            reference.as_ref().and_then(Reference::id).map(|id| Duration::from_millis(id.made_at_ms()));
+        let epoch = Duration::from_millis(record.epoch.0);
+        if attempt.answer.is_ok()
+            && let Some(made_at) = made_at
+        {
+            require!(used.len() == transactions.len(), ExactlyOnce, "{reference:?} stands for two requests");
+            require!(
+                made_at <= epoch + at + ID_LEAD,
+                Refusal,
+                "{reference:?} was taken before its time, at {at:?}"
+            );
+        }
         let Err(Failed::Error(code, next)) = attempt.answer else { continue };
-        let is_true = match (code, &attempt.request.stream, next) {
-            (Code::OutOfOrder, Some((stream, first)), Some(next)) => {
-                (streams.next_at(stream, seen.before(attempt.sent))..*first).contains(&next)
+        let is_true = match (code, reference.as_ref().and_then(Reference::stream), next, made_at) {
+            (Code::OutOfOrder, Some((stream, first)), Some(next), _) => {
+                (streams.next_at(stream, seen.before(attempt.sent))..first).contains(&next)
             }
-            (Code::StreamConflict, Some((stream, first)), _) => {
-                let used = streams.of(stream).iter().skip(first.saturating_sub(1) as usize);
-                let mut pairs = attempt.request.transactions.iter().zip(used);
-                pairs.any(|(sent, seq)| sent != log[seq.0 as usize - 1].0)
+            (Code::StreamConflict, Some(_), ..) => differs(),
+            (Code::AlreadyApplied, Some((stream, first)), ..) => {
+                !used.is_empty() && is_old(record, attempt, stream, first)
             }
-            (Code::AlreadyApplied, Some((stream, first)), _) => {
-                *first <= streams.of(stream).len() as u64 && is_old(record, attempt, stream, *first)
+            (Code::IdConflict, .., Some(_)) => {
+                !used.is_empty() && (used.len() != transactions.len() || differs())
             }
+            (Code::Expired, .., Some(made_at)) => used.is_empty() && made_at + ID_AGE < epoch + at,
+            // The venue's clock may be a little behind.
+            (Code::Malformed, .., Some(made_at)) => made_at > epoch + attempt.sent + ID_LEAD / 2,
             // Whether it was too costly depends on the rules at that moment, but one transaction never is.
-            (Code::TooLarge, ..) => attempt.request.transactions.len() > 1,
+            (Code::TooLarge, ..) => transactions.len() > 1,
             _ => code.is_retryable(),
         };
-        let (stream, at) = (&attempt.request.stream, attempt.returned);
-        require!(is_true, Refusal, "{code:?} with next {next:?} was untrue of {stream:?} at {at:?}");
+        require!(is_true, Refusal, "{code:?} with next {next:?} was untrue of {reference:?} at {at:?}");
     }
     Ok(())
 }
@@ -42,10 +70,9 @@ pub(crate) fn check(record: &Record, log: &Log, seen: &Frontier, streams: &Strea
 fn is_old(record: &Record, attempt: &Attempt, stream: &StreamId, number: u64) -> bool {
     record.submits.iter().any(|earlier| {
         let count = earlier.request.transactions.len() as u64;
-        let covers =
-            |(id, first): &(StreamId, u64)| id == stream && (*first..first + count).contains(&number);
+        let covers = |(id, first): (&StreamId, u64)| id == stream && (first..first + count).contains(&number);
         earlier.sent + record.results_kept <= attempt.returned
-            && earlier.request.stream.as_ref().is_some_and(covers)
+            && earlier.request.reference.as_ref().and_then(Reference::stream).is_some_and(covers)
     })
 }
 

@@ -7,40 +7,65 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keelhaul_clearing::{Outcome, Seq};
-use keelhaul_protocol::{Time, log::StreamId};
+use keelhaul_protocol::{
+    Time,
+    log::{Reference, StreamId},
+};
 
 use crate::{Check, Log, Record, Violation, frontier::Frontier, record::Attempt, violation::require};
 
 /// How many ways to explain a log are tried. Giving up too soon can fail a good log, but never pass a bad one.
 const WALKS_MAX: usize = 64;
 
-/// The sequence numbers that each stream's numbers got, from 1 on.
-#[derive(Default)]
-pub(crate) struct Streams<'a>(BTreeMap<&'a StreamId, Vec<Seq>>);
+/// A stream, known by the reference of its first number. An id counts as a stream that has only one request.
+type Series<'a> = Reference<&'a str>;
 
-impl Streams<'_> {
-    pub fn of(&self, stream: &StreamId) -> &[Seq] {
-        self.0.get(stream).map_or(&[], Vec::as_slice)
+/// The series of a request, and its first transaction's number in that.
+fn series(reference: &Reference) -> (Series<'_>, u64) {
+    match reference.borrowed() {
+        Reference::Stream(stream, first) => (Reference::Stream(stream, 1), first),
+        id @ Reference::Id(..) => (id, 1),
+    }
+}
+
+/// The sequence numbers that each series' numbers got, from 1 on.
+#[derive(Default)]
+pub(crate) struct Streams<'a>(BTreeMap<Series<'a>, Vec<Seq>>);
+
+impl<'a> Streams<'a> {
+    fn all_of(&self, series: Series<'a>) -> &[Seq] {
+        self.0.get(&series).map_or(&[], Vec::as_slice)
+    }
+
+    /// What was applied under an id, or under a stream's numbers from this one on.
+    pub fn used_from(&self, reference: &'a Reference) -> &[Seq] {
+        let (series, first) = series(reference);
+        self.all_of(series).get(first.saturating_sub(1) as usize..).unwrap_or_default()
     }
 
     /// The number that a stream expected after exactly `seq` transactions.
-    pub fn next_at(&self, stream: &StreamId, seq: Seq) -> u64 {
-        self.of(stream).partition_point(|&placed| placed <= seq) as u64 + 1
+    pub fn next_at(&self, stream: &'a StreamId, seq: Seq) -> u64 {
+        let series = Reference::Stream(StreamId { broker: stream.broker, name: &stream.name[..] }, 1);
+        self.all_of(series).partition_point(|&placed| placed <= seq) as u64 + 1
     }
 }
 
 /// Who sent one transaction of the log.
 #[derive(Clone, Copy)]
 struct Claim<'a> {
-    number: Option<(&'a StreamId, u64)>,
+    number: Option<(Series<'a>, u64)>,
     /// When the first attempt left that can have brought it.
     sent: Time,
 }
 
 pub(crate) fn check<'a>(record: &'a Record, log: &Log, seen: &Frontier) -> Result<Streams<'a>, Violation> {
     let mut claims = vec![None; log.len()];
-    let ends: BTreeSet<_> =
-        record.submits.iter().filter_map(|attempt| number(attempt, size(attempt))).collect();
+    let ends: BTreeSet<_> = record
+        .submits
+        .iter()
+        .filter_map(|attempt| number(attempt, size(attempt)))
+        .filter(|(series, _)| series.id().is_none())
+        .collect();
     for attempt in &record.submits {
         if let Ok(results) = &attempt.answer {
             check_acknowledgement(attempt, results, log, &ends)?;
@@ -58,8 +83,8 @@ fn size(attempt: &Attempt) -> usize {
 }
 
 /// The stream and number of an attempt's transaction.
-fn number(attempt: &Attempt, offset: usize) -> Option<(&StreamId, u64)> {
-    attempt.request.stream.as_ref().map(|(stream, first)| (stream, first + offset as u64))
+fn number(attempt: &Attempt, offset: usize) -> Option<(Series<'_>, u64)> {
+    attempt.request.reference.as_ref().map(series).map(|(stream, first)| (stream, first + offset as u64))
 }
 
 /// A resend may be longer than what it repeats, so its numbers may jump where another request `ends`.
@@ -67,7 +92,7 @@ fn check_acknowledgement(
     attempt: &Attempt,
     results: &[(Seq, Outcome)],
     log: &Log,
-    ends: &BTreeSet<(&StreamId, u64)>,
+    ends: &BTreeSet<(Series<'_>, u64)>,
 ) -> Result<(), Violation> {
     let (count, at) = (size(attempt), attempt.returned);
     require!(results.len() == count, AllOrNone, "{count} transactions got {} results", results.len());
@@ -145,7 +170,7 @@ fn walk<'a>(
     let mut forks_passed = 0;
     for (place, seq) in (1..=log.len() as u64).map(Seq).enumerate() {
         if claims[place].is_none() {
-            let fits = |attempt: &Attempt| fit(attempt, &streams, &log[place..], &claims[place..]);
+            let fits = |attempt: &'a Attempt| fit(attempt, &streams, &log[place..], &claims[place..]);
             let mut fitting: Vec<_> = doubts
                 .iter()
                 .enumerate()
@@ -180,9 +205,15 @@ fn walk<'a>(
 }
 
 /// If all that is left of an attempt can be what stands at the start of `log`: how much of it came earlier.
-fn fit(attempt: &Attempt, streams: &Streams, log: &Log, claims: &[Option<Claim>]) -> Option<usize> {
-    let applied = match &attempt.request.stream {
-        Some((stream, first)) => (streams.of(stream).len() + 1).checked_sub(*first as usize)?,
+fn fit<'a>(
+    attempt: &'a Attempt,
+    streams: &Streams<'a>,
+    log: &Log,
+    claims: &[Option<Claim>],
+) -> Option<usize> {
+    let applied = match number(attempt, 0) {
+        Some((id @ Reference::Id(..), _)) => streams.all_of(id).is_empty().then_some(0)?,
+        Some((stream, first)) => (streams.all_of(stream).len() + 1).checked_sub(first as usize)?,
         None => 0,
     };
     let left = size(attempt).checked_sub(applied).filter(|left| (1..=log.len()).contains(left))?;
@@ -211,10 +242,10 @@ fn unexplained(record: &Record, seq: Seq, log: &Log) -> Violation {
 }
 
 /// No transaction may stand before one that had been seen when it was sent.
-fn check_real_time(
+fn check_real_time<'a>(
     seen: &Frontier,
-    doubts: &[&Attempt],
-    streams: &Streams,
+    doubts: &[&'a Attempt],
+    streams: &Streams<'a>,
     mut claims: Vec<Option<Claim>>,
 ) -> Result<(), Violation> {
     for attempt in doubts {
@@ -228,9 +259,9 @@ fn check_real_time(
 }
 
 /// A stream's transaction may have come with an earlier attempt than the one that was acknowledged.
-fn backdate(attempt: &Attempt, streams: &Streams, claims: &mut [Option<Claim>]) {
-    let Some((stream, first)) = &attempt.request.stream else { return };
-    for seq in streams.of(stream).iter().skip(first.saturating_sub(1) as usize).take(size(attempt)) {
+fn backdate<'a>(attempt: &'a Attempt, streams: &Streams<'a>, claims: &mut [Option<Claim>]) {
+    let Some(reference) = &attempt.request.reference else { return };
+    for seq in streams.used_from(reference).iter().take(size(attempt)) {
         if let Some(claim) = &mut claims[seq.0 as usize - 1] {
             claim.sent = claim.sent.min(attempt.sent);
         }

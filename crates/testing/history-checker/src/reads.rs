@@ -7,7 +7,12 @@ use crate::{
     violation::require,
 };
 
-pub(crate) fn check(record: &Record, log: &Log, seen: &Frontier, streams: &Streams) -> Result<(), Violation> {
+pub(crate) fn check<'a>(
+    record: &'a Record,
+    log: &Log,
+    seen: &Frontier,
+    streams: &Streams<'a>,
+) -> Result<(), Violation> {
     for read in &record.reads {
         let Ok(answer) = &read.answer else { continue };
         let (sent, before) = (read.sent, seen.before(read.sent));

@@ -5,9 +5,9 @@
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Outcome, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Time,
+    Time, Timestamp,
     api::{Code, Failure},
-    log::StreamId,
+    log::{Reference, StreamId},
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ pub struct Record {
     pub incidents: Vec<Incident>,
     /// How long the cluster was set to keep results for resends.
     pub results_kept: Time,
+    /// What the venue's clock showed when this record's showed 0.
+    pub epoch: Timestamp,
 }
 
 /// One request to one gateway, and what came of it.
@@ -64,8 +66,8 @@ pub enum Failed {
 /// Transactions to be sequenced.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submit {
-    /// The stream, and the first transaction's number in it.
-    pub stream: Option<(StreamId, u64)>,
+    /// Its id, or its place in a stream.
+    pub reference: Option<Reference>,
     /// The transactions.
     pub transactions: Packed<Transaction>,
 }

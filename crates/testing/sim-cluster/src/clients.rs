@@ -8,6 +8,7 @@ use keelhaul_history_checker::{Due, Exchange, Failed, Question, Record, Submit};
 use keelhaul_protocol::{
     NodeId, Role, Time,
     api::{Code, REQUEST_TRANSACTIONS_MAX},
+    log::Reference,
 };
 use rand::{Rng, seq::IndexedRandom};
 
@@ -107,7 +108,7 @@ impl Clients {
             0..5 if self.streams[place].in_flight < STREAM_IN_FLIGHT_MAX => {
                 Request::Submit(self.streams[place].draw(fresh.collect(), &mut self.rng), Some(place))
             }
-            5..7 => Request::Submit(Submit { stream: None, transactions: fresh.collect() }, None),
+            5..7 => Request::Submit(Submit { reference: None, transactions: fresh.collect() }, None),
             _ => Request::Read(self.question(), Vec::new()),
         };
         self.send(request, cluster);
@@ -116,7 +117,7 @@ impl Clients {
     pub fn flood(&mut self, cluster: &mut Cluster) {
         for _ in 0..FLOOD_REQUESTS {
             let transactions = self.traffic.endless.by_ref().take(REQUEST_TRANSACTIONS_MAX).collect();
-            self.send(Request::Submit(Submit { stream: None, transactions }, None), cluster);
+            self.send(Request::Submit(Submit { reference: None, transactions }, None), cluster);
         }
     }
 
@@ -153,10 +154,10 @@ impl Clients {
     fn send(&mut self, request: Request, cluster: &mut Cluster) {
         let gateway = pick(&mut self.rng, &cluster.of(Role::Gateway));
         let call = match &request {
-            Request::Submit(Submit { stream, transactions }, _) => Call::Submit(Submission {
+            Request::Submit(Submit { reference, transactions }, _) => Call::Submit(Submission {
                 key: crate::cluster::venue_key(),
-                broker: stream.as_ref().map_or(BrokerId::VENUE, |(id, _)| id.broker),
-                stream: stream.clone(),
+                broker: reference.as_ref().map_or(BrokerId::VENUE, Reference::broker),
+                reference: reference.clone(),
                 transactions: transactions.clone(),
                 wants_legs: false,
             }),
@@ -244,7 +245,7 @@ impl Clients {
     }
 
     fn learn(&mut self, place: Option<usize>, attempt: Exchange<Submit, Results>, cluster: &mut Cluster) {
-        if let (Some(place), Some((_, first))) = (place, &attempt.request.stream) {
+        if let (Some(place), Some(Reference::Stream(_, first))) = (place, &attempt.request.reference) {
             let stream = &mut self.streams[place];
             stream.in_flight -= 1;
             match attempt.answer {

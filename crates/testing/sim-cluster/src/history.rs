@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     Time, Timestamp,
     archive::{Lookup, LookupResult},
     history::{ExecutedBundle, StatementQuery},
-    log::StreamId,
+    log::Reference,
 };
 use keelhaul_state::Serial;
 use keelhaul_store::{Condition, MemoryStore};
@@ -64,7 +64,8 @@ pub(crate) fn check(
     rng: &mut SeededRng,
 ) -> Result<(), Violation> {
     let end = Seq(log.len() as u64);
-    let (mut serial, mut time, mut references) = (Serial::new(), Timestamp::default(), Vec::new());
+    let (mut serial, mut time, mut references) =
+        (Serial::new(), Timestamp::default(), Vec::<(Reference, Seq)>::new());
     let mut line_counts = BTreeMap::<AccountId, usize>::new();
     let mut next = Seq(1);
     while next <= end {
@@ -86,8 +87,13 @@ pub(crate) fn check(
             entry.for_each_leg(terms, |leg| {
                 leg.accounts().for_each(|it| *line_counts.entry(it).or_default() += 1)
             });
-            let stream = |broker, name: &str| StreamId { broker, name: name.to_owned() };
-            references.extend(entry.reference.map(|it| (stream(it.broker, it.stream), it.number, entry.seq)));
+            // An id leads to the first of its transactions.
+            let reference = entry.reference.map(|it| it.owned());
+            references.extend(
+                reference
+                    .filter(|it| references.last().is_none_or(|(last, _)| last != it))
+                    .map(|it| (it, entry.seq)),
+            );
             time = entry.time;
             next.0 += 1;
         }
@@ -113,10 +119,10 @@ pub(crate) fn check(
         }
     }
     for _ in 0..SAMPLES.min(references.len()) {
-        let (stream, number, seq) = references.swap_remove(rng.random_range(0..references.len()));
-        match ask(cluster, Lookup::Reference { stream: stream.clone(), number, min_seq: end })? {
+        let (reference, seq) = references.swap_remove(rng.random_range(0..references.len()));
+        match ask(cluster, Lookup::Reference { reference: reference.clone(), min_seq: end })? {
             LookupResult::Reference(found) if found == Some(seq) => {}
-            other => Err(Check::Durable.fails(format!("{stream:?} has {seq} as {number}, but {other:?}")))?,
+            other => Err(Check::Durable.fails(format!("{reference:?} is {seq}, but {other:?}")))?,
         }
     }
     Ok(())

@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use keelhaul_clearing::{BrokerId, Transaction};
 use keelhaul_history_checker::Submit;
-use keelhaul_protocol::{api::REQUEST_TRANSACTIONS_MAX, log::StreamId};
+use keelhaul_protocol::{
+    api::REQUEST_TRANSACTIONS_MAX,
+    log::{Reference, StreamId},
+};
 use rand::Rng;
 
 use crate::SeededRng;
@@ -50,7 +53,7 @@ impl Stream {
     pub fn draw(&mut self, fresh: Vec<Transaction>, rng: &mut SeededRng) -> Submit {
         let (end, earlier) = (self.numbered.len(), rng.random_range(0..=self.applied));
         let stray = |number| Submit {
-            stream: Some((self.id.clone(), number)),
+            reference: Some(Reference::Stream(self.id.clone(), number)),
             transactions: fresh[..1].iter().collect(),
         };
         match rng.random_range(0..40) {
@@ -69,7 +72,7 @@ impl Stream {
 
     fn request(&self, places: Range<usize>) -> Submit {
         let places = places.start..places.end.min(places.start + REQUEST_TRANSACTIONS_MAX);
-        let stream = Some((self.id.clone(), places.start as u64 + 1));
-        Submit { stream, transactions: self.numbered[places].iter().collect() }
+        let reference = Some(Reference::Stream(self.id.clone(), places.start as u64 + 1));
+        Submit { reference, transactions: self.numbered[places].iter().collect() }
     }
 }

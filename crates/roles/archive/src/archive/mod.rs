@@ -248,7 +248,7 @@ impl Archive {
             storage: &mut self.storage,
             files: &mut self.files,
             root_collector: &mut self.root_collector,
-            historian: &self.history.historian,
+            historian: &mut self.history.historian,
             anchorable: self.backup.confirmed.headers,
             elsewhere: in_peers.fold(in_store.unwrap_or_default(), |a, b| (a.0.max(b.0), a.1.max(b.1))),
             is_refilling: self.refill.is_busy(),

@@ -7,7 +7,10 @@ mod delta_cache;
 mod request_queue;
 mod responder;
 
-use keelhaul_protocol::{Fatal, Io, NodeId, Time, archive::ArchiveMessage};
+use keelhaul_protocol::{
+    Fatal, Io, NodeId, Time,
+    archive::{ArchiveMessage, Lookup, LookupResult},
+};
 
 pub(crate) use self::responder::Context;
 use self::{
@@ -15,7 +18,7 @@ use self::{
     request_queue::{Priority, RequestQueues},
     responder::Responder,
 };
-use crate::{peers::send, reader::RecordCache, records::ReadError};
+use crate::{peers::send, records::ReadError};
 
 /// The most answers that are given before other work has its turn, even if they all come from memory.
 const SLICE_ANSWERS: u64 = 32;
@@ -28,7 +31,6 @@ pub(crate) struct Server {
     queues: RequestQueues,
     /// How many requests of each queue are yet to have their turn in this round.
     turns_left: [usize; 2],
-    record_cache: RecordCache,
     delta_cache: DeltaCache,
     pub answered_count: u64,
 }
@@ -40,10 +42,6 @@ impl Server {
 
     /// Works on each queue for one slice, and says when there may be more to do.
     pub fn advance(&mut self, context: &mut Context, io: &mut dyn Io) -> Result<Time, Fatal> {
-        // The cache pays only during a burst of repeats, so its memory is given back after one.
-        if self.queues.len(Priority::Brokers) == 0 {
-            self.record_cache = RecordCache::default();
-        }
         let now = io.now();
         let has_more =
             self.serve(Priority::Cluster, context, io)? | self.serve(Priority::Brokers, context, io)?;
@@ -68,11 +66,19 @@ impl Server {
             }
             *turns_left -= 1;
             let Some(mut pending) = self.queues.next(priority, now) else { break };
-            let mut responder = Responder::new(context, &mut self.record_cache, &mut self.delta_cache);
+            let mut responder = Responder::new(context, &mut self.delta_cache);
             match responder.answer(&mut pending, io) {
                 Ok(Some(answer)) => {
                     self.answered_count += 1;
-                    send(io, pending.from, answer);
+                    match (pending.request, answer) {
+                        (
+                            ArchiveMessage::Lookup { id, lookup: lookup @ Lookup::Reference { .. } },
+                            ArchiveMessage::LookupResult { result: LookupResult::Pruned(_), .. },
+                        ) if context.historian.can_answer(&lookup) => {
+                            context.historian.ask((pending.from, id), lookup, now)
+                        }
+                        (_, answer) => send(io, pending.from, answer),
+                    }
                 }
                 Ok(None) => {
                     has_unfinished |= pending.is_begun();

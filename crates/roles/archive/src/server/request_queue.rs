@@ -14,7 +14,7 @@ use std::{
 use keelhaul_clearing::PARTITIONS;
 use keelhaul_protocol::{
     NodeId, Role, Time,
-    archive::{ArchiveMessage, Delta, TransactionRange},
+    archive::{ArchiveMessage, Delta},
 };
 
 /// How long a request may wait, for its turn or for what it asks about.
@@ -35,12 +35,11 @@ pub(crate) struct PendingRequest {
     until: Time,
     /// The part of a long answer that earlier turns gathered.
     pub deltas: Vec<Delta>,
-    pub runs: Vec<TransactionRange>,
 }
 
 impl PendingRequest {
     pub fn is_begun(&self) -> bool {
-        !self.deltas.is_empty() || !self.runs.is_empty()
+        !self.deltas.is_empty()
     }
 
     /// Whether it has waited for half of the time that it may.
@@ -83,16 +82,7 @@ impl RequestQueues {
             _ => self.queues[Priority::Cluster as usize]
                 .retain(|old| (old.from, discriminant(&old.request)) != (from, kind)),
         }
-        self.requeue(
-            PendingRequest {
-                from,
-                request,
-                until: now + REQUEST_TIMEOUT,
-                deltas: Vec::new(),
-                runs: Vec::new(),
-            },
-            now,
-        );
+        self.requeue(PendingRequest { from, request, until: now + REQUEST_TIMEOUT, deltas: Vec::new() }, now);
     }
 
     pub fn len(&self, priority: Priority) -> usize {

@@ -4,20 +4,14 @@ use keelhaul_clearing::{Seq, Shard};
 use keelhaul_history::Historian;
 use keelhaul_protocol::{
     Io, Role, Time,
-    api::REQUEST_BYTES_MAX,
-    archive::{ArchiveFile, ArchiveMessage, Delta, Lookup, LookupResult, TransactionRange},
-    log::{LogIndex, StreamId},
+    archive::{ArchiveFile, ArchiveMessage, Delta, Lookup, LookupResult},
+    log::{LogIndex, Reference},
+    results::Precedent,
     settlement::BatchNumber,
 };
 
 use super::{delta_cache::DeltaCache, request_queue::PendingRequest};
-use crate::{
-    files::Files,
-    reader::{self, RecordCache},
-    records::ReadError,
-    root_collector::RootCollector,
-    storage::Storage,
-};
+use crate::{files::Files, reader, records::ReadError, root_collector::RootCollector, storage::Storage};
 
 /// How much is read for requests before other work has its turn.
 pub(super) const SLICE_BYTES: u64 = 256 << 10;
@@ -33,7 +27,7 @@ pub(crate) struct Context<'a> {
     pub storage: &'a mut Storage,
     pub files: &'a mut Files,
     pub root_collector: &'a mut RootCollector,
-    pub historian: &'a Historian,
+    pub historian: &'a mut Historian,
     /// The last batch whose header a poster may be given.
     pub anchorable: BatchNumber,
     /// The last transaction and the last header that a peer or the store is known to have.
@@ -52,16 +46,11 @@ pub(super) struct Responder<'a> {
     seq_elsewhere: Seq,
     batch_elsewhere: BatchNumber,
     is_refilling: bool,
-    record_cache: &'a mut RecordCache,
     delta_cache: &'a mut DeltaCache,
 }
 
 impl<'a> Responder<'a> {
-    pub fn new(
-        context: &'a mut Context,
-        record_cache: &'a mut RecordCache,
-        delta_cache: &'a mut DeltaCache,
-    ) -> Self {
+    pub fn new(context: &'a mut Context, delta_cache: &'a mut DeltaCache) -> Self {
         let Context {
             storage, files, root_collector, historian, anchorable, elsewhere, is_refilling, ..
         } = context;
@@ -74,7 +63,6 @@ impl<'a> Responder<'a> {
             seq_elsewhere: elsewhere.0,
             batch_elsewhere: elsewhere.1,
             is_refilling: *is_refilling,
-            record_cache,
             delta_cache,
         }
     }
@@ -109,12 +97,11 @@ impl<'a> Responder<'a> {
             {
                 let anchorable_count = self.anchorable.0.saturating_sub(from.0.saturating_sub(1));
                 let lookup = Lookup::Headers { from, limit: anchorable_count.min(limit.into()) as u32 };
-                self.look_up(&lookup, &mut pending.runs, io)?
-                    .map(|result| ArchiveMessage::LookupResult { id, result })
+                self.look_up(&lookup, io)?.map(|result| ArchiveMessage::LookupResult { id, result })
             }
-            ArchiveMessage::Lookup { id, ref lookup } => self
-                .look_up(lookup, &mut pending.runs, io)?
-                .map(|result| ArchiveMessage::LookupResult { id, result }),
+            ArchiveMessage::Lookup { id, ref lookup } => {
+                self.look_up(lookup, io)?.map(|result| ArchiveMessage::LookupResult { id, result })
+            }
             _ => None,
         })
     }
@@ -165,18 +152,10 @@ impl<'a> Responder<'a> {
     }
 
     /// While a peer or the store is known to have more, "there is none" is not said.
-    fn look_up(
-        &mut self,
-        lookup: &Lookup,
-        runs: &mut Vec<TransactionRange>,
-        io: &mut dyn Io,
-    ) -> Answer<LookupResult> {
+    fn look_up(&mut self, lookup: &Lookup, io: &mut dyn Io) -> Answer<LookupResult> {
         let (batches, files) = (&self.storage.batches, &mut *self.files);
         Ok(match *lookup {
             Lookup::History { from, limit, min_seq } => self.history(from.max(Seq(1)), limit, min_seq)?,
-            Lookup::StreamRange { ref stream, first, count } => {
-                self.stream_range(stream, first, count, runs)?
-            }
             Lookup::Headers { from, .. } if from > batches.rooted() && self.batch_elsewhere >= from => None,
             Lookup::Headers { from, limit } => {
                 let found = batches.read(files, from, limit)?;
@@ -191,7 +170,7 @@ impl<'a> Responder<'a> {
                 Some(LookupResult::HeaderOf(batches.containing(files, seq)?.map(|batch| batch.header)))
             }
             Lookup::Roots(batch) => self.roots(batch, io),
-            Lookup::Reference { ref stream, number, min_seq } => self.reference(stream, number, min_seq)?,
+            Lookup::Reference { ref reference, min_seq } => self.reference(reference, min_seq)?,
             // The historian cannot reach its index just now, so nothing can be passed over.
             Lookup::Skip { from, .. } => Some(LookupResult::Skip(from)),
             Lookup::Entries { .. } | Lookup::Statement(_) => None,
@@ -222,45 +201,18 @@ impl<'a> Responder<'a> {
         Ok(Some(LookupResult::Entries(reader::bundles(self.storage, self.files, from, limit)?)))
     }
 
-    /// Finds a reference in the archive's own files, for when the historian cannot look.
-    fn reference(&mut self, stream: &StreamId, number: u64, min_seq: Seq) -> Answer<LookupResult> {
+    /// Finds a reference without the store if it can. `Pruned` passes the question on to the historian.
+    fn reference(&mut self, reference: &Reference, min_seq: Seq) -> Answer<LookupResult> {
         if self.storage.position().seq < min_seq {
             return Ok(None);
         }
-        if !(1..self.storage.registry.stream_next(stream)).contains(&number) {
-            // The registry forgets a temporary stream, so of that only the historian can say that it has no such number.
-            return Ok(stream.opened_at().is_none().then_some(LookupResult::Reference(None)));
-        }
-        let runs =
-            reader::stream_range(self.storage, self.files, self.record_cache, stream, number..number + 1)?;
-        Ok(runs.first().map(|run| LookupResult::Reference(Some(run.first))))
-    }
-
-    fn stream_range(
-        &mut self,
-        stream: &StreamId,
-        first: u64,
-        count: u32,
-        runs: &mut Vec<TransactionRange>,
-    ) -> Answer<LookupResult> {
-        let end = first.saturating_add(count.into());
-        if first == 0 || self.storage.registry.stream_next(stream) < end {
-            return Ok(None);
-        }
-        let next =
-            |runs: &[TransactionRange]| first + runs.iter().map(|run| run.outcomes.len() as u64).sum::<u64>();
-        if next(runs) < end {
-            let found =
-                reader::stream_range(self.storage, self.files, self.record_cache, stream, next(runs)..end)?;
-            if found.is_empty() {
-                return Ok(Some(self.pruned()));
-            }
-            runs.extend(found);
-        }
-        // A repeat cannot be larger than a request, so that much is enough to show that it conflicts.
-        let size_bytes: usize = runs.iter().map(|run| run.transactions.bytes().len()).sum();
-        Ok((next(runs) == end || size_bytes > REQUEST_BYTES_MAX)
-            .then(|| LookupResult::StreamRange(std::mem::take(runs))))
+        let found = match (self.storage.registry.precedent(reference), reference.stream()) {
+            (None, _) | (_, Some((_, 0))) => return Ok(Some(LookupResult::Reference(None))),
+            (Some(Precedent::Id { first }), _) => Some(first),
+            (_, Some((stream, number))) => reader::find_number(self.storage, self.files, stream, number)?,
+            (_, None) => None,
+        };
+        Ok(Some(found.map_or_else(|| self.pruned(), |seq| LookupResult::Reference(Some(seq)))))
     }
 
     fn pruned(&self) -> LookupResult {

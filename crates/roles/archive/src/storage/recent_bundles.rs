@@ -47,7 +47,7 @@ impl RecentBundles {
 pub(crate) fn executed_bundle(entry: &HistoryRecord) -> ExecutedBundle {
     let (mut requests, mut transactions) = (Packer::default(), Packer::default());
     for submission in entry.submissions() {
-        requests.push_alike(&(submission.transactions.len() as u32, submission.stream));
+        requests.push_alike(&(submission.transactions.len() as u32, submission.reference));
         transactions.append(submission.transactions);
     }
     ExecutedBundle {

@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     archive::{ArchiveFile, Position},
     chain::{ChainHash, Link},
     history::Particulars,
-    log::{Command, LogIndex, Request, StreamId},
+    log::{Command, LogIndex, Reference, Request, StreamId},
 };
 use keelhaul_sequencing::StreamKey;
 use serde::{Deserialize, Serialize};
@@ -25,8 +25,7 @@ use crate::{
 
 /// The most that is read in vain to reach a block.
 pub(crate) const MARK_SPAN_BYTES: u64 = 64 << 10;
-/// The most that is read in vain to reach a request. It is small, as a gateway's death brings thousands
-/// of repeats at once.
+/// The most that is read in vain to reach a request.
 pub(crate) const STREAM_SPAN_BYTES: u64 = 16 << 10;
 /// How many bytes of writes are dealt with in one go: under a millisecond's worth.
 pub(crate) const CHANGES_BYTES: u64 = 256 << 10;
@@ -52,7 +51,7 @@ pub(crate) struct HistoryRecord {
 
 /// A request whose transactions got sequence numbers.
 pub(crate) struct Submission<'a> {
-    pub stream: Option<&'a (StreamId, u64)>,
+    pub reference: Option<&'a Reference>,
     pub first: Seq,
     pub transactions: &'a Packed<Transaction>,
 }
@@ -72,10 +71,10 @@ impl HistoryRecord {
         let requests = if let Command::Bundle(bundle) = &self.command { &bundle.requests[..] } else { &[] };
         let mut next = self.first();
         requests.iter().zip(&self.sequenced).filter_map(move |pair| {
-            let (Request::Submit { stream, transactions }, true) = pair else { return None };
+            let (Request::Submit { reference, transactions }, true) = pair else { return None };
             let first = next;
             next.0 += transactions.len() as u64;
-            Some(Submission { stream: stream.as_ref(), first, transactions })
+            Some(Submission { reference: reference.as_ref(), first, transactions })
         })
     }
 }
@@ -242,8 +241,8 @@ impl Tail {
         if block_bytes >= last.history_offset + last.writes_offset + MARK_SPAN_BYTES {
             marks.push(here);
         }
-        for (stream, number) in entry.submissions().filter_map(|submission| submission.stream) {
-            let (bucket, place) = (&mut buckets[bucket_of(stream)], (*number, here.history_offset));
+        for (stream, number) in entry.submissions().filter_map(|submission| submission.reference?.stream()) {
+            let (bucket, place) = (&mut buckets[bucket_of(stream)], (number, here.history_offset));
             let known = bucket.entry(StreamKey::of(stream)).or_default();
             if known.last().is_none_or(|&(_, offset)| place.1 >= offset + STREAM_SPAN_BYTES) {
                 known.push(place);

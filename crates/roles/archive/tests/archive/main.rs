@@ -13,12 +13,12 @@ mod stored;
 
 use std::time::Duration;
 
-use keelhaul_archive::{Archive, Settings};
+use keelhaul_archive::Settings;
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard, Transaction, Write};
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
-    Node, Role,
-    archive::{ArchiveMessage, Lookup, LookupResult},
+    Role,
+    archive::{Lookup, LookupResult},
     log::LogIndex,
     settlement::SettlementProgress,
 };
@@ -157,33 +157,11 @@ fn history_is_pruned_only_when_every_limit_allows() {
     rig.settle();
     for index in [0, 1] {
         let history = Lookup::History { from: Seq(floor), limit: 1, min_seq: Seq(0) };
-        for lookup in [history, Lookup::StreamRange { stream: script::stream(0), first: 1, count: 1 }] {
-            assert!(
-                matches!(rig.look_up(index, lookup), Some(LookupResult::Pruned(kept)) if kept.0 == floor + 1)
-            );
-        }
+        assert!(
+            matches!(rig.look_up(index, history), Some(LookupResult::Pruned(kept)) if kept.0 == floor + 1)
+        );
+        // The store still knows a number that the files have lost.
+        rig.stream_range(index, 0, 1, 1).unwrap();
         rig.read_history(index, Seq(floor + 1), 10).unwrap();
     }
-}
-
-#[test]
-fn many_duplicate_lookups_in_one_entry_read_it_once() {
-    const LOOKUPS: u64 = 100;
-    let mut rig = Rig::new(1, 50, Settings::default());
-    rig.play_out();
-    let (gateway, archive) = (node(Role::Gateway, 0), archive(0));
-    let mut bytes_read_for = |count| {
-        let before = [rig.metric(0, "answers_total"), rig.metric(0, "disk_read_bytes_total")];
-        rig.world.call(archive, |node: &mut Archive, io| {
-            for id in 0..count {
-                let lookup = Lookup::StreamRange { stream: script::stream(0), first: 1, count: 1 };
-                node.receive(gateway, ArchiveMessage::Lookup { id, lookup }.into(), io).unwrap();
-            }
-        });
-        rig.world.run_for(Duration::from_millis(10));
-        assert!(rig.metric(0, "answers_total") >= before[0] + count);
-        rig.metric(0, "disk_read_bytes_total") - before[1]
-    };
-    let once = bytes_read_for(1);
-    assert!(once > 0 && bytes_read_for(LOOKUPS) <= once);
 }

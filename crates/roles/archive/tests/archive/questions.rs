@@ -3,7 +3,7 @@
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_protocol::{
     archive::{ArchiveMessage, CheckpointPage, Lookup, LookupResult, Position, TransactionRange},
-    log::LogIndex,
+    log::{LogIndex, Reference},
     settlement::BatchNumber,
 };
 use keelhaul_sequencing::Registry;
@@ -41,10 +41,12 @@ impl Rig {
     }
 
     pub fn stream_range(&mut self, archive: u16, number: usize, first: u64, count: u32) -> Option<()> {
-        let result = self.look_up(archive, Lookup::StreamRange { stream: stream(number), first, count })?;
-        let LookupResult::StreamRange(runs) = result else { panic!("{result:?}") };
-        let found: Vec<_> = runs.iter().flat_map(|run| self.check_run(run)).collect();
-        assert_eq!(found, self.script.streams[number][first as usize - 1..][..count as usize]);
+        for place in first..first + u64::from(count) {
+            let (reference, seq) =
+                (Reference::Stream(stream(number), place), self.script.streams[number][place as usize - 1]);
+            let result = self.look_up(archive, Lookup::Reference { reference, min_seq: seq })?;
+            assert!(matches!(result, LookupResult::Reference(found) if found == Some(seq)), "{result:?}");
+        }
         Some(())
     }
 

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     Role,
     archive::{Block, Position, ShardRoots},
     chain::ChainKey,
-    log::{Bundle, Channel, Command, LogIndex, Request, StreamId},
+    log::{Bundle, Channel, Command, LogIndex, Reference, Request, StreamId},
     settlement::Header,
 };
 use keelhaul_sequencing::{Admitted, Registry};
@@ -99,19 +99,23 @@ impl Script {
         let requests = (0..rng.random_range(0..4)).map(|_| {
             let chosen = rng.random_range(0..=STREAMS);
             let slip = [0, 1, 1, 1, 1, 2][rng.random_range(0..6)];
-            let stream = self.streams.get(chosen).map(|used| (stream(chosen), used.len() as u64 + slip));
+            let reference = self
+                .streams
+                .get(chosen)
+                .map(|used| Reference::Stream(stream(chosen), used.len() as u64 + slip));
             let transactions = (0..rng.random_range(1..8)).map(|_| Transaction {
                 by: BrokerId(rng.random()),
                 operation: Operation::SetDate { date: Date(rng.random::<u32>() % Date::MAX.0) },
             });
-            Request::Submit { stream, transactions: transactions.collect() }
+            Request::Submit { reference, transactions: transactions.collect() }
         });
         let openings = (0..self.new_streams_per_bundle).map(|place| {
             let name = format!("{number:064}{place:064}");
-            let stream = Some((StreamId { broker: BrokerId(2 + (place % 200) as u16), name }, 1));
+            let reference =
+                Some(Reference::Stream(StreamId { broker: BrokerId(2 + (place % 200) as u16), name }, 1));
             let transaction =
                 Transaction { by: BrokerId(2), operation: Operation::SetDate { date: Date(0) } };
-            Request::Submit { stream, transactions: [transaction].iter().collect() }
+            Request::Submit { reference, transactions: [transaction].iter().collect() }
         });
         let requests = requests.chain(openings);
         let channel = Channel { gateway: node(Role::Gateway, 0), nonce: 1, opened: LogIndex(0) };
@@ -129,7 +133,9 @@ impl Script {
         for (first, transactions) in admitted.sequenced(command) {
             let Command::Bundle(bundle) = command else { unreachable!() };
             let named = bundle.requests.iter().find_map(|request| match request {
-                Request::Submit { stream, transactions: own } if own == transactions => stream.as_ref(),
+                Request::Submit { reference, transactions: own } if own == transactions => {
+                    reference.as_ref()?.stream()
+                }
                 _ => None,
             });
             let number = (0..STREAMS).find(|&number| named.is_some_and(|(id, _)| *id == stream(number)));

@@ -6,6 +6,7 @@ use keelhaul_archive::Settings;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
+    log::Reference,
     settlement::SettlementProgress,
 };
 use keelhaul_store::Condition;
@@ -35,7 +36,10 @@ fn assert_remembers_everything(rig: &mut Rig, index: u16) {
             from = Seq(entry.seq.0 + 1);
         }
     }
-    let first = rig.look_up(index, Lookup::Reference { stream: script::stream(0), number: 1, min_seq: end });
+    let first = rig.look_up(
+        index,
+        Lookup::Reference { reference: Reference::Stream(script::stream(0), 1), min_seq: end },
+    );
     assert!(matches!(first, Some(LookupResult::Reference(Some(seq))) if seq == script.streams[0][0]));
 }
 

@@ -134,14 +134,14 @@ impl<Ticket> Broker<Ticket> {
 
     /// Notes that a request is refused, so that the next in its stream would be out of order.
     pub fn add_gap(&mut self, submission: &Submission) {
-        if let Some((stream, first)) = &submission.stream {
+        if let Some((stream, first)) = submission.stream() {
             self.gaps.insert(stream.clone(), first.saturating_add(submission.transactions.len() as u64));
         }
     }
 
     /// Whether a request is the next in its stream after one that was just refused.
     pub fn follows_gap(&mut self, submission: &Submission, now: Time) -> bool {
-        let Some((stream, first)) = &submission.stream else { return false };
-        self.gaps.remove(stream) == Some(*first) && self.is_restrained(now)
+        let Some((stream, first)) = submission.stream() else { return false };
+        self.gaps.remove(stream) == Some(first) && self.is_restrained(now)
     }
 }

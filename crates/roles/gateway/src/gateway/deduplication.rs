@@ -1,141 +1,135 @@
-//! A submission whose numbers may have been used before. A resolver says how far its stream has got, and an archive
-//! what those numbers were used for.
+//! A submission whose id or numbers may have been used before. A resolver says whether they were, and it or an archive
+//! says for what.
 
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Io,
     api::{Code, Failure},
     archive::{Lookup, LookupResult},
     log::LogIndex,
-    results::Read,
+    results::{Original, Precedent, Read},
     timing::GATEWAY_CALL_TIMEOUT,
 };
 
 use super::{Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
-    call::{Reply, Submission},
-    duplicates::{self, StoreComparison},
+    call::{Provenance, Reply, Submission, numbered},
+    duplicates::{self, Search},
     hedged_requests::Query,
-    job::{Job, Task, outcome_unknown},
+    job::{Job, Task},
 };
 
 impl<Ticket> Gateway<Ticket> {
     /// A refusal that may last must not keep a broker from learning what became of an earlier attempt.
     pub(super) fn refuse_unless_duplicate(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
-        let Some(submission @ Submission { stream: Some((stream, _)), .. }) = job.submission() else {
+        let Some(submission @ Submission { reference: Some(reference), .. }) = job.submission() else {
             return self.fail(job.ticket, failure);
         };
         if !self.cluster.has_resolver(io.now()) || self.cluster.fork_guard.doubt().is_some() {
             return self.fail(job.ticket, without_lookup(failure));
         }
-        if !self.duplicate_lookups.begin_for_refusal(submission) {
-            // A refusal for a share would let the broker think that these numbers are known to be unused.
+        let Some(permit) = self.duplicate_lookups.begin_for_refusal(submission) else {
+            // A refusal for a share would let the broker think that its reference is known to be unused.
             let failure =
                 if failure.share.is_some() { job.unless_in_doubt(too_many_duplicates()) } else { failure };
             return self.fail(job.ticket, failure);
-        }
-        let read = Read::Stream(stream.clone());
+        };
         let query = Query::Read {
-            reader: stream.broker,
-            read,
+            reader: submission.broker,
+            read: Read::Precedent(reference.clone()),
             min_seq: self.cluster.progress.executed,
             min_index: LogIndex(0),
         };
         let deadline = (job.arrived_at + GATEWAY_CALL_TIMEOUT).min(io.now() + ROUND_TRIP_MAX);
-        self.request(query, Continuation::Refusal(job, failure), deadline, io);
+        self.request(query, Continuation::Refusal(job, failure, permit), deadline, io);
     }
 
-    /// Goes on with a refusal, now that the stream is known to expect `next`.
-    pub(super) fn resume_refusal(&mut self, job: Job<Ticket>, failure: Failure, next: u64, io: &mut dyn Io) {
-        self.duplicate_lookups.end(duplicate(&job));
-        match &job.task {
-            Task::Submit { submission: Submission { stream: Some((_, first)), .. }, .. } if *first < next => {
-                self.look_up_original(job, next, io);
-            }
-            _ => self.fail(job.ticket, failure),
-        }
-    }
-
-    pub(super) fn look_up_original(&mut self, job: Job<Ticket>, next: u64, io: &mut dyn Io) {
-        let submission @ Submission { stream: Some((stream, first)), transactions, .. } = duplicate(&job)
-        else {
-            panic!("only a submission on a stream can be a repeat");
-        };
-        if !self.duplicate_lookups.begin(submission) {
-            let failure = job.unless_in_doubt(too_many_duplicates());
-            return self.fail(job.ticket, failure);
-        }
-        let count = (next - first).min(transactions.len() as u64) as u32;
-        let query = Query::Lookup(Lookup::StreamRange { stream: stream.clone(), first: *first, count });
-        let deadline = job.arrived_at + GATEWAY_CALL_TIMEOUT;
-        self.request(query, Continuation::Duplicate(job, next), deadline, io);
-    }
-
-    /// Ends a duplicate for which no archive has answered in time.
-    pub(super) fn give_up_duplicate(&mut self, job: Job<Ticket>) {
-        self.duplicate_lookups.end(duplicate(&job));
-        self.fail(job.ticket, outcome_unknown());
-    }
-
-    /// Goes on with a duplicate, now that an archive has said what its numbers were used for.
-    pub(super) fn on_original(
+    /// Goes on with a job that the log found to be a repeat, when it had given out the numbers `through` this one.
+    pub(super) fn on_repeat(
         &mut self,
         mut job: Job<Ticket>,
-        next: u64,
-        result: LookupResult,
+        precedent: Precedent,
+        original: &Original,
+        through: Seq,
         io: &mut dyn Io,
     ) {
-        self.duplicate_lookups.end(duplicate(&job));
-        match duplicates::match_original(&mut job, next, result) {
-            Err(failure)
-                if failure.code == Code::AlreadyApplied && self.duplicate_lookups.begin(duplicate(&job)) =>
-            {
-                let deadline = (job.arrived_at + GATEWAY_CALL_TIMEOUT).min(io.now() + 2 * ROUND_TRIP_MAX);
-                let comparison = StoreComparison::new(duplicate(&job), next, deadline);
-                return self.compare_with_store(job, comparison, None, io);
+        match (original, &mut job.task) {
+            (Original::Same { first, outcomes }, Task::Submit { original_results, .. }) => {
+                original_results.extend(numbered(*first, outcomes.iter()));
+                self.replay(job);
             }
-            Err(failure) => return self.fail(job.ticket, failure),
-            Ok(()) => {}
-        }
-        match job.task {
-            Task::Submit { submission, original_results } if submission.transactions.is_empty() => {
-                self.reply(job.ticket, Reply::Results(original_results, None));
-            }
-            // The rest of the request is new.
-            _ => self.admit(job, io),
+            (Original::Different, _) => self.fail(job.ticket, duplicates::conflict(precedent)),
+            _ => self.search_for_original(job, precedent, through, io),
         }
     }
 
-    pub(super) fn compare_with_store(
+    pub(super) fn search_for_original(
         &mut self,
         job: Job<Ticket>,
-        mut comparison: StoreComparison,
-        found: Option<LookupResult>,
+        precedent: Precedent,
+        through: Seq,
         io: &mut dyn Io,
     ) {
-        match comparison.step(duplicate(&job), found) {
-            Ok(lookup) => {
-                let deadline = comparison.deadline;
-                self.request(
-                    Query::Lookup(lookup),
-                    Continuation::OldDuplicate(job, comparison),
-                    deadline,
-                    io,
-                );
+        let submission = job.submission().expect("only a submission can be a duplicate");
+        let Some(permit) = self.duplicate_lookups.begin(submission) else {
+            let failure = job.unless_in_doubt(too_many_duplicates());
+            return self.fail(job.ticket, failure);
+        };
+        let (search, lookup) = Search::begin(submission, precedent, through, permit);
+        self.ask_archive(job, search, lookup, io);
+    }
+
+    fn ask_archive(&mut self, job: Job<Ticket>, search: Search, lookup: Lookup, io: &mut dyn Io) {
+        let deadline = job.arrived_at + GATEWAY_CALL_TIMEOUT;
+        self.request(Query::Lookup(lookup), Continuation::Duplicate(job, search), deadline, io);
+    }
+
+    pub(super) fn continue_search(
+        &mut self,
+        mut job: Job<Ticket>,
+        mut search: Search,
+        found: LookupResult,
+        io: &mut dyn Io,
+    ) {
+        // If all that is pruned was there before this attempt, then this attempt did not use the numbers.
+        job.is_in_doubt &= !(matches!(search.precedent, Precedent::Stream { .. })
+            && matches!(found, LookupResult::Pruned(kept) if kept.0 <= job.arrived_after.0 + 1));
+        let Task::Submit { submission, original_results } = &mut job.task else {
+            panic!("only a submission can be a duplicate")
+        };
+        match search.step(submission, original_results, found) {
+            Ok(Some(lookup)) => self.ask_archive(job, search, lookup, io),
+            Ok(None) => {
+                self.duplicate_lookups.end(search.permit);
+                // What is left of a request on a stream is new.
+                if submission.transactions.is_empty() { self.replay(job) } else { self.admit(job, io) }
             }
-            Err(verdict) => {
-                self.duplicate_lookups.end(duplicate(&job));
-                self.fail(job.ticket, verdict);
-            }
+            Err(failure) => self.end_search(job, search, failure),
         }
     }
-}
 
-pub(super) fn duplicate<Ticket>(job: &Job<Ticket>) -> &Submission {
-    job.submission().expect("only a submission can be a duplicate")
+    pub(super) fn end_search(&mut self, job: Job<Ticket>, search: Search, failure: Failure) {
+        self.duplicate_lookups.end(search.permit);
+        // The other verdicts hold for every copy of the request, even one that is still on its way.
+        let is_inconclusive = matches!(failure.code, Code::Unavailable | Code::AlreadyApplied);
+        let failure = if is_inconclusive { job.unless_in_doubt(failure) } else { failure };
+        self.fail(job.ticket, failure);
+    }
+
+    fn replay(&mut self, job: Job<Ticket>) {
+        let Task::Submit { original_results, .. } = job.task else {
+            panic!("only a submission can be a duplicate")
+        };
+        self.replayed += 1;
+        self.reply(
+            job.ticket,
+            Reply::Results(original_results, Provenance { is_replayed: true, timing: None }),
+        );
+    }
 }
 
 /// What becomes of a refusal if nobody can say whether the request is a duplicate. One for the backlog, its size
-/// or a share would let the broker think that its numbers are known to be unused.
+/// or a share would let the broker think that its reference is known to be unused.
 pub(super) fn without_lookup(refusal: Failure) -> Failure {
     if matches!(refusal.code, Code::SettlementBacklog | Code::TooLarge) || refusal.share.is_some() {
         Code::Unavailable.because("this gateway cannot tell at the moment whether the request is a repeat")

@@ -1,7 +1,9 @@
 //! The gateway's state machine, which routes each call and each message to the part that deals with it.
 //!
-//! A job is refused, or waits unsent, or is in a bundle. The log may then say that its numbers were used before, in
-//! which case an archive is asked for the original results. A read is a hedged request to a resolver or an archive,
+//! A job is refused, or waits unsent, or is in a bundle. The log may then say that it is a repeat, and unless the
+//! resolver remembers the original results, an archive is asked for them.
+//!
+//! A read is a hedged request to a resolver or an archive,
 //! which follows an empty bundle through the log if it must cover everything acknowledged so far. Those three paths
 //! are in `submissions`, `deduplication` and `queries`.
 
@@ -23,9 +25,9 @@ use keelhaul_protocol::{
 
 use crate::{
     admission::Admission,
-    call::{Call, Reply, Results},
+    call::{Call, Provenance, Reply, Results},
     cluster_view::ClusterView,
-    duplicates::{DuplicateLookups, StoreComparison},
+    duplicates::{DuplicateLookups, Permit, Search},
     hedged_requests::{HedgedRequests, Query},
     job::{Job, Task},
     keys::Keys,
@@ -45,12 +47,10 @@ const PROBE_PERIOD: Duration = FAILOVER_MAX.checked_div(5).unwrap();
 enum Continuation<Ticket> {
     /// The answer is a caller's reply.
     Reply(Ticket),
-    /// The job repeats numbers of a stream that expects this one.
-    Duplicate(Job<Ticket>, u64),
-    /// The job repeats numbers that the archives have pruned, and is being compared with the store.
-    OldDuplicate(Job<Ticket>, StoreComparison),
+    /// The job is a duplicate, and an archive is asked for its original.
+    Duplicate(Job<Ticket>, Search),
     /// The job is refused with this failure, unless it turns out to be a duplicate.
-    Refusal(Job<Ticket>, Failure),
+    Refusal(Job<Ticket>, Failure, Permit),
     /// The keys have changed.
     Keys,
     /// It only checks that a resolver answers.
@@ -71,6 +71,7 @@ pub struct Gateway<Ticket = u64> {
     replies: Vec<(Ticket, Result<Reply, Failure>)>,
     failures: BTreeMap<Code, u64>,
     confirmed: u64,
+    replayed: u64,
     /// From a transaction's arrival to its result.
     waits: Histogram,
     /// The log's part of that: from a bundle's proposal to its commit.
@@ -99,6 +100,7 @@ impl<Ticket> Gateway<Ticket> {
             // Prometheus sees a counter grow only if it has seen it at 0.
             failures: Code::all().map(|code| (code, 0)).collect(),
             confirmed: 0,
+            replayed: 0,
             waits: Histogram::default(),
             commits: Histogram::default(),
             stages: StageTimer::new(Duration::from_millis(settings.slow_request_ms)),
@@ -120,7 +122,7 @@ impl<Ticket> Gateway<Ticket> {
         let now = io.now();
         let task = match call {
             Call::Submit(submission) if submission.transactions.is_empty() => {
-                return self.reply(ticket, Reply::Results(Results::new(), None));
+                return self.reply(ticket, Reply::Results(Results::new(), Provenance::default()));
             }
             Call::Submit(submission) => Task::Submit { submission, original_results: Results::new() },
             Call::SetKey { key, grant, author } => {
@@ -286,6 +288,11 @@ impl<Ticket> Node for Gateway<Ticket> {
             )
             .not_ready_if(!self.can_read, "no resolver answers its reads")
             .counter("transactions_confirmed_total", "Transactions answered with a result.", self.confirmed)
+            .counter(
+                "requests_replayed_total",
+                "Repeats that were answered with their original results.",
+                self.replayed,
+            )
             .counter(
                 "duplicate_lookups_total",
                 "Lookups of whether a request is a duplicate, and of its results.",

@@ -12,13 +12,9 @@ use keelhaul_protocol::{
     timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT},
 };
 
-use super::{
-    Continuation, Gateway, PROBE_PERIOD,
-    deduplication::{duplicate, without_lookup},
-};
+use super::{Continuation, Gateway, PROBE_PERIOD, deduplication::without_lookup};
 use crate::{
     call::Reply,
-    duplicates,
     hedged_requests::Query,
     state_export::{StateCursor, StatePage, checkpoint_page, delta_page},
 };
@@ -123,14 +119,13 @@ impl<Ticket> Gateway<Ticket> {
             Continuation::Reply(ticket) => {
                 self.fail(ticket, Code::Unavailable.because("no node could serve this read in time"))
             }
-            Continuation::Duplicate(job, _) => self.give_up_duplicate(job),
-            Continuation::Refusal(job, failure) => {
-                self.duplicate_lookups.end(duplicate(&job));
-                self.fail(job.ticket, without_lookup(failure));
+            Continuation::Duplicate(job, search) => {
+                let failure = search.unanswered();
+                self.end_search(job, search, failure);
             }
-            Continuation::OldDuplicate(job, comparison) => {
-                self.duplicate_lookups.end(duplicate(&job));
-                self.fail(job.ticket, duplicates::beyond_comparison(comparison.next));
+            Continuation::Refusal(job, failure, permit) => {
+                self.duplicate_lookups.end(permit);
+                self.fail(job.ticket, without_lookup(failure));
             }
             Continuation::Keys => self.keys.is_asking = false,
             Continuation::Probe => {}
@@ -155,8 +150,12 @@ impl<Ticket> Gateway<Ticket> {
         }
         match (continuation, found) {
             (Continuation::Reply(ticket), found) => self.reply(ticket, Reply::Found(seq, found)),
-            (Continuation::Refusal(job, failure), ReadResult::Stream(next)) => {
-                self.resume_refusal(job, failure, next, io)
+            (Continuation::Refusal(job, failure, permit), ReadResult::Precedent(precedent, through)) => {
+                self.duplicate_lookups.end(permit);
+                match precedent {
+                    Some(precedent) => self.search_for_original(job, precedent, through, io),
+                    None => self.fail(job.ticket, failure),
+                }
             }
             (continuation, _) => self.give_up(continuation),
         }
@@ -171,9 +170,8 @@ impl<Ticket> Gateway<Ticket> {
                     return;
                 }
                 match self.requests.close(id, from) {
-                    Some(Continuation::Duplicate(job, next)) => self.on_original(job, next, result, io),
-                    Some(Continuation::OldDuplicate(job, comparison)) => {
-                        self.compare_with_store(job, comparison, Some(result), io)
+                    Some(Continuation::Duplicate(job, search)) => {
+                        self.continue_search(job, search, result, io)
                     }
                     Some(Continuation::Reply(ticket)) => self.reply(ticket, Reply::Lookup(result)),
                     other => other.into_iter().for_each(|continuation| self.give_up(continuation)),

@@ -13,7 +13,7 @@ use keelhaul_protocol::{
 use super::{Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
     admission::{QUEUE_TIMEOUT, is_urgent},
-    call::{Reply, numbered},
+    call::{Provenance, Reply, numbered},
     hedged_requests::Query,
     job::{Job, Task, outcome_unknown},
     stages::Timing,
@@ -147,7 +147,7 @@ impl<Ticket> Gateway<Ticket> {
         self.confirmed += answer.outcomes.len() as u64;
         self.cluster.note_executed(answer.seq);
         let (mut dispositions, mut outcomes) = ((0..).zip(&answer.dispositions), answer.outcomes.iter());
-        let mut usages = answer.usage.iter().copied();
+        let (mut usages, mut originals) = (answer.usage.iter().copied(), answer.originals.iter());
         for mut job in jobs {
             match job.task {
                 Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq)),
@@ -168,6 +168,11 @@ impl<Ticket> Gateway<Ticket> {
                         matches!(disposition, Disposition::Sequenced { .. }).then_some(usage),
                         now,
                     );
+                    if let Disposition::Repeat(precedent) = disposition {
+                        let original = originals.next().expect("every repeat has an original");
+                        self.on_repeat(job, precedent, original, answer.seq, io);
+                        continue;
+                    }
                     let timing = self.stages.timing(answer, place, job.arrived_at, job.sent_at, now);
                     self.finish_job(job, disposition, answer.seq, timing, &mut outcomes, io);
                 }
@@ -196,8 +201,9 @@ impl<Ticket> Gateway<Ticket> {
                 };
                 self.waits.observe(count.into(), io.now() - job.arrived_at);
                 self.stages.record(timing, submission.broker, first, count);
+                let provenance = Provenance { is_replayed: !original_results.is_empty(), timing: Some(timing) };
                 original_results.extend(numbered(first, outcomes.take(count as usize)));
-                return self.reply(job.ticket, Reply::Results(original_results, Some(timing)));
+                return self.reply(job.ticket, Reply::Results(original_results, provenance));
             }
             Disposition::KeySet => return self.reply(job.ticket, Reply::Reached(reached)),
             Disposition::AuthorRevoked => Code::Unauthenticated.because("this key has just been revoked"),
@@ -208,14 +214,16 @@ impl<Ticket> Gateway<Ticket> {
             Disposition::LastVenueKey => {
                 Code::Forbidden.because("this is the venue's last key: add another first")
             }
-            Disposition::Repeat { next } => return self.look_up_original(job, next, io),
+            Disposition::Repeat(_) => unreachable!("a repeat has its own way"),
             Disposition::OutOfOrder { next } => {
                 Code::OutOfOrder.because(format_args!("the stream expects number {next}")).with_next(next)
             }
             Disposition::TooManyStreams => Code::Forbidden.because("this broker may open no more streams"),
-            Disposition::StreamEnded => {
-                job.unless_in_doubt(Code::Pruned.because("this temporary stream has ended: open a new one"))
+            Disposition::IdAhead => {
+                Code::Malformed.because("this `id` is more than 10 s ahead of the venue's clock: check your own")
             }
+            Disposition::TooManyIds => Code::Overloaded
+                .because("this broker has used too many ids in the last minute: put more in each request, or use a stream"),
             Disposition::TooManyKeys => Code::Forbidden.because("the venue may add no more keys"),
             Disposition::Halted => halted(),
         };

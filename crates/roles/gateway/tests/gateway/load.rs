@@ -84,7 +84,7 @@ pub fn submit(broker: u16, transactions: Packed<Transaction>) -> Call {
     Call::Submit(Submission {
         broker: BrokerId(broker),
         key: KeyProof::of("first"),
-        stream: None,
+        reference: None,
         transactions,
         wants_legs: false,
     })

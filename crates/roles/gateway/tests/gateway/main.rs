@@ -2,6 +2,7 @@
 
 mod admission;
 mod faults;
+mod ids;
 mod load;
 mod model;
 mod overload;
@@ -13,7 +14,11 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use keelhaul_clearing::{AssetId, BrokerId, Operation, Price, Transaction};
 use keelhaul_gateway::{Call, Gateway, Reply, Settings, Submission};
 use keelhaul_protocol::keys::KeyProof;
-use keelhaul_protocol::{NodeId, Role, Topology, api::Failure, log::StreamId};
+use keelhaul_protocol::{
+    NodeId, Role, Topology,
+    api::Failure,
+    log::{Reference, StreamId},
+};
 use keelhaul_sim_world::World;
 
 use crate::model::{Model, Part};
@@ -26,11 +31,11 @@ fn marked(mark: u64) -> Transaction {
 
 fn submission(broker: u16, first: Option<u64>, marks: impl IntoIterator<Item = u64>) -> Call {
     let broker = BrokerId(broker);
-    let stream = first.map(|first| (StreamId { broker, name: "desk".to_owned() }, first));
+    let reference = first.map(|first| Reference::Stream(StreamId { broker, name: "desk".to_owned() }, first));
     Call::Submit(Submission {
         broker,
         key: KeyProof::of("first"),
-        stream,
+        reference,
         transactions: marks.into_iter().map(marked).collect(),
         wants_legs: false,
     })

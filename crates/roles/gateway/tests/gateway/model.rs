@@ -2,20 +2,15 @@
 //! fixed rate. Each transaction's result is its own mark, so a misplaced result shows. A transfer of any asset but
 //! the first calls a rule, which takes as many microseconds as the transfer's mark.
 
-use std::{
-    cell::RefCell,
-    collections::{BTreeMap, VecDeque},
-    rc::Rc,
-    time::Duration,
-};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
 
 use keelhaul_clearing::{Amount, AssetId, Movement, Operation, Outcome, RuleId, Seq, Status, Transaction};
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    archive::{ArchiveMessage, ArchiveStatus, Lookup, LookupResult, TransactionRange},
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
+    archive::{ArchiveMessage, ArchiveStatus, Lookup, LookupResult},
     history::ExecutedBundle,
-    log::{Command, Committed, LogIndex, LogMessage, Proposal, Request, SequencerStatus, StreamId},
-    results::{BundleResult, Disposition, Progress, Read, ReadResult, RequestUsage, ResultMessage},
+    log::{Bundle, Command, Committed, LogIndex, LogMessage, Proposal, Reference, Request, SequencerStatus},
+    results::{BundleResult, Disposition, Original, Progress, Read, ReadResult, RequestUsage, ResultMessage},
 };
 use keelhaul_sequencing::{Admitted, Registry};
 
@@ -33,6 +28,8 @@ pub struct Model {
     /// Whether the majority is lost just after the next bundle is committed.
     pub is_doomed: bool,
     pub rate: u64,
+    /// What the leader stamps on a bundle.
+    pub time: Timestamp,
     pub backlog_bytes: u64,
     /// How many balances each transaction adds to the state.
     pub new_entries_each: i32,
@@ -43,7 +40,8 @@ pub struct Model {
     pub registry: Registry,
     /// Each transaction's mark, in sequence order.
     pub marks: Vec<u64>,
-    streams: BTreeMap<StreamId, Vec<Seq>>,
+    /// Each transaction's reference, in the same order.
+    references: Vec<Option<Reference>>,
     /// Answers that are not yet due, and when they will be.
     queue: VecDeque<(Duration, BundleResult)>,
     answered: Vec<BundleResult>,
@@ -61,7 +59,7 @@ impl Model {
         for bundle in proposal.bundles {
             let (channel, number) = (bundle.channel, bundle.number);
             if self.leader.is_some() {
-                self.append(&Command::Bundle(bundle));
+                self.append(&Command::Bundle(Bundle { time: self.time, ..bundle }));
                 self.leader = self.leader.filter(|_| !self.is_doomed);
             }
             let mut counted = self.answered.iter().chain(self.queue.iter().map(|(_, answer)| answer)).rev();
@@ -91,18 +89,15 @@ impl Model {
         let before = self.marks.len();
         let mut usage = vec![RequestUsage::default(); dispositions.len()];
         for (pair, usage) in bundle.requests.iter().zip(&dispositions).zip(&mut usage) {
-            let (Request::Submit { stream, transactions }, Disposition::Sequenced { first, .. }) = pair
-            else {
+            let (Request::Submit { reference, transactions }, Disposition::Sequenced { .. }) = pair else {
                 continue;
             };
             self.marks.extend(transactions.iter().map(|transaction| mark_of(&transaction)));
             usage.rule_time = transactions.iter().map(|transaction| rule_time(&transaction)).sum();
             usage.new_entries = self.new_entries_each * transactions.len() as i32;
             self.backlog_bytes += transactions.bytes().len() as u64;
-            if let Some((stream, _)) = stream {
-                let seqs = (first.0..).map(Seq).take(transactions.len());
-                self.streams.entry(stream.clone()).or_default().extend(seqs);
-            }
+            self.references
+                .extend((0..transactions.len() as u64).map(|place| Some(reference.clone()?.advanced(place))));
         }
         let outcomes = self.marks[before..].iter().copied().map(outcome_of).collect();
         let work = Duration::from_secs((self.marks.len() - before) as u64) / self.rate as u32
@@ -116,6 +111,11 @@ impl Model {
                 number,
                 index,
                 seq,
+                originals: dispositions
+                    .iter()
+                    .filter(|it| matches!(it, Disposition::Repeat(_)))
+                    .map(|_| Original::NotKept)
+                    .collect(),
                 dispositions,
                 outcomes,
                 usage,
@@ -124,33 +124,19 @@ impl Model {
         ));
     }
 
-    fn look_up(&self, stream: &StreamId, first: u64, count: u32) -> Vec<TransactionRange> {
-        let run = |&first: &Seq| {
-            let mark = self.marks[first.0 as usize - 1];
-            TransactionRange {
-                first,
-                transactions: [crate::marked(mark)].iter().collect(),
-                outcomes: [outcome_of(mark)].iter().collect(),
-            }
-        };
-        self.streams[stream][first as usize - 1..][..count as usize].iter().map(run).collect()
-    }
-
     /// Each transaction is a bundle of its own, and one comes at a time.
-    fn read_store(&self, lookup: &Lookup) -> LookupResult {
+    fn look_up(&self, lookup: &Lookup) -> LookupResult {
         match *lookup {
-            Lookup::Reference { ref stream, number, .. } => {
-                LookupResult::Reference(self.streams[stream].get(number as usize - 1).copied())
+            Lookup::Reference { ref reference, .. } => {
+                let place = self.references.iter().position(|known| known.as_ref() == Some(reference));
+                LookupResult::Reference(place.map(|place| Seq(place as u64 + 1)))
             }
             Lookup::Entries { from, .. } => {
-                let reference = self.streams.iter().find_map(|(stream, seqs)| {
-                    Some((stream.clone(), seqs.iter().position(|&seq| seq == from)? as u64 + 1))
-                });
                 let mark = self.marks[from.0 as usize - 1];
                 LookupResult::Entries(vec![ExecutedBundle {
                     first: from,
                     time: Default::default(),
-                    requests: [(1, reference)].iter().collect(),
+                    requests: [(1, self.references[from.0 as usize - 1].clone())].iter().collect(),
                     transactions: [crate::marked(mark)].iter().collect(),
                     outcomes: [outcome_of(mark)].iter().collect(),
                     particulars: Default::default(),
@@ -178,6 +164,9 @@ impl Model {
         match read {
             Read::Stream(stream) => ReadResult::Stream(self.registry.stream_next(stream)),
             Read::Rules => ReadResult::Rules(1, RULES.to_vec()),
+            Read::Precedent(reference) => {
+                ReadResult::Precedent(self.registry.precedent(reference), self.registry.position().seq)
+            }
             _ => ReadResult::Keys(self.registry.keys_version(), self.registry.keys()),
         }
     }
@@ -230,20 +219,13 @@ impl Node for Part {
                     found: model.find(&read),
                 })
             }
-            Message::Archive(ArchiveMessage::Lookup {
-                id,
-                lookup: Lookup::StreamRange { stream, first, count },
-            }) => {
-                let has_forgotten = model.forgetful.contains(&self.id.index);
-                let result = if has_forgotten {
+            Message::Archive(ArchiveMessage::Lookup { id, lookup }) => {
+                let result = if model.forgetful.contains(&self.id.index) && !model.has_store {
                     LookupResult::Pruned(Seq(model.marks.len() as u64 + 1))
                 } else {
-                    LookupResult::StreamRange(model.look_up(&stream, first, count))
+                    model.look_up(&lookup)
                 };
                 Message::Archive(ArchiveMessage::LookupResult { id, result })
-            }
-            Message::Archive(ArchiveMessage::Lookup { id, lookup }) if model.has_store => {
-                Message::Archive(ArchiveMessage::LookupResult { id, result: model.read_store(&lookup) })
             }
             _ => return Ok(()),
         };

@@ -6,7 +6,7 @@ use keelhaul_protocol::{
     Role,
     api::{Code, Share},
     keys::KeyProof,
-    log::StreamId,
+    log::{Reference, StreamId},
 };
 use keelhaul_sim_world::Delivery;
 
@@ -113,7 +113,7 @@ fn a_repeat_that_cannot_be_looked_up_is_not_called_too_large() {
     let mut scene = scene();
     let request = || {
         let Call::Submit(mut request) = submit(1, transfers(BOND, 1, 8_000)) else { unreachable!() };
-        request.stream = Some((StreamId { broker: BrokerId(1), name: "desk".into() }, 1));
+        request.reference = Some(Reference::Stream(StreamId { broker: BrokerId(1), name: "desk".into() }, 1));
         Call::Submit(request)
     };
     assert_eq!(scene.ask(0, request()).unwrap_err().code, Code::TooLarge);

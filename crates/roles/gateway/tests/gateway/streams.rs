@@ -215,9 +215,9 @@ fn a_different_transaction_under_a_pruned_number_is_a_conflict_and_not_already_a
     submit(scene, 0, 3, &[12]).unwrap();
     scene.model.borrow_mut().forgetful = vec![0, 1, 2];
     scene.model.borrow_mut().has_store = true;
-    assert_eq!(submit(scene, 0, 1, &[10, 11, 12]), Err((Code::AlreadyApplied, Some(4))));
-    assert_eq!(submit(scene, 0, 3, &[12, 13]), Err((Code::AlreadyApplied, Some(4))));
+    assert_eq!(submit(scene, 0, 1, &[10, 11, 12]), Ok(vec![1, 2, 4]));
     for marks in [&[20][..], &[10, 21], &[10, 11, 22]] {
         assert_eq!(submit(scene, 0, 1, marks), Err((Code::StreamConflict, Some(4))), "{marks:?}");
     }
+    assert_eq!(submit(scene, 0, 3, &[12, 13]), Ok(vec![4, 5]));
 }

@@ -1,12 +1,13 @@
-//! The table of references, which leads from a number of a stream to its transaction.
+//! The table of references, which leads from an id, or from a number of a stream, to its transaction.
 //!
-//! It is sparse: it has a stream's first number in each row group of `transactions/`. A stream's numbers rise with
-//! the sequence, so the last such row at or below a number names the one row group that can hold it.
+//! For streams it is sparse: it has a stream's first number in each row group of `transactions/`. A stream's numbers
+//! rise with the sequence, so the last such row at or below a number names the one row group that can hold it. An id
+//! has a row of its own, whose key begins with the id's time, so that these rows are nearly in order already.
 
 use std::io;
 
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::history::Reference;
+use keelhaul_protocol::log::Reference;
 
 use super::{
     Manifest,
@@ -23,8 +24,8 @@ pub(crate) struct References;
 impl Table<WIDTH> for References {
     const NAME: &str = "references";
     const COLUMNS: &[Column] = &[
-        Column::new("stream_hash", Kind::Repeating),
-        Column::new("number", Kind::Rising),
+        Column::new("stream_hash_or_time", Kind::Repeating),
+        Column::new("number_or_id_hash", Kind::Rising),
         Column::new("seq", Kind::Rising),
     ];
 
@@ -34,22 +35,29 @@ impl Table<WIDTH> for References {
 }
 
 /// The hash is cryptographic, so that no broker can choose a name that hides another's stream.
-fn key_for(reference: Reference) -> Key {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&reference.broker.0.to_le_bytes()).update(reference.stream.as_bytes());
-    let hash = *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes");
-    (i64::from_le_bytes(hash), reference.number.min(i64::MAX as u64).cast_signed())
+fn key_for(reference: Reference<&str>) -> Key {
+    let hash = |name: &[u8]| {
+        let hash = blake3::Hasher::new().update(&reference.broker().0.to_le_bytes()).update(name).finalize();
+        i64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    };
+    match reference {
+        Reference::Stream(stream, number) => {
+            (hash(stream.name.as_bytes()), number.min(i64::MAX as u64).cast_signed())
+        }
+        Reference::Id(_, id) => (id.made_at_ms().cast_signed(), hash(&id.0)),
+    }
 }
 
-pub(crate) fn row_of(reference: Reference, seq: Seq) -> Row {
-    let (hash, number) = key_for(reference);
-    [hash, number, seq.0.cast_signed()]
+pub(crate) fn row_of(reference: Reference<&str>, seq: Seq) -> Row {
+    let (first, second) = key_for(reference);
+    [first, second, seq.0.cast_signed()]
 }
 
-/// The stream's last transaction in this run that is indexed and not after the reference.
-pub(crate) fn floor(files: &Files, run: &Manifest, reference: Reference) -> io::Result<Option<Seq>> {
+/// The transactions of this run from which a reference must be looked for, as far as their row groups go.
+pub(crate) fn candidates(files: &Files, run: &Manifest, reference: Reference<&str>) -> io::Result<Vec<Seq>> {
     let key = key_for(reference);
     let group = Cursor::seek::<References>(files, run, key)?.next_group(key)?.unwrap_or_default();
-    let found = (0..group.len()).map(|row| group.numbers_at(row)).take_while(|row| key_of(row) <= key).last();
-    Ok(found.filter(|&[hash, ..]| hash == key.0).map(|[.., seq]| Seq(seq.cast_unsigned())))
+    let rows = (0..group.len()).map(|row| group.numbers_at(row)).take_while(|row| key_of(row) <= key);
+    let is_candidate = |row: &Row| row[0] == key.0 && (reference.id().is_none() || row[1] == key.1);
+    Ok(rows.filter(is_candidate).map(|[.., seq]| Seq(seq.cast_unsigned())).collect())
 }

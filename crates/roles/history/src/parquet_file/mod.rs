@@ -39,8 +39,10 @@ pub(crate) enum Kind {
     Time,
     /// Days since 1970.
     Date,
-    /// Text.
+    /// Text of which a row group has few different values.
     Text,
+    /// Text that hardly repeats.
+    UniqueText,
 }
 
 /// A column's description.

@@ -33,7 +33,7 @@ fn schema(columns: &[Column]) -> TypePtr {
             Kind::Rising | Kind::Repeating | Kind::Scattered => format!("{repetition} int64 {name};"),
             Kind::Time => format!("{repetition} int64 {name} (TIMESTAMP(MILLIS, true));"),
             Kind::Date => format!("{repetition} int32 {name} (DATE);"),
-            Kind::Text => format!("{repetition} binary {name} (STRING);"),
+            Kind::Text | Kind::UniqueText => format!("{repetition} binary {name} (STRING);"),
         }
     };
     let fields: String = columns.iter().map(field).collect();
@@ -51,7 +51,7 @@ fn properties(columns: &[Column]) -> WriterProperties {
     for column in columns {
         let encoding = match column.kind {
             Kind::Rising | Kind::Time => Encoding::DELTA_BINARY_PACKED,
-            Kind::Scattered => Encoding::PLAIN,
+            Kind::Scattered | Kind::UniqueText => Encoding::PLAIN,
             // These keep the default, which is a dictionary.
             Kind::Repeating | Kind::Date | Kind::Text => continue,
         };

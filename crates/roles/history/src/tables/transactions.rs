@@ -11,8 +11,9 @@ use keelhaul_clearing::{
     Status, Transaction, json,
 };
 use keelhaul_protocol::{
-    Timestamp,
-    history::{Entry, ExecutedBundle, Particulars, Reference},
+    RequestId, Timestamp,
+    history::{Entry, ExecutedBundle, Particulars},
+    log::{Reference, StreamId},
 };
 use parquet::data_type::ByteArray;
 
@@ -25,6 +26,7 @@ const COLUMNS: &[Column] = &[
     Column::new("date", Kind::Date),
     Column::new("by", Kind::Repeating),
     Column::new("amount", Kind::Scattered),
+    // Whose stream or id it is. That is the venue if it submitted for another broker.
     Column::nullable("stream_broker", Kind::Repeating),
     Column::nullable("number", Kind::Scattered),
     Column::nullable("member", Kind::Repeating),
@@ -41,8 +43,9 @@ const COLUMNS: &[Column] = &[
     Column::nullable("tx", Kind::Text),
     // For a group that settled, `[amount, charge]` for each member, as JSON.
     Column::nullable("members", Kind::Text),
+    Column::nullable("id", Kind::UniqueText),
 ];
-type Table = Rows<14, 5>;
+type Table = Rows<14, 6>;
 
 /// Looking up one transaction decodes this many, in about 3 ms.
 const GROUP_ROWS: usize = 8192;
@@ -60,23 +63,38 @@ pub(crate) struct Writer {
     rows: Table,
     /// The streams that occur in the row group that is being filled.
     streams: HashMap<BrokerId, HashMap<String, ByteArray>>,
+    /// The last id in that row group, with its broker and its text.
+    id: Option<(BrokerId, RequestId, ByteArray)>,
 }
 
 impl Writer {
     pub fn new() -> Self {
-        Self { file: FileWriter::new(COLUMNS), rows: Table::default(), streams: HashMap::new() }
+        Self { file: FileWriter::new(COLUMNS), rows: Table::default(), streams: HashMap::new(), id: None }
     }
 
-    /// Adds a row, and says whether it is the first of its stream in its row group.
+    /// Adds a row, and says whether it is the first of its stream or its id in its row group.
     pub fn push(&mut self, entry: &Entry) -> bool {
-        let mut is_first_of_stream = false;
-        let stream = entry.reference.map(|Reference { broker, stream, .. }| {
-            let known = self.streams.entry(broker).or_default();
-            known.get(stream).cloned().unwrap_or_else(|| {
-                is_first_of_stream = true;
-                known.entry(stream.to_owned()).or_insert(stream.into()).clone()
-            })
-        });
+        let (mut is_first, mut stream, mut id) = (false, None, None);
+        match entry.reference {
+            None => {}
+            Some(Reference::Stream(StreamId { broker, name }, _)) => {
+                let known = self.streams.entry(broker).or_default();
+                stream = Some(known.get(name).cloned().unwrap_or_else(|| {
+                    is_first = true;
+                    known.entry(name.to_owned()).or_insert(name.into()).clone()
+                }));
+            }
+            Some(Reference::Id(broker, new)) => {
+                self.id.take_if(|last| (last.0, last.1) != (broker, new));
+                is_first = self.id.is_none();
+                id = Some(
+                    self.id
+                        .get_or_insert_with(|| (broker, new, new.to_string().into_bytes().into()))
+                        .2
+                        .clone(),
+                );
+            }
+        }
         let (movement, text) = match &entry.transaction.operation {
             Operation::Move(movement) => (spell_out(movement), None),
             _ => {
@@ -102,8 +120,12 @@ impl Writer {
             entry.date.0.into(),
             entry.transaction.by.0.into(),
             entry.outcome.amount.0.cast_signed(),
-            entry.reference.map_or(NULL, |reference| reference.broker.0.into()),
-            entry.reference.map_or(NULL, |reference| reference.number.cast_signed()),
+            entry.reference.map_or(NULL, |reference| reference.broker().0.into()),
+            entry
+                .reference
+                .as_ref()
+                .and_then(Reference::stream)
+                .map_or(NULL, |(_, number)| number.cast_signed()),
             member,
             charge,
             asset,
@@ -113,12 +135,13 @@ impl Writer {
             price,
         ];
         let (op, status) = (entry.transaction.operation.name(), entry.outcome.status.name());
-        self.rows.push(numbers, [word(op), word(status), stream, text, members]);
+        self.rows.push(numbers, [word(op), word(status), stream, text, members, id]);
         if self.rows.len() == GROUP_ROWS {
             self.file.write_group(&mut self.rows);
             self.streams.clear();
+            self.id = None;
         }
-        is_first_of_stream
+        is_first
     }
 
     pub fn finish(mut self) -> Bytes {
@@ -159,7 +182,7 @@ fn movement_from(op: &str, [asset, from, to, quantity, price]: [i64; 5]) -> Opti
 fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
     let [seq, time, date, by, amount, stream_broker, number, member, charge, movement @ ..] =
         rows.numbers_at(row);
-    let [op, status, stream, text, members] =
+    let [op, status, stream, text, members, id] =
         rows.texts.each_ref().map(|column| column[row].as_ref().and_then(|text| text.as_utf8().ok()));
     let transaction = match text {
         // It was checked when it was submitted, and a rule is slow to check again.
@@ -175,6 +198,11 @@ fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
         (member, ..) => Some(Detail::FailedMember(member as u8)),
     };
     let (broker, number) = (BrokerId(stream_broker as u16), number.cast_unsigned());
+    let reference = match (stream, id) {
+        (Some(name), _) => Some(Reference::Stream(StreamId { broker, name }, number)),
+        (_, Some(id)) => Some(Reference::Id(broker, id.parse().ok()?)),
+        _ => None,
+    };
     Some(Entry {
         seq: Seq(seq.cast_unsigned()),
         time: Timestamp(time.cast_unsigned()),
@@ -182,7 +210,7 @@ fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
         transaction,
         outcome: Outcome { status: Status::from_name(status?)?, amount: Amount(amount.cast_unsigned()) },
         detail,
-        reference: stream.map(|stream| Reference { broker, stream, number }),
+        reference,
     })
 }
 

@@ -6,9 +6,9 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Date, Packer, Seq, Transaction, View, for_each_leg,
 };
 use keelhaul_protocol::{
-    Timestamp,
+    RequestId, Timestamp,
     history::{ExecutedBundle, Line, Particulars},
-    log::StreamId,
+    log::{Reference, StreamId},
 };
 use keelhaul_state::Serial;
 use rand::Rng;
@@ -20,6 +20,8 @@ pub struct Book {
     /// The business date after each transaction.
     pub dates: Vec<Date>,
     pub streams: BTreeMap<StreamId, Vec<Seq>>,
+    /// Each request that has an id, with its first transaction.
+    pub ids: Vec<(Reference, Seq)>,
     pub leg_count: usize,
     pub transactions: Vec<Transaction>,
 }
@@ -52,8 +54,14 @@ impl Book {
             let stream =
                 rng.random_bool(0.8).then(|| StreamId { broker: BrokerId(rng.random_range(0..3)), name });
             let next = |stream: &StreamId| self.streams.get(stream).map_or(0, Vec::len) as u64 + 1;
-            requests
-                .push(&(request.len() as u32, stream.clone().map(|stream| (stream.clone(), next(&stream)))));
+            let mut reference = stream.clone().map(|stream| Reference::Stream(stream.clone(), next(&stream)));
+            let start = self.end().0 + 1;
+            if reference.is_none() && !start.is_multiple_of(4) {
+                let id =
+                    Reference::Id(BrokerId(1), RequestId::new(time.0 - start % 3 * 30_000, start.into()));
+                self.ids.push((reference.insert(id).clone(), Seq(start)));
+            }
+            requests.push(&(request.len() as u32, reference));
             for transaction in request {
                 let seq = Seq(self.end().0 + 1);
                 let (outcome, detail) = serial.execute_in_detail(transaction);

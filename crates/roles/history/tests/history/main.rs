@@ -11,7 +11,7 @@ use keelhaul_history::{Destination, Historian, Sizes};
 use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     history::{Statement, StatementQuery},
-    log::StreamId,
+    log::{Reference, StreamId},
 };
 use keelhaul_store::{Condition, Owner, Store, VenueStore};
 use keelhaul_workload::{Params, Workload, conflict};
@@ -134,7 +134,10 @@ fn every_answer_is_right_and_no_row_is_missing_or_repeated_whatever_fails() {
             let (stream, seqs) = streams.choose(rng).unwrap();
             let number = rng.random_range(0..=seqs.len() + 1);
             let expected = number.checked_sub(1).and_then(|place| seqs.get(place)).filter(|&&seq| seq <= to);
-            let lookup = Lookup::Reference { stream: stream.clone(), number: number as u64, min_seq: to };
+            let lookup = Lookup::Reference {
+                reference: Reference::Stream(stream.clone(), number as u64),
+                min_seq: to,
+            };
             assert!(
                 matches!(rig.ask(rank, &lookup), Some(LookupResult::Reference(found)) if found.as_ref() == expected)
             );
@@ -347,7 +350,9 @@ fn another_venues_store_is_neither_read_nor_written() {
     rig.historians[0] = Historian::new(destination, 0, SLOT);
     rig.execute(500);
     let stream = StreamId { broker: BrokerId(0), name: "desk/0".into() };
-    assert!(rig.ask(0, &Lookup::Reference { stream, number: 1, min_seq: Seq(1) }).is_none());
+    assert!(
+        rig.ask(0, &Lookup::Reference { reference: Reference::Stream(stream, 1), min_seq: Seq(1) }).is_none()
+    );
     assert_eq!((rig.historians[0].stored(), rig.store.list("").unwrap()), (Seq(0), before));
 }
 
@@ -366,11 +371,35 @@ fn a_file_that_was_replaced_by_a_shorter_one_proves_no_reference_absent() {
     rig.historians[0] = rig.start(0);
     let mut refusals = 0;
     for (stream, seqs) in rig.book.streams.clone() {
-        let lookup = Lookup::Reference { stream, number: seqs.len() as u64, min_seq: rig.book.end() };
+        let lookup = Lookup::Reference {
+            reference: Reference::Stream(stream, seqs.len() as u64),
+            min_seq: rig.book.end(),
+        };
         match rig.ask(0, &lookup) {
             Some(LookupResult::Reference(found)) => assert_eq!(found.as_ref(), seqs.last()),
             other => refusals += usize::from(other.is_none()),
         }
     }
     assert!(refusals > 0);
+}
+
+#[test]
+fn an_id_leads_to_its_first_transaction_and_only_for_its_own_broker() {
+    let mut rig = Rig::new(book(1, 4_000, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    rig.execute(rig.book.end().0);
+    let min_seq = rig.book.end();
+    for _ in ["while some are in the tail", "once all are stored and merged"] {
+        for (reference, first) in rig.book.ids.clone() {
+            let anothers = Reference::Id(BrokerId(2), reference.id().unwrap());
+            for (reference, expected) in [(reference, Some(first)), (anothers, None)] {
+                let found = rig.ask(0, &Lookup::Reference { reference, min_seq });
+                assert!(
+                    matches!(found, Some(LookupResult::Reference(found)) if found == expected),
+                    "{found:?}"
+                );
+            }
+        }
+        rig.run_for(20 * SLOT);
+    }
+    assert!(rig.book.ids.len() > 30 && rig.metric(0, "history_merges_total") > 0);
 }

@@ -61,7 +61,7 @@ fn a_key_is_revoked_while_a_planned_wave_waits_for_the_archives() {
     let transactions = vec![Transaction { by: BrokerId::VENUE, operation: Operation::Move(sweep) }; 2000];
     resolver
         .intake
-        .push(entry(1, Request::Submit { stream: None, transactions: transactions.iter().collect() }));
+        .push(entry(1, Request::Submit { reference: None, transactions: transactions.iter().collect() }));
     resolver.turn(&mut gateway).unwrap();
     assert!(resolver.validator.engine.has_plans());
 

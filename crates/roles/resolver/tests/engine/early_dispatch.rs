@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
     Role,
-    log::{Bundle, Channel, LogIndex, LogMessage, Proposal, Request, StreamId},
+    log::{Bundle, Channel, LogIndex, LogMessage, Proposal, Reference, Request, StreamId},
 };
 use keelhaul_workload::{Params, Workload};
 
@@ -49,8 +49,8 @@ fn requests_that_the_log_turns_down_waste_few_chunks_and_change_no_result() {
     let traffic: Vec<_> = workload.traffic().take(6000).collect();
     for (number, honest) in (0..).zip(traffic.chunks(10)) {
         // It leaves a gap in its stream, so its transactions get no numbers and all guesses after it are wrong.
-        let stream = Some((StreamId { broker: BrokerId(1), name: "gap".into() }, 7));
-        let request = Request::Submit { stream, transactions: honest[..3].iter().collect() };
+        let reference = Some(Reference::Stream(StreamId { broker: BrokerId(1), name: "gap".into() }, 7));
+        let request = Request::Submit { reference, transactions: honest[..3].iter().collect() };
         let bundles = vec![Bundle::new(channel, number, [(request, crate::rig::venue_key())])];
         for sequencer in (0..3).map(|index| node(Role::Sequencer, index)) {
             let proposal = Proposal { first_uncommitted: number, bundles: bundles.clone() };

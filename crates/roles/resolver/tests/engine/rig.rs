@@ -86,7 +86,7 @@ impl Node for Feeder {
         while self.sent < self.answered + BUNDLES_IN_FLIGHT
             && let Some(transactions) = self.bundles.get(self.sent as usize).cloned()
         {
-            let request = Request::Submit { stream: None, transactions };
+            let request = Request::Submit { reference: None, transactions };
             let bundle = Bundle::new(CHANNEL, self.sent, [(request, venue_key())]);
             self.tell(
                 Role::Sequencer,

@@ -5,8 +5,11 @@ use std::time::{Duration, Instant};
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
-    api::{Code, Failure},
+    api::{Code, Failure, REQUEST_TRANSACTIONS_MAX},
     archive::{Lookup, LookupResult},
+    history::Entry,
+    log::Reference,
+    results::{Precedent, Read, ReadResult},
 };
 
 use super::status::{executed, stage};
@@ -128,29 +131,81 @@ pub async fn transaction(
     })
 }
 
+/// The first transaction that has a reference, and the end of an entry of the log that is not before it.
+async fn find(service: &Service, reference: &Reference, min_seq: Seq) -> Result<Option<(Seq, Seq)>, Failure> {
+    let unreadable = || Code::Unavailable.because("the history of that time cannot be read");
+    let find = async |min_seq| {
+        let read = Read::Precedent(reference.clone());
+        let (_, ReadResult::Precedent(precedent, through)) = service.read(read, Some(min_seq)).await? else {
+            wrong_reply_kind()
+        };
+        let found = match precedent {
+            None => None,
+            Some(Precedent::Id { first }) => Some(first),
+            Some(_) => match service
+                .look_up(Lookup::Reference { reference: reference.clone(), min_seq: through })
+                .await
+            {
+                Ok(LookupResult::Reference(None))
+                    if precedent == Some(Precedent::OldId { may_be_lost: true }) =>
+                {
+                    return Err(unreadable());
+                }
+                Ok(LookupResult::Reference(found)) => found,
+                Ok(_) => wrong_reply_kind(),
+                Err(failure) => {
+                    return Err(if failure.code == Code::Pruned { unreadable() } else { failure });
+                }
+            },
+        };
+        Ok(found.map(|first| (first, through)))
+    };
+    match find(min_seq).await? {
+        // What was found is true on either side of a partition, but only a majority can say that there is nothing.
+        None => find(executed(service, Seq(u64::MAX)).await?).await,
+        found => Ok(found),
+    }
+}
+
 pub async fn by_reference(
     service: &Service,
     caller: &Caller,
     request: rpc::ReferenceRequest,
 ) -> Result<rpc::LogEntry, Failure> {
-    let (stream, number) = (stream_id(caller.broker, request.stream)?, request.number);
+    let reference = Reference::Stream(stream_id(caller.broker, request.stream)?, request.number);
     let min_seq = executed(service, Seq(0)).await?;
     let service = &service.with_permit(caller.broker, Work::Lookup).await?;
-    let find = async |min_seq| {
-        let lookup = Lookup::Reference { stream: stream.clone(), number, min_seq };
-        let LookupResult::Reference(found) = service.look_up(lookup).await? else { wrong_reply_kind() };
-        Ok::<_, Failure>(found)
-    };
-    let mut found = find(min_seq).await?;
-    if found.is_none() {
-        // What was found is true on either side of a partition, but only a majority can say that there is nothing.
-        found = find(executed(service, Seq(u64::MAX)).await?).await?;
-    }
-    let seq =
-        found.ok_or_else(|| Code::NotFound.because(format_args!("this stream has no number {number}")))?;
+    let not_found = || Code::NotFound.because(format_args!("this stream has no number {}", request.number));
+    let (seq, _) = find(service, &reference, min_seq).await?.ok_or_else(not_found)?;
     Ok(entry(service, caller, seq).await?.expect("a broker sees what was submitted with its key"))
 }
 
-pub async fn by_id(_: &Service, _: &Caller, _: rpc::RequestLookup) -> Result<rpc::RequestEntries, Failure> {
-    Err(Code::Unavailable.because("ids are not looked up yet"))
+pub async fn by_id(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::RequestLookup,
+) -> Result<rpc::RequestEntries, Failure> {
+    let reference = Reference::Id(caller.broker, request.id.parse()?);
+    let min_seq = executed(service, Seq(0)).await?;
+    let service = &service.with_permit(caller.broker, Work::Lookup).await?;
+    let not_found = || Code::NotFound.because("no request of this broker with that id has been applied");
+    let (mut from, through) = find(service, &reference, min_seq).await?.ok_or_else(not_found)?;
+    let mut shown = Vec::new();
+    while from <= through {
+        // Most requests are short, and an archive's own files give a long one whole.
+        let count = if shown.is_empty() { LIMIT_DEFAULT } else { REQUEST_TRANSACTIONS_MAX as u64 };
+        let bundles = fetch::bundles(service, from, count, from).await?;
+        let is_own = |entry: &Entry| entry.reference == Some(reference.borrowed());
+        let own = entries::entries_from(&bundles, from).take_while(is_own).collect();
+        let stretch = fetch::stretch_of(service, own, from).await?;
+        let known = service.directory().known();
+        shown.extend(
+            (from.0..stretch.end().0).map(|seq| stretch.show(Seq(seq), caller.broker, caller.form, &known)),
+        );
+        from = stretch.end();
+        if bundles.last().is_none_or(|bundle| from <= bundle.last()) {
+            break;
+        }
+    }
+    Ok(rpc::RequestEntries { entries: shown })
 }

@@ -2,14 +2,19 @@
 
 use std::time::Duration;
 
+use axum::http::HeaderMap;
 use keelhaul_api_types::{
     self as rpc, PackedResults, RequestTiming, SubmitReply, SubmitRequest, TransactionResult,
 };
 use keelhaul_clearing::{
     BrokerId, FeatureLevel, Malformed, Operation, Outcome, Packer, Seq, Transaction, json::Draft,
 };
-use keelhaul_gateway::{Call, Reply, Results, Submission, Timing};
-use keelhaul_protocol::api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
+use keelhaul_gateway::{Call, Provenance, Reply, Results, Submission, Timing};
+use keelhaul_protocol::{
+    RequestId,
+    api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX},
+    log::Reference,
+};
 
 use super::legs::{LegsWanted, add_legs};
 use crate::{
@@ -34,17 +39,34 @@ fn malformed(index: usize, fault: &Malformed) -> Failure {
     Code::Malformed.because(format_args!("txs[{index}]: {fault}"))
 }
 
+/// A request's id, which its body or its header `Idempotency-Key` may carry. All that are given must agree.
+pub fn id_of(mut id: Option<String>, headers: &HeaderMap) -> Result<Option<String>, Failure> {
+    for header in headers.get_all("idempotency-key") {
+        // The header's specification puts its value in quotes, and most senders do not.
+        let text = String::from_utf8_lossy(header.as_bytes());
+        let text = text.strip_prefix('"').and_then(|text| text.strip_suffix('"')).unwrap_or(&text);
+        if !id.get_or_insert_with(|| text.to_owned()).eq_ignore_ascii_case(text) {
+            return Err(Code::Malformed.because("the header `Idempotency-Key` and the field `id` differ"));
+        }
+    }
+    Ok(id)
+}
+
 /// Whatever form the transactions came in, they are encoded afresh, so that only canonical bytes reach the log.
 pub fn pack(
     Writer { broker, key }: Writer,
-    (stream, first): (Option<String>, Option<u64>),
+    (id, stream, first): (Option<String>, Option<String>, Option<u64>),
     transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
 ) -> Result<CheckedRequest, Failure> {
-    let stream = match (stream, first) {
-        (None, None) => None,
-        (Some(name), Some(first @ 1..)) => Some((stream_id(broker, name)?, first)),
-        (Some(_), _) => return Err(Code::Malformed.because("field `first` must be 1 or more")),
-        (None, Some(_)) => return Err(Code::Malformed.because("field `first` needs a `stream`")),
+    let reference = match (id, stream, first) {
+        (None, None, None) => None,
+        (Some(id), None, None) => Some(Reference::Id(broker, id.parse::<RequestId>()?)),
+        (Some(_), ..) => {
+            return Err(Code::Malformed.because("give an `id`, or `stream` and `first`, but not both"));
+        }
+        (None, Some(name), Some(first @ 1..)) => Some(Reference::Stream(stream_id(broker, name)?, first)),
+        (None, Some(_), _) => return Err(Code::Malformed.because("field `first` must be 1 or more")),
+        (None, None, Some(_)) => return Err(Code::Malformed.because("field `first` needs a `stream`")),
     };
     let too_large = || Code::TooLarge.because("a request holds at most 8,000 transactions, and 6 MiB packed");
     if transactions.size_hint().0 > REQUEST_TRANSACTIONS_MAX {
@@ -76,14 +98,14 @@ pub fn pack(
         return Err(too_large());
     }
     Ok(CheckedRequest {
-        submission: Submission { broker, key, stream, transactions, wants_legs: false },
+        submission: Submission { broker, key, reference, transactions, wants_legs: false },
         installations,
         level,
     })
 }
 
 fn pack_message(writer: Writer, request: SubmitRequest) -> Result<CheckedRequest, Failure> {
-    let place = (request.stream, request.first);
+    let place = (request.id, request.stream, request.first);
     match (request.txs.is_empty(), request.packed.is_empty()) {
         (true, _) => pack(writer, place, unpack(&request.packed)),
         // Typed transactions go by way of their JSON, so that there is one definition of "malformed".
@@ -119,8 +141,8 @@ fn unpack(mut bytes: &[u8]) -> impl Iterator<Item = Result<Transaction, Malforme
 }
 
 /// The results of a submission, in the form that it came in.
-pub fn acknowledge(results: &Results, timing: Option<Timing>, packed: bool) -> SubmitReply {
-    let timing = timing.map(timing_message);
+pub fn acknowledge(results: &Results, provenance: Provenance, packed: bool) -> SubmitReply {
+    let (timing, replayed) = (provenance.timing.map(timing_message), provenance.is_replayed);
     if packed {
         let runs = results.chunk_by(|before, after| before.0.0 + 1 == after.0.0).map(|run| {
             let mut outcomes = Packer::default();
@@ -131,7 +153,7 @@ pub fn acknowledge(results: &Results, timing: Option<Timing>, packed: bool) -> S
                 outcomes: outcomes.take().bytes().clone(),
             }
         });
-        return SubmitReply { packed: runs.collect(), timing, ..SubmitReply::default() };
+        return SubmitReply { packed: runs.collect(), timing, replayed, ..SubmitReply::default() };
     }
     let results = results.iter().map(|(seq, outcome)| TransactionResult {
         seq: seq.0,
@@ -139,7 +161,7 @@ pub fn acknowledge(results: &Results, timing: Option<Timing>, packed: bool) -> S
         amount: outcome.amount.0,
         legs: None,
     });
-    SubmitReply { results: results.collect(), timing, ..SubmitReply::default() }
+    SubmitReply { results: results.collect(), timing, replayed, ..SubmitReply::default() }
 }
 
 fn timing_message(timing: Timing) -> RequestTiming {
@@ -211,11 +233,11 @@ pub fn held_bytes(submission: &Submission, packed: bool) -> usize {
     submission.transactions.bytes().len() + submission.transactions.len() * result_bytes
 }
 
-pub async fn submit(service: &Service, submission: Submission) -> Result<(Results, Option<Timing>), Failure> {
-    let Reply::Results(results, timing) = service.call(Call::Submit(submission)).await? else {
+pub async fn submit(service: &Service, submission: Submission) -> Result<(Results, Provenance), Failure> {
+    let Reply::Results(results, provenance) = service.call(Call::Submit(submission)).await? else {
         wrong_reply_kind()
     };
-    Ok((results, timing))
+    Ok((results, provenance))
 }
 
 /// A submission that came as one gRPC call.
@@ -230,6 +252,6 @@ pub async fn submit_message(
     let submission = check_message(service, caller.writer()?, request).await?;
     drop(decoded);
     caller.call.answer.add(held_bytes(&submission, packed))?;
-    let (results, timing) = submit(service, submission).await?;
-    add_legs(legs, acknowledge(&results, timing, packed), &caller.call.answer).await
+    let (results, provenance) = submit(service, submission).await?;
+    add_legs(legs, acknowledge(&results, provenance, packed), &caller.call.answer).await
 }

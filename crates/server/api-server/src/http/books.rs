@@ -99,6 +99,17 @@ pub async fn stream_entry(
     answer(handlers::log::by_reference(&service, &caller, request).await)
 }
 
+/// The entries of the caller's request that had this id, however old it is.
+#[utoipa::path(get, path = "/v1/requests/{id}", params(("id" = String, Path, format = "uuid")),
+    responses((status = OK, body = rpc::RequestEntries)))]
+pub async fn request(
+    service: ServiceState,
+    caller: Authenticated,
+    Name(id): Name<String>,
+) -> Answer<rpc::RequestEntries> {
+    answer(handlers::log::by_id(&service, &caller, rpc::RequestLookup { id }).await)
+}
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct FeedParameters {

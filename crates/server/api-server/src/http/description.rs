@@ -126,6 +126,7 @@ fn describe_transactions(schemas: &mut Map<String, Value>) {
 fn describe_requests(schemas: &mut Map<String, Value>) {
     let fields = [
         ("SubmitRequest", "txs", json!({"maxItems": REQUEST_TRANSACTIONS_MAX})),
+        ("SubmitRequest", "id", json!({"format": "uuid"})),
         ("SubmitRequest", "stream", json!({"minLength": 1, "maxLength": 128})),
         ("SubmitRequest", "first", json!({"minimum": 1})),
         ("AddKeyRequest", "broker", limits("AddKeyRequest", "broker")),

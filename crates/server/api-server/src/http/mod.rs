@@ -10,7 +10,7 @@ use axum::{
     Extension, Json, Router,
     body::Bytes,
     extract::State,
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::{HeaderMap, StatusCode, header::CONTENT_TYPE},
     middleware,
     response::IntoResponse,
     routing::{delete, get, post},
@@ -49,6 +49,7 @@ pub fn routes() -> Router<Service> {
         .route("/v1/query", post(query))
         .route("/v1/streams/{name}", get(stream))
         .route("/v1/streams/{name}/{number}", get(books::stream_entry))
+        .route("/v1/requests/{id}", get(books::request))
         .route("/v1/log", get(log))
         .route("/v1/feed", get(books::feed))
         .route("/v1/accounts/{account}", get(books::account))
@@ -91,6 +92,7 @@ fn answer<T>(result: Result<T, Failure>) -> Answer<T> {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SubmitBody {
+    id: Option<String>,
     stream: Option<String>,
     first: Option<Whole<u64>>,
     txs: Drafts,
@@ -99,13 +101,16 @@ struct SubmitBody {
 
 /// Sequences up to 8,000 transactions, all or none. The answer is durable, and never changes.
 #[utoipa::path(post, path = "/v1/transactions", request_body = rpc::SubmitRequest,
+    params(("Idempotency-Key" = Option<String>, Header, format = "uuid", description = "In place of `id` in the body.")),
     responses((status = OK, body = rpc::SubmitReply)))]
 async fn submit(
     service: ServiceState,
     caller: Authenticated,
+    headers: HeaderMap,
     Body(body): Body<SubmitBody>,
 ) -> Result<impl IntoResponse, ErrorResponse> {
-    let place = (body.stream, body.first.map(|first| first.0));
+    let id = submit::id_of(body.id, &headers).map_err(ErrorResponse)?;
+    let place = (id, body.stream, body.first.map(|first| first.0));
     let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
     let checked =
         submit::pack(caller.writer().map_err(ErrorResponse)?, place, transactions).map_err(ErrorResponse)?;
@@ -113,11 +118,11 @@ async fn submit(
     submission.wants_legs = body.legs == Some(true);
     let legs = submission.wants_legs.then(|| LegsWanted::new(&service, caller.broker));
     caller.call.answer.add(submit::held_bytes(&submission, false)).map_err(ErrorResponse)?;
-    let (results, timing) = submit::submit(&service, submission).await.map_err(ErrorResponse)?;
-    let reply = add_legs(legs, submit::acknowledge(&results, None, false), &caller.call.answer)
+    let (results, provenance) = submit::submit(&service, submission).await.map_err(ErrorResponse)?;
+    let reply = add_legs(legs, submit::acknowledge(&results, provenance, false), &caller.call.answer)
         .await
         .map_err(ErrorResponse)?;
-    Ok((timing.map(submit::timing_headers), Json(reply)))
+    Ok((provenance.timing.map(submit::timing_headers), Json(reply)))
 }
 
 /// One transaction, with its stage and batch.
@@ -272,7 +277,7 @@ async fn metrics(
     info(title = "Keelhaul", description = "A fault-tolerant clearing engine. Any gateway serves any request."),
     paths(submit, transaction, query, stream, log, status, batch, proof, list_keys, add_key, revoke_key,
         snapshots::manifest, snapshots::part, books::statement, books::account, books::asset, books::assets,
-        books::stream_entry, books::feed),
+        books::stream_entry, books::request, books::feed),
     components(schemas(ErrorBody)),
     security(("key" = [])),
     modifiers(&Common)

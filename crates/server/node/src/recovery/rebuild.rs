@@ -13,7 +13,7 @@ use keelhaul_disk::{Disk, OverlayDisk};
 use keelhaul_protocol::{
     archive::Position,
     chain::{ChainHash, Link},
-    log::{Command, LogEntry, LogIndex, Request, StreamId},
+    log::{Command, LogEntry, LogIndex, Reference, Request, StreamId},
     settlement::BatchNumber,
 };
 use keelhaul_replicated_log::StoppedLog;
@@ -177,7 +177,7 @@ fn authorize(
 fn note_streams(command: &Command, streams: &mut BTreeSet<StreamId>) {
     let Command::Bundle(bundle) = command else { return };
     for request in &bundle.requests {
-        if let Request::Submit { stream: Some((stream, _)), .. } = request
+        if let Request::Submit { reference: Some(Reference::Stream(stream, _)), .. } = request
             && !streams.contains(stream)
         {
             streams.insert(stream.clone());

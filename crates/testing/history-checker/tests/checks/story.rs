@@ -9,7 +9,7 @@ use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Watermarks, compose};
 use keelhaul_protocol::{
     api::Code,
     ledger::Append,
-    log::StreamId,
+    log::{Reference, StreamId},
     settlement::{BatchNumber, Header},
 };
 use keelhaul_state::{Serial, genesis_root};
@@ -78,9 +78,9 @@ impl Story {
         places: Range<usize>,
         answer: Result<Vec<(Seq, Outcome)>, Failed>,
     ) -> &mut Attempt {
-        let stream = first.map(|first| (desk(), first));
+        let reference = first.map(|first| Reference::Stream(desk(), first));
         let attempt =
-            self.exchange(Submit { stream, transactions: self.traffic[places].iter().collect() }, answer);
+            self.exchange(Submit { reference, transactions: self.traffic[places].iter().collect() }, answer);
         self.record.submits.push_mut(attempt)
     }
 

@@ -195,7 +195,7 @@ fn submission(transactions: impl IntoIterator<Item = Transaction>) -> Call {
     Call::Submit(Submission {
         key: crate::cluster::venue_key(),
         broker: BrokerId::VENUE,
-        stream: None,
+        reference: None,
         transactions: transactions.into_iter().collect(),
         wants_legs: false,
     })

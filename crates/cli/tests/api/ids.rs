@@ -1,0 +1,119 @@
+//! Requests with ids: each is applied once, whoever sends it, how often, and through which gateway.
+
+use futures_util::future::join_all;
+use keelhaul_client::rpc::{self, failure_of, keelhaul_client::KeelhaulClient};
+use keelhaul_protocol::{RequestId, Timestamp, api::Code};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::{Caller, Venue, assert_refused, replayed, transfer};
+
+/// A new id, made so many seconds from now.
+pub fn id_at(seconds: i64) -> String {
+    RequestId::new(Timestamp::now().0.saturating_add_signed(seconds * 1_000), rand::random()).to_string()
+}
+
+impl Caller {
+    pub async fn submit_with_id(&self, id: &str, txs: Value) -> Result<Value, crate::Refused> {
+        self.post("/v1/transactions", json!({"id": id, "txs": txs})).await
+    }
+
+    pub async fn balance(&self, account: u32) -> Value {
+        self.post("/v1/query", json!({"accounts": [account]})).await.unwrap()["accounts"][0]["balances"]["1"]
+            .clone()
+    }
+
+    async fn submit_with_header(&self, key: &str, body: Value) -> Value {
+        let request = self.http().post(format!("{}/v1/transactions", self.url)).bearer_auth(&self.key);
+        request.header("Idempotency-Key", key).json(&body).send().await.unwrap().json().await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn an_id_is_applied_once_and_anything_else_is_explained() {
+    let venue = Venue::funded().await;
+    let (here, there, other) = (venue.broker(1, 0), venue.broker(1, 1), venue.broker(2, 0));
+    let (id, txs) = (id_at(-55), json!([transfer(10, 20, 500), transfer(10, 20, 501)]));
+    let results = json!({"results": [
+        {"seq": "5", "status": "ok", "amount": "500"},
+        {"seq": "6", "status": "insufficient_funds", "amount": "0"},
+    ]});
+    assert_eq!(here.submit_with_id(&id, txs.clone()).await.unwrap(), results);
+    assert_eq!(there.submit_with_id(&id.to_uppercase(), txs.clone()).await.unwrap(), replayed(results));
+    for txs in [json!([txs[0]]), json!([txs[0], txs[0]]), json!([txs[0], txs[1], txs[1]])] {
+        assert_refused(there.submit_with_id(&id, txs).await, 409, "id_conflict");
+    }
+
+    let path = format!("/v1/requests/{id}");
+    let log = here.get("/v1/log?from=5").await.unwrap();
+    assert_eq!(there.get(&path).await.unwrap(), json!({"entries": log["entries"]}));
+    assert_eq!(log["entries"][1]["id"], id);
+    assert_eq!(venue.broker(0, 0).get("/v1/transactions/5").await.unwrap()["entry"]["id"], id);
+    assert_eq!(other.get("/v1/transactions/5").await.unwrap()["entry"].get("id"), None);
+    assert_refused(other.get(&path).await, 404, "not_found");
+    let its_own = other.submit_with_id(&id, json!([transfer(20, 21, 1)])).await.unwrap();
+    assert_eq!(its_own, json!({"results": [{"seq": "7", "status": "ok", "amount": "1"}]}));
+
+    let (old, txs) = (id_at(-70), json!([transfer(11, 20, 1)]));
+    assert_refused(here.submit_with_id(&old, txs.clone()).await, 410, "expired");
+    assert_refused(here.get(&format!("/v1/requests/{old}")).await, 404, "not_found");
+    let version_4 = "017f22e2-79b0-4cc3-98c4-dc0c0c07398f";
+    for id in [&id_at(60), version_4, "order-17", ""] {
+        assert_refused(here.submit_with_id(id, txs.clone()).await, 400, "malformed");
+    }
+    assert_refused(here.call(Method::GET, "/v1/requests/17", String::new()).await, 400, "malformed");
+    let both = json!({"id": id_at(0), "stream": "desk", "first": 1, "txs": txs});
+    assert_refused(here.post("/v1/transactions", both).await, 400, "malformed");
+    assert_eq!(here.submit_with_id(&id_at(9), txs).await.unwrap()["results"][0]["seq"], "8");
+}
+
+#[tokio::test]
+async fn the_header_is_as_good_as_the_field_over_http_and_grpc() {
+    let venue = Venue::funded().await;
+    let (broker, id) = (venue.broker(1, 0), id_at(0));
+    let body = json!({"txs": [transfer(10, 11, 100)]});
+    let results = broker.submit_with_header(&id, body.clone()).await;
+    assert_eq!(results, json!({"results": [{"seq": "5", "status": "ok", "amount": "100"}]}));
+    for key in [id.clone(), format!("\"{id}\"")] {
+        assert_eq!(
+            venue.broker(1, 1).submit_with_header(&key, body.clone()).await,
+            replayed(results.clone())
+        );
+    }
+    let differing = json!({"id": id_at(0), "txs": body["txs"]});
+    let on_a_stream = json!({"stream": "desk", "first": 1, "txs": body["txs"]});
+    for (key, body) in [(&id[..], differing), (&id, on_a_stream), ("order-17", body)] {
+        assert_eq!(broker.submit_with_header(key, body).await["error"]["code"], "malformed");
+    }
+
+    let mut client = KeelhaulClient::connect(broker.url.clone()).await.unwrap();
+    let request = |amount| {
+        let operation =
+            rpc::transaction::Operation::Transfer(rpc::Transfer { from: 10, to: 11, asset: 1, amount });
+        let txs = vec![rpc::Transaction { by: None, operation: Some(operation) }];
+        let mut request = broker.grpc(rpc::SubmitRequest { txs, ..Default::default() });
+        request.metadata_mut().insert("idempotency-key", id.parse().unwrap());
+        request
+    };
+    let reply = client.submit(request(100)).await.unwrap().into_inner();
+    assert!(reply.replayed && reply.results[0].seq == 5);
+    assert_eq!(failure_of(&client.submit(request(101)).await.unwrap_err()).unwrap().code, Code::IdConflict);
+    let found = client.get_request(broker.grpc(rpc::RequestLookup { id: id.clone() })).await.unwrap();
+    assert_eq!(found.into_inner().entries[0].id, Some(id));
+    assert_eq!(broker.balance(10).await, "900");
+}
+
+#[tokio::test]
+async fn two_copies_at_two_gateways_at_once_are_applied_once_and_both_get_the_results() {
+    let venue = Venue::funded().await;
+    let pair = async |id: String| {
+        let send =
+            async |gateway| venue.broker(1, gateway).submit_with_id(&id, json!([transfer(10, 11, 1)])).await;
+        let (one, other) = tokio::join!(send(0), send(1));
+        let (one, other) = (one.unwrap(), other.unwrap());
+        assert_eq!(one["results"], other["results"]);
+        assert!(one["replayed"] == true || other["replayed"] == true);
+    };
+    join_all((0..50).map(|_| pair(id_at(0)))).await;
+    assert_eq!(venue.broker(1, 0).balance(10).await, "950");
+}

@@ -1,0 +1,147 @@
+//! The request ids that were applied lately, and where.
+//!
+//! An id holds the time at which it was made, and is taken only while that is near the log's own time. So it can be
+//! forgotten once it is too old to be taken: it will never be applied again, and the store says whether it once was.
+//!
+//! The close keeps five million ids alive. They lie in sorted pages, 16 bytes each, in one *bucket* for each broker
+//! and each few seconds of their own time. A bucket is dropped whole. Nothing is hashed, so there is no table to grow
+//! and no choice of ids makes a search slow.
+
+use std::collections::BTreeMap;
+
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_protocol::{
+    RequestId, Timestamp,
+    results::{Disposition, Precedent},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::paged_map::PagedMap;
+
+/// The room for all brokers' ids, which is about 250 MB. A broker may hold only as many as there is room left for. So
+/// one alone can use half of it, which is 100,000 requests a second, and whoever holds the most is refused first.
+pub const IDS_MAX: usize = 14 << 20;
+/// How much of the ids' own time one bucket covers.
+const PERIOD_MS: u64 = 4_096;
+const AGE_MAX_MS: u64 = RequestId::AGE_MAX.as_millis() as u64;
+
+/// A period's number, and a broker.
+pub(crate) type BucketKey = (u64, BrokerId);
+/// An id without its first four bytes, which are the same for a whole period.
+pub(crate) type Suffix = [u32; 3];
+const _: () =
+    assert!((1 << 16) % PERIOD_MS == 0, "a period lies within the 16 bits of time that a suffix has");
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Bucket {
+    /// The first transaction of the request that began the bucket.
+    pub base: Seq,
+    /// For each id, how far after `base` its request's first transaction is.
+    pub offsets: PagedMap<Suffix, u32>,
+}
+
+/// The buckets are not serialized with the rest, since a checkpoint holds them in pages.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ids {
+    #[serde(skip)]
+    pub buckets: BTreeMap<BucketKey, Bucket>,
+    /// How many ids each broker has in the buckets, and all of them together.
+    held: BTreeMap<BrokerId, usize>,
+    total: usize,
+    /// The first and last time of each stretch of the log that was recovered without its ids.
+    pub lost: Vec<(Timestamp, Timestamp)>,
+}
+
+fn locate(broker: BrokerId, id: RequestId) -> (BucketKey, Suffix) {
+    let bits = u128::from_be_bytes(id.0);
+    ((id.made_at_ms() / PERIOD_MS, broker), [(bits >> 64) as u32, (bits >> 32) as u32, bits as u32])
+}
+
+impl Ids {
+    pub fn len(&self) -> usize {
+        self.total
+    }
+
+    /// Why an id cannot be taken for a new one, if it cannot.
+    pub fn precedent(&self, broker: BrokerId, id: RequestId, now: Timestamp) -> Option<Precedent> {
+        let (key, suffix) = locate(broker, id);
+        if let Some(bucket) = self.buckets.get(&key)
+            && let Some(offset) = bucket.offsets.get(suffix)
+        {
+            return Some(Precedent::Id { first: Seq(bucket.base.0 + u64::from(offset)) });
+        }
+        let window = id.window_ms();
+        let may_be_lost =
+            self.lost.iter().any(|(from, to)| from.0 <= *window.end() && *window.start() <= to.0);
+        (may_be_lost || now.0 > *window.end()).then_some(Precedent::OldId { may_be_lost })
+    }
+
+    /// Gives an id that has no precedent to the request whose transactions begin at `first`.
+    pub fn take(
+        &mut self,
+        broker: BrokerId,
+        id: RequestId,
+        first: Seq,
+        now: Timestamp,
+    ) -> Result<(), Disposition> {
+        if now.0 < *id.window_ms().start() {
+            return Err(Disposition::IdAhead);
+        }
+        let held = self.held.entry(broker).or_default();
+        if *held >= IDS_MAX - self.total {
+            return Err(Disposition::TooManyIds);
+        }
+        let (key, suffix) = locate(broker, id);
+        let bucket = self.buckets.entry(key).or_insert(Bucket { base: first, offsets: PagedMap::default() });
+        // Only a clock that stands still for hours lets a bucket see so many transactions.
+        let offset = u32::try_from(first.0 - bucket.base.0).map_err(|_| Disposition::TooManyIds)?;
+        bucket.offsets.insert(suffix, offset);
+        *held += 1;
+        self.total += 1;
+        Ok(())
+    }
+
+    /// Drops the buckets whose ids are all too old to be taken.
+    pub fn forget_old(&mut self, now: Timestamp) {
+        while let Some(oldest) = self.buckets.first_entry()
+            && (oldest.key().0 + 1) * PERIOD_MS + AGE_MAX_MS <= now.0
+        {
+            let ((_, broker), bucket) = oldest.remove_entry();
+            let count = bucket.offsets.len();
+            *self.held.get_mut(&broker).expect("every id is counted") -= count;
+            self.total -= count;
+        }
+        assert_eq!(self.total == 0, self.buckets.is_empty(), "every id is counted");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take(ids: &mut Ids, broker: u16) -> bool {
+        let count = ids.len() as u64;
+        ids.take(BrokerId(broker), RequestId::new(0, count.into()), Seq(count), Timestamp(0)).is_ok()
+    }
+
+    /// Whether 200 brokers get the ids of the close, of which the largest uses a quarter.
+    fn takes_the_close(ids: &mut Ids) -> bool {
+        (0..5_500_000_u32).all(|turn| take(ids, if turn % 4 == 0 { 10 } else { 11 + (turn % 199) as u16 }))
+    }
+
+    #[test]
+    fn a_broker_that_takes_all_it_can_leaves_room_for_the_close() {
+        let ids = &mut Ids::default();
+        while take(ids, 0) {}
+        assert!(ids.len() > 5_500_000, "one broker alone can send the close");
+        assert!(takes_the_close(ids));
+    }
+
+    #[test]
+    fn five_that_fill_the_room_during_the_close_are_the_only_ones_refused() {
+        let ids = &mut Ids::default();
+        assert!(takes_the_close(ids));
+        while (0..5).filter(|&broker| take(ids, broker)).count() > 0 {}
+        assert!((10..210).all(|broker| take(ids, broker)) && ids.len() <= IDS_MAX);
+    }
+}

@@ -1,0 +1,112 @@
+//! What a request with an id is told, case by case, when no resolver remembers its original.
+
+use keelhaul_clearing::BrokerId;
+use keelhaul_gateway::{Call, Reply, Settings};
+use keelhaul_protocol::{
+    Message, RequestId, Role, Timestamp,
+    api::Code,
+    log::{Command, Reference},
+    results::ResultMessage,
+    settlement::BatchNumber,
+};
+use keelhaul_sim_world::Delivery;
+
+use crate::{Scene, ms, submission};
+
+const NOW: u64 = 1_800_000_000_000;
+const ID: u128 = 1;
+
+fn scene() -> Scene {
+    let scene = Scene::new(1, 100_000, Settings { backlog_budget_bytes: 1_000, ..Settings::default() });
+    scene.model.borrow_mut().time = Timestamp(NOW);
+    scene
+}
+
+/// Gives the sequence numbers, and whether they were replayed.
+fn submit(scene: &mut Scene, id: u128, marks: &[u64]) -> Result<(Vec<u64>, bool), Code> {
+    let Call::Submit(mut request) = submission(7, None, marks.iter().copied()) else { unreachable!() };
+    request.reference = Some(Reference::Id(BrokerId(7), RequestId::new(NOW, id)));
+    let Reply::Results(results, provenance) = scene.ask(0, Call::Submit(request)).map_err(|it| it.code)?
+    else {
+        panic!("another kind of reply")
+    };
+    assert!(results.iter().map(|(_, outcome)| &outcome.amount.0).eq(marks));
+    Ok((results.iter().map(|(seq, _)| seq.0).collect(), provenance.is_replayed))
+}
+
+#[test]
+fn only_the_very_same_transactions_are_replayed_however_old_the_id_is() {
+    for is_last in [true, false] {
+        let scene = &mut scene();
+        assert_eq!(submit(scene, ID, &[10, 11]), Ok((vec![1, 2], false)));
+        if !is_last {
+            submit(scene, ID + 1, &[12]).unwrap();
+        }
+        for time in [NOW, NOW + 600_000] {
+            scene.model.borrow_mut().time = Timestamp(time);
+            assert_eq!(submit(scene, ID, &[10, 11]), Ok((vec![1, 2], true)));
+            for marks in [&[10][..], &[11], &[10, 12], &[10, 11, 12]] {
+                assert_eq!(submit(scene, ID, marks), Err(Code::IdConflict), "{marks:?}");
+            }
+        }
+        assert_eq!(submit(scene, ID + 2, &[13]), Err(Code::Expired));
+        assert!(!scene.model.borrow().marks.contains(&13));
+    }
+}
+
+#[test]
+fn an_old_id_is_said_to_have_expired_only_if_the_history_shows_it() {
+    let scene = &mut scene();
+    submit(scene, ID, &[10]).unwrap();
+    scene.model.borrow_mut().time = Timestamp(NOW + 600_000);
+    scene.model.borrow_mut().forgetful = vec![0, 1, 2];
+    assert_eq!([ID, ID + 1].map(|id| submit(scene, id, &[10]).unwrap_err()), [Code::Unavailable; 2]);
+    scene.model.borrow_mut().has_store = true;
+    scene
+        .world
+        .set_filter(|from, _, _| if from.role == Role::Archive { Delivery::Drop } else { Delivery::Pass });
+    assert_eq!([ID, ID + 1].map(|id| submit(scene, id, &[10]).unwrap_err()), [Code::Unavailable; 2]);
+}
+
+#[test]
+fn an_id_that_a_recovery_may_have_lost_is_neither_applied_nor_said_to_have_expired() {
+    let scene = &mut scene();
+    submit(scene, ID, &[10]).unwrap();
+    scene.model.borrow_mut().registry.lose_ids_through(Timestamp(NOW + 1));
+    for time in [NOW + 20_000, NOW + 600_000] {
+        scene.model.borrow_mut().time = Timestamp(time);
+        assert_eq!(submit(scene, ID + 1, &[11]), Err(Code::Unavailable));
+        assert_eq!(submit(scene, ID, &[10]), Ok((vec![1], true)));
+    }
+}
+
+#[test]
+fn a_lasting_refusal_does_not_keep_a_broker_from_its_results() {
+    let lasting = [Code::SettlementBacklog, Code::Halted, Code::Unavailable];
+    for refusal in lasting {
+        let scene = &mut scene();
+        submit(scene, ID, &[10]).unwrap();
+        match refusal {
+            Code::SettlementBacklog => scene.model.borrow_mut().backlog_bytes = 1_001,
+            Code::Halted => scene.model.borrow_mut().append(&Command::Halt(BatchNumber(1))),
+            _ => scene.model.borrow_mut().leader = None,
+        }
+        scene.world.run_for(ms(2_000));
+        assert_eq!(submit(scene, ID + 1, &[11]), Err(refusal));
+        assert_eq!(submit(scene, ID, &[10]), Ok((vec![1], true)));
+        assert_eq!(submit(scene, ID, &[11]), Err(Code::IdConflict));
+    }
+}
+
+#[test]
+fn a_copy_that_was_given_up_is_never_said_to_have_added_nothing() {
+    let scene = &mut scene();
+    scene.model.borrow_mut().forgetful = vec![0, 1, 2];
+    scene.model.borrow_mut().is_doomed = true;
+    scene.world.set_filter(|_, _, message| match message {
+        Message::Results(ResultMessage::Results(_)) => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    assert_eq!(submit(scene, ID, &[10]), Err(Code::OutcomeUnknown));
+    assert_eq!(scene.model.borrow().marks, [10]);
+}
