@@ -112,6 +112,9 @@ func newOperator(machines string, prepare func(*process)) (*operator, error) {
 		prepare(p)
 		start(p)
 	}
+	if output, err := exec.Command(*program, "bootstrap", "--dir", filepath.Join(*folder, "venue")).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("bootstrap: %s", output)
+	}
 	return o, r.setUp()
 }
 

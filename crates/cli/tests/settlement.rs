@@ -221,12 +221,14 @@ impl Venue {
         self.cluster.nodes().into_iter().filter(|id| id.role != Role::Ledger).collect()
     }
 
-    /// Stops some nodes, and runs `change` on each one's data folder and its place in a backup.
+    /// Stops some nodes, and runs `change` on each one's data folder and its place in a backup. The store is
+    /// treated likewise, since the sequencers would not start behind it. So only the base ledger remembers more.
     fn while_stopped(&mut self, nodes: &[NodeId], change: impl Fn(&Path, &Path)) {
         nodes.iter().for_each(|&id| self.cluster.kill(id).unwrap());
         for &id in nodes.iter().filter(|&&id| self.cluster.data_dir(id).exists()) {
             change(&self.cluster.data_dir(id), &self.folder.path().join(format!("backup-{id}")));
         }
+        change(&self.folder.path().join("venue/store"), &self.folder.path().join("backup-store"));
         nodes.iter().for_each(|&id| self.cluster.restart(id).unwrap());
     }
 

@@ -53,6 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let dir = args.dir.display();
     say!("\nCopy {dir}/config/NAME.toml to each node's machine, and run `keelhaul node --config NAME.toml`.");
+    say!("If the venue is new, then run `keelhaul bootstrap --dir {dir}`.");
     say!("Clients take --cluster {dir}/cluster.json. Keep {dir}/plan.json secret, and keep a copy of it.");
     if let Err(weakness) = plan.check_sites() {
         eprintln!("keelhaul: warning: {weakness:#}");

@@ -5,6 +5,7 @@ mod attack;
 mod audit;
 mod balance;
 mod bench;
+mod bootstrap;
 mod challenge;
 mod chaos;
 mod demo;
@@ -18,6 +19,7 @@ mod prove;
 mod reap;
 mod recover;
 mod replay;
+mod resume;
 mod rotate;
 mod rule;
 mod show;
@@ -62,6 +64,8 @@ pub enum Command {
     Chaos(Box<chaos::Args>),
     Simulate(simulate::Args),
     Init(init::Args),
+    Bootstrap(bootstrap::Args),
+    Resume(resume::Args),
     Recover(recover::Args),
     Rotate(rotate::Args),
     Activate(activate::Args),
@@ -98,6 +102,8 @@ impl Command {
             Self::Chaos(args) => conclude(chaos::run(*args)),
             Self::Simulate(args) => conclude(simulate::run(args)),
             Self::Init(args) => conclude(init::run(args)),
+            Self::Bootstrap(args) => conclude(bootstrap::run(args)),
+            Self::Resume(args) => conclude(resume::run(args)),
             Self::Rotate(args) => conclude(rotate::run(args)),
             Self::Recover(args) => conclude(recover::run(args)),
             Self::Activate(args) => conclude(activate::run(args)),

@@ -84,6 +84,7 @@ fn nodes_run_from_their_own_files_and_follow_a_second_init() {
 
     let manifest = init("[1-3]");
     let mut running: Vec<Running> = manifest.nodes.iter().map(|node| start(node, "old")).collect();
+    succeed(keelhaul(dir.path(), "bootstrap --dir ."));
     manifest.nodes.iter().for_each(wait_until_healthy);
     Broker::new(&manifest).trade_during(|_| {
         let place = manifest.nodes.iter().position(|node| node.name == "sequencer-0").unwrap();

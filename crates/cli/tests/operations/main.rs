@@ -15,6 +15,8 @@ mod limits;
 mod maxima;
 mod monitoring;
 #[cfg(target_os = "linux")]
+mod one_history;
+#[cfg(target_os = "linux")]
 mod operator;
 #[cfg(target_os = "linux")]
 mod procedures;

@@ -37,6 +37,14 @@ pub struct Operator {
 impl Operator {
     /// Makes a venue with so many nodes of each role, and starts it.
     pub fn start(counts: [(Role, usize); 8], init_arguments: &str) -> Self {
+        let mut operator = Self::before_bootstrap(counts, init_arguments);
+        keelhaul(&operator.dir, "bootstrap --dir venue");
+        operator.machines.clone().iter().for_each(|(host, _)| operator.await_health(host));
+        operator
+    }
+
+    /// As [`Self::start`], but goes no further than to start the nodes.
+    pub fn before_bootstrap(counts: [(Role, usize); 8], init_arguments: &str) -> Self {
         let network = format!("127.{}.{}", rand::random_range(1..=255), rand::random::<u8>());
         let mut operator = Self {
             running: BTreeMap::new(),
@@ -51,7 +59,7 @@ impl Operator {
         }
         let store = operator.dir.path().join("store");
         operator.init(&format!("--store file://{} {init_arguments}", store.display()));
-        operator.start_all();
+        operator.machines.clone().iter().for_each(|(host, _)| operator.start_node(host));
         operator
     }
 

@@ -70,6 +70,8 @@ pub struct Position {
 /// A stretch of the log's effect on one shard. It ends at the first seal that makes a batch, if not sooner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delta {
+    /// The hash of the log where it begins.
+    pub previous: ChainHash,
     /// Where it ends. If `batch` has grown, it ends exactly at that batch's seal.
     pub end: Position,
     /// The writes that touch the shard or the catalog. Ranges may reach outside the shard.
@@ -96,6 +98,8 @@ pub struct CheckpointPage {
 pub struct ShardRoots {
     /// The batch.
     pub batch: BatchNumber,
+    /// The hash of the log up to its seal.
+    pub log_hash: ChainHash,
     /// The shard.
     pub shard: Shard,
     /// The root of each of its partitions, in order.

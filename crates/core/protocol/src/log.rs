@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash, NodeId, RequestId, Time, Timestamp,
-    chain::Link,
+    archive::Position,
+    chain::{ChainHash, Link},
     keys::{HaltOrder, KeyGrant, KeyProof},
     settlement::BatchNumber,
 };
@@ -194,25 +195,86 @@ pub struct KeyChange {
 pub struct Outage {
     /// What it lacks.
     pub kind: OutageKind,
-    /// The peers that do not answer it.
+    /// The nodes that do not answer it.
     pub waiting_for: Vec<NodeId>,
 }
 
 /// What a replica lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "`theirs` is how far the witness has come, and the rest describes the log")]
 pub enum OutageKind {
     /// It has started, and must learn from a leader, or else from every peer, what it may have forgotten.
     Recovering,
     /// It is in touch with no leader.
     NoLeader,
+    /// So many disks are empty that the whole ones are no majority.
+    EmptyDisks,
+    /// The log is starting cold, and has yet to hear how far the archives and the store have come.
+    Unwitnessed,
+    /// The log is starting cold, and ends before what was made from it.
+    Shorter { witness: Witness, theirs: Position, last: LogIndex },
+    /// The log is starting cold, and is not the one that a witness was made from.
+    Forked { witness: Witness, theirs: Position, ours: ChainHash },
+}
+
+impl From<OutageKind> for Outage {
+    fn from(kind: OutageKind) -> Self {
+        Self { kind, waiting_for: Vec::new() }
+    }
+}
+
+impl OutageKind {
+    /// Whether it lasts until an operator acts, however many nodes return.
+    pub fn is_lasting(self) -> bool {
+        matches!(self, Self::EmptyDisks | Self::Shorter { .. } | Self::Forked { .. })
+    }
+}
+
+/// Something that was made from the log, and so shows what the log must hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Witness {
+    /// The object store, as an archive has read it.
+    Store,
+    /// An archive, a resolver or an executor.
+    Node(NodeId),
+}
+
+impl fmt::Display for Witness {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Store => formatter.write_str("the store"),
+            Self::Node(id) => id.fmt(formatter),
+        }
+    }
 }
 
 impl fmt::Display for Outage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self.kind {
-            OutageKind::Recovering => "has not caught up with its peers since it started",
-            OutageKind::NoLeader => "is in touch with no leader",
-        })?;
+        const RECOVER: &str = "stop the venue, and run `keelhaul recover`";
+        match self.kind {
+            OutageKind::Recovering => write!(formatter, "has not caught up with its peers since it started"),
+            OutageKind::NoLeader => write!(formatter, "is in touch with no leader"),
+            OutageKind::EmptyDisks => write!(
+                formatter,
+                "finds too many empty disks for a majority: if the venue is new, run `keelhaul bootstrap`; if not, {RECOVER}"
+            ),
+            OutageKind::Unwitnessed => {
+                write!(
+                    formatter,
+                    "must hear how far the archives and the store have come before the log starts"
+                )
+            }
+            OutageKind::Shorter { witness, theirs, last } => write!(
+                formatter,
+                "has a log that ends at entry {}, but {witness} holds entry {} and transaction {}: {RECOVER}",
+                last.0, theirs.index.0, theirs.seq
+            ),
+            OutageKind::Forked { witness, theirs, ours } => write!(
+                formatter,
+                "has another history than {witness}, with the hash {ours} and not {} up to entry {}: {RECOVER}",
+                theirs.hash, theirs.index.0
+            ),
+        }?;
         if !self.waiting_for.is_empty() {
             let names: Vec<String> = self.waiting_for.iter().map(NodeId::to_string).collect();
             write!(formatter, ", and waits for {}", names.join(", "))?;
@@ -310,6 +372,22 @@ pub enum LogMessage {
     /// From an archive, each second: entries up to here are in my durable checkpoint, and their
     /// transactions are final. Sequencers prune what a majority of the archives has released.
     Release(LogIndex),
+    /// From a sequencer that has no leader, to archives, resolvers and executors: how far have you come?
+    AskWitness,
+    /// The answer.
+    Witness {
+        /// The last entry that the sender holds, or whose effect it does.
+        held: Position,
+        /// From an archive that has read the store since it started: where that ends.
+        store_end: Option<Position>,
+    },
+    /// From the leader, to a subscriber that said it has an entry which this log had not reached.
+    NotInLog {
+        /// That entry.
+        have: LogIndex,
+        /// Where the log ended then.
+        last: LogIndex,
+    },
     /// From a sequencer to the others, regularly: what its clock shows.
     Clock(Timestamp),
 }

@@ -95,8 +95,12 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
         LogMessage::Entries { .. }
         | LogMessage::Tentative { .. }
         | LogMessage::Confirm { .. }
+        | LogMessage::NotInLog { .. }
         | LogMessage::Pruned(_) => link.is(&[Sequencer], &[Resolver]),
         LogMessage::Clock(_) => link.is(&[Sequencer], &[Sequencer]),
+        LogMessage::AskWitness => link.is(&[Sequencer], &[Archive, Resolver, Executor]),
+        LogMessage::Witness { store_end: Some(_), .. } => link.is(&[Archive], &[Sequencer]),
+        LogMessage::Witness { store_end: None, .. } => link.is(&[Archive, Resolver, Executor], &[Sequencer]),
         LogMessage::Release(_) => link.is(&[Archive], &[Sequencer]),
     }
 }

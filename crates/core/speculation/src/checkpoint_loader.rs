@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
-    archive::{ArchiveMessage, CheckpointPage},
-    log::LogIndex,
+    archive::{ArchiveMessage, CheckpointPage, Position},
 };
 
 use crate::Rotation;
@@ -19,7 +18,7 @@ pub struct CheckpointLoader {
     shard: Shard,
     archives: Rotation,
     /// The checkpoint being read, and the page that comes next.
-    reading: Option<(LogIndex, u32)>,
+    reading: Option<(Position, u32)>,
     asked: Option<Time>,
     /// Requests in a row that went unanswered.
     silences: u32,
@@ -44,7 +43,7 @@ impl CheckpointLoader {
             self.archives.turn();
             (self.reading, self.silences) = (None, 0);
         }
-        let (index, page) = self.reading.map_or((None, 0), |(index, page)| (Some(index), page));
+        let (index, page) = self.reading.map_or((None, 0), |(position, page)| (Some(position.index), page));
         io.send(
             self.archives.current(),
             ArchiveMessage::GetCheckpoint { shard: self.shard, index, page }.into(),
@@ -55,14 +54,13 @@ impl CheckpointLoader {
 
     /// Whether to apply this page. Page 0 means that whatever was loaded so far must be dropped first.
     pub fn accepts(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage) -> bool {
-        let index = page.position.index;
         let expected = match self.reading {
-            Some((reading, next)) if reading == index => next,
+            Some((reading, next)) if reading == page.position => next,
             _ => 0,
         };
         let accepted = from == self.archives.current() && shard == self.shard && page.page == expected;
         if accepted {
-            (self.reading, self.asked, self.silences) = (Some((index, expected + 1)), None, 0);
+            (self.reading, self.asked, self.silences) = (Some((page.position, expected + 1)), None, 0);
         }
         accepted
     }

@@ -18,7 +18,10 @@ use keelhaul_protocol::{
     ledger::{Author, Head, LedgerMessage, Request, Response},
     log::LogIndex,
 };
-use keelhaul_replicated_log::Replica;
+use keelhaul_replicated_log::{
+    Replica,
+    operator::{Order, Survey},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -187,6 +190,14 @@ impl Ledger {
         } else if leadership.queue.len() < queued_max {
             leadership.queue.push_back((author, request, caller));
         }
+    }
+
+    /// Carries out an operator's order, if there is one, and says how this replica stands. Empty slots are no history.
+    pub fn answer_operator(&mut self, order: Option<Order>) -> Result<Survey, Fatal> {
+        let mut survey = self.replica.answer_operator(order)?;
+        let is_applied = self.replica.is_ready() && self.state.applied() >= self.replica.committed();
+        survey.holds_history &= !is_applied || self.head().tip().height.0 > 0;
+        Ok(survey)
     }
 
     /// Answers the reads that a majority has confirmed, and says when to look again.

@@ -8,6 +8,7 @@ use keelhaul_protocol::{
     NodeId, Role, Topology,
     ledger::{Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite},
 };
+use keelhaul_replicated_log::StoppedLog;
 use keelhaul_runtime::{ClusterView, Faults, Identity, Runtime, Sockets};
 use serde_json::{Value, json};
 
@@ -37,7 +38,9 @@ async fn start(slot: Duration) -> Vec<String> {
         .unwrap();
         let settings = Settings { rewrite_one_in: 0, ..Settings::default() };
         std::thread::spawn(move || {
-            runtime.run(Ledger::new(id, &topology, settings, Box::new(SimulatedDisk::new()))?)
+            let disk = Box::new(SimulatedDisk::new());
+            StoppedLog::bootstrap(disk.clone())?;
+            runtime.run(Ledger::new(id, &topology, settings, disk)?)
         });
         let public = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(format!("http://{}", public.local_addr().unwrap()));

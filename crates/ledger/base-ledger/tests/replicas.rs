@@ -11,6 +11,7 @@ use keelhaul_protocol::{
         Response, Rewrite,
     },
 };
+use keelhaul_replicated_log::StoppedLog;
 use keelhaul_sim_world::{Delivery, NetworkConditions, World};
 use rand::Rng;
 
@@ -34,6 +35,7 @@ impl Cluster {
     fn new(seed: u64, settings: Settings) -> Self {
         let disks = std::array::from_fn(|_| SimulatedDisk::new());
         let mut cluster = Self { world: World::new(seed), settings, disks, heads: BTreeMap::new() };
+        cluster.disks.iter().for_each(|disk| StoppedLog::bootstrap(Box::new(disk.clone())).unwrap());
         (0..3).for_each(|index| cluster.start(index));
         cluster.ask(Request::Head);
         cluster

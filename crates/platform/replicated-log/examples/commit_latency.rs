@@ -61,6 +61,9 @@ fn open(id: NodeId, plan: &Plan, disk_name: &str) -> Result<Replica, Fatal> {
         ..Topology::default()
     };
     let disk = FileDisk::open(plan.folder.join(format!("{id}-{disk_name}")))?;
+    if disk_name == "first" {
+        keelhaul_replicated_log::StoppedLog::bootstrap(keelhaul_disk::Disk::share(&disk))?;
+    }
     Replica::open(id, &topology, Settings::default(), Box::new(disk))
 }
 

@@ -4,7 +4,8 @@
 //! gives it what it leaves open: files (`log`), a `wire` format, and `election` timers. It also takes away one of
 //! Raft's assumptions, that a disk remembers. A replica cannot tell an old disk from a good one, so after every
 //! start it goes through `recovery`: it takes no part in Raft until its peers have shown it all that it may have
-//! forgotten. `journal/restarting-without-trusting-the-disk.md` has the argument.
+//! forgotten. `journal/restarting-without-trusting-the-disk.md` has the argument. A log begins, or goes on without
+//! a replica that it should have waited for, only on the word of an [`operator`].
 //!
 //! Start reading at `replica`. It passes Raft's output through `persistence`, which syncs before anything is promised,
 //! and `slow_leader` replaces a leader that answers, but late.
@@ -12,6 +13,7 @@
 mod election;
 mod log;
 mod member;
+pub mod operator;
 mod persistence;
 mod proposals;
 mod raft_storage;

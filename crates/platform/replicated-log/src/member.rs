@@ -33,6 +33,8 @@ pub struct Member {
     pub id: NodeId,
     /// The other members.
     pub peers: Vec<Peer>,
+    /// Those that an operator has said it need not wait for, until it has joined.
+    pub absent: Vec<Peer>,
     pub raft: Raft<RaftStorage>,
     pub timers: Timers,
 }
@@ -62,6 +64,7 @@ impl Member {
         Ok(Self {
             id,
             peers: voters.into_iter().filter(|&peer| peer != config.id).collect(),
+            absent: Vec::new(),
             raft: Raft::new(&config, storage, &no_logger).map_err(Fatal::other)?,
             timers: Timers::new(settings),
         })
@@ -79,6 +82,11 @@ impl Member {
     /// How many members, this one included, make a quorum.
     pub fn quorum(&self) -> usize {
         self.peers.len().div_ceil(2) + 1
+    }
+
+    /// The peers that must all answer before anything is taken to exist nowhere.
+    pub fn awaited(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| !self.absent.contains(peer))
     }
 
     /// The last entry that is known to be committed and can be read from this replica's log.

@@ -64,7 +64,9 @@ impl Repair {
             self.ask_at = now;
         }
         let Some(hole) = wanted else { return Ok(LogEnd::Kept) };
-        if self.lacking.len() == member.peers.len() && hole.index > member.raft.raft_log.committed {
+        if member.awaited().all(|peer| self.lacking.contains(peer))
+            && hole.index > member.raft.raft_log.committed
+        {
             truncate_at(member, hole)?;
             return Ok(LogEnd::Truncated);
         }

@@ -25,7 +25,7 @@ impl StoppedLog {
         Log::open(disk, &Settings::default()).map(Self)
     }
 
-    /// Begins a log on an empty disk, as if the entries up to `pruned` had been pruned.
+    /// Begins a log on an empty disk, as if the entries up to `pruned` had been pruned. The disk counts as whole.
     pub fn create(disk: Box<dyn Disk>, pruned: LogIndex) -> io::Result<Self> {
         let Self(mut log) = Self::open(disk)?;
         assert_eq!(log.last(), Position::default(), "the disk is empty");
@@ -33,13 +33,24 @@ impl StoppedLog {
             log.restart_after(Position { term: FIRST_TERM, index: pruned.0 })?;
         }
         log.save_hard_state(FIRST_TERM, raft::INVALID_ID)?;
+        log.mark_whole()?;
         Ok(Self(log))
+    }
+
+    /// Has a disk count as whole, whatever it holds, as an order to begin does to a running replica.
+    pub fn bootstrap(disk: Box<dyn Disk>) -> io::Result<()> {
+        Self::open(disk)?.0.mark_whole()
     }
 
     /// The term and the index of its last entry. Of two logs, the one for which these are greater holds every
     /// committed entry that the other does.
     pub fn last(&self) -> (u64, LogIndex) {
         (self.0.last().term, LogIndex(self.0.last().index))
+    }
+
+    /// Whether the disk has taken part in its log. One that has not may hold a part of it, but shows nothing by its end.
+    pub fn is_whole(&self) -> bool {
+        self.0.is_whole()
     }
 
     /// The last entry that is gone.

@@ -56,10 +56,21 @@ pub struct RecoveryRequest {
     pub round: u64,
 }
 
+/// How far a replica is from taking part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// Its disk has never taken part, whatever it has copied so far.
+    Empty,
+    /// Its disk has, but not since this start.
+    Whole,
+    Joined,
+}
+
 /// What a replica has on its disk.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LogState {
     pub incarnation: Incarnation,
+    pub stage: Stage,
     pub term: u64,
     pub last: Position,
     /// From a leader: an entry that it made after the asker's incarnation began, and has committed.

@@ -146,7 +146,13 @@ fn play_tick(tick: u32, rate: u32, log: &mut Log, archive: &mut Archive, outside
     );
     if sealing {
         let (batch, partitions) = (archive.status().stored.batch, vec![[0; 32]; 256]);
-        let roots = ShardRoots { batch, shard: Shard::WHOLE, partitions, catalog: [0; 32] };
+        let roots = ShardRoots {
+            batch,
+            log_hash: Default::default(),
+            shard: Shard::WHOLE,
+            partitions,
+            catalog: [0; 32],
+        };
         outside.broadcast(archive, Role::Executor, 0, ArchiveMessage::Roots(roots));
     }
     for index in (0..EXECUTORS).filter(|&index| u32::from(index) % TICKS_PER_DELTA == tick % TICKS_PER_DELTA)

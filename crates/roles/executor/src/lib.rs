@@ -17,6 +17,7 @@ use std::{collections::VecDeque, time::Duration};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Shard, Time, Topology,
     archive::{ArchiveMessage, Position},
+    log::LogMessage,
     speculation::{ExecutorStatus, SpeculationMessage},
     timing,
     timing::Periodic,
@@ -115,7 +116,7 @@ impl Executor {
         }
     }
 
-    fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) {
+    fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) -> Result<(), Fatal> {
         if from.role == Role::Archive {
             self.root_publisher.hear(from, io.now());
         }
@@ -128,7 +129,9 @@ impl Executor {
                 self.catch_up.hear(holding.stored, io.now())
             }
             ArchiveMessage::Deltas { shard, after, deltas } => {
-                self.shard_follower.on_deltas(from, shard, after, &deltas, io.now());
+                self.shard_follower
+                    .on_deltas(from, shard, after, &deltas, io.now())
+                    .map_err(|fork| fork.met_in(from))?;
             }
             ArchiveMessage::GetRoots(batch) => {
                 let are_archives_stuck = self.root_publisher.resend(from, batch, io);
@@ -145,6 +148,7 @@ impl Executor {
             }
             _ => {}
         }
+        Ok(())
     }
 
     fn review_catch_up(&mut self, now: Time) {
@@ -202,7 +206,11 @@ impl Node for Executor {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Speculation(message) => self.on_speculation(from, message, io),
-            Message::Archive(message) => self.on_archive(from, message, io),
+            Message::Log(LogMessage::AskWitness) => {
+                let held = self.shard_follower.loaded().map(|held| held.head()).unwrap_or_default();
+                io.send(from, LogMessage::Witness { held, store_end: None }.into());
+            }
+            Message::Archive(message) => self.on_archive(from, message, io)?,
             _ => {}
         }
         // A job's view of the state is laid over one shard's catalog, and means nothing over another's. Every

@@ -5,6 +5,7 @@ use std::time::Duration;
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
     archive::{ArchiveMessage, CheckpointPage, Delta},
+    chain::Fork,
     log::LogIndex,
 };
 
@@ -85,19 +86,32 @@ impl ShardFollower {
         }
     }
 
-    pub fn on_deltas(&mut self, from: NodeId, shard: Shard, after: LogIndex, deltas: &[Delta], now: Time) {
+    pub fn on_deltas(
+        &mut self,
+        from: NodeId,
+        shard: Shard,
+        after: LogIndex,
+        deltas: &[Delta],
+        now: Time,
+    ) -> Result<(), Fork> {
         if self.loaded().is_none_or(|held| (held.shard(), held.head().index) != (shard, after)) {
-            return;
+            return Ok(());
         }
         if deltas.is_empty() {
             self.archives.choose(from);
-            return self.reload(shard);
+            self.reload(shard);
+            return Ok(());
         }
-        deltas.iter().for_each(|delta| self.shard.push(delta, now));
+        for delta in deltas {
+            let head = self.shard.head();
+            head.hash.ensure_same(delta.previous, head.index)?;
+            self.shard.push(delta, now);
+        }
         let bytes: usize = deltas.iter().map(|delta| delta.writes.bytes().len()).sum();
         self.ask_at = if bytes > BEHIND_BYTES { now } else { now + DELTA_PERIOD };
         self.asked = false;
         self.fed_at = now;
+        Ok(())
     }
 
     /// Asks this archive next.

@@ -170,7 +170,7 @@ fn chunks_that_the_shard_already_reflects_go_last() {
     let (mut executor, mut io) = (executor(), TestIo::default());
     load(&mut executor, Shard::WHOLE, Packed::default(), &mut io);
     let end = Position { index: LogIndex(1), seq: Seq(100), ..Position::default() };
-    let deltas = vec![Delta { end, writes: Packed::default() }];
+    let deltas = vec![Delta { previous: Default::default(), end, writes: Packed::default() }];
     let deltas = ArchiveMessage::Deltas { shard: Shard::WHOLE, after: LogIndex(0), deltas };
     executor.receive(ARCHIVE, deltas.into(), &mut io).unwrap();
     for first in [50, 300, 200] {
@@ -180,6 +180,21 @@ fn chunks_that_the_shard_already_reflects_go_last() {
         executor.advance(&mut io).unwrap();
     }
     assert_eq!(io.chunks_done, [200, 300, 50].map(Seq));
+}
+
+#[test]
+fn a_delta_that_follows_another_history_stops_it() {
+    let (mut executor, mut io) = (executor(), TestIo::default());
+    load(&mut executor, Shard::WHOLE, Packed::default(), &mut io);
+    let end = Position { index: LogIndex(1), ..Position::default() };
+    let deltas = vec![Delta {
+        previous: keelhaul_protocol::chain::ChainHash([1; 32]),
+        end,
+        writes: Packed::default(),
+    }];
+    let deltas = ArchiveMessage::Deltas { shard: Shard::WHOLE, after: LogIndex(0), deltas };
+    let failure = executor.receive(ARCHIVE, deltas.into(), &mut io).unwrap_err();
+    assert!(failure.to_string().contains("archive-0 is of another history"));
 }
 
 /// An executor that began at batch 9 hears the `live` archives twice a second, and each of the `stuck` ones asks it

@@ -46,8 +46,8 @@ pub(crate) struct VersionedShard {
     shard: Shard,
     base: State,
     commitment: Commitment,
-    /// The last batch whose seal the base has reached.
-    batch: BatchNumber,
+    /// The last seal of a batch that the base has reached.
+    seal: Position,
     phase: Phase,
     head: Position,
     queue: VecDeque<Version>,
@@ -76,7 +76,7 @@ impl VersionedShard {
             shard,
             base: State::genesis(shard),
             commitment: Commitment::new(shard),
-            batch: position.batch,
+            seal: position,
             phase: Phase::Hashing { since: Time::ZERO },
             head: position,
             queue: VecDeque::new(),
@@ -172,7 +172,13 @@ impl VersionedShard {
         self.commitment.update(&self.base, budget).then(|| {
             self.phase = Phase::Hashed;
             let (partitions, catalog) = (self.commitment.partition_roots(), self.commitment.catalog_root());
-            ShardRoots { batch: self.batch, shard: self.shard, partitions, catalog }
+            ShardRoots {
+                batch: self.seal.batch,
+                log_hash: self.seal.hash,
+                shard: self.shard,
+                partitions,
+                catalog,
+            }
         })
     }
 
@@ -193,8 +199,8 @@ impl VersionedShard {
         if self.front < mark.slot {
             return;
         }
-        if mark.position.batch > self.batch {
-            (self.batch, self.phase) = (mark.position.batch, Phase::Hashing { since: mark.fold_at });
+        if mark.position.batch > self.seal.batch {
+            (self.seal, self.phase) = (mark.position, Phase::Hashing { since: mark.fold_at });
         }
         self.marks.pop_front();
     }
@@ -211,7 +217,8 @@ impl VersionedShard {
 
     /// A balance's path as of the last seal, while the base still stands there.
     pub fn prove(&self, account: AccountId, asset: AssetId) -> Option<(BatchNumber, PartitionPath)> {
-        (self.phase == Phase::Hashed).then(|| (self.batch, self.commitment.prove(&self.base, account, asset)))
+        (self.phase == Phase::Hashed)
+            .then(|| (self.seal.batch, self.commitment.prove(&self.base, account, asset)))
     }
 }
 
@@ -230,7 +237,7 @@ mod tests {
     fn delta(seq: u64, batch: u64, amount: u64) -> Delta {
         let write = Write::Balance { account: KEY.0, asset: KEY.1, amount: Amount(amount) };
         let end = Position { seq: Seq(seq), batch: BatchNumber(batch), ..Position::default() };
-        Delta { end, writes: [write].iter().collect() }
+        Delta { previous: Default::default(), end, writes: [write].iter().collect() }
     }
 
     fn shard_after(deltas: &[Delta]) -> VersionedShard {

@@ -140,12 +140,13 @@ impl Sequencers {
 
     /// Why there is no way to a leader, in words for a broker or an operator.
     pub fn explain_outage(&self, now: Time) -> String {
-        let mut answers =
+        let answers =
             self.links.iter().filter_map(|link| Some((link.sequencer, link.status(now, FAILOVER_MAX / 2)?)));
         if answers.clone().next().is_none() {
             return "this gateway gets no answer from any sequencer".into();
         }
-        match answers.find_map(|(sequencer, status)| Some((sequencer, status.outage.as_ref()?))) {
+        let outages = answers.filter_map(|(sequencer, status)| Some((sequencer, status.outage.as_ref()?)));
+        match outages.min_by_key(|(_, outage)| !outage.kind.is_lasting()) {
             Some((sequencer, outage)) => {
                 format!("this gateway reaches no majority of the sequencers: {sequencer} {outage}")
             }

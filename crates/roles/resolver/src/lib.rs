@@ -281,6 +281,18 @@ fn read_cells<'a>(state: &'a State, keys: &'a [Key]) -> impl Iterator<Item = (Ke
 impl Node for Resolver {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
+            Message::Log(LogMessage::AskWitness) => {
+                io.send(
+                    from,
+                    LogMessage::Witness { held: self.pipeline.registry.position(), store_end: None }.into(),
+                );
+            }
+            Message::Log(LogMessage::NotInLog { have, last }) if have <= self.received() => {
+                return Err(Fatal::other(format!(
+                    "this node holds entry {}, but the sequencers' log went on from entry {}, so one of them is of another history. Stop the venue, and run `keelhaul recover`",
+                    have.0, last.0
+                )));
+            }
             Message::Log(message) => self.on_log(from, message, io.now()),
             Message::Archive(message) => self.on_archive(from, message, io.now())?,
             Message::Speculation(message) => self.on_speculation(from, message, io),

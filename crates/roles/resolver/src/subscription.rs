@@ -232,3 +232,40 @@ fn following(first: LogIndex, entries: Vec<LogEntry>, have: LogIndex) -> Option<
     let numbered = (first.0..).map(LogIndex).zip(entries);
     (first <= have.next()).then(|| numbered.filter(|&(index, _)| index > have).collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEADER: NodeId = NodeId { role: Role::Sequencer, index: 0 };
+
+    fn tentative(term: u64, first: u64, command: Command) -> LogMessage {
+        LogMessage::Tentative {
+            term,
+            first: LogIndex(first),
+            entries: vec![LogEntry { link: None, command }],
+        }
+    }
+
+    fn confirm(term: u64, through: u64) -> LogMessage {
+        LogMessage::Confirm { term, through: LogIndex(through) }
+    }
+
+    /// What a resolver with an empty log takes as committed, when these are all that arrive.
+    fn committed(pushes: impl IntoIterator<Item = LogMessage>) -> Vec<Command> {
+        let mut subscription = Subscription::new(LEADER, &Topology::default());
+        let taken =
+            pushes.into_iter().flat_map(|push| subscription.on_push(LEADER, push, LogIndex(0), Time::ZERO));
+        taken.map(|(_, entry)| entry.command).collect()
+    }
+
+    #[test]
+    fn a_confirmation_commits_only_the_tentative_entries_of_its_own_term() {
+        let (overruled, chosen) = (tentative(1, 1, Command::Seal), tentative(2, 1, Command::Nothing));
+        assert_eq!(committed([overruled.clone(), chosen.clone(), confirm(2, 1)]), [Command::Nothing]);
+        // The new leader's entry is lost on the way, or is overtaken by the old one's.
+        assert_eq!(committed([overruled.clone(), confirm(2, 1)]), []);
+        assert_eq!(committed([chosen, overruled.clone(), confirm(2, 1)]), []);
+        assert_eq!(committed([overruled, tentative(2, 2, Command::Nothing), confirm(2, 2)]), []);
+    }
+}

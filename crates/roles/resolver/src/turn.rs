@@ -190,6 +190,10 @@ impl Resolver {
 
     fn review_readiness(&mut self, now: Time) {
         let received = self.received();
+        // A checkpoint that the log has not reached may be of another history.
+        if self.subscription.committed(now).is_some_and(|head| head < self.block_buffer.after()) {
+            return;
+        }
         let Readiness::CatchingUp(goal) = &mut self.readiness else { return };
         match *goal {
             Some((end, began)) if now < began + CATCH_UP_TIME_MAX && self.pipeline.finished() >= end => {

@@ -82,11 +82,21 @@ pub struct Leadership {
     /// Whether a bundle may follow the last seal. A new leader does not know, so it assumes one does.
     is_unsealed: bool,
     channels: BTreeMap<NodeId, OpenChannel>,
+    /// Subscribers that have an entry which this log had not reached: that entry, and the one appended on hearing so.
+    ahead: BTreeMap<NodeId, (LogIndex, LogIndex)>,
 }
 
 impl Leadership {
     pub fn new(term: u64, chain: ChainEnd, now: Time, batch_period: Duration) -> Self {
-        Self { term, chain, batch_period, seal_at: now, is_unsealed: true, channels: BTreeMap::new() }
+        Self {
+            term,
+            chain,
+            batch_period,
+            seal_at: now,
+            is_unsealed: true,
+            channels: BTreeMap::new(),
+            ahead: BTreeMap::new(),
+        }
     }
 
     pub fn term(&self) -> u64 {
@@ -131,6 +141,17 @@ impl Leadership {
         appended
     }
 
+    /// If a subscriber has more than the log, then either there is a later leader, or it has another history. An entry
+    /// that is appended now can be committed only in the second case.
+    pub fn check_subscriber(&mut self, subscriber: NodeId, have: LogIndex, replica: &mut Replica) {
+        if have >= replica.next_index()
+            && !self.ahead.contains_key(&subscriber)
+            && let Some(probe) = self.chain.append(&Command::Nothing, replica)
+        {
+            self.ahead.insert(subscriber, (have, probe));
+        }
+    }
+
     /// Ends the batch, if its period is over. A seal that finds the queue full is tried in the next turn.
     pub fn seal(&mut self, replica: &mut Replica, now: Time) {
         if now >= self.seal_at && (!self.is_unsealed || self.chain.append(&Command::Seal, replica).is_some())
@@ -144,5 +165,8 @@ impl Leadership {
     /// index still names the bundle that was put there.
     pub fn acknowledge(&mut self, committed: LogIndex, io: &mut dyn Io) {
         self.channels.values_mut().for_each(|open| open.acknowledge(committed, io));
+        for (subscriber, (have, probe)) in self.ahead.extract_if(.., |_, (_, probe)| *probe <= committed) {
+            io.send(subscriber, LogMessage::NotInLog { have, last: LogIndex(probe.0 - 1) }.into());
+        }
     }
 }

@@ -2,12 +2,14 @@
 //!
 //! The leader appends what is proposed, seals a batch every period, and tells a gateway when its bundles are
 //! committed. Nobody depends on a link to the leader, though. Every sequencer relays proposals to the leader and its
-//! answers back, says who leads, pushes the log to its subscribers, and prunes what the archives have released.
+//! answers back, says who leads, pushes the log to its subscribers, and prunes what the archives have released. Before
+//! the log starts cold, `witnesses` holds it to all that was made from it.
 
 mod clocks;
 mod leadership;
 pub mod payload;
 mod subscribers;
+mod witnesses;
 
 use std::collections::BTreeMap;
 
@@ -20,13 +22,17 @@ use keelhaul_protocol::{
     timing::LogLimiter,
     timing::{CatchUp, Periodic, SEQUENCER_STATUS_PERIOD},
 };
-use keelhaul_replicated_log::Replica;
 pub use keelhaul_replicated_log::Settings;
+use keelhaul_replicated_log::{
+    Replica,
+    operator::{Order, Survey},
+};
 
 use crate::{
     clocks::Clocks,
     leadership::{ChainEnd, Leadership},
     subscribers::Subscribers,
+    witnesses::Witnesses,
 };
 
 /// One of the nodes that keep the log.
@@ -40,6 +46,7 @@ pub struct Sequencer {
     /// Present while this node leads.
     leadership: Option<Leadership>,
     clocks: Clocks,
+    witnesses: Witnesses,
     subscribers: Subscribers,
     /// Whether its own log holds what its leader has committed.
     catch_up: CatchUp<LogIndex>,
@@ -63,10 +70,12 @@ impl Sequencer {
         halt_keys: impl Into<HaltKeys>,
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
+        let mut replica = Replica::open(id, topology, settings, disk)?;
         Ok(Self {
             id,
             topology: topology.clone(),
-            replica: Replica::open(id, topology, settings, disk)?,
+            witnesses: Witnesses::new(&mut replica),
+            replica,
             chain_key: ChainKey::of(venue),
             halt_keys: halt_keys.into(),
             forged_halts: LogLimiter::default(),
@@ -81,6 +90,11 @@ impl Sequencer {
             bundles_ignored: 0,
             bundles_relayed: 0,
         })
+    }
+
+    /// Carries out an operator's order, if there is one, and says how this sequencer stands.
+    pub fn answer_operator(&mut self, order: Option<Order>) -> Result<Survey, Fatal> {
+        self.replica.answer_operator(order)
     }
 
     fn on_log_message(&mut self, from: NodeId, message: LogMessage, io: &mut dyn Io) -> Result<(), Fatal> {
@@ -104,8 +118,12 @@ impl Sequencer {
             LogMessage::Ping(sent) => io.send(from, LogMessage::Pong(sent, self.status()).into()),
             LogMessage::Subscribe { have, limit, rewind } if self.topology.nodes.contains(&from) => {
                 self.subscribers.subscribe(from, have, limit, rewind, io.now());
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.check_subscriber(from, have, &mut self.replica);
+                }
             }
             LogMessage::Clock(reading) => self.clocks.hear(from, reading),
+            LogMessage::Witness { held, store_end } => self.witnesses.hear(from, held, store_end),
             LogMessage::Release(through) => self.release(from, through)?,
             _ => {}
         }
@@ -224,6 +242,7 @@ impl Node for Sequencer {
         }
         // What this burst brought goes out first, so that it does not wait for the next entries' fsync.
         self.publish(io)?;
+        self.witnesses.review(&mut self.replica, &self.topology, io)?;
         let committed = self.replica.committed();
         let due = self.replica.advance(io)?;
         if let Some(head) = self.replica.head() {

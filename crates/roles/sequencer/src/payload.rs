@@ -48,7 +48,7 @@ pub fn decode(payload: &[u8]) -> Result<LogEntry, Fatal> {
 pub(crate) fn hash_through(replica: &mut Replica, index: LogIndex) -> Result<Option<ChainHash>, Fatal> {
     Ok(match replica.last_proposed(index)? {
         Some((LogIndex(0), _)) => Some(ChainHash::default()),
-        Some((_, payload)) => decode(&payload)?.link.map(|link| link.hash),
+        Some((_, payload)) => postcard::from_bytes(&payload).ok().map(|link: Link| link.hash),
         None => None,
     })
 }

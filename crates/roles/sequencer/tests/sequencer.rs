@@ -5,10 +5,13 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
     Message, NodeId, Role, Topology,
+    archive::Position,
+    chain::{ChainHash, ChainKey},
     keys::{HaltKey, HaltOrder},
-    log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal},
+    log::{Bundle, Channel, Command, Committed, LogEntry, LogIndex, LogMessage, Proposal},
     settlement::BatchNumber,
 };
+use keelhaul_replicated_log::StoppedLog;
 use keelhaul_sequencer::{Sequencer, Settings};
 use keelhaul_sim_world::{Delivery, World};
 
@@ -21,6 +24,7 @@ const BATCH_PERIOD_MS: u64 = 100;
 struct Scene {
     world: World,
     topology: Topology,
+    disks: [SimulatedDisk; 3],
     /// What sequencers have said to other roles, and who said it.
     heard: Rc<RefCell<Vec<(NodeId, LogMessage)>>>,
 }
@@ -36,13 +40,8 @@ impl Scene {
             ..Topology::default()
         };
         let (mut world, heard) = (World::new(0), Rc::<RefCell<Vec<_>>>::default());
-        for id in three(Role::Sequencer) {
-            let disk = Box::new(SimulatedDisk::new());
-            world.start(
-                id,
-                Sequencer::new(id, &topology, Settings::default(), "venue", HALT_KEY, disk).unwrap(),
-            );
-        }
+        let disks: [_; 3] = std::array::from_fn(|_| SimulatedDisk::new());
+        disks.iter().for_each(|disk| StoppedLog::bootstrap(Box::new(disk.clone())).unwrap());
         let record = heard.clone();
         world.set_filter(move |from, _, message| {
             if let (Role::Sequencer, Message::Log(message)) = (from.role, message) {
@@ -50,7 +49,20 @@ impl Scene {
             }
             Delivery::Pass
         });
-        Self { world, topology, heard }
+        let mut scene = Self { world, topology, disks, heard };
+        scene.start_cold(Position::default());
+        scene
+    }
+
+    /// Starts all sequencers anew. They hear that the resolver has come so far, and that the archives have nothing.
+    fn start_cold(&mut self, held: Position) {
+        for (id, disk) in self.topology.of(Role::Sequencer).zip(self.disks.clone().map(Box::new)) {
+            let sequencer = Sequencer::new(id, &self.topology, Settings::default(), "venue", HALT_KEY, disk);
+            self.world.start(id, sequencer.unwrap());
+        }
+        self.tell(RESOLVER, &LogMessage::Witness { held, store_end: None });
+        let nothing = LogMessage::Witness { held: Position::default(), store_end: Some(Position::default()) };
+        (0..3).for_each(|index| drop(self.tell(NodeId { role: Role::Archive, index }, &nothing)));
     }
 
     /// Tells every sequencer something, and returns all that they say in the time that follows.
@@ -112,12 +124,16 @@ fn acknowledgements(heard: Vec<(NodeId, LogMessage)>) -> Vec<(NodeId, Committed)
 }
 
 /// What was pushed, tentatively or not.
-fn entries(heard: Vec<(NodeId, LogMessage)>) -> Vec<Command> {
+fn linked_entries(heard: Vec<(NodeId, LogMessage)>) -> Vec<LogEntry> {
     let pushed = |(_, said)| match said {
         LogMessage::Entries { entries, .. } | LogMessage::Tentative { entries, .. } => entries,
         _ => Vec::new(),
     };
-    heard.into_iter().flat_map(pushed).map(|entry| entry.command).collect()
+    heard.into_iter().flat_map(pushed).collect()
+}
+
+fn entries(heard: Vec<(NodeId, LogMessage)>) -> Vec<Command> {
+    linked_entries(heard).into_iter().map(|entry| entry.command).collect()
 }
 
 /// The same, in a word for each entry.
@@ -152,6 +168,51 @@ fn confirmed_bundles_outlive_their_leader_and_each_busy_period_ends_in_one_seal(
     assert!(0 < times[0] && times[0] < times[1], "the leader stamped {times:?}");
     assert_eq!(log, ["Seal", "0", "Seal", "1", "Seal"]);
     assert_eq!(commands(scene.wait(3 * BATCH_PERIOD_MS)), [""; 0], "an idle log grew");
+}
+
+#[test]
+fn the_chain_runs_on_through_pruning_and_a_change_of_leader() {
+    let mut scene = Scene::new();
+    let first = scene.leader().unwrap();
+    assert!(scene.commit(0));
+    scene.wait(2 * BATCH_PERIOD_MS);
+    let mut log = linked_entries(scene.subscribe(first, 0, u64::MAX, true));
+    (0..3).for_each(|index| {
+        drop(scene.tell(NodeId { role: Role::Archive, index }, &LogMessage::Release(LogIndex(99))))
+    });
+    assert!(scene.world.report(first).unwrap().metric("log_pruned_index") > 0);
+    scene.world.kill(first);
+    let second = scene.leader().unwrap();
+    assert!(scene.commit(1));
+    log.extend(linked_entries(scene.subscribe(second, log.len() as u64, u64::MAX, true)));
+
+    let mut hash = ChainHash::default();
+    for (index, LogEntry { link, command }) in (1..).map(LogIndex).zip(&log) {
+        let Some(link) = *link else { continue };
+        assert_eq!(link, ChainKey::of("venue").link(hash, index, &postcard::to_stdvec(command).unwrap()));
+        hash = link.hash;
+    }
+    assert_eq!(log.iter().filter(|entry| matches!(entry.command, Command::Bundle(_))).count(), 2);
+}
+
+#[test]
+fn a_cold_start_is_refused_by_any_witness_that_has_more_or_has_another_history() {
+    let foreign =
+        |index| Position { index: LogIndex(index), hash: ChainHash([1; 32]), ..Position::default() };
+    for (held, words) in
+        [(foreign(99), "but resolver-0 holds entry 99"), (foreign(2), "another history than resolver-0")]
+    {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        assert!(scene.commit(0));
+        scene.start_cold(held);
+        assert_eq!(scene.leader(), None);
+        let reason =
+            scene.world.report(NodeId { role: Role::Sequencer, index: 0 }).unwrap().not_ready.unwrap();
+        assert!(reason.contains(words) && reason.contains("keelhaul recover"), "{reason}");
+        scene.start_cold(Position::default());
+        assert!(scene.leader().is_some());
+    }
 }
 
 #[test]

@@ -68,6 +68,9 @@ pub struct Config {
     pub halt_key: Option<String>,
     /// For a sequencer, while that key is being replaced: the next or the previous one, which is accepted too.
     pub other_halt_key: Option<String>,
+    /// For a sequencer or a ledger: the BLAKE3 of each token with which `bootstrap` and `resume` may give it orders.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub operator_hashes: Vec<String>,
     /// For a gateway or a resolver: the id of each API key that the cluster started with, and its broker. For a
     /// ledger: the BLAKE3 of the venue's token.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -135,6 +138,7 @@ impl Config {
         check_topology(&self.topology())?;
         self.identity()?;
         self.keys()?;
+        self.operator_hashes()?;
         self.store_location()?;
         check_settings(self).with_context(|| format!("the {}'s settings", self.name.role))
     }
@@ -239,6 +243,15 @@ impl Config {
             .iter()
             .map(|(hash, &broker)| Ok((from_hex(hash).context("key_hashes")?, KeyGrant::full(broker))))
             .collect()
+    }
+
+    pub(crate) fn operator_hashes(&self) -> anyhow::Result<Vec<Hash>> {
+        self.operator_hashes.iter().map(|hash| from_hex(hash).context("operator_hashes")).collect()
+    }
+
+    /// Where its HTTP port is reached from another machine.
+    pub(crate) fn http_address(&self) -> (&str, u16) {
+        (split(&self.nodes[&self.name]).expect("addresses were checked").0, self.http_port)
     }
 
     /// The halt key, and the other one that is accepted.

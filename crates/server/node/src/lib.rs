@@ -8,8 +8,10 @@ mod config;
 mod files;
 mod local;
 mod plan;
+mod probe;
 mod process;
 mod recovery;
+mod starting;
 
 pub use config::{Certificates, Config, PublicCertificate, SiteMembers};
 pub use keelhaul_runtime::{Cut, Faults};
@@ -17,3 +19,4 @@ pub use local::{LocalCluster, Options, hold_lock, interrupt_flag, reap};
 pub use plan::{Plan, RotationStep, Tuning, init, rotate};
 pub use process::{LogFormat, run, start_logging};
 pub use recovery::recover;
+pub use starting::{bootstrap, resume};

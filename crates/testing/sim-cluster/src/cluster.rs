@@ -21,6 +21,7 @@ use keelhaul_protocol::{
     keys::{HaltKey, KeyGrant, KeyProof, Keyring},
     ledger::{Author, Request, Response},
 };
+use keelhaul_replicated_log::StoppedLog;
 use keelhaul_resolver::Resolver;
 use keelhaul_sequencer::Sequencer;
 use keelhaul_sim_world::World;
@@ -73,9 +74,17 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    /// A cluster of which no node runs yet.
+    /// A cluster of which no node runs yet, and whose logs have been bootstrapped.
     pub fn new(world: World, scenario: Scenario) -> Self {
-        let (drives, connections, disturbed, peaks, failures) = Default::default();
+        let (connections, disturbed, peaks, failures) = Default::default();
+        let bootstrapped = |id| {
+            let drive = FaultyDisk::default();
+            StoppedLog::bootstrap(Box::new(drive.clone())).expect("the disk does not fail yet");
+            (id, drive)
+        };
+        let replicas =
+            [Role::Sequencer, Role::Ledger].into_iter().flat_map(|role| scenario.topology.of(role));
+        let drives = replicas.map(bootstrapped).collect();
         Self {
             world,
             store: MemoryStore::default(),

@@ -34,6 +34,8 @@ use std::{
 use keelhaul_history_checker::{Incident, Violation};
 use keelhaul_protocol::{NodeId, Report};
 
+pub use self::run::Mistake;
+
 /// The source of every choice.
 type SeededRng = rand_chacha::ChaCha8Rng;
 

@@ -128,6 +128,12 @@ impl Nemesis {
         &self.withheld
     }
 
+    /// Stops these nodes now, and keeps them down until [`Self::release`].
+    pub fn keep_down(&mut self, nodes: &[NodeId], cluster: &mut Cluster) {
+        nodes.iter().for_each(|&id| cluster.kill(id));
+        self.withheld.extend(nodes);
+    }
+
     pub fn release(&mut self) {
         self.withheld.clear();
         self.is_stale = true;

@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, thread};
 
 use keelhaul_history_checker::FaultKind;
-use keelhaul_sim_cluster::{Coverage, count, simulate, simulate_all};
+use keelhaul_sim_cluster::{Coverage, Mistake, count, simulate, simulate_all};
 
 const SEEDS: u64 = 200;
 
@@ -30,6 +30,7 @@ fn every_promise_holds_through_every_kind_of_fault() {
         .iter()
         .filter(|&&kind| kind != FaultKind::Disaster)
         .for_each(|kind| count(&mut coverage, format_args!("fault: {kind}"), 0));
+    Mistake::ALL.iter().for_each(|mistake| count(&mut coverage, format_args!("mistake: {mistake:?}"), 0));
     coverage.retain(|_, times| *times == 0);
     assert!(coverage.is_empty(), "these never happened: {:?}", coverage.keys());
 }

@@ -1,4 +1,4 @@
-//! What a replica keeps besides entries: its term, its vote, and where its log begins.
+//! What a replica keeps besides entries: its term, its vote, where its log begins, and whether its disk is whole.
 //!
 //! Two files take turns, so a save costs one fsync and a torn one leaves the save before it.
 
@@ -17,6 +17,8 @@ pub struct Metadata {
     pub vote: u64,
     /// The last entry that is gone.
     pub pruned: Position,
+    /// Whether this disk has ever held all that it had to, as it does when its replica joins.
+    pub is_whole: bool,
 }
 
 impl Metadata {
@@ -24,11 +26,12 @@ impl Metadata {
     pub fn load(disk: &mut dyn Disk) -> io::Result<Self> {
         let mut newest = Self::default();
         for name in disk.list()?.iter().filter(|name| FILES.contains(&name.as_str())) {
-            if let Some(([generation, term, vote, pruned_term, index], _)) =
+            if let Some(([generation, term, vote, pruned_term, index, whole], _)) =
                 mirrored::parse(&disk.read(name, 0, usize::MAX)?)
                 && generation > newest.generation
             {
-                newest = Self { generation, term, vote, pruned: Position { term: pruned_term, index } };
+                let pruned = Position { term: pruned_term, index };
+                newest = Self { generation, term, vote, pruned, is_whole: whole != 0 };
             }
         }
         Ok(newest)
@@ -39,7 +42,14 @@ impl Metadata {
         let (name, mut bytes) = (FILES[(self.generation % 2) as usize], Vec::new());
         mirrored::append(
             &mut bytes,
-            &[self.generation, self.term, self.vote, self.pruned.term, self.pruned.index],
+            &[
+                self.generation,
+                self.term,
+                self.vote,
+                self.pruned.term,
+                self.pruned.index,
+                self.is_whole.into(),
+            ],
         );
         disk.write(name, 0, &bytes)?;
         disk.sync(name)

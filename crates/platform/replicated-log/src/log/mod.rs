@@ -125,6 +125,19 @@ impl Log {
         self.metadata.save(&mut self.disk)
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.metadata.is_whole
+    }
+
+    /// Notes that this disk lacks nothing, and so may be a witness after a restart.
+    pub fn mark_whole(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.metadata.is_whole, true) {
+            Ok(())
+        } else {
+            self.metadata.save(&mut self.disk)
+        }
+    }
+
     /// The last entry that is gone.
     pub fn pruned(&self) -> Position {
         self.metadata.pruned

@@ -1,4 +1,4 @@
-//! The zeros that follow the last entry neither hide an entry nor pass for one.
+//! The zeros that follow the last entry neither hide an entry nor pass for one, and writing behind loses nothing.
 
 use keelhaul_disk::SimulatedDisk;
 
@@ -81,4 +81,21 @@ fn entries_beyond_a_lost_header_are_not_taken_for_stray_bytes() {
     log.repair(&entry(2, b'a')).unwrap();
     let mut log = open(&disk);
     (1..=SYNCED).for_each(|index| assert_holds(&mut log, index, b'a'));
+}
+
+#[test]
+fn what_was_written_behind_is_durable_in_every_file_once_it_is_said_to_be() {
+    const LAST: u64 = 12;
+    for seed in 0..20 {
+        let (disk, settings) = (SimulatedDisk::new(), Settings { segment_bytes: 600, ..Settings::default() });
+        let mut log = Log::open(Box::new(disk.clone()), &settings).unwrap();
+        log.write_behind();
+        (1..=LAST).for_each(|index| log.append(&[entry(index, b'a')], 0).unwrap());
+        assert!(log.segment_count() > 2, "one hand-over spans several files");
+        while log.advance_writes().unwrap().is_none_or(|durable| durable.index < LAST) {}
+        disk.lose_power(seed);
+
+        let mut log = open(&disk);
+        (1..=LAST).for_each(|index| assert_holds(&mut log, index, b'a'));
+    }
 }

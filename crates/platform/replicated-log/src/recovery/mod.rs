@@ -15,14 +15,14 @@ use crate::{
     log::Position,
     member::Member,
     persistence::Durable,
-    wire::{Incarnation, LogRange, LogState, Peer, PeerMessage, RecoveryRequest},
+    wire::{Incarnation, LogRange, LogState, Peer, PeerMessage, RecoveryRequest, Stage},
 };
 
 #[derive(Debug, Default)]
 pub struct Recovery {
     target: Target,
-    /// The end of each peer's log, as last heard.
-    log_ends: BTreeMap<Peer, Position>,
+    /// What each peer last said.
+    peers: BTreeMap<Peer, LogState>,
     /// Our log is known to match the source's up to this index.
     copied: u64,
     /// The peer whose log is being copied.
@@ -35,23 +35,28 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Whether the replica may join.
-    pub fn is_complete(&self, _: &Durable, member: &Member) -> bool {
-        // Once joined, it would acknowledge a hole as if it had the entry.
-        let is_whole = member.log().holes().last().is_none_or(|&hole| hole <= member.committed());
-        is_whole && self.has_caught_up(member)
+    /// Whether the replica may join a majority that is at work.
+    pub fn may_join(&self, _: &Durable, member: &Member) -> bool {
+        holds(member, self.target.warm)
     }
 
-    fn has_caught_up(&self, member: &Member) -> bool {
-        let last = member.log().last();
-        member.peers.is_empty() || self.target.is_met_by(last)
+    /// Whether it may join in a cold start, as far as its peers can tell.
+    pub fn may_start_cold(&self, member: &Member) -> bool {
+        let target = if member.peers.is_empty() { Some(Position::default()) } else { self.target.cold };
+        member.log().is_whole() && self.target.warm.is_none() && holds(member, target)
+    }
+
+    /// Whether so many disks are known to be empty that there can be no majority.
+    pub fn lacks_whole_disks(&self, member: &Member) -> bool {
+        let empty_peers = self.peers.values().filter(|state| state.stage == Stage::Empty).count();
+        empty_peers + usize::from(!member.log().is_whole()) + member.quorum() > member.peers.len() + 1
     }
 
     /// Asks for what is missing. Returns the waking time at which to be called again.
     pub fn advance(&mut self, member: &Member, incarnation: Incarnation, io: &mut dyn Io) -> Duration {
         let now = member.now();
         if now >= self.fetch_at
-            && !self.has_caught_up(member)
+            && Some(member.log().last()) < self.target.position()
             && let Some(source) = self.next_source()
         {
             self.source = source;
@@ -68,11 +73,11 @@ impl Recovery {
     }
 
     pub fn on_log_state(&mut self, member: &mut Member, from: Peer, round: u64, state: LogState) {
-        self.log_ends.insert(from, state.last);
+        self.peers.insert(from, state);
         if state.marker.is_some() {
             self.leader = from;
         }
-        if self.target.on_answer(from, round, state, member.peers.len()) {
+        if self.target.on_answer(from, round, state, member) {
             self.request_at = Duration::ZERO;
         }
         adopt_term(member, state.term);
@@ -105,12 +110,19 @@ impl Recovery {
     /// Whom to ask for entries. A source that answers is kept, unless it is the leader, which has commits to attend
     /// to. One that was silent gives way to the next.
     fn next_source(&self) -> Option<Peer> {
-        let target = self.target.position?;
+        let target = self.target.position()?;
         let is_kept = self.has_source_answered && self.source != self.leader;
         let lowest = self.source + Peer::from(!is_kept);
-        let mut sources = self.log_ends.iter().filter(|&(_, &last)| last >= target).map(|(&peer, _)| peer);
+        let mut sources = self.peers.iter().filter(|(_, state)| state.last >= target).map(|(&peer, _)| peer);
         sources.clone().find(|&peer| peer >= lowest).or_else(|| sources.next())
     }
+}
+
+/// Whether a replica's log reaches a target. Once joined, it would acknowledge a hole as if it had the entry.
+fn holds(member: &Member, target: Option<Position>) -> bool {
+    let log = member.log();
+    target.is_some_and(|target| log.last() >= target)
+        && log.holes().last().is_none_or(|&hole| hole <= member.committed())
 }
 
 fn adopt_term(member: &mut Member, term: u64) {

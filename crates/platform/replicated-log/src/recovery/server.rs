@@ -10,7 +10,7 @@ use crate::{
     member::{MESSAGE_BYTES_MAX, Member},
     persistence::Durable,
     proposals::Proposals,
-    wire::{Incarnation, LogRange, LogState, Peer, PeerMessage, RecoveryRequest},
+    wire::{Incarnation, LogRange, LogState, Peer, PeerMessage, RecoveryRequest, Stage},
 };
 
 #[derive(Debug, Default)]
@@ -46,6 +46,7 @@ impl RecoveryServer {
         _: &Durable,
         member: &Member,
         incarnation: Incarnation,
+        stage: Stage,
         io: &mut dyn Io,
     ) -> Result<(), Fatal> {
         let last = member.log().last();
@@ -53,7 +54,7 @@ impl RecoveryServer {
         for (peer, request) in std::mem::take(&mut self.requests) {
             let marker =
                 self.marker(member, peer, request.incarnation).filter(|marker| marker.index <= committed);
-            let state = LogState { incarnation, term: member.raft.term, last, marker };
+            let state = LogState { incarnation, stage, term: member.raft.term, last, marker };
             member.send(peer, &PeerMessage::LogState(request, state), io);
         }
         for (peer, after) in std::mem::take(&mut self.fetches) {

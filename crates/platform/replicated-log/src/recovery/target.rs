@@ -8,12 +8,16 @@
 //! - **A census.** Every peer answered two rounds running, in the same incarnation. Unless a majority of the
 //!   disks has gone back in time, the best of all logs holds every committed entry, and the highest of
 //!   all terms covers every vote.
+//!
+//! A census that finds no majority at work is a *cold start*. An empty disk is no witness to one: it takes a majority of
+//! whole disks, this replica's among them. And since they may all be old, the replica's owner may want to clear it.
 
 use std::collections::BTreeMap;
 
 use crate::{
     log::Position,
-    wire::{Incarnation, LogState, Peer},
+    member::Member,
+    wire::{Incarnation, LogState, Peer, Stage},
 };
 
 #[derive(Debug, Default)]
@@ -22,34 +26,42 @@ pub struct Target {
     answers: BTreeMap<Peer, LogState>,
     /// Who answered the round before this one.
     incarnations: BTreeMap<Peer, Incarnation>,
-    /// How far the log must reach, once there is a proof.
-    pub position: Option<Position>,
+    /// How far the log must reach to join a working majority, once there is a proof.
+    pub warm: Option<Position>,
+    /// How far it must reach for a cold start, by the latest census.
+    pub cold: Option<Position>,
 }
 
 impl Target {
     /// Takes in an answer to a request of this incarnation. Returns whether the next round should start at once.
-    pub fn on_answer(&mut self, from: Peer, round: u64, state: LogState, peer_count: usize) -> bool {
+    pub fn on_answer(&mut self, from: Peer, round: u64, state: LogState, member: &Member) -> bool {
         if let Some(marker) = state.marker {
             self.prove(marker);
         }
         if round == self.round {
             self.answers.insert(from, state);
         }
-        self.answers.len() == peer_count && !self.end_round()
+        member.awaited().all(|peer| self.answers.contains_key(peer)) && !self.end_round(member)
     }
 
-    /// Whether a log that ends here has all that this replica may have forgotten.
-    pub fn is_met_by(&self, last: Position) -> bool {
-        self.position.is_some_and(|target| last >= target)
+    /// Where to copy up to.
+    pub fn position(&self) -> Option<Position> {
+        self.warm.or(self.cold)
     }
 
     /// Returns whether this round completed a census.
-    fn end_round(&mut self) -> bool {
-        let answers = std::mem::take(&mut self.answers);
+    fn end_round(&mut self, member: &Member) -> bool {
+        let mut answers = std::mem::take(&mut self.answers);
+        answers.retain(|peer, _| !member.absent.contains(peer));
         let incarnations = answers.iter().map(|(&peer, state)| (peer, state.incarnation)).collect();
         let is_census = incarnations == self.incarnations;
         if is_census {
-            self.prove(answers.values().map(|state| state.last).max().unwrap_or_default());
+            let best = answers.values().map(|state| state.last).max().unwrap_or_default();
+            let count = |least| answers.values().filter(|state| state.stage >= least).count();
+            if count(Stage::Joined) >= member.quorum() && member.absent.is_empty() {
+                self.prove(best);
+            }
+            self.cold = (count(Stage::Whole) + 1 >= member.quorum()).then_some(best);
         }
         self.incarnations = incarnations;
         self.round += 1;
@@ -58,6 +70,6 @@ impl Target {
 
     /// Each proof is enough by itself, so the nearest target stands.
     fn prove(&mut self, target: Position) {
-        self.position = Some(self.position.map_or(target, |earlier| earlier.min(target)));
+        self.warm = Some(self.warm.map_or(target, |earlier| earlier.min(target)));
     }
 }

@@ -3,6 +3,7 @@
 //! [`Replica::receive`] only changes memory and queues messages. [`Replica::advance`] then writes all that
 //! the burst brought with one fsync, and sends what was waiting for it.
 
+mod standing;
 #[cfg(test)]
 mod tests;
 
@@ -12,10 +13,10 @@ use bytes::Bytes;
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Fatal, Io, NodeId, Report, Time, Topology,
-    log::{LogIndex, Outage, OutageKind},
-    timing::FAILOVER_MAX,
+    log::{LogIndex, Outage},
 };
 
+use self::standing::Review;
 use crate::{
     election::Election,
     log::weight,
@@ -42,6 +43,8 @@ pub struct Replica {
     incarnation: Option<Incarnation>,
     /// Present from every start until this replica has caught up.
     recovery: Option<Recovery>,
+    /// Present if its owner reviews a cold start.
+    review: Option<Review>,
     recovery_server: RecoveryServer,
     election: Election,
     slow_leader: SlowLeaderDetector,
@@ -67,6 +70,7 @@ impl Replica {
         Ok(Self {
             incarnation: None,
             recovery: Some(Recovery::default()),
+            review: None,
             recovery_server: RecoveryServer::default(),
             election: Election::new(&member, topology),
             slow_leader: SlowLeaderDetector::new(&member),
@@ -128,16 +132,17 @@ impl Replica {
     /// Writes, syncs and sends all that is due, and says when to be called again.
     pub fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let incarnation = self.begin_turn(io);
+        let stage = self.stage();
         let member = &mut self.member;
         self.proposals.append_batch(member);
         let durable = self.persistence.persist(member, io)?;
         self.persistence.send_held(&durable, member, incarnation, io);
-        self.recovery_server.answer(&durable, member, incarnation, io)?;
+        self.recovery_server.answer(&durable, member, incarnation, stage, io)?;
         if self.repair.advance(&durable, member, io)? == LogEnd::Truncated {
             self.recovery = Some(Recovery::default());
             self.incarnation = None;
         }
-        let mut due = self.run_timers(&durable, io);
+        let mut due = self.run_timers(&durable, io)?;
         self.log_outage();
         self.member.raft.store().end_turn()?;
         if persistence::has_pending_work(&self.member) {
@@ -204,6 +209,11 @@ impl Replica {
         Ok(Some(Default::default()))
     }
 
+    /// The last entry that it has saved, whether or not that is committed.
+    pub fn last(&self) -> LogIndex {
+        LogIndex(self.member.log().last().index)
+    }
+
     /// The last entry that is gone.
     pub fn pruned(&self) -> LogIndex {
         LogIndex(self.member.log().pruned().index)
@@ -233,19 +243,6 @@ impl Replica {
     /// Whether it has caught up since it started, and takes part.
     pub fn is_ready(&self) -> bool {
         self.recovery.is_none()
-    }
-
-    /// What keeps this replica from helping to commit, if anything does for longer than an election takes.
-    pub fn outage(&self) -> Option<Outage> {
-        let kind = if self.recovery.is_some() {
-            OutageKind::Recovering
-        } else if self.member.now() >= self.had_leader_at + FAILOVER_MAX / 2 {
-            OutageKind::NoLeader
-        } else {
-            return None;
-        };
-        let silent = self.member.peers.iter().filter(|&&peer| !self.has_answered(peer));
-        Some(Outage { kind, waiting_for: silent.map(|&peer| self.member.node_of(peer)).collect() })
     }
 
     /// Its state and metrics.
@@ -295,14 +292,17 @@ impl Replica {
     }
 
     /// Goes on with recovery, or with Raft's timers once that is over. Returns the waking time when they are next due.
-    fn run_timers(&mut self, durable: &Durable, io: &mut dyn Io) -> Duration {
+    fn run_timers(&mut self, durable: &Durable, io: &mut dyn Io) -> Result<Duration, Fatal> {
         let incarnation = self.begin_turn(io);
         if let Some(recovery) = &mut self.recovery {
-            if !recovery.is_complete(durable, &self.member) {
-                return recovery.advance(&self.member, incarnation, io);
+            let is_cleared = self.review.as_ref().is_none_or(|review| review.clears(&self.member));
+            if !(recovery.may_join(durable, &self.member)
+                || is_cleared && recovery.may_start_cold(&self.member))
+            {
+                return Ok(recovery.advance(&self.member, incarnation, io));
             }
-            self.join();
-            return self.member.now();
+            self.join()?;
+            return Ok(self.member.now());
         }
         // A follower that hears its leader, but is not heard, is of no use to it.
         if self.member.is_leader() || self.has_answered(self.member.raft.leader_id) {
@@ -310,41 +310,6 @@ impl Replica {
         }
         let ping_at = self.slow_leader.advance(durable, &self.member, io);
         let is_found_slow = self.slow_leader.is_found_slow(&self.member);
-        self.election.advance(&mut self.member, is_found_slow, io).min(ping_at)
-    }
-
-    fn join(&mut self) {
-        tracing::info!(
-            term = self.term(),
-            last = self.member.log().last().index,
-            "caught up, and voting again"
-        );
-        self.recovery = None;
-        // An earlier incarnation may have voted in this term, so this one counts as having done so.
-        self.member.raft.vote = self.member.raft.id;
-        self.had_leader_at = self.member.now();
-        self.election.campaign_after(&self.member, self.member.timers.timeout());
-    }
-
-    /// Whether a peer has answered within the last few pings.
-    fn has_answered(&self, peer: Peer) -> bool {
-        self.answered_at
-            .get(&peer)
-            .is_some_and(|&at| self.member.now() < at + self.member.timers.timeout() * 5)
-    }
-
-    fn log_outage(&mut self) {
-        // Every start begins with a moment in which no peer has answered yet.
-        if self.member.now() < FAILOVER_MAX {
-            return;
-        }
-        let outage = self.outage();
-        if outage != self.logged_outage {
-            match &outage {
-                Some(outage) => tracing::warn!("this replica {outage}"),
-                None => tracing::info!("this replica takes part again"),
-            }
-            self.logged_outage = outage;
-        }
+        Ok(self.election.advance(&mut self.member, is_found_slow, io).min(ping_at))
     }
 }

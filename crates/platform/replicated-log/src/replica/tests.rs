@@ -8,9 +8,9 @@ use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
 use crate::{
-    Settings,
+    Settings, StoppedLog,
     log::{Entry, Log, Position},
-    wire::{EntryCopy, Incarnation, LogState, PeerMessage, RaftMessage, RecoveryRequest},
+    wire::{EntryCopy, Incarnation, LogState, PeerMessage, RaftMessage, RecoveryRequest, Stage},
 };
 
 const INCARNATION: Incarnation = Incarnation(77);
@@ -44,6 +44,7 @@ struct Script {
 
 impl Script {
     fn new(disk: SimulatedDisk) -> Self {
+        StoppedLog::bootstrap(disk.share()).unwrap();
         let nodes: Vec<_> = (0..3).map(|index| NodeId { role: Role::Sequencer, index }).collect();
         let topology = Topology { nodes, shards: 1, slot: Duration::ZERO, ..Topology::default() };
         let replica =
@@ -74,6 +75,7 @@ impl Script {
         for (peer, incarnation) in (2..).zip(incarnations) {
             let state = LogState {
                 incarnation: Incarnation(incarnation),
+                stage: Stage::Whole,
                 term: 5,
                 last: Position::default(),
                 marker: None,

@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_protocol::{NodeId, Role, Topology, log::LogIndex};
-use keelhaul_replicated_log::{Replica, Settings};
+use keelhaul_replicated_log::{Replica, Settings, StoppedLog};
 use keelhaul_sim_world::World;
 use rand::Rng;
 
@@ -46,6 +46,7 @@ impl Cluster {
         let disks = (0..size).map(|_| SimulatedDisk::new()).collect();
         let mut cluster =
             Self { world: World::new(seed), disks, history: Rc::default(), settings, proposals: 0 };
+        cluster.disks.iter().for_each(|disk| StoppedLog::bootstrap(disk.share()).unwrap());
         cluster.all().for_each(|index| cluster.start(index));
         cluster.settle();
         cluster.load_for(60);

@@ -4,6 +4,7 @@ mod cluster;
 mod damage;
 mod failover;
 mod host;
+mod operator;
 mod restarts;
 mod stalling_disk;
 mod storms;

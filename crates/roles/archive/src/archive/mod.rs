@@ -293,6 +293,11 @@ impl Node for Archive {
             Message::Results(ResultMessage::Progress(progress)) => {
                 Ok(progress.feature_level.ensure_supported()?)
             }
+            Message::Log(LogMessage::AskWitness) => {
+                let (held, store_end) = (self.storage.position(), self.backup.store_end());
+                io.send(from, LogMessage::Witness { held, store_end }.into());
+                Ok(())
+            }
             Message::Archive(message) => self.handle_message(from, message, io),
             Message::Settlement(settlement) => self.on_settlement(settlement),
             Message::Log(LogMessage::Status(SequencerStatus { head, pruned, .. })) => {

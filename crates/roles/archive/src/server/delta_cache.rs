@@ -13,6 +13,7 @@ use keelhaul_clearing::{Packer, Shard};
 use keelhaul_protocol::{
     Time,
     archive::{Delta, Position},
+    chain::ChainHash,
     log::LogIndex,
 };
 
@@ -34,6 +35,7 @@ const CACHE_RANGES_MAX: usize = 1024;
 type Key = (u16, LogIndex);
 
 struct SplitRange {
+    previous: ChainHash,
     end: Position,
     split: Split,
 }
@@ -72,11 +74,11 @@ impl DeltaCache {
             }
             self.remember(key, range);
         }
-        let SplitRange { end, split } = &self.cache[&key];
+        let SplitRange { previous, end, split } = &self.cache[&key];
         let mut writes = Packer::default();
         writes.append(&split.catalog);
         writes.append(&split.shards[usize::from(shard.index)]);
-        Ok(Some(Delta { end: *end, writes: writes.take() }))
+        Ok(Some(Delta { previous: *previous, end: *end, writes: writes.take() }))
     }
 
     fn cut(
@@ -94,7 +96,7 @@ impl DeltaCache {
             }
         }
         let end = changes.last().expect("the entry has a successor").end;
-        Ok(SplitRange { end, split: Split::new(&changes, count) })
+        Ok(SplitRange { previous: changes[0].previous, end, split: Split::new(&changes, count) })
     }
 
     fn remember(&mut self, key: Key, range: SplitRange) {

@@ -10,6 +10,7 @@ use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Hash, NodeId, Time,
     archive::{ArchiveFile, ShardRoots},
+    chain::ChainHash,
     settlement::{BatchNumber, Header},
 };
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,8 @@ pub(crate) struct Batch {
 /// A batch that is sealed, and lacks its parent and its roots, which are zeros.
 struct Draft {
     batch: Batch,
+    /// The hash of the log up to its seal.
+    log_hash: ChainHash,
     sealed_at: Time,
 }
 
@@ -134,8 +137,11 @@ impl Batches {
                 transactions_hash: self.transactions.take(),
                 results_hash: self.outcomes.take(),
             };
-            self.drafts
-                .push_back(Draft { batch: Batch { header, total_bytes: self.total_bytes }, sealed_at: now });
+            self.drafts.push_back(Draft {
+                batch: Batch { header, total_bytes: self.total_bytes },
+                log_hash: entry.end.hash,
+                sealed_at: now,
+            });
             self.count_at = Time::ZERO;
         }
     }
@@ -153,7 +159,8 @@ impl Batches {
         }
         let mut finished = Vec::new();
         while let Some(draft) = self.drafts.front()
-            && let Some(roots) = self.votes.decide(draft.batch.header.number, draft.sealed_at, now)
+            && let Some(roots) =
+                self.votes.decide(draft.batch.header.number, draft.log_hash, draft.sealed_at, now)
         {
             finished.push(self.finish(keelhaul_state::state_root(&roots.partitions, &roots.catalog)));
         }

@@ -286,7 +286,8 @@ impl Storage {
             particulars,
         };
         let sealed = end.batch > before.batch;
-        let (change, bytes_before) = (WritesRecord { end, sealed, writes }, self.tail.segment.block_bytes());
+        let (change, bytes_before) =
+            (WritesRecord { end, previous: link.previous, sealed, writes }, self.tail.segment.block_bytes());
         self.tail.push(&entry, &change);
         self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
         self.remember(change);

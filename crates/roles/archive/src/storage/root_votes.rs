@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_clearing::PARTITIONS;
 use keelhaul_protocol::{
-    Hash, NodeId, Role, Shard, Time, Topology, archive::ShardRoots, settlement::BatchNumber,
+    Hash, NodeId, Role, Shard, Time, Topology, archive::ShardRoots, chain::ChainHash, settlement::BatchNumber,
 };
 
 /// How long after its seal a batch waits for second votes. A proof waits as long, once, when an executor dies.
@@ -66,8 +66,15 @@ impl RootVotes {
         contradicted
     }
 
-    /// The roots that a batch is to be finished with, if the votes suffice.
-    pub fn decide(&mut self, batch: BatchNumber, sealed_at: Time, now: Time) -> Option<ShardRoots> {
+    /// The roots that a batch is to be finished with, if the votes suffice. Those of another history do not count.
+    pub fn decide(
+        &mut self,
+        batch: BatchNumber,
+        log_hash: ChainHash,
+        sealed_at: Time,
+        now: Time,
+    ) -> Option<ShardRoots> {
+        self.votes.get_mut(&batch)?.retain(|_, roots| roots.log_hash == log_hash);
         let (has_waited, mut sole_voters) = (now >= sealed_at + SECOND_VOTE_TIMEOUT, BTreeMap::new());
         let roots = self.count(batch, |part, voter| {
             sole_voters.insert(part, voter);
@@ -103,7 +110,8 @@ impl RootVotes {
             Tally::None | Tally::Disputed => None,
         };
         let partitions = (0..PARTITIONS).map(&mut winner).collect::<Option<_>>()?;
-        Some(ShardRoots { batch, shard: Shard::WHOLE, partitions, catalog: winner(CATALOG)? })
+        let log_hash = self.votes.get(&batch)?.values().next()?.log_hash;
+        Some(ShardRoots { batch, log_hash, shard: Shard::WHOLE, partitions, catalog: winner(CATALOG)? })
     }
 
     fn tally(&self, batch: BatchNumber, part: u16) -> Tally {

@@ -84,6 +84,8 @@ impl HistoryRecord {
 pub(crate) struct WritesRecord {
     /// The log's position after it.
     pub end: Position,
+    /// The log's hash before it.
+    pub previous: ChainHash,
     /// Whether it is the seal of a batch.
     pub sealed: bool,
     pub writes: Packed<Write>,

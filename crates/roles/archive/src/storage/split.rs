@@ -181,7 +181,10 @@ mod tests {
         let credit =
             |first, count| Write::Credit { first: AccountId(first), count, asset, amount: Amount(9) };
         let writes = [balance(1), balance(2), credit(10, 10), balance(3), balance(4)].iter().collect();
-        let split = Split::new(&[WritesRecord { end: Default::default(), sealed: false, writes }], 2);
+        let split = Split::new(
+            &[WritesRecord { end: Default::default(), previous: Default::default(), sealed: false, writes }],
+            2,
+        );
         let shards: Vec<Vec<_>> = split.shards.iter().map(|writes| writes.iter().collect()).collect();
         assert_eq!(shards, [vec![credit(10, 6)], vec![balance(2), credit(16, 4), balance(4)]]);
     }

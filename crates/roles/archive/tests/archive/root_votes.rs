@@ -6,6 +6,7 @@ use keelhaul_archive::Settings;
 use keelhaul_protocol::{
     Role,
     archive::{ArchiveMessage, ShardRoots},
+    chain::ChainHash,
 };
 
 use crate::rig::{ARCHIVES, Rig, SHARDS, archive, node};
@@ -51,6 +52,14 @@ fn a_false_root_is_outvoted_though_it_comes_first() {
     vote(&mut rig, HONEST, &next);
     assert_all_headers_are_true(&mut rig);
     assert!(rig.metric(0, "roots_contradicted_total") > 0);
+}
+
+#[test]
+fn roots_of_another_history_do_not_count_however_many_give_them() {
+    let (mut rig, next) = half_played();
+    let foreign = ShardRoots { log_hash: ChainHash([1; 32]), ..forged(next) };
+    [LIAR, HONEST].into_iter().for_each(|executor| vote(&mut rig, executor, &foreign));
+    assert_all_headers_are_true(&mut rig);
 }
 
 #[test]

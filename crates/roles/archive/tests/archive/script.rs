@@ -79,7 +79,13 @@ impl Script {
             if let Admitted::Sealed(batch) = admitted {
                 commitment.update(&state, usize::MAX);
                 let (partitions, catalog) = (commitment.partition_roots(), commitment.catalog_root());
-                script.seal(ShardRoots { batch, shard: Shard::WHOLE, partitions, catalog });
+                script.seal(ShardRoots {
+                    batch,
+                    log_hash: link.hash,
+                    shard: Shard::WHOLE,
+                    partitions,
+                    catalog,
+                });
             }
             script.positions.push(registry.position());
             script.blocks.push(Block {

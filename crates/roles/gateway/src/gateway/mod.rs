@@ -280,11 +280,11 @@ impl<Ticket> Node for Gateway<Ticket> {
 
     fn report(&self) -> Report {
         let objection = self.cluster.fork_guard.objection();
+        let cause = self.cluster.known_outage().or(objection);
         let mut report = Report::healthy()
-            .not_ready_if(objection.is_some(), objection.unwrap_or_default())
             .not_ready_if(
-                !self.is_ready,
-                self.cluster.known_outage().unwrap_or("it cannot reach a leader and a resolver"),
+                objection.is_some() || !self.is_ready,
+                cause.unwrap_or("it cannot reach a leader and a resolver"),
             )
             .not_ready_if(!self.can_read, "no resolver answers its reads")
             .counter("transactions_confirmed_total", "Transactions answered with a result.", self.confirmed)

@@ -5,6 +5,7 @@ mod decoys;
 mod early_dispatch;
 mod failover;
 mod feature_levels;
+mod forks;
 mod health;
 mod lying_executor;
 mod reruns;

@@ -13,6 +13,7 @@ use keelhaul_protocol::{
     log::{Bundle, Channel, LogIndex, LogMessage, Proposal, Request},
     results::ResultMessage,
 };
+use keelhaul_replicated_log::StoppedLog;
 use keelhaul_resolver::{Reads, Resolver, Settings, Workers};
 use keelhaul_sequencer::Sequencer;
 use keelhaul_sim_world::World;
@@ -149,10 +150,16 @@ impl Rig {
     pub fn start(&mut self, id: NodeId) {
         let (topology, disk) = (&self.topology, Box::new(SimulatedDisk::new()));
         match id.role {
-            Role::Sequencer => self.world.start(
-                id,
-                Sequencer::new(id, topology, Default::default(), "venue", HaltKey([0; 32]), disk).unwrap(),
-            ),
+            Role::Sequencer => {
+                if self.world.now().is_zero() {
+                    StoppedLog::bootstrap(disk.clone()).unwrap();
+                }
+                self.world.start(
+                    id,
+                    Sequencer::new(id, topology, Default::default(), "venue", HaltKey([0; 32]), disk)
+                        .unwrap(),
+                );
+            }
             Role::Archive => {
                 self.world.start(
                     id,

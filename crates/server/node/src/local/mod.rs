@@ -5,7 +5,6 @@
 
 mod options;
 mod ports;
-mod probe;
 mod reaper;
 
 use std::{
@@ -26,6 +25,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::{NodeId, Role, Topology};
+use keelhaul_replicated_log::operator::Refusal;
 use keelhaul_runtime::Faults;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -34,6 +34,7 @@ use crate::{
     config::is_loopback,
     files::{POLL_PERIOD, lock_folder},
     plan::{Endpoint, free_name},
+    probe, starting,
 };
 pub use options::Options;
 use ports::Ports;
@@ -84,6 +85,7 @@ impl LocalCluster {
         for id in cluster.nodes() {
             cluster.spawn(id)?;
         }
+        cluster.start_logs()?;
         let (gateways, others): (Vec<_>, _) =
             cluster.nodes().into_iter().partition(|id| id.role == Role::Gateway);
         cluster.wait_until_ready(&gateways)?;
@@ -282,24 +284,58 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Bootstraps the cluster if it is new, and waits until its logs have started. It fails at once if they never will.
+    fn start_logs(&mut self) -> anyhow::Result<()> {
+        let (deadline, mut is_bootstrapped) = (Instant::now() + READY_TIMEOUT, false);
+        while self.plan.awaits_bootstrap() {
+            match starting::bootstrap_orders(&self.plan) {
+                Ok(orders) => {
+                    starting::give(&self.plan, &orders)?;
+                    is_bootstrapped = true;
+                }
+                Err(Refusal::NotYet(_)) if Instant::now() < deadline => {
+                    self.pause_a_moment("it was bootstrapped")?;
+                    continue;
+                }
+                Err(Refusal::NotYet(reason)) => bail!("cannot bootstrap: {reason}"),
+                // An earlier `up` got further than it could note.
+                Err(Refusal::Never(_)) => {}
+            }
+            self.plan.mark_begun()?;
+        }
+        while !is_bootstrapped && let Err(refusal) = starting::have_started(&self.plan) {
+            match refusal {
+                Refusal::NotYet(_) if Instant::now() < deadline => self.pause_a_moment("it had started")?,
+                Refusal::NotYet(reason) | Refusal::Never(reason) => bail!(reason),
+            }
+        }
+        Ok(())
+    }
+
     /// Returns a node that was still not ready when the time was up.
     fn wait_for(&mut self, nodes: &[NodeId], time_max: Duration) -> anyhow::Result<Option<NodeId>> {
         let deadline = Instant::now() + time_max;
         for &id in nodes {
             while !self.is_ready(id) {
-                ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted before {id} was ready");
-                if let Some((id, status)) = self.ended().pop() {
-                    let log = fs::read_to_string(self.log_path(id)).unwrap_or_default();
-                    let last_line = log.lines().last().unwrap_or_default().trim_start_matches("keelhaul: ");
-                    bail!("{id} ended with {status}: {last_line} (see {})", self.log_path(id).display());
-                }
+                self.pause_a_moment(&format!("{id} was ready"))?;
                 if Instant::now() > deadline {
                     return Ok(Some(id));
                 }
-                thread::sleep(POLL_PERIOD);
             }
         }
         Ok(None)
+    }
+
+    /// Sleeps between two looks at a condition. It fails if a signal has come, or a node has ended by itself.
+    fn pause_a_moment(&mut self, awaited: &str) -> anyhow::Result<()> {
+        ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted before {awaited}");
+        if let Some((id, status)) = self.ended().pop() {
+            let log = fs::read_to_string(self.log_path(id)).unwrap_or_default();
+            let last_line = log.lines().last().unwrap_or_default().trim_start_matches("keelhaul: ");
+            bail!("{id} ended with {status}: {last_line} (see {})", self.log_path(id).display());
+        }
+        thread::sleep(POLL_PERIOD);
+        Ok(())
     }
 }
 

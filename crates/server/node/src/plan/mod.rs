@@ -39,6 +39,8 @@ pub use tuning::Tuning;
 
 /// The plans of 0.2 named no format.
 const FORMAT: u32 = 3;
+/// This file lies beside a plan from its making until its venue is bootstrapped. Only then does `up` bootstrap.
+const NEW_MARK: &str = "new";
 /// The venue and this many brokers start with a key. More can be added while the cluster runs.
 const BROKERS_WITH_KEYS: u16 = 200;
 
@@ -151,6 +153,18 @@ impl Plan {
         self.is_store_beside
     }
 
+    /// Whether the venue has yet to be bootstrapped.
+    pub(crate) fn awaits_bootstrap(&self) -> bool {
+        self.dir.join(NEW_MARK).exists()
+    }
+
+    pub(crate) fn mark_begun(&self) -> io::Result<()> {
+        if self.awaits_bootstrap() {
+            fs::remove_file(self.dir.join(NEW_MARK))?;
+        }
+        fs::File::open(&self.dir)?.sync_all()
+    }
+
     /// Every node, and where it runs.
     pub(crate) fn endpoints(&self) -> BTreeMap<NodeId, Endpoint> {
         self.members.iter().map(|(&id, member)| (id, member.place.clone())).collect()
@@ -213,6 +227,9 @@ impl Plan {
     /// Writes the plan and every node's file, or nothing if any of them would be wrong.
     pub(crate) fn write(&self) -> anyhow::Result<()> {
         let configs = self.checked_configs()?;
+        if !self.dir.join("plan.json").exists() {
+            write_private(&self.dir.join(NEW_MARK), "This venue has not been bootstrapped yet.\n")?;
+        }
         write_private(&self.dir.join("plan.json"), &serde_json::to_string_pretty(self)?)?;
         // The secrets cannot be made again, so their file's name must be durable too.
         fs::File::open(&self.dir)?.sync_all()?;
@@ -258,6 +275,11 @@ impl Plan {
                 .other_secrets()
                 .filter(|_| id.role == Role::Sequencer)
                 .map(Secrets::halt_key),
+            operator_hashes: self
+                .accepted_secrets()
+                .filter(|_| matches!(id.role, Role::Sequencer | Role::Ledger))
+                .map(|secrets| blake3::hash(secrets.operator_token(id).as_bytes()).to_string())
+                .collect(),
             key_hashes: self.key_hashes(id.role),
         }
     }
@@ -284,6 +306,11 @@ impl Plan {
     /// Says what to move, if the loss of some one site would stop the venue.
     pub fn check_sites(&self) -> anyhow::Result<()> {
         sites::check_survives_any_loss(&self.checked_configs()?[0].topology(), &self.sites)
+    }
+
+    /// What the operator shows to give this replica an order.
+    pub(crate) fn operator_token(&self, id: NodeId) -> String {
+        self.secrets.operator_token(id)
     }
 
     /// Where a node's configuration is written.

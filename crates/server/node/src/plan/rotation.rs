@@ -7,6 +7,7 @@ use std::{mem, path::Path};
 
 use anyhow::{Context, ensure};
 use keelhaul_manifest::Manifest;
+use keelhaul_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -35,6 +36,12 @@ impl Secrets {
     /// It comes from the authority's key, which no node holds, and so is replaced whenever that is.
     pub fn halt_key(&self) -> String {
         hex::encode(blake3::derive_key("keelhaul halt key", self.authority.key.as_bytes()))
+    }
+
+    /// Likewise. Each node has its own, so that what one is shown is of no use against another.
+    pub fn operator_token(&self, id: NodeId) -> String {
+        let key = blake3::derive_key("keelhaul operator token", self.authority.key.as_bytes());
+        blake3::keyed_hash(&key, id.to_string().as_bytes()).to_string()
     }
 }
 

@@ -28,6 +28,7 @@ pub(super) struct ConfigWatcher {
     initial: Config,
     identity: watch::Sender<Identity>,
     key_hashes: watch::Sender<Vec<Hash>>,
+    operator_hashes: watch::Sender<Vec<Hash>>,
     halt_keys: Option<HaltKeys>,
 }
 
@@ -49,6 +50,7 @@ impl ConfigWatcher {
             path: path.to_owned(),
             identity: watch::Sender::new(config.identity_on_own_machine()?),
             key_hashes: watch::Sender::new(config.keys()?.into_keys().collect()),
+            operator_hashes: watch::Sender::new(config.operator_hashes()?),
             initial: config,
         })
     }
@@ -60,6 +62,11 @@ impl ConfigWatcher {
     /// For a ledger: the hashes of the tokens that the venue may show.
     pub fn token_hashes(&self) -> watch::Receiver<Vec<Hash>> {
         self.key_hashes.subscribe()
+    }
+
+    /// For a sequencer or a ledger: the hashes of the tokens that the operator may show.
+    pub fn operator_hashes(&self) -> watch::Receiver<Vec<Hash>> {
+        self.operator_hashes.subscribe()
     }
 
     /// For a sequencer or the referee.
@@ -106,6 +113,7 @@ impl ConfigWatcher {
         let public_certificate = public_certificate_versions(&new);
         // These come before the line in the log, which tells the operator that the next step is safe.
         self.key_hashes.send_replace(new.keys()?.into_keys().collect());
+        self.operator_hashes.send_replace(new.operator_hashes()?);
         if let Some(halt_keys) = &self.halt_keys {
             let (key, other) = new.halt_keys()?;
             halt_keys.replace(key, other);
@@ -141,6 +149,7 @@ fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
         other_secret: written.other_secret.clone(),
         halt_key: written.halt_key.clone(),
         other_halt_key: written.other_halt_key.clone(),
+        operator_hashes: written.operator_hashes.clone(),
         ..applied.clone()
     };
     // Its clients and peers could not follow a node that began or stopped speaking TLS.

@@ -7,6 +7,7 @@ mod data_dir;
 mod kernel;
 mod logging;
 mod monitor;
+mod operator_api;
 mod roles;
 
 use std::{
@@ -29,6 +30,7 @@ use crate::{Config, files::retry_until_released};
 use config_watcher::ConfigWatcher;
 pub(crate) use data_dir::DataDir;
 pub use logging::{LogFormat, start_logging};
+pub(crate) use operator_api::PATH as OPERATOR_PATH;
 
 /// Rules run on the role's thread, to their full depth of frames. Untouched pages cost nothing.
 const ROLE_STACK_BYTES: usize = 256 << 20;
@@ -98,9 +100,10 @@ impl Process {
     fn host_with_lease<N: Node + 'static>(
         &self,
         open: impl FnOnce() -> Result<N, Fatal> + Send + 'static,
+        api: impl FnOnce(Handle<Leaseholder<N>>) -> Router,
     ) -> anyhow::Result<()> {
         let (id, topology, store) = (self.config.name, self.config.topology(), self.config.open_store()?);
-        self.host(move || Ok(Leaseholder::new(open()?, id, &topology, store)), |_| Router::new())
+        self.host(move || Ok(Leaseholder::new(open()?, id, &topology, store)), api)
     }
 }
 

@@ -13,7 +13,7 @@ use keelhaul_resolver::Resolver;
 use keelhaul_runtime::Handle;
 use keelhaul_sequencer::Sequencer;
 
-use super::Process;
+use super::{Leaseholder, Process, operator_api};
 
 pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let Process { config, data, .. } = process;
@@ -29,7 +29,17 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let (settings, disk) = (config.settings()?, data.disk()?);
             let halt_keys = process.watcher.halt_keys()?;
             let venue = config.venue.clone();
-            process.host_with_lease(move || Sequencer::new(id, &topology, settings, &venue, halt_keys, disk))
+            let api = |handle| {
+                operator_api::routes(
+                    handle,
+                    process.watcher.operator_hashes(),
+                    |host: &mut Leaseholder<Sequencer>, order| host.node().answer_operator(order),
+                )
+            };
+            process.host_with_lease(
+                move || Sequencer::new(id, &topology, settings, &venue, halt_keys, disk),
+                api,
+            )
         }
         Role::Resolver => {
             let settings: keelhaul_resolver::Settings = config.settings()?;
@@ -41,11 +51,18 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         Role::Archive => {
             let (settings, disk) = (config.settings()?, data.disk()?);
             let destination = Destination { store: config.open_store()?, sizes: Default::default() };
-            process.host_with_lease(move || Archive::new(id, &topology, settings, disk, destination))
+            process.host_with_lease(move || Archive::new(id, &topology, settings, disk, destination), no_api)
         }
         Role::Ledger => {
             let (settings, disk, venue) = (config.settings()?, data.disk()?, process.watcher.token_hashes());
-            let api = |handle| keelhaul_base_ledger::http::router(handle, venue);
+            let api = |handle: Handle<_>| {
+                operator_api::routes(
+                    handle.clone(),
+                    process.watcher.operator_hashes(),
+                    Ledger::answer_operator,
+                )
+                .fallback_service(keelhaul_base_ledger::http::router(handle, venue))
+            };
             process.host(move || Ledger::new(id, &topology, settings, disk), api)
         }
         Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),

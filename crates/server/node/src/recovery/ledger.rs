@@ -17,6 +17,7 @@ use keelhaul_protocol::{
     ledger::{Author, Height, Reply, Request, Response},
     settlement::{BatchNumber, Header},
 };
+use keelhaul_replicated_log::StoppedLog;
 
 /// The stopped replicas run on a clock of their own, in steps of this.
 const STEP: Duration = Duration::from_millis(1);
@@ -85,7 +86,10 @@ impl StoppedLedger {
         let topology =
             Topology { slot: 2 * STEP * STEPS_PER_ATTEMPT * ATTEMPTS_MAX * 1_000, ..topology.clone() };
         let open = |(id, disk)| {
-            Ok((id, Ledger::new(id, &topology, Default::default(), Box::new(OverlayDisk::new(disk)))?))
+            // However few folders survive, the best log among them is all that can be known.
+            let view = OverlayDisk::new(disk);
+            StoppedLog::bootstrap(view.share())?;
+            Ok((id, Ledger::new(id, &topology, Default::default(), Box::new(view))?))
         };
         let replicas = disks.into_iter().map(open).collect::<Result<_, Fatal>>()?;
         Ok(Self { replicas, network: Network::default() })

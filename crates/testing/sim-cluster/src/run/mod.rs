@@ -1,8 +1,10 @@
 //! One seed, from the start of the cluster to the check of its record.
 //!
 //! First comes one fault alone, through which service must go on. Then comes a storm of overlapping ones,
-//! in which only the truth is owed. Then all is healed, and must come back by itself.
+//! in which only the truth is owed. Then all is healed, and must come back by itself. In a third of the seeds an
+//! operator then makes one of the [`mistakes`].
 
+mod mistakes;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +22,7 @@ use keelhaul_protocol::{
 use keelhaul_sim_world::World;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 
+pub use self::mistakes::Mistake;
 use crate::{
     Coverage, Failure, Outcome, SeededRng,
     clients::{Clients, Expectation},
@@ -104,6 +107,11 @@ impl Run {
             self.run_degraded()?;
         }
         self.heal()?;
+        if self.rng.random_ratio(1, 3) {
+            let mistake = pick(&mut self.rng, &Mistake::ALL);
+            self.make_mistake(mistake)?;
+            self.heal()?;
+        }
         self.check()
     }
 

@@ -1,0 +1,22 @@
+//! `keelhaul resume`.
+
+use std::path::PathBuf;
+
+/// Lets a majority of the sequencers go on, after they stopped, without those that cannot return
+///
+/// Start all that can return, and the archives. It compares their logs with the archives and the store, and fails if
+/// anything shows a later or another history. It does the same for the ledgers, if they have stopped too.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that `init` or `up` wrote
+    #[arg(long, default_value = ".keelhaul")]
+    dir: PathBuf,
+    /// Have them go on; without this it only says what it found
+    #[arg(long)]
+    confirm: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    say!("{}", keelhaul_node::resume(&args.dir, args.confirm)?);
+    Ok(())
+}

@@ -1,0 +1,130 @@
+//! The two decisions that replicas cannot make for themselves: to begin from nothing, and to go on without some.
+//!
+//! An operator's command takes a [`Survey`] of each replica that answers, decides here what to tell them, and hands each
+//! its [`Order`]. An order names the incarnation that was surveyed, so it does nothing to a replica that has restarted.
+
+use std::collections::BTreeMap;
+
+use keelhaul_protocol::{
+    NodeId,
+    log::{LogIndex, Outage, OutageKind},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::wire::{Incarnation, Stage};
+
+/// What a running replica tells an operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    pub(crate) incarnation: Option<Incarnation>,
+    pub(crate) stage: Stage,
+    /// The term and the index of its last entry.
+    pub last: (u64, LogIndex),
+    /// Why it cannot help to commit, if it cannot.
+    pub outage: Option<Outage>,
+    /// Whether it holds anything that to begin from nothing would contradict.
+    pub holds_history: bool,
+    /// What its owner has against a cold start from this log.
+    pub objection: Option<Outage>,
+}
+
+impl Survey {
+    /// Whether its disk is one that has taken part in the log.
+    pub fn is_whole(&self) -> bool {
+        self.stage >= Stage::Whole
+    }
+
+    fn order(&self, decision: Decision) -> Order {
+        Order { incarnation: self.incarnation, decision }
+    }
+}
+
+/// An operator's word to one incarnation of one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    pub(crate) incarnation: Option<Incarnation>,
+    pub(crate) decision: Decision,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Decision {
+    /// The log is new, so an empty disk lacks nothing.
+    Begin,
+    /// A census need not wait for these.
+    GoOnWithout(Vec<NodeId>),
+}
+
+/// Every replica of one log, with its survey if it answered.
+pub type Surveys = BTreeMap<NodeId, Option<Survey>>;
+
+/// Why no order may be given.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// Something has yet to answer, and it may be worth asking again.
+    NotYet(String),
+    /// What has answered rules it out.
+    Never(String),
+}
+
+/// The orders that let a log begin from nothing.
+pub fn bootstrap(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
+    if let Some((id, _)) = answers(surveys).find(|(_, survey)| survey.holds_history) {
+        return Err(Refusal::Never(format!("{id} holds history, so this venue has begun already")));
+    }
+    // Evidence from any replica is shown before another's silence.
+    let objections = answers(surveys).filter_map(|(id, survey)| objection(id, survey));
+    if let Some(refusal) = objections.max_by_key(|refusal| matches!(refusal, Refusal::Never(_))) {
+        return Err(refusal);
+    }
+    match silent(surveys).first() {
+        Some(id) => Err(Refusal::NotYet(format!("{id} does not answer"))),
+        None => Ok(answers(surveys).map(|(id, survey)| (id, survey.order(Decision::Begin))).collect()),
+    }
+}
+
+/// The orders that let the replicas which answer go on without the others. There are none if the log is at work.
+pub fn resume(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
+    if has_started(surveys).is_ok() {
+        return Ok(Vec::new());
+    }
+    let whole_count = answers(surveys).filter(|(_, survey)| survey.is_whole()).count();
+    // The others copy the best log before they join, so it alone must hold what the witnesses do.
+    let best = answers(surveys).max_by_key(|(_, survey)| survey.last);
+    let Some((id, best)) = best.filter(|_| 2 * whole_count > surveys.len()) else {
+        return Err(Refusal::NotYet(format!(
+            "{whole_count} of {} run on a whole disk, which is no majority: start more of them, or else run `keelhaul recover`",
+            surveys.len()
+        )));
+    };
+    objection(id, best).map_or(Ok(()), Err)?;
+    let decision = Decision::GoOnWithout(silent(surveys));
+    Ok(answers(surveys).map(|(id, survey)| (id, survey.order(decision.clone()))).collect())
+}
+
+/// Whether the log is at work. It never will be if most replicas say that only an operator can help.
+pub fn has_started(surveys: &Surveys) -> Result<(), Refusal> {
+    let outages: Option<Vec<_>> = answers(surveys).map(|(id, it)| Some((id, it.outage.as_ref()?))).collect();
+    let Some(mut outages) = outages else { return Ok(()) };
+    outages.retain(|(_, outage)| outage.kind.is_lasting());
+    Err(match outages.first() {
+        Some((id, outage)) if 2 * outages.len() > surveys.len() => Refusal::Never(format!("{id} {outage}")),
+        _ => Refusal::NotYet(match answers(surveys).find_map(|(id, it)| Some((id, it.outage.as_ref()?))) {
+            Some((id, outage)) => format!("{id} {outage}"),
+            None => "no replica answers".into(),
+        }),
+    })
+}
+
+fn answers(surveys: &Surveys) -> impl Iterator<Item = (NodeId, &Survey)> {
+    surveys.iter().filter_map(|(&id, survey)| Some((id, survey.as_ref()?)))
+}
+
+fn silent(surveys: &Surveys) -> Vec<NodeId> {
+    surveys.iter().filter(|(_, survey)| survey.is_none()).map(|(&id, _)| id).collect()
+}
+
+fn objection(id: NodeId, survey: &Survey) -> Option<Refusal> {
+    let outage = survey.objection.as_ref()?;
+    let refusal = if outage.kind == OutageKind::Unwitnessed { Refusal::NotYet } else { Refusal::Never };
+    Some(refusal(format!("{id} {outage}")))
+}

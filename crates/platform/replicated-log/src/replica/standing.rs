@@ -1,0 +1,130 @@
+//! Whether a replica takes part, what it says when it does not, and what its owner and an operator may say to that.
+
+use keelhaul_protocol::{
+    Fatal,
+    log::{Outage, OutageKind},
+    timing::FAILOVER_MAX,
+};
+
+use super::Replica;
+use crate::{
+    log::Position,
+    member::{Member, peer_of},
+    operator::{Decision, Order, Survey},
+    wire::{Peer, Stage},
+};
+
+/// What an owner has against a cold start from the log that ended here.
+pub struct Review {
+    last: Position,
+    objection: Option<Outage>,
+}
+
+impl Review {
+    pub fn clears(&self, member: &Member) -> bool {
+        self.objection.is_none() && self.last == member.log().last()
+    }
+}
+
+impl Replica {
+    /// Holds a cold start back for this reason, or with `None` lets one go ahead from the log as it is now. That has no
+    /// bearing on joining a majority that is at work.
+    pub fn object_to_cold_start(&mut self, objection: Option<Outage>) {
+        self.review = Some(Review { last: self.member.log().last(), objection });
+    }
+
+    /// The owner's objection. If the log has changed since, the owner has yet to look at it.
+    fn objection(&self) -> Option<Outage> {
+        let review = self.review.as_ref()?;
+        let is_current = review.last == self.member.log().last();
+        if is_current { review.objection.clone() } else { Some(OutageKind::Unwitnessed.into()) }
+    }
+
+    /// Carries out an operator's order, if it is meant for this incarnation, and says how the replica stands.
+    pub fn answer_operator(&mut self, order: Option<Order>) -> Result<Survey, Fatal> {
+        let order =
+            order.filter(|order| order.incarnation.is_some() && order.incarnation == self.incarnation);
+        if let Some(Order { decision, .. }) = order.filter(|_| self.recovery.is_some()) {
+            tracing::warn!(?decision, "an operator has given an order");
+            match decision {
+                Decision::Begin => self.member.log_mut().mark_whole()?,
+                Decision::GoOnWithout(absent) => {
+                    self.member.absent = absent.into_iter().map(peer_of).collect()
+                }
+            }
+        }
+        let last = (self.member.log().last().term, self.last());
+        Ok(Survey {
+            incarnation: self.incarnation,
+            stage: self.stage(),
+            last,
+            outage: self
+                .outage()
+                .or_else(|| self.leader().is_none().then(|| self.lack(OutageKind::NoLeader))),
+            holds_history: last.1.0 > 0,
+            objection: self.objection(),
+        })
+    }
+
+    /// What keeps this replica from helping to commit, if anything does for longer than an election takes.
+    pub fn outage(&self) -> Option<Outage> {
+        match &self.recovery {
+            Some(recovery) if recovery.lacks_whole_disks(&self.member) => Some(OutageKind::EmptyDisks.into()),
+            Some(recovery)
+                if recovery.may_start_cold(&self.member)
+                    && let Some(objection) = self.objection() =>
+            {
+                Some(objection)
+            }
+            Some(_) => Some(self.lack(OutageKind::Recovering)),
+            None => (self.member.now() >= self.had_leader_at + FAILOVER_MAX / 2)
+                .then(|| self.lack(OutageKind::NoLeader)),
+        }
+    }
+
+    fn lack(&self, kind: OutageKind) -> Outage {
+        let silent = self.member.peers.iter().filter(|&&peer| !self.has_answered(peer));
+        Outage { kind, waiting_for: silent.map(|&peer| self.member.node_of(peer)).collect() }
+    }
+
+    pub(super) fn stage(&self) -> Stage {
+        match (&self.recovery, self.member.log().is_whole()) {
+            (None, _) => Stage::Joined,
+            (Some(_), true) => Stage::Whole,
+            (Some(_), false) => Stage::Empty,
+        }
+    }
+
+    pub(super) fn join(&mut self) -> Result<(), Fatal> {
+        tracing::info!(term = self.term(), last = self.last().0, "caught up, and voting again");
+        self.recovery = None;
+        self.member.absent.clear();
+        // An earlier incarnation may have voted in this term, so this one counts as having done so.
+        self.member.raft.vote = self.member.raft.id;
+        self.had_leader_at = self.member.now();
+        self.election.campaign_after(&self.member, self.member.timers.timeout());
+        self.member.log_mut().mark_whole()
+    }
+
+    /// Whether a peer has answered within the last few pings.
+    pub(super) fn has_answered(&self, peer: Peer) -> bool {
+        self.answered_at
+            .get(&peer)
+            .is_some_and(|&at| self.member.now() < at + self.member.timers.timeout() * 5)
+    }
+
+    pub(super) fn log_outage(&mut self) {
+        // Every start begins with a moment in which no peer has answered yet.
+        if self.member.now() < FAILOVER_MAX {
+            return;
+        }
+        let outage = self.outage();
+        if outage != self.logged_outage {
+            match &outage {
+                Some(outage) => tracing::warn!("this replica {outage}"),
+                None => tracing::info!("this replica takes part again"),
+            }
+            self.logged_outage = outage;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! An empty disk is no witness, and only an operator's order lets a log begin, or go on without a replica.
+
+use keelhaul_disk::Disk;
+use keelhaul_protocol::{NodeId, log::OutageKind};
+use keelhaul_replicated_log::operator::{self, Order, Refusal, Survey, Surveys};
+
+use crate::{
+    cluster::{Cluster, node},
+    host::Host,
+};
+
+impl Cluster {
+    fn tell(&mut self, id: NodeId, order: Option<Order>) -> Option<Survey> {
+        self.world.call(id, |host: &mut Host, _| host.replica.answer_operator(order).unwrap())
+    }
+
+    fn survey(&mut self) -> Surveys {
+        self.all().map(node).map(|id| (id, self.tell(id, None))).collect()
+    }
+
+    fn give(&mut self, orders: Vec<(NodeId, Order)>) {
+        orders.into_iter().for_each(|(id, order)| drop(self.tell(id, Some(order))));
+    }
+
+    fn restart_empty(&mut self, index: usize) {
+        self.disks[index].wipe();
+        self.start(index);
+    }
+
+    #[track_caller]
+    fn assert_stands_still(&mut self) {
+        let elections = self.elections();
+        assert!(self.load_for(1000) >= 1000 && self.elections() == elections, "it went on");
+    }
+
+    /// A cluster whose replicas have only ever had empty disks.
+    fn blank(size: usize) -> Self {
+        let mut cluster = Self::new(size, 0);
+        cluster.all().for_each(|index| cluster.restart_empty(index));
+        cluster.history.take();
+        cluster
+    }
+}
+
+#[test]
+fn empty_disks_begin_only_when_all_have_been_surveyed_and_only_once() {
+    for size in [1, 3, 5] {
+        let mut cluster = Cluster::blank(size);
+        cluster.assert_stands_still();
+        cluster.world.kill(node(0));
+        assert!(matches!(operator::bootstrap(&cluster.survey()), Err(Refusal::NotYet(_))));
+        cluster.start(0);
+        cluster.assert_stands_still();
+        let orders = operator::bootstrap(&cluster.survey()).unwrap();
+        cluster.give(orders);
+        cluster.settle();
+        assert!(matches!(operator::bootstrap(&cluster.survey()), Err(Refusal::Never(_))));
+    }
+}
+
+#[test]
+fn an_order_does_nothing_to_a_later_incarnation() {
+    let mut cluster = Cluster::blank(3);
+    cluster.assert_stands_still();
+    let orders = operator::bootstrap(&cluster.survey()).unwrap();
+    cluster.all().for_each(|index| cluster.restart_empty(index));
+    cluster.assert_stands_still();
+    cluster.give(orders);
+    cluster.assert_stands_still();
+}
+
+#[test]
+fn a_majority_of_empty_disks_does_not_follow_one_that_lagged_whether_or_not_that_restarts() {
+    for (size, restarts) in [(3, false), (3, true), (5, false), (5, true)] {
+        let mut cluster = Cluster::new(size, 0);
+        let majority = &cluster.ranks::<3>()[..=size / 2];
+        cluster.isolate(majority);
+        cluster.load_for(50);
+        majority.iter().for_each(|&index| cluster.restart_empty(index));
+        cluster.world.heal();
+        // A second round finds the empty disks with whatever they have copied in the first.
+        for _ in 0..2 {
+            cluster
+                .all()
+                .filter(|index| restarts || majority.contains(index))
+                .for_each(|index| cluster.start(index));
+            cluster.assert_stands_still();
+        }
+        let surveys = cluster.survey();
+        let outage = surveys[&node(majority[0])].clone().unwrap().outage.unwrap();
+        assert_eq!(outage.kind, OutageKind::EmptyDisks);
+        assert!(operator::bootstrap(&surveys).is_err() && operator::resume(&surveys).is_err());
+    }
+}
+
+#[test]
+fn a_disk_that_has_not_finished_catching_up_is_still_no_witness() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.load_for(3000);
+    let [leader, follower, filling] = cluster.ranks();
+    cluster.restart_empty(filling);
+    cluster.until("it has copied something", |cluster| cluster.metric(filling, "log_last_index") > 0);
+    assert!(!cluster.is_ready(filling));
+    cluster.world.kill(node(leader));
+    [follower, filling].into_iter().for_each(|index| cluster.start(index));
+    cluster.assert_stands_still();
+    assert!(operator::resume(&cluster.survey()).is_err());
+}
+
+#[test]
+fn a_majority_of_whole_disks_resumes_even_with_a_torn_entry_and_takes_the_others_back() {
+    let mut cluster = Cluster::new(3, 0);
+    assert_eq!(operator::resume(&cluster.survey()), Ok(Vec::new()));
+    let [torn, _, gone] = cluster.ranks();
+    cluster.isolate(&[torn]);
+    cluster.load_for(20);
+    cluster.all().for_each(|index| cluster.world.kill(node(index)));
+    let mut disk = cluster.disks[torn].clone();
+    let last_file = disk.list().unwrap().pop().unwrap();
+    disk.truncate(&last_file, disk.filled_bytes(&last_file) - 1).unwrap();
+    cluster.world.heal();
+    cluster.all().filter(|&index| index != gone).for_each(|index| cluster.start(index));
+    cluster.assert_stands_still();
+    assert_eq!(cluster.metric(torn, "log_damaged_entries"), 1);
+
+    let orders = operator::resume(&cluster.survey()).unwrap();
+    cluster.give(orders);
+    cluster.settle();
+    cluster.restart_empty(gone);
+    cluster.settle();
+}

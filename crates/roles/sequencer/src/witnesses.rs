@@ -1,0 +1,105 @@
+//! Checking a cold start against all that was made from the log.
+//!
+//! If most of the sequencers' disks are put back to an older copy, their logs agree with each other, and would give out
+//! numbers a second time. But such a change takes a restart of the majority. So at a cold start each sequencer asks the
+//! *witnesses* how far they have come: the archives, which also say where the store ends, the resolvers and the
+//! executors. It joins only if its log holds all that they do. Until then nothing is appended, so no fork is ever made.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_protocol::{
+    Fatal, Io, NodeId, Role, Time, Topology,
+    archive::Position,
+    log::{LogMessage, Outage, OutageKind, Witness},
+    timing::Periodic,
+};
+use keelhaul_replicated_log::Replica;
+
+use crate::payload;
+
+const ROLES: [Role; 3] = [Role::Archive, Role::Resolver, Role::Executor];
+const ASK_PERIOD: Duration = Duration::from_millis(50);
+/// Once enough archives have answered, the other witnesses have this long. A link that is up takes far less.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct Witnesses {
+    /// The furthest that each has shown. It stands even if the witness then stops, or loses its disk.
+    shown: BTreeMap<Witness, Position>,
+    /// The archives that have read the store.
+    store_readers: Vec<NodeId>,
+    /// When those became half of all archives.
+    had_enough_at: Option<Time>,
+    timer: Periodic,
+}
+
+impl Witnesses {
+    /// Begins by holding back a cold start of this replica.
+    pub fn new(replica: &mut Replica) -> Self {
+        replica.object_to_cold_start(Some(OutageKind::Unwitnessed.into()));
+        let (shown, store_readers) = Default::default();
+        Self { shown, store_readers, had_enough_at: None, timer: Periodic::new(ASK_PERIOD) }
+    }
+
+    pub fn hear(&mut self, from: NodeId, held: Position, store_end: Option<Position>) {
+        if store_end.is_some() && !self.store_readers.contains(&from) {
+            self.store_readers.push(from);
+        }
+        let store = store_end.map(|end| (Witness::Store, end));
+        for (witness, position) in store.into_iter().chain([(Witness::Node(from), held)]) {
+            let known = self.shown.entry(witness).or_insert(position);
+            if position.index > known.index {
+                *known = position;
+            }
+        }
+    }
+
+    /// While the log has no leader, keeps asking, and tells the replica what speaks against a cold start from its log.
+    pub fn review(
+        &mut self,
+        replica: &mut Replica,
+        topology: &Topology,
+        io: &mut dyn Io,
+    ) -> Result<(), Fatal> {
+        let now = io.now();
+        if !self.timer.due(now) {
+            return Ok(());
+        }
+        if replica.outage().is_none() {
+            *self = Self { timer: self.timer.clone(), ..Self::new(replica) };
+            return Ok(());
+        }
+        let witnesses = ROLES.into_iter().flat_map(|role| topology.of(role));
+        witnesses.clone().for_each(|witness| io.send(witness, LogMessage::AskWitness.into()));
+        if 2 * self.store_readers.len() >= topology.of(Role::Archive).count() {
+            self.had_enough_at.get_or_insert(now);
+        }
+        let is_awaited = |id: &NodeId| match self.had_enough_at {
+            None => id.role == Role::Archive && !self.store_readers.contains(id),
+            Some(since) => now < since + STRAGGLER_TIMEOUT && !self.shown.contains_key(&Witness::Node(*id)),
+        };
+        let waiting_for: Vec<_> = witnesses.filter(is_awaited).collect();
+        let objection = match self.contradiction(replica)? {
+            Some(kind) => Some(kind.into()),
+            None if waiting_for.is_empty() => None,
+            None => Some(Outage { kind: OutageKind::Unwitnessed, waiting_for }),
+        };
+        replica.object_to_cold_start(objection);
+        Ok(())
+    }
+
+    /// What is pruned or damaged cannot be compared here. A witness that differs there stops at the next link.
+    fn contradiction(&self, replica: &mut Replica) -> Result<Option<OutageKind>, Fatal> {
+        let last = replica.last();
+        for (&witness, &theirs) in &self.shown {
+            if theirs.index > last {
+                return Ok(Some(OutageKind::Shorter { witness, theirs, last }));
+            }
+            if let Some(ours) = payload::hash_through(replica, theirs.index)?
+                && ours != theirs.hash
+            {
+                return Ok(Some(OutageKind::Forked { witness, theirs, ours }));
+            }
+        }
+        Ok(None)
+    }
+}

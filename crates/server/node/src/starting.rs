@@ -1,0 +1,156 @@
+//! `keelhaul bootstrap` and `keelhaul resume`: asking the replicas of both logs how they stand, and giving them orders.
+//!
+//! What to order is decided in [`keelhaul_replicated_log::operator`]. The sequencers compare their logs with the archives
+//! and the store themselves, so these commands need nothing but the plan and a way to the replicas' HTTP ports.
+
+use std::{
+    fmt::Write,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use keelhaul_protocol::{NodeId, Role};
+use keelhaul_replicated_log::operator::{self, Order, Refusal, Survey, Surveys};
+
+use crate::{Plan, files::POLL_PERIOD, probe, process::OPERATOR_PATH};
+
+/// How long nodes that were just started have to answer, and replicas that were given orders to elect a leader.
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long `resume` waits for the sequencers to hear their witnesses. Replicas that are silent for as long are gone.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+
+type Orders = Vec<(NodeId, Order)>;
+
+/// Lets the sequencers and the ledgers of the new venue in `dir` begin from nothing, and waits until they have.
+pub fn bootstrap(dir: &Path) -> anyhow::Result<()> {
+    let plan = open(dir)?;
+    let orders = decide(START_TIMEOUT, || bootstrap_orders(&plan))?;
+    give(&plan, &orders)?;
+    plan.mark_begun()?;
+    await_leaders(&plan, &orders)
+}
+
+/// The ledgers' orders come first. So a bootstrap that was interrupted has left no history, and can be repeated.
+pub(crate) fn bootstrap_orders(plan: &Plan) -> Result<Orders, Refusal> {
+    if plan.generation > 0 {
+        return Err(Refusal::Never("this venue has been recovered, so it has begun already".into()));
+    }
+    match [Role::Ledger, Role::Sequencer].map(|role| operator::bootstrap(&survey(plan, role))) {
+        [Ok(ledgers), Ok(sequencers)] => Ok([ledgers, sequencers].concat()),
+        [_, Err(refusal @ Refusal::Never(_))] | [Err(refusal), _] | [_, Err(refusal)] => Err(refusal),
+    }
+}
+
+/// Says how the logs of the venue in `dir` stand, and if `is_confirmed`, has them go on without the silent replicas.
+pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
+    let plan = open(dir)?;
+    let (mut report, mut orders, mut ledger_failure) = (String::new(), Vec::new(), None);
+    for role in [Role::Sequencer, Role::Ledger] {
+        let mut surveys = Surveys::new();
+        let decision = decide(SURVEY_TIMEOUT, || {
+            surveys = survey(&plan, role);
+            operator::resume(&surveys)
+        });
+        describe(&surveys, &mut report)?;
+        match decision {
+            Ok(none) if none.is_empty() => writeln!(report, "The {role}s are at work.\n")?,
+            Ok(some) => {
+                if role == Role::Sequencer {
+                    writeln!(report, "The longest log holds all that the archives and the store do.")?;
+                }
+                writeln!(report, "A majority of the {role}s has whole disks, and can go on.\n")?;
+                orders.extend(some);
+            }
+            Err(error) if role == Role::Sequencer => bail!("the sequencers cannot resume: {error}\n{report}"),
+            Err(error) => ledger_failure = Some(anyhow!("the ledgers cannot resume: {error}")),
+        }
+    }
+    // The venue can trade while the base ledger is down.
+    match ledger_failure {
+        Some(error) if orders.is_empty() => bail!("{error}\n{report}"),
+        Some(error) => writeln!(report, "Settlement will wait, as {error}.\n")?,
+        None => {}
+    }
+    if orders.is_empty() {
+        report += "There is nothing to resume.";
+    } else if is_confirmed {
+        give(&plan, &orders)?;
+        await_leaders(&plan, &orders)?;
+        report += "They have resumed. Replace each replica that is gone with one that has an empty folder.";
+    } else {
+        report += "Nothing was changed. If none of these disks was put back to an older copy, run this with --confirm.";
+    }
+    Ok(report)
+}
+
+/// Whether both logs are at work. They never will be if most replicas of one say that only an operator can help.
+pub(crate) fn have_started(plan: &Plan) -> Result<(), Refusal> {
+    [Role::Sequencer, Role::Ledger]
+        .into_iter()
+        .try_for_each(|role| operator::has_started(&survey(plan, role)))
+}
+
+pub(crate) fn give(plan: &Plan, orders: &Orders) -> anyhow::Result<()> {
+    orders.iter().try_for_each(|(id, order)| {
+        ask(plan, *id, Some(order))
+            .map(drop)
+            .with_context(|| format!("{id} did not take its order: run this again"))
+    })
+}
+
+fn open(dir: &Path) -> anyhow::Result<Plan> {
+    ensure!(
+        dir.join("plan.json").is_file(),
+        "{} holds no plan.json: name the folder of `init` or `up`",
+        dir.display()
+    );
+    Plan::open(dir)
+}
+
+/// Tries until there is a decision, or until `timeout` has passed.
+fn decide<T>(timeout: Duration, mut attempt: impl FnMut() -> Result<T, Refusal>) -> anyhow::Result<T> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match attempt() {
+            Ok(decision) => return Ok(decision),
+            Err(Refusal::NotYet(_)) if Instant::now() < deadline => thread::sleep(POLL_PERIOD),
+            Err(Refusal::NotYet(reason) | Refusal::Never(reason)) => bail!(reason),
+        }
+    }
+}
+
+fn await_leaders(plan: &Plan, orders: &Orders) -> anyhow::Result<()> {
+    decide(START_TIMEOUT, || {
+        orders.iter().try_for_each(|&(id, _)| match ask(plan, id, None) {
+            Ok(Survey { outage: None, .. }) => Ok(()),
+            Ok(Survey { outage: Some(outage), .. }) => Err(Refusal::NotYet(format!("{id} still {outage}"))),
+            Err(error) => Err(Refusal::NotYet(format!("{id} no longer answers: {error}"))),
+        })
+    })
+}
+
+/// All are asked at once, as one that is gone takes seconds to give up on.
+fn survey(plan: &Plan, role: Role) -> Surveys {
+    thread::scope(|scope| {
+        let replicas = plan.endpoints().into_keys().filter(|id| id.role == role);
+        let askers: Vec<_> = replicas.map(|id| (id, scope.spawn(move || ask(plan, id, None).ok()))).collect();
+        askers.into_iter().map(|(id, asker)| (id, asker.join().expect("asking does not panic"))).collect()
+    })
+}
+
+fn ask(plan: &Plan, id: NodeId, order: Option<&Order>) -> anyhow::Result<Survey> {
+    let (token, order) = (plan.operator_token(id), serde_json::to_string(&order)?);
+    Ok(serde_json::from_str(&probe::post(&plan.config(id), OPERATOR_PATH, &token, &order)?)?)
+}
+
+fn describe(surveys: &Surveys, report: &mut String) -> std::fmt::Result {
+    surveys.iter().try_for_each(|(id, survey)| match survey {
+        None => writeln!(report, "{id:<13}does not answer"),
+        Some(survey) if !survey.is_whole() => writeln!(report, "{id:<13}has an empty disk"),
+        Some(Survey { last: (term, index), .. }) => {
+            writeln!(report, "{id:<13}has a whole disk, whose log ends at entry {}, in term {term}", index.0)
+        }
+    })
+}
