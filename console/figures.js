@@ -32,7 +32,7 @@ export class Span {
   }
 
   refusalRate() {
-    const refusals = ["overloaded", "settlement_backlog", "unavailable", "halted"];
+    const refusals = ["overloaded", "settlement_backlog", "storage_full", "unavailable", "halted"];
     const rates = (name) => refusals.map((code) => this.rate(name, `errors_total{code="${code}"}`));
     return sum(this.#names("gateway").flatMap(rates));
   }

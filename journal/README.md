@@ -47,6 +47,7 @@ If you read only a few, read these, in this order:
 - [Routing round a broken link](routing-round-a-broken-link.md)
 - [Faster failover](faster-failover.md)
 - [Clocks that jump](clocks-that-jump.md)
+- [Full disks](full-disks.md)
 - [The registry is a fold over the log](the-registry.md)
 - [Thirteen million streams](thirteen-million-streams.md)
 

@@ -22,7 +22,7 @@ groups:
 
       - alert: KeelhaulRefusing
         expr: >
-          sum by (code) (max by (node, code) (rate(keelhaul_errors_total{code=~"unavailable|outcome_unknown|overloaded|settlement_backlog"}[1m]))) > 0
+          sum by (code) (max by (node, code) (rate(keelhaul_errors_total{code=~"unavailable|outcome_unknown|overloaded|settlement_backlog|storage_full"}[1m]))) > 0
         for: 2m
         labels: { severity: page }
         annotations: { summary: "Brokers are getting {{ $labels.code }}." }
@@ -83,6 +83,14 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations: { summary: "Transactions wait for the object store, and none has been stored for five minutes." }
+
+      - alert: KeelhaulDiskFilling
+        expr: >
+          min by (node) (keelhaul_disk_free_bytes < 2 * keelhaul_disk_reserve_bytes
+            or predict_linear(keelhaul_disk_free_bytes[10m], 3600) < keelhaul_disk_reserve_bytes)
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "The disk of {{ $labels.node }} is nearly full, or will be within an hour." }
 
       - alert: KeelhaulDiskDamage
         expr: max by (node) (increase(keelhaul_damaged_files_total[15m]) or increase(keelhaul_log_repairs_total[15m])) > 0

@@ -155,6 +155,22 @@ tests:
 
   - interval: 15s
     input_series:
+      - { series: 'keelhaul_disk_free_bytes{node="archive-0"}', values: 100000x40 100000-1000x40 }
+      - { series: 'keelhaul_disk_free_bytes{node="ledger-1"}', values: 2100x40 1900x40 }
+      - { series: 'keelhaul_disk_reserve_bytes{node="archive-0"}', values: 1000x80 }
+      - { series: 'keelhaul_disk_reserve_bytes{node="ledger-1"}', values: 1000x80 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulDiskFilling, exp_alerts: [] }
+      - eval_time: 16m
+        alertname: KeelhaulDiskFilling
+        exp_alerts:
+          - exp_labels: { node: archive-0, severity: page }
+            exp_annotations: { summary: "The disk of archive-0 is nearly full, or will be within an hour." }
+          - exp_labels: { node: ledger-1, severity: page }
+            exp_annotations: { summary: "The disk of ledger-1 is nearly full, or will be within an hour." }
+
+  - interval: 15s
+    input_series:
       - { series: 'keelhaul_damaged_files_total{node="archive-2"}', values: 0x40 1x40 }
     alert_rule_test:
       - { eval_time: 9m, alertname: KeelhaulDiskDamage, exp_alerts: [] }

@@ -136,7 +136,7 @@ func (c *checker) checkOrder() {
 }
 
 // Any request may get these, with these HTTP statuses.
-var passingTroubles = map[string]int{"overloaded": 429, "settlement_backlog": 429, "unavailable": 503, "outcome_unknown": 504, notConnected: 0, noAnswer: 0}
+var passingTroubles = map[string]int{"overloaded": 429, "settlement_backlog": 429, "storage_full": 507, "unavailable": 503, "outcome_unknown": 504, notConnected: 0, noAnswer: 0}
 
 var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "unauthenticated": 401, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409, "already_applied": 409}
 

@@ -20,7 +20,7 @@ use crate::{
 /// Modules are not compressed, so these fill disks and the ledger quickly.
 const BALLAST_BYTES: usize = 60_000;
 
-fn ballast() -> Transaction {
+pub fn ballast() -> Transaction {
     let padding = "x".repeat(BALLAST_BYTES);
     let rule = include_str!("../../../../rules/holding-limit.wat").trim_end().strip_suffix(')').unwrap();
     let module = wat::parse_str(format!("{rule} (@custom \"padding\" \"{padding}\"))")).unwrap();
@@ -28,7 +28,7 @@ fn ballast() -> Transaction {
     Transaction { by: BrokerId::VENUE, operation }
 }
 
-fn start_with(dir: &TempDir, slot_ms: u64, settings: &[&str]) -> LocalCluster {
+pub fn start_with(dir: &TempDir, slot_ms: u64, settings: &[&str]) -> LocalCluster {
     let settings = settings.iter().map(|&setting| setting.to_owned()).collect();
     let counts = [(Role::Executor, 1)].into();
     start(dir, Options { slot_ms: Some(slot_ms), settings, counts, ..Options::default() })

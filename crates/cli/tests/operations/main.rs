@@ -7,6 +7,8 @@ mod chaos;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;
+#[cfg(target_os = "linux")]
+mod disks;
 mod equivalence;
 #[path = "../common/gateways.rs"]
 mod gateways;

@@ -58,10 +58,23 @@ pub enum Message {
     Report(Report),
     /// From a poster to gateways, at least twice a second once it has reached both the ledger and an archive.
     ForkCheck(settlement::ForkCheck),
+    /// From a sequencer or an archive to gateways, ten times a second while its disk is nearly full.
+    Room(Room),
     /// Between gateways, ten times a second: the number of changes to the keys that the sender knows of.
     KeysVersion(u64),
     /// To the sequencers, from a node that has found that a recovery gave the store to this later generation.
     Superseded(u32),
+}
+
+/// How much room a node's disk has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    /// More than its reserve.
+    Enough,
+    /// Less.
+    Low,
+    /// Less than half of it.
+    Spent,
 }
 
 macro_rules! conversations {

@@ -51,6 +51,7 @@ impl Message {
             Self::ForkCheck(_) => link.is(&[Poster], &[Gateway]),
             Self::KeysVersion(_) => link.is(&[Gateway], &[Gateway]),
             Self::Superseded(_) => link.is(&[Archive, Sequencer], &[Sequencer]),
+            Self::Room(_) => link.is(&[Sequencer, Archive], &[Gateway]),
             Self::Report(_) => link.is(&Role::ALL, &[Gateway]),
         }
     }

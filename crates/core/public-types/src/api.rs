@@ -35,9 +35,10 @@ pub enum Code {
     Unavailable,
     Halted,
     OutcomeUnknown,
+    StorageFull,
 }
 
-const CODES: [(Code, &str, u16); 16] = [
+const CODES: [(Code, &str, u16); 17] = [
     (Code::Malformed, "malformed", 400),
     (Code::TooLarge, "too_large", 413),
     (Code::Unauthenticated, "unauthenticated", 401),
@@ -54,6 +55,7 @@ const CODES: [(Code, &str, u16); 16] = [
     (Code::Unavailable, "unavailable", 503),
     (Code::Halted, "halted", 503),
     (Code::OutcomeUnknown, "outcome_unknown", 504),
+    (Code::StorageFull, "storage_full", 507),
 ];
 
 impl Code {
@@ -79,7 +81,14 @@ impl Code {
 
     /// Whether the same request may succeed later.
     pub fn is_retryable(self) -> bool {
-        matches!(self, Self::Overloaded | Self::SettlementBacklog | Self::Unavailable | Self::OutcomeUnknown)
+        matches!(
+            self,
+            Self::Overloaded
+                | Self::SettlementBacklog
+                | Self::Unavailable
+                | Self::OutcomeUnknown
+                | Self::StorageFull
+        )
     }
 
     /// A failure of this kind.

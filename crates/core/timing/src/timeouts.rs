@@ -98,6 +98,8 @@ pub const LEASE_TERM: Duration = LEASE_RENEWAL_PERIOD.saturating_mul(10);
 
 /// Every node sends the gateways its health and metrics this often.
 pub const REPORT_PERIOD: Duration = millis(500);
+/// A node looks this often at how full its disk is.
+pub const DISK_CHECK_PERIOD: Duration = millis(100);
 /// The status shows a node as down after three missed reports.
 pub const REPORT_TIMEOUT: Duration = REPORT_PERIOD.saturating_mul(3);
 

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_disk::Disk;
+use keelhaul_disk::{Disk, DiskWatch};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     ledger::{Author, Head, LedgerMessage, Request, Response},
@@ -110,6 +110,8 @@ pub struct Ledger {
     settings: Settings,
     slot: Duration,
     peers: Vec<NodeId>,
+    /// The base ledger is not the venue's, so its disks brake nothing. If they fill, settlement waits.
+    disk_watch: DiskWatch,
     replica: Replica,
     state: StateMachine,
     leadership: Option<Leadership>,
@@ -131,6 +133,7 @@ impl Ledger {
             settings,
             slot: topology.slot,
             peers: topology.of(Role::Ledger).filter(|&peer| peer != id).collect(),
+            disk_watch: DiskWatch::new(&*disk, None),
             state: StateMachine::open(disk.share())?,
             replica: Replica::open(id, topology, log_settings(), disk)?,
             leadership: None,
@@ -356,6 +359,7 @@ impl Node for Ledger {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        self.disk_watch.advance(0, io);
         let wake = self.replica.advance(io)?;
         self.track_leadership(io);
         let has_applied = self.apply(io)?;
@@ -375,8 +379,8 @@ impl Node for Ledger {
         let head = self.head();
         let is_replaying = self.leadership.as_ref().is_some_and(|leadership| !leadership.is_current);
         let is_behind = self.replica.committed().0 > self.state.applied().0 + READY_LAG_COMMANDS;
-        self.replica
-            .report()
+        self.disk_watch
+            .report(self.replica.report())
             .not_ready_if(is_behind, "it is applying the log")
             .not_ready_if(is_replaying, "it leads, but has not yet applied the whole log")
             .counter("slots_total", "Slots since the base ledger began.", head.slot)

@@ -7,18 +7,23 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
+    thread,
+    time::Duration,
 };
 
-use crate::Disk;
+use crate::{Disk, Space};
 
 /// Far below the usual limit of 1,024 descriptors, which sockets share.
 const OPEN_FILES_MAX: usize = 64;
+/// How often a write that found no room is tried again.
+const ROOM_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// A folder on this machine, locked against other processes.
 #[derive(Debug)]
 pub struct FileDisk {
     folder: Arc<Folder>,
     open: BTreeMap<String, File>,
+    waits_for_room: bool,
 }
 
 /// What the handles to one folder share.
@@ -73,7 +78,31 @@ impl FileDisk {
             File::open(parent)?.sync_all()?;
         }
         let folder = Arc::new(Folder { path, file: folder, names_changed: Mutex::new(true) });
-        Ok(Self { folder, open: BTreeMap::new() })
+        Ok(Self { folder, open: BTreeMap::new(), waits_for_room: false })
+    }
+
+    /// Makes a write wait until there is room for it, where it would fail. To its peers the node is then merely paused.
+    /// One that stopped instead would be restarted only to stop again.
+    #[must_use]
+    pub fn waiting_for_room(self) -> Self {
+        Self { waits_for_room: true, ..self }
+    }
+
+    /// Makes a change that may be repeated. A sync may not: after a failure the system forgets what it could not write.
+    fn with_room(&mut self, name: &str, change: impl Fn(&mut Self) -> io::Result<()>) -> io::Result<()> {
+        let is_full = |error: &io::Error| {
+            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        };
+        let mut outcome = change(self);
+        if self.waits_for_room && outcome.as_ref().is_err_and(is_full) {
+            tracing::error!(name, "the disk is full: waiting until there is room");
+            while outcome.as_ref().is_err_and(is_full) {
+                thread::sleep(ROOM_POLL_PERIOD);
+                outcome = change(self);
+            }
+            tracing::info!(name, "the write that waited for room is over");
+        }
+        outcome
     }
 
     fn file(&mut self, name: &str, create: bool) -> io::Result<&File> {
@@ -113,7 +142,7 @@ impl Disk for FileDisk {
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file(name, true)?.write_all_at(bytes, offset)
+        self.with_room(name, |disk| disk.file(name, true)?.write_all_at(bytes, offset))
     }
 
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
@@ -126,7 +155,7 @@ impl Disk for FileDisk {
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.folder.path.join(from), self.folder.path.join(to))?;
+        self.with_room(to, |disk| fs::rename(disk.folder.path.join(from), disk.folder.path.join(to)))?;
         self.open.remove(from);
         self.open.remove(to);
         self.folder.file.sync_all()
@@ -141,11 +170,18 @@ impl Disk for FileDisk {
         fs::remove_file(self.folder.path.join(name))?;
         *self.folder.names_changed() = true;
         // The kernel frees a file's blocks at its last close, which for a large file is slow.
-        std::thread::Builder::new().spawn(move || drop(file)).map(drop)
+        thread::Builder::new().spawn(move || drop(file)).map(drop)
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let found = rustix::fs::fstatvfs(&self.folder.file)?;
+        let [total_bytes, free_bytes] =
+            [found.f_blocks, found.f_bavail].map(|blocks| blocks.saturating_mul(found.f_frsize));
+        Ok(Space { total_bytes, free_bytes })
     }
 
     fn share(&self) -> Box<dyn Disk> {
-        Box::new(Self { folder: self.folder.clone(), open: BTreeMap::new() })
+        Box::new(Self { folder: self.folder.clone(), open: BTreeMap::new(), ..*self })
     }
 
     fn is_simulated(&self) -> bool {

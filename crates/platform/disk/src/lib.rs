@@ -2,12 +2,13 @@
 //!
 //! A role reaches its files only through [`Disk`], so the same code runs on a [`FileDisk`] and on a
 //! [`SimulatedDisk`] that loses power, fills up and flips bits on demand. A [`Worker`] takes slow work off the
-//! role's thread.
+//! role's thread, and a [`DiskWatch`] warns before the disk is full.
 
 mod file;
 mod overlay;
 pub mod record;
 mod simulated;
+mod watch;
 mod worker;
 
 use std::io;
@@ -15,7 +16,16 @@ use std::io;
 pub use file::FileDisk;
 pub use overlay::OverlayDisk;
 pub use simulated::{DiskImage, SimulatedDisk};
+pub use watch::DiskWatch;
 pub use worker::Worker;
+
+/// The size of a disk, and how much of it can still be written.
+#[derive(Clone, Copy, Debug)]
+#[expect(missing_docs, reason = "the comment above covers the fields")]
+pub struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
 
 /// One node's folder of files. Nothing is durable until it has been synced.
 ///
@@ -37,6 +47,10 @@ pub trait Disk: Send {
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
     /// Deletes a file, if it exists. The next sync of any file makes that durable.
     fn remove(&mut self, name: &str) -> io::Result<()>;
+    /// How full it is, also of what others have put there.
+    fn space(&self) -> io::Result<Space> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Another handle to the same files, for one job of a [`Worker`]. Neither handle may rename or delete a
     /// file and then make it anew, as the other could still reach the old one.
     fn share(&self) -> Box<dyn Disk>;

@@ -9,7 +9,7 @@ use std::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::Disk;
+use crate::{Disk, Space};
 
 /// The unit in which an unsynced write survives or is lost. It is smaller than any real sector, so that
 /// the short writes of tests tear too.
@@ -82,11 +82,20 @@ struct Device {
     files: BTreeMap<String, File>,
     failing_syncs: bool,
     full: bool,
+    capacity_bytes: Option<u64>,
     syncs: u64,
     bytes_read: u64,
 }
 
 impl Device {
+    fn used_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.contents.len() as u64).sum()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.used_bytes()))
+    }
+
     fn file(&mut self, name: &str) -> io::Result<&mut File> {
         self.files.get_mut(name).ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, name))
     }
@@ -159,7 +168,12 @@ impl SimulatedDisk {
         self.device().failing_syncs = failing;
     }
 
-    /// Makes every write that needs more room fail, or work again.
+    /// Gives it a size, or with `None` room without end.
+    pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
+        self.device().capacity_bytes = capacity_bytes;
+    }
+
+    /// Makes every write that needs more room fail with no warning, or work again.
     pub fn set_full(&self, full: bool) {
         self.device().full = full;
     }
@@ -174,7 +188,7 @@ impl SimulatedDisk {
 
     /// The length of all files together.
     pub fn used_bytes(&self) -> u64 {
-        self.device().files.values().map(|file| file.contents.len() as u64).sum()
+        self.device().used_bytes()
     }
 
     /// How many syncs there have been, so that a simulation can charge time for them.
@@ -211,9 +225,9 @@ impl Disk for SimulatedDisk {
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut device = self.device();
-        let full = device.full;
+        let free_bytes = if device.full { 0 } else { device.free_bytes() };
         let file = device.files.entry(name.to_owned()).or_default();
-        if full && offset as usize + bytes.len() > file.contents.len() {
+        if (offset + bytes.len() as u64).saturating_sub(file.contents.len() as u64) > free_bytes {
             return Err(io::ErrorKind::StorageFull.into());
         }
         file.change(Change::Write { offset: offset as usize, bytes: bytes.to_vec() });
@@ -249,6 +263,11 @@ impl Disk for SimulatedDisk {
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.device().files.remove(name);
         Ok(())
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let device = self.device();
+        Ok(Space { total_bytes: device.capacity_bytes.unwrap_or(u64::MAX), free_bytes: device.free_bytes() })
     }
 
     fn share(&self) -> Box<dyn Disk> {

@@ -8,7 +8,8 @@ use keelhaul_protocol::{Time, log::LogIndex, settlement::SettlementProgress};
 use crate::{backup::Backup, files::Files, storage::Storage};
 
 /// Drops the oldest segments, as far as posters, brokers and the settings all allow, but nothing after the last
-/// transaction that is `in_tables`, and nothing after the newest snapshot.
+/// transaction that is `in_tables`, and nothing after the newest snapshot. The settings keep only what the store has
+/// too, so they give way when the disk is nearly full.
 ///
 /// The writes are kept from the snapshot before that, which leaves an archive that has been refilled time to catch up.
 pub(crate) fn prune(
@@ -16,6 +17,7 @@ pub(crate) fn prune(
     files: &mut Files,
     (settlement, in_tables): (&SettlementProgress, Seq),
     backup: &Backup,
+    is_disk_tight: bool,
     now: Time,
 ) -> io::Result<()> {
     let (unneeded, checkpoint) = (settlement.released.min(in_tables), storage.checkpoints.oldest().position);
@@ -23,11 +25,12 @@ pub(crate) fn prune(
     let prunable = storage.finished.iter().take_while(|segment| {
         let end = segment.end.position;
         later_bytes -= segment.history().end;
+        let is_old = later_bytes >= storage.settings.history_bytes
+            && now.saturating_sub(segment.finished_at) >= Duration::from_millis(storage.settings.history_ms)
+            && storage.position().batch.0 - end.batch.0 >= storage.settings.history_batches;
         end.seq <= unneeded
             && end.index <= backup.snapshot.index.min(checkpoint.index)
-            && later_bytes >= storage.settings.history_bytes
-            && now.saturating_sub(segment.finished_at) >= Duration::from_millis(storage.settings.history_ms)
-            && storage.position().batch.0 - end.batch.0 >= storage.settings.history_batches
+            && (is_old || is_disk_tight)
     });
     let history = prunable.last().map_or(storage.floor(), |last| last.end.position).index;
     let is_short = storage.is_short && storage.floor().seq > unneeded;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     NodeId, Report, Role, Time, Topology,
+    api::Failure,
     archive::ArchiveStatus,
     log::{LogIndex, SequencerStatus},
     results::Progress,
@@ -15,6 +16,7 @@ use tracing::{info, warn};
 
 use crate::{
     admission::Backlog,
+    disk_brake::{DiskBrake, Growth},
     fork_guard::ForkGuard,
     overview::{NodeView, Overview},
     sequencers::Sequencers,
@@ -35,6 +37,7 @@ pub(crate) struct ClusterView {
     logged_outage: Option<String>,
     settled: SettlementProgress,
     pub fork_guard: ForkGuard,
+    pub disk_brake: DiskBrake,
     archives: BTreeMap<NodeId, (ArchiveStatus, Time)>,
     reports: BTreeMap<NodeId, (Report, Time)>,
     keys_versions: BTreeMap<NodeId, u64>,
@@ -55,6 +58,7 @@ impl ClusterView {
             logged_outage: None,
             settled: SettlementProgress::default(),
             fork_guard: ForkGuard::new(topology),
+            disk_brake: DiskBrake::default(),
             archives: BTreeMap::new(),
             reports: BTreeMap::new(),
             keys_versions: BTreeMap::new(),
@@ -126,6 +130,15 @@ impl ClusterView {
             }
             _ => {}
         }
+    }
+
+    /// Why the disks have no room for a job, if they have none.
+    pub fn lack_of_room(&self, growth: Growth, now: Time) -> Option<Failure> {
+        let archive = |id| self.archives.get(&id).filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
+        let is_up = |id| archive(id).is_some() || self.sequencers.is_up(id, now);
+        let is_store_away =
+            || self.topology.of(Role::Archive).filter_map(archive).all(|(status, _)| status.backup.is_none());
+        self.disk_brake.refusal(growth, &self.topology, is_up, is_store_away, now)
     }
 
     pub fn has_archive(&self, now: Time) -> bool {

@@ -18,6 +18,7 @@
 mod admission;
 mod call;
 mod cluster_view;
+mod disk_brake;
 mod duplicates;
 mod fork_guard;
 mod gateway;

@@ -105,6 +105,11 @@ impl Sequencers {
         is_new
     }
 
+    /// Whether a sequencer has lately answered.
+    pub fn is_up(&self, id: NodeId, now: Time) -> bool {
+        self.links.iter().any(|link| link.sequencer == id && link.status(now, FAILOVER_MAX).is_some())
+    }
+
     /// The links that have answered within `timeout`, from sequencers that are in touch with the leader.
     fn routes(&self, now: Time, timeout: Duration) -> impl Iterator<Item = &Link> + Clone {
         let leader = self.leader.map(|leader| leader.id);

@@ -13,7 +13,7 @@ mod witnesses;
 
 use std::collections::BTreeMap;
 
-use keelhaul_disk::Disk;
+use keelhaul_disk::{Disk, DiskWatch};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     chain::ChainKey,
@@ -39,6 +39,7 @@ use crate::{
 pub struct Sequencer {
     id: NodeId,
     topology: Topology,
+    disk_watch: DiskWatch,
     replica: Replica,
     chain_key: ChainKey,
     halt_keys: HaltKeys,
@@ -70,10 +71,12 @@ impl Sequencer {
         halt_keys: impl Into<HaltKeys>,
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
+        let disk_watch = DiskWatch::new(&*disk, Some(topology));
         let mut replica = Replica::open(id, topology, settings, disk)?;
         Ok(Self {
             id,
             topology: topology.clone(),
+            disk_watch,
             witnesses: Witnesses::new(&mut replica),
             replica,
             chain_key: ChainKey::of(venue),
@@ -236,6 +239,7 @@ impl Node for Sequencer {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        self.disk_watch.advance(0, io);
         self.track_leadership(io.now())?;
         if let Some(leadership) = &mut self.leadership {
             leadership.seal(&mut self.replica, io.now());
@@ -260,8 +264,8 @@ impl Node for Sequencer {
     }
 
     fn report(&self) -> Report {
-        self.replica
-            .report()
+        self.disk_watch
+            .report(self.replica.report())
             .not_ready_if(!self.catch_up.is_current(), "it is behind its leader")
             .counter("bundles_appended_total", "Bundles appended as leader.", self.bundles_appended)
             .counter(

@@ -53,7 +53,7 @@ pub fn status_of(failure: Failure) -> Status {
             tonic::Code::FailedPrecondition
         }
         Code::AlreadyApplied => tonic::Code::AlreadyExists,
-        Code::Overloaded | Code::SettlementBacklog => tonic::Code::ResourceExhausted,
+        Code::Overloaded | Code::SettlementBacklog | Code::StorageFull => tonic::Code::ResourceExhausted,
         Code::Unavailable => tonic::Code::Unavailable,
         Code::OutcomeUnknown => tonic::Code::DeadlineExceeded,
     };

@@ -225,7 +225,7 @@ impl Pipeline {
             Code::OutOfOrder if leads => return self.fail_all(&failure),
             Code::OutOfOrder => Duration::ZERO,
             code if retries && !code.is_retryable() => return self.fail_all(&failure),
-            Code::SettlementBacklog if retries => BACKLOG_PAUSE,
+            Code::SettlementBacklog | Code::StorageFull if retries => BACKLOG_PAUSE,
             _ if retries && failure.retry_after.is_some() => {
                 failure.retry_after.unwrap_or_default().min(BACKLOG_PAUSE)
             }

@@ -26,7 +26,7 @@ impl IntoResponse for ErrorResponse {
         let retry_after = |usual: u64| retry_after.map_or(usual, |wait| wait.as_secs() + 1).into();
         let advice = match code {
             Code::Overloaded | Code::Unavailable => Some((header::RETRY_AFTER, retry_after(1))),
-            Code::SettlementBacklog => Some((header::RETRY_AFTER, retry_after(5))),
+            Code::SettlementBacklog | Code::StorageFull => Some((header::RETRY_AFTER, retry_after(5))),
             Code::Unauthenticated => Some((header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))),
             _ => None,
         };

@@ -12,7 +12,7 @@ use std::{
     },
 };
 
-use keelhaul_disk::{Disk, DiskImage, SimulatedDisk};
+use keelhaul_disk::{Disk, DiskImage, SimulatedDisk, Space};
 
 #[derive(Clone)]
 pub(crate) struct FaultyDisk {
@@ -76,6 +76,10 @@ impl Disk for FaultyDisk {
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.change()?.remove(name)
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        self.disk.space()
     }
 
     fn share(&self) -> Box<dyn Disk> {

@@ -4,7 +4,7 @@ mod mending;
 
 use std::{io, time::Duration};
 
-use keelhaul_disk::Disk;
+use keelhaul_disk::{Disk, DiskWatch};
 use keelhaul_history::Destination;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
@@ -41,6 +41,7 @@ pub struct Archive {
     id: NodeId,
     topology: Topology,
     files: Files,
+    disk_watch: DiskWatch,
     storage: Storage,
     peers: Peers,
     block_fetcher: BlockFetcher,
@@ -77,6 +78,7 @@ impl Archive {
         disk: Box<dyn Disk>,
         destination: Destination,
     ) -> io::Result<Self> {
+        let disk_watch = DiskWatch::new(&*disk, Some(topology));
         let mut files = Files::new(disk);
         let mut storage = Storage::open(&mut files, settings, Time::ZERO)?;
         storage.batches.votes.note_sole_voters(topology);
@@ -84,6 +86,7 @@ impl Archive {
             id,
             topology: topology.clone(),
             files,
+            disk_watch,
             storage,
             peers: Peers::new(id, topology),
             block_fetcher: BlockFetcher::new(id, topology),
@@ -186,6 +189,8 @@ impl Archive {
     /// Does what is due by the clock, and says when more is.
     fn run_timers(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = io.now();
+        // The next checkpoint is written before the last is deleted.
+        self.disk_watch.advance(self.storage.checkpoints.newest.state().end, io);
         let writing_due = self.storage.write_behind(&mut self.files, now)?;
         let has_changed = self.catch_up.review(now, |&committed| self.storage.durable >= committed);
         if has_changed {
@@ -229,7 +234,14 @@ impl Archive {
         }
         let settlement = self.settlement.clone().unwrap_or_default();
         let needs = (&settlement, self.history.historian.stored());
-        retention::prune(&mut self.storage, &mut self.files, needs, &self.backup, now)?;
+        retention::prune(
+            &mut self.storage,
+            &mut self.files,
+            needs,
+            &self.backup,
+            self.disk_watch.is_tight(),
+            now,
+        )?;
         if let Some(index) = retention::releasable(&self.storage, &settlement, &self.backup)
             && self.is_whole()
         {
@@ -341,7 +353,7 @@ impl Node for Archive {
         let history_bytes: u64 = self.storage.segments().map(|segment| segment.history().end).sum();
         let damaged_file = self.damaged_file.as_deref().unwrap_or_default();
         self.backup
-            .report(self.history.historian.report(Report::healthy()))
+            .report(self.history.historian.report(self.disk_watch.report(Report::healthy())))
             .not_ready_if(self.refill.is_busy(), "it is refilling from the store")
             .not_ready_if(
                 self.damaged_file.is_some(),

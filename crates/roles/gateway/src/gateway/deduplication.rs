@@ -131,7 +131,9 @@ impl<Ticket> Gateway<Ticket> {
 /// What becomes of a refusal if nobody can say whether the request is a duplicate. One for the backlog, its size
 /// or a share would let the broker think that its reference is known to be unused.
 pub(super) fn without_lookup(refusal: Failure) -> Failure {
-    if matches!(refusal.code, Code::SettlementBacklog | Code::TooLarge) || refusal.share.is_some() {
+    if matches!(refusal.code, Code::SettlementBacklog | Code::StorageFull | Code::TooLarge)
+        || refusal.share.is_some()
+    {
         Code::Unavailable.because("this gateway cannot tell at the moment whether the request is a repeat")
     } else {
         refusal

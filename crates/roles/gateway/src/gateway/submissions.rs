@@ -14,6 +14,7 @@ use super::{Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
     admission::{QUEUE_TIMEOUT, is_urgent},
     call::{Provenance, Reply, numbered},
+    disk_brake::Growth,
     hedged_requests::Query,
     job::{Job, Task, outcome_unknown},
     stages::Timing,
@@ -47,7 +48,7 @@ impl<Ticket> Gateway<Ticket> {
             _ if now + QUEUE_TIMEOUT > job.arrived_at + GATEWAY_CALL_TIMEOUT => {
                 Some(job.unless_in_doubt(Code::Unavailable.because("the cluster did not answer in time")))
             }
-            _ => None,
+            _ => self.cluster.lack_of_room(Growth::of(&job.task), now),
         };
         if let Some(failure) = refusal {
             return self.refuse_unless_duplicate(job, failure, io);

@@ -55,12 +55,21 @@ impl DataDir {
 
     /// The role's own part of the folder.
     pub fn disk(&self) -> anyhow::Result<Box<dyn Disk>> {
+        Ok(Box::new(self.open()?))
+    }
+
+    /// The same for a role that cannot do without a write, and so waits until there is room for it.
+    pub fn patient_disk(&self) -> anyhow::Result<Box<dyn Disk>> {
+        Ok(Box::new(self.open()?.waiting_for_room()))
+    }
+
+    fn open(&self) -> anyhow::Result<FileDisk> {
         let path = self.path.join("disk");
         let disk = FileDisk::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
         // Synced files are lost all the same if a new folder above them is.
         let real_path = fs::canonicalize(&self.path)?;
         real_path.ancestors().for_each(|folder| _ = File::open(folder).and_then(|folder| folder.sync_all()));
-        Ok(Box::new(disk))
+        Ok(disk)
     }
 }
 

@@ -26,7 +26,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             process.host(move || Ok(host), |handle| keelhaul_api_server::router(handle, keys, shared_store))
         }
         Role::Sequencer => {
-            let (settings, disk) = (config.settings()?, data.disk()?);
+            let (settings, disk) = (config.settings()?, data.patient_disk()?);
             let halt_keys = process.watcher.halt_keys()?;
             let venue = config.venue.clone();
             let api = |handle| {
@@ -49,12 +49,13 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Executor => process.host(move || Ok(Executor::new(id, &topology)), no_api),
         Role::Archive => {
-            let (settings, disk) = (config.settings()?, data.disk()?);
+            let (settings, disk) = (config.settings()?, data.patient_disk()?);
             let destination = Destination { store: config.open_store()?, sizes: Default::default() };
             process.host_with_lease(move || Archive::new(id, &topology, settings, disk, destination), no_api)
         }
         Role::Ledger => {
-            let (settings, disk, venue) = (config.settings()?, data.disk()?, process.watcher.token_hashes());
+            let (settings, disk, venue) =
+                (config.settings()?, data.patient_disk()?, process.watcher.token_hashes());
             let api = |handle: Handle<_>| {
                 operator_api::routes(
                     handle.clone(),

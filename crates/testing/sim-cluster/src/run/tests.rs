@@ -1,7 +1,7 @@
 //! Faults that a seed reaches too seldom, dealt by hand to the same cluster and held to the same checks.
 
 use keelhaul_disk::Disk;
-use keelhaul_protocol::NodeId;
+use keelhaul_protocol::{NodeId, api::Code};
 use keelhaul_store::Condition;
 
 use super::*;
@@ -89,6 +89,69 @@ fn settlement_resumes_when_the_only_writes_are_damaged() {
 fn a_venue_survives_the_loss_of_every_archives_disk() -> Result<(), Violation> {
     let mut run = seasoned_venue()?;
     run.nemesis.inject(FaultKind::LostArchives, Duration::from_millis(100), &mut run.cluster);
+    run.heal()?;
+    run.check()
+}
+
+/// Gives these nodes' disks so much more room than they use now. Nothing may then fail for want of it.
+fn cramp(run: &mut Run, nodes: &[NodeId], room_bytes: u64) {
+    for &id in nodes {
+        let disk = &run.cluster.drive(id).disk;
+        disk.set_capacity(Some(disk.used_bytes() + room_bytes));
+    }
+}
+
+fn refusals_for_room(run: &Run) -> usize {
+    let answers = run.clients.record.submits.iter().map(|submit| &submit.answer);
+    answers.filter(|answer| matches!(answer, Err(Failed::Error(Code::StorageFull, _)))).count()
+}
+
+fn pass_with_all_up(run: &mut Run, seconds: u64) -> Result<(), Violation> {
+    for _ in 0..seconds * 100 {
+        run.pass(Duration::from_millis(10))?;
+        let down: Vec<_> =
+            run.cluster.nodes().into_iter().filter(|&id| !run.cluster.world.is_up(id)).collect();
+        assert_eq!(down, []);
+    }
+    Ok(())
+}
+
+#[test]
+fn while_the_store_is_away_disks_brake_the_venue_and_it_goes_on_when_the_store_is_back()
+-> Result<(), Violation> {
+    for (role, count) in [(Role::Sequencer, 3), (Role::Archive, 3), (Role::Sequencer, 1)] {
+        let mut run = seasoned_venue()?;
+        let nodes = run.cluster.of(role);
+        cramp(&mut run, &nodes[..count], 3 << 20);
+        run.cluster.store.set_condition(Condition::Away);
+        while refusals_for_room(&run) == 0 {
+            assert!(run.cluster.world.now() < Duration::from_secs(600), "the disks never filled");
+            pass_with_all_up(&mut run, 1)?;
+        }
+        pass_with_all_up(&mut run, 10)?;
+        run.cluster.store.set_condition(Condition::Healthy);
+        run.heal()?;
+        run.check()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_disk_that_is_nearly_full_brakes_the_venue_only_when_it_is_needed_for_a_majority()
+-> Result<(), Violation> {
+    let mut run = seasoned_venue()?;
+    let sequencers = run.cluster.of(Role::Sequencer);
+    let mut crowded = run.cluster.drive(sequencers[0]).disk.clone();
+    crowded.set_capacity(Some(40 << 20));
+    crowded.write("another program's", 0, &vec![0; 31 << 20]).unwrap();
+    pass_with_all_up(&mut run, 2)?;
+    assert_eq!((refusals_for_room(&run), run.cluster.unhealthy()), (0, vec![sequencers[0]]));
+    let others = &sequencers[1..=sequencers.len() / 2];
+    others.iter().for_each(|&id| run.cluster.world.set_paused(id, true));
+    run.pass(Duration::from_secs(5))?;
+    assert!(refusals_for_room(&run) > 0);
+    others.iter().for_each(|&id| run.cluster.world.set_paused(id, false));
+    crowded.remove("another program's").unwrap();
     run.heal()?;
     run.check()
 }
