@@ -1,5 +1,5 @@
 // The search box. A bare number may be a transaction, an account or a batch, so it is looked up as all
-// three. Anything else may be an asset's symbol.
+// three. A UUID is a request's id. Anything else may be an asset's symbol.
 //
 // What is found is looked up again at every refresh, so a transaction can be watched becoming final.
 
@@ -10,6 +10,7 @@ import { STAGES } from "./panels.js";
 import { account } from "./statement.js";
 
 const LEGS_SHOWN_MAX = 16;
+const ENTRIES_SHOWN_MAX = 6;
 const ACCOUNT_FIELDS = ["from", "to", "buyer", "seller", "account", "issuer"];
 const AMOUNT_FIELDS = ["amount", "quantity", "price", "keep", "cash_amount", "units", "supply", "charge_max"];
 
@@ -43,6 +44,7 @@ async function transaction(seq) {
     ...(entry.member === undefined ? [] : [["failed at", `member ${entry.member}, counted from 0`]]),
     ["sequenced", `${moment(entry.time)} UTC`],
     ["business day", entry.date],
+    ...(entry.id === undefined ? [] : [["request", hash(entry.id)]]),
     ...(entry.stream === undefined ? [] : [["reference", `${entry.stream}, number ${whole(entry.number)}`]]),
     ...Object.entries(entry.tx).map(field),
     ["in", place],
@@ -87,8 +89,15 @@ async function card(kind, number, from) {
   return html("section", { class: `card ${kind}` }, html("h2", {}, `${kind} ${whole(number)}`), ...parts);
 }
 
+async function request(id) {
+  const found = await call(`v1/requests/${id}`).catch((error) => error);
+  if (!found.entries) return [html("section", { class: "card" }, note(found.message))];
+  return Promise.all(found.entries.slice(0, ENTRIES_SHOWN_MAX).map(({ seq }) => card("transaction", seq)));
+}
+
 async function cards(query) {
   if (query === "") return [];
+  if (/^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i.test(query)) return request(query);
   const [, word, digits, from] = /^([a-z]*)[\s#]*(\d[\d,]*)(?: from (\d+))?$/.exec(query.toLowerCase()) ?? [];
   const isMeant = (kind) => (word ? kind.startsWith(word) || OTHER_WORDS[word] === kind : kind !== "asset");
   const kinds = digits ? Object.keys(KINDS).filter(isMeant) : [];

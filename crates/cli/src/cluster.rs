@@ -76,7 +76,7 @@ impl ClusterArgs {
             let transaction =
                 Transaction { by: BrokerId(status.broker.try_into()?), operation: Operation::Move(movement) };
             transaction.check()?;
-            for (seq, outcome) in client.new_stream().submit([transaction].into_iter().collect()).await? {
+            for (seq, outcome) in client.submit([transaction].into_iter().collect()).await? {
                 ensure!(outcome.status == Status::Ok, "transaction {seq} failed: {}", outcome.status.name());
                 say!("Transaction {seq}: ok, amount {}", outcome.amount);
             }

@@ -58,7 +58,7 @@ impl Venue {
     }
 
     fn try_submit(&self, transactions: &[Transaction]) -> Result<Results, Failure> {
-        self.runtime.block_on(async { self.client.new_stream().submit(transactions.iter().collect()).await })
+        self.runtime.block_on(async { self.client.submit(transactions.iter().collect()).await })
     }
 
     fn submit(&mut self, transactions: impl Iterator<Item = Transaction>) {
@@ -260,7 +260,7 @@ impl Venue {
         for manifest in each_gateway_alone(&self.cluster.manifest()) {
             let answer = self.runtime.block_on(async {
                 let client = Client::new(keelhaul_client::Options::of(&manifest)).unwrap();
-                client.new_stream().submit([&transaction].into_iter().collect()).await
+                client.submit([&transaction].into_iter().collect()).await
             });
             assert_eq!(answer.unwrap_err().code, Code::Unavailable);
         }

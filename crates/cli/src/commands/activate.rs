@@ -24,7 +24,7 @@ pub fn run(Args { level, cluster }: Args) -> anyhow::Result<()> {
         }
         let operation = Operation::SetFeatureLevel { level: FeatureLevel(level) };
         let transaction = Transaction { by: BrokerId::VENUE, operation };
-        for (seq, outcome) in client.new_stream().submit([transaction].into_iter().collect()).await? {
+        for (seq, outcome) in client.submit([transaction].into_iter().collect()).await? {
             ensure!(outcome.status == Status::Ok, "transaction {seq} failed: {}", outcome.status.name());
             say!("Feature level {level} is in force after transaction {seq}.");
         }

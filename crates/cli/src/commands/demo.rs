@@ -61,8 +61,8 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let (address, mut commands) = runtime.block_on(async {
         let client = Client::new(Options::of(&manifest))?;
         // The demo can do without this, should it be refused.
-        _ = client.new_stream().submit(keelhaul_demo::careless_rule(&params)).await;
-        tokio::spawn(keelhaul_demo::trade(client, traffic, manifest.gateways.len(), args.rate, duration));
+        _ = client.submit(keelhaul_demo::careless_rule(&params)).await;
+        tokio::spawn(keelhaul_demo::trade(client, traffic, args.rate, duration));
         let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
         let listener = match bind(args.console_port).await {
             Ok(listener) => listener,
@@ -94,6 +94,9 @@ fn welcome(cluster: &LocalCluster, console: &str, rate: u32, minutes: u32) -> St
     let authority = path.with_file_name("ca.pem");
     let trust =
         manifest.ca.as_ref().map_or(String::new(), |_| format!(" --cacert '{}'", authority.display()));
+    // An id lasts only a minute, so the shell makes one whenever the line is pasted.
+    let program = std::env::current_exe().unwrap_or_else(|_| "keelhaul".into());
+    let id = format!("$('{}' id)", program.display());
     let transfer = r#"{"txs":[{"op":"transfer","from":1,"to":7,"asset":1,"amount":500}]}"#;
     format!(
         "Keelhaul is up, with {} nodes and {ACCOUNTS} funded accounts. Ctrl-C stops it.\n\
@@ -102,7 +105,7 @@ fn welcome(cluster: &LocalCluster, console: &str, rate: u32, minutes: u32) -> St
          key      {key}\n  \
          cluster  {}\n\n\
          Make a transfer, and then look up its `seq` in the console:\n\n  \
-         curl{trust} {gateway}/v1/transactions -H 'Authorization: Bearer {key}' -d '{transfer}'\n",
+         curl{trust} {gateway}/v1/transactions -H 'Authorization: Bearer {key}' -H \"Idempotency-Key: {id}\" -d '{transfer}'\n",
         manifest.nodes.len(),
         path.display(),
     )

@@ -11,6 +11,7 @@ mod chaos;
 mod demo;
 mod export;
 mod feed;
+mod id;
 mod init;
 mod keys;
 mod node;
@@ -51,6 +52,7 @@ pub enum Command {
     Statement(statement::Args),
     Feed(feed::Args),
     Show(show::Args),
+    Id(id::Args),
     Keys(keys::Args),
     Replay(replay::Args),
     Workload(Box<workload::Args>),
@@ -89,6 +91,7 @@ impl Command {
             Self::Statement(args) => conclude(statement::run(args)),
             Self::Feed(args) => conclude(feed::run(args)),
             Self::Show(args) => conclude(show::run(args)),
+            Self::Id(args) => conclude(id::run(args)),
             Self::Keys(args) => conclude(keys::run(args)),
             Self::Replay(args) => conclude(replay::run(args)),
             Self::Workload(args) => conclude(workload::run(*args)),

@@ -1,6 +1,7 @@
 //! `keelhaul show`.
 
 use keelhaul_clearing::{AccountId, AssetId, Seq};
+use keelhaul_client::RequestId;
 use serde_json::to_string_pretty;
 
 use crate::cluster::ClusterArgs;
@@ -20,6 +21,8 @@ enum What {
     Transaction { seq: u64 },
     /// A transaction, by its number in one of your streams
     Reference { stream: String, number: u64 },
+    /// The transactions of one of your requests, by its id
+    Request { id: RequestId },
     /// An account, with its authorities and its balances
     Account { account: u32 },
     /// An asset's terms, mark, supply and rule
@@ -35,6 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             What::Reference { stream, number } => {
                 to_string_pretty(&client.stream_entry(&stream, number).await?)
             }
+            What::Request { id } => to_string_pretty(&client.request_entries(id).await?),
             What::Account { account } => to_string_pretty(&client.account(AccountId(account)).await?),
             What::Asset { asset } => to_string_pretty(&client.asset(AssetId(asset)).await?),
             What::Assets => to_string_pretty(&client.assets().await?),

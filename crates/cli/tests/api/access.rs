@@ -93,7 +93,7 @@ async fn grpc_is_guarded_too(manifest: &Manifest) {
     let options = Options { timeout: TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
     let client = Client::new(options.clone()).unwrap();
     let as_venue = parse(transfer(20, 10, 5).to_string().as_bytes(), Some(Default::default())).unwrap();
-    let submit = async |client: Client| client.new_stream().submit([&as_venue].into_iter().collect()).await;
+    let submit = async |client: Client| client.submit([&as_venue].into_iter().collect()).await;
     let broker = client.with_key(&manifest.keys[&1]);
     assert_eq!(broker.balances(Seq(0)).await.unwrap_err().code, Code::Forbidden);
     assert_eq!(submit(broker).await.unwrap_err().code, Code::Forbidden);

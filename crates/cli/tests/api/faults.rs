@@ -20,19 +20,19 @@ enum GatewayFault {
 }
 
 impl Venue {
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(line.split(' ')).current_dir(self.dir.path());
         command
     }
 
-    fn run(&self, line: &str) -> Vec<u8> {
+    pub fn run(&self, line: &str) -> Vec<u8> {
         let output = self.command(line).output().unwrap();
         assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
         output.stdout
     }
 
-    fn read(&self, name: &str) -> Vec<u8> {
+    pub fn read(&self, name: &str) -> Vec<u8> {
         fs::read(self.dir.path().join(name)).unwrap_or_default()
     }
 
@@ -66,7 +66,7 @@ async fn a_file_is_applied_once_and_in_order_while_each_gateway_is_paused_cut_of
     let mut venue = Venue::empty();
     let file = venue.run("workload plain --txs 140000 --accounts 2000");
     // The file goes through a pipe, so that part of it is submitted during each fault.
-    let mut submit = venue.command("submit /dev/stdin --results told --cluster cluster.json");
+    let mut submit = venue.command("submit /dev/stdin --stream piped --results told --cluster cluster.json");
     let mut submit = submit.stdin(std::process::Stdio::piped()).spawn().unwrap();
     let mut pipe = submit.stdin.take().unwrap();
     let mut pieces = file.chunks(file.len().div_ceil(13));

@@ -1,7 +1,9 @@
 //! Requests with ids: each is applied once, whoever sends it, how often, and through which gateway.
 
 use futures_util::future::join_all;
+use keelhaul_clearing::{Packed, Transaction, json::Draft};
 use keelhaul_client::rpc::{self, failure_of, keelhaul_client::KeelhaulClient};
+use keelhaul_client::{Client, OnRefusal, Options};
 use keelhaul_protocol::{RequestId, Timestamp, api::Code};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -116,4 +118,99 @@ async fn two_copies_at_two_gateways_at_once_are_applied_once_and_both_get_the_re
     };
     join_all((0..50).map(|_| pair(id_at(0)))).await;
     assert_eq!(venue.broker(1, 0).balance(10).await, "950");
+}
+
+fn payment(from: u32, amount: u64) -> Packed<Transaction> {
+    let draft: Draft = serde_json::from_str(&transfer(from, 11, amount).to_string()).unwrap();
+    [draft.unchecked(Some(keelhaul_clearing::BrokerId(1))).unwrap()].iter().collect()
+}
+
+fn client(venue: &Venue, gateways: std::ops::Range<usize>) -> Client {
+    let key = venue.manifest.keys[&1].clone();
+    Client::new(Options {
+        key,
+        gateways: venue.manifest.gateways[gateways].into(),
+        on_refusal: OnRefusal::Retry,
+        timeout: crate::TIMEOUT,
+        ..Options::of(&venue.manifest)
+    })
+    .unwrap()
+}
+
+#[tokio::test]
+async fn two_replicas_both_pay_with_ids_and_can_tell_if_they_share_a_stream() {
+    let venue = Venue::funded().await;
+    // A client that sends a request through two gateways cannot tell whose copy came first.
+    let replicas = [0, 1].map(|gateway| client(&venue, gateway..gateway + 1));
+    for replica in &replicas {
+        assert!(!replica.submit(payment(10, 500)).await.unwrap().replayed);
+    }
+    assert_eq!(venue.broker(1, 0).balance(11).await, "2000");
+
+    let [first, second] = replicas.each_ref().map(|replica| replica.stream("desk", 1));
+    let (told, told_too) =
+        (first.submit(payment(12, 500)).await.unwrap(), second.submit(payment(12, 500)).await.unwrap());
+    assert!(!told.replayed && told_too.replayed && told.outcomes == told_too.outcomes);
+    assert_eq!(venue.broker(1, 0).balance(11).await, "2500");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sixteen_threads_share_a_client_while_each_gateway_is_killed() {
+    let mut venue = Venue::funded().await;
+    let issue = json!([{"op": "issue", "asset": 1, "first": 10, "amount": 100_000}]);
+    venue.broker(0, 0).submit_with_id(&id_at(0), issue).await.unwrap();
+    let (client, runtime) = (client(&venue, 0..2), tokio::runtime::Handle::current());
+    let pay = |_| {
+        let (client, runtime) = (client.clone(), runtime.clone());
+        std::thread::spawn(move || {
+            (0..250).for_each(|_| drop(runtime.block_on(client.submit(payment(10, 1))).unwrap()))
+        })
+    };
+    let threads: Vec<_> = (0..16).map(pay).collect();
+    for (gateway, reached) in [("gateway-0", 500), ("gateway-1", 2_000)] {
+        crate::until(async || (client.seen().0 > reached).then_some(())).await;
+        venue.cluster.restart(gateway.parse().unwrap()).unwrap();
+    }
+    threads.into_iter().for_each(|thread| thread.join().unwrap());
+    let paid = client.query(&[keelhaul_clearing::AccountId(11)]).await.unwrap();
+    assert_eq!((paid.seq, paid.accounts[0].balances[&1]), (4_005, 5_000));
+}
+
+/// A stock policy sends a call again whenever its status is `UNAVAILABLE`, which a broken connection is too.
+#[tokio::test]
+async fn a_stock_retry_policy_pays_once_though_the_gateway_dies_with_the_answer() {
+    let mut venue = Venue::funded().await;
+    let (doomed, other) = (venue.broker(1, 0), venue.broker(1, 1));
+    doomed.balance(10).await;
+    let request = rpc::SubmitRequest {
+        id: Some(id_at(0)),
+        packed: payment(10, 500).bytes().clone(),
+        ..Default::default()
+    };
+    // The call is never polled again once it is on its way, so its answer dies with the gateway.
+    let mut client = KeelhaulClient::connect(doomed.url.clone()).await.unwrap();
+    let mut first = Box::pin(client.submit(doomed.grpc(request.clone())));
+    assert!(futures_util::poll!(&mut first).is_pending());
+    crate::until(async || (other.balance(10).await == "500").then_some(())).await;
+    venue.cluster.kill("gateway-0".parse().unwrap()).unwrap();
+    drop(first);
+    let mut client = KeelhaulClient::connect(other.url.clone()).await.unwrap();
+    let reply =
+        crate::until(async || client.submit(other.grpc(request.clone())).await.ok()).await.into_inner();
+    assert!(reply.replayed && reply.packed[0].first == 5);
+    assert_eq!(other.balance(10).await, "500");
+}
+
+#[tokio::test]
+async fn one_id_from_a_fast_clock_shuts_out_no_other() {
+    let venue = Venue::funded().await;
+    let (broker, client) = (venue.broker(1, 0), client(&venue, 0..2));
+    assert_refused(broker.submit_with_id(&id_at(240), json!([transfer(10, 11, 1)])).await, 400, "malformed");
+    broker.submit_with_id(&id_at(9), json!([transfer(10, 11, 1)])).await.unwrap();
+    // Each order has its own id, and none of them is turned away.
+    let ids: Vec<_> = (0..20_000).map(|_| keelhaul_client::new_id()).collect();
+    let results = join_all(ids.iter().map(|&id| client.submit_with_id(id, payment(12, 1)))).await;
+    assert!(results.iter().all(Result::is_ok));
+    assert_eq!(client.request_entries(ids[0]).await.unwrap()[0].seq, results[0].as_ref().unwrap()[0].0.0);
+    assert_eq!(client.seen().0, 20_005);
 }

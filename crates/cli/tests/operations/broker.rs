@@ -101,7 +101,7 @@ impl Broker {
         let results = self.connection.threads.block_on(stream.submit(transactions.iter().collect())).unwrap();
         let expected: Vec<_> =
             (self.last.0 + 1..).map(Seq).zip(self.serial.execute_all(&transactions)).collect();
-        assert_eq!(results, expected);
+        assert_eq!(results.outcomes, expected);
         self.last.0 += REQUEST_SIZE as u64;
     }
 

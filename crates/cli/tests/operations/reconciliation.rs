@@ -247,7 +247,7 @@ fn reconcile(dir: &TempDir, store: &mut dyn Store) {
     let Connection { client: venue, threads } = Connection::new(&nodes.manifest);
     let clients: Vec<_> = (0..=BROKERS).map(|broker| venue.with_key(&nodes.manifest.keys[&broker])).collect();
     let setup: Vec<_> = workload.setup().collect();
-    threads.block_on(venue.new_stream().submit(setup.iter().collect())).unwrap();
+    threads.block_on(venue.submit(setup.iter().collect())).unwrap();
 
     let (progress, end) = (Progress::default(), AtomicU64::new(u64::MAX));
     let trading = async {

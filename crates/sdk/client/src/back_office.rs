@@ -4,7 +4,7 @@ use keelhaul_api_types as rpc;
 use keelhaul_clearing::{AccountId, AssetId, Seq};
 
 use crate::{
-    Client, Code, Failure, Results,
+    Client, Code, Failure, RequestId, Results,
     link::Rpc,
     reads::{HEDGE_DELAY, SLOW_CALL_HEDGE_DELAY, call},
 };
@@ -43,6 +43,12 @@ impl Client {
             get_stream_entry,
             rpc::ReferenceRequest { stream: stream.to_owned(), number }
         )
+    }
+
+    /// The entries of this broker's request that had an id, however old it is.
+    pub async fn request_entries(&self, id: RequestId) -> Result<Vec<rpc::LogEntry>, Failure> {
+        Ok(call!(self, SLOW_CALL_HEDGE_DELAY, get_request, rpc::RequestLookup { id: id.to_string() })?
+            .entries)
     }
 
     /// One page of an account's statement. If it has a `next`, ask again with that as `from`.

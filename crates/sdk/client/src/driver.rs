@@ -1,22 +1,22 @@
-//! The one task that owns a client's streams, and decides which gateway each of them uses.
+//! The one task that owns a client's queues of requests, and decides which gateway each of them uses.
 //!
-//! A stream stays on one session while it has requests in flight, as only there is their order kept.
+//! A queue stays on one session while it has requests in flight, as only there is a stream's order kept.
 
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use keelhaul_api_types::{Submission, SubmitRequest};
+use keelhaul_api_types::Submission;
 use keelhaul_clearing::{Packed, Transaction};
 use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 
 use crate::{
-    Code, Failure, Shared, latency_monitor,
+    Code, Failure, RequestId, Shared, latency_monitor,
     link::{self, Event, Link},
-    pipeline::Pipeline,
+    queue::Queue,
     split_request::Done,
 };
 
@@ -30,18 +30,17 @@ const STAY_AFTER_MOVE: Duration = Duration::from_millis(300);
 const QUEUE_EVENTS_MAX: usize = 1024;
 const BURST_MAX: usize = 4096;
 
-/// What callers tell the driver. `id` names a stream.
+/// What callers tell the driver.
 pub enum Command {
-    Open { id: usize, key: Arc<str>, name: String, next: u64 },
-    Submit { id: usize, transactions: Packed<Transaction>, done: Done },
-    Refuse { id: usize, failure: Failure, done: Done },
-    Close { id: usize },
+    Open { queue: usize, key: Arc<str>, stream: Option<(String, u64)> },
+    Submit { queue: usize, id: Option<RequestId>, transactions: Packed<Transaction>, done: Done },
+    Refuse { queue: usize, failure: Failure, done: Done },
+    Close { queue: usize },
 }
 
-struct RoutedStream {
+struct RoutedQueue {
     key: Arc<str>,
-    name: String,
-    pipeline: Pipeline,
+    requests: Queue,
     link: usize,
     /// It stays on its link until then, unless that closes.
     stays_until: Instant,
@@ -49,17 +48,17 @@ struct RoutedStream {
 }
 
 struct Attempt {
-    routed: usize,
-    first: u64,
+    queue: usize,
+    key: u64,
     sent_at: Instant,
 }
 
 struct Driver {
     shared: Arc<Shared>,
     links: Vec<Option<Link>>,
-    streams: FxHashMap<usize, RoutedStream>,
-    /// The lanes that may have something to send.
-    stirred: FxHashSet<usize>,
+    queues: FxHashMap<usize, RoutedQueue>,
+    /// The queues that may have something to send.
+    ready: FxHashSet<usize>,
     attempts: FxHashMap<u64, Attempt>,
     attempts_made: u64,
     tick_at: Option<Instant>,
@@ -68,25 +67,25 @@ struct Driver {
 }
 
 pub fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Command> {
-    let (order_sender, commands) = mpsc::unbounded_channel();
+    let (command_sender, commands) = mpsc::unbounded_channel();
     let (event_sender, events) = mpsc::channel(QUEUE_EVENTS_MAX);
     for (link, rpc) in shared.gateways.iter().enumerate() {
         tokio::spawn(link::maintain(link, rpc.clone(), shared.options.key.clone(), event_sender.clone()));
     }
     let links = shared.gateways.iter().map(|_| None).collect();
-    let (streams, stirred, attempts) = Default::default();
+    let (queues, ready, attempts) = Default::default();
     let driver = Driver {
         shared,
         links,
-        streams,
-        stirred,
+        queues,
+        ready,
         attempts,
         attempts_made: 0,
         tick_at: None,
         ping_until: Instant::now(),
     };
     tokio::spawn(driver.run(commands, events));
-    order_sender
+    command_sender
 }
 
 impl Driver {
@@ -95,12 +94,12 @@ impl Driver {
         mut commands: mpsc::UnboundedReceiver<Command>,
         mut events: mpsc::Receiver<(usize, Event)>,
     ) {
-        let (mut new_orders, mut is_held, mut flush_at) = (Vec::new(), true, Instant::now());
+        let (mut new_commands, mut is_held, mut flush_at) = (Vec::new(), true, Instant::now());
         while is_held || self.tick_at.is_some() {
-            let wake_at = if self.stirred.is_empty() { self.tick_at } else { Some(flush_at) };
+            let wake_at = if self.ready.is_empty() { self.tick_at } else { Some(flush_at) };
             let alarm = tokio::time::sleep_until(wake_at.unwrap_or(flush_at).into());
             tokio::select! {
-                count = commands.recv_many(&mut new_orders, BURST_MAX), if is_held => is_held = count > 0,
+                count = commands.recv_many(&mut new_commands, BURST_MAX), if is_held => is_held = count > 0,
                 Some((link, event)) = events.recv() => self.handle_event(link, event, Instant::now()),
                 () = alarm, if wake_at.is_some() => {}
             }
@@ -110,42 +109,39 @@ impl Driver {
                 let Ok((link, event)) = events.try_recv() else { break };
                 self.handle_event(link, event, now);
             }
-            new_orders.drain(..).for_each(|command| self.handle_order(command, now));
+            new_commands.drain(..).for_each(|command| self.handle_command(command, now));
             let is_tick = self.tick_at.is_some_and(|tick_at| tick_at <= now);
             if is_tick {
                 self.tick(now);
             }
-            if is_tick || (flush_at <= now && !self.stirred.is_empty()) {
+            if is_tick || (flush_at <= now && !self.ready.is_empty()) {
                 self.flush(is_tick && self.tick_at.is_some(), now);
                 flush_at = now + self.shared.options.linger;
             }
         }
     }
 
-    fn handle_order(&mut self, command: Command, now: Instant) {
+    fn handle_command(&mut self, command: Command, now: Instant) {
         let options = &self.shared.options;
         match command {
-            Command::Open { id, key, name, next } => {
-                let pipeline = Pipeline::new(next, options.on_refusal);
-                let link = id % self.links.len();
-                self.streams.insert(
-                    id,
-                    RoutedStream { key, name, pipeline, link, stays_until: now, is_closed: false },
-                );
+            Command::Open { queue, key, stream } => {
+                let (requests, link) = (Queue::new(stream, options.on_refusal), queue / 2 % self.links.len());
+                self.queues
+                    .insert(queue, RoutedQueue { key, requests, link, stays_until: now, is_closed: false });
             }
-            Command::Submit { id, transactions, done } => {
+            Command::Submit { queue, id, transactions, done } => {
                 let deadline = now + options.timeout;
-                self.routed(id).pipeline.push(transactions, done, deadline);
-                self.stirred.insert(id);
+                self.routed(queue).requests.push(id, transactions, done, deadline);
+                self.ready.insert(queue);
             }
-            Command::Refuse { id, failure, done } => self.routed(id).pipeline.refuse(failure, done),
-            Command::Close { id } => self.routed(id).is_closed = true,
+            Command::Refuse { queue, failure, done } => self.routed(queue).requests.refuse(failure, done),
+            Command::Close { queue } => self.routed(queue).is_closed = true,
         }
         self.tick_at.get_or_insert(now);
     }
 
-    fn routed(&mut self, id: usize) -> &mut RoutedStream {
-        self.streams.get_mut(&id).expect("a stream gives commands only while it is open")
+    fn routed(&mut self, id: usize) -> &mut RoutedQueue {
+        self.queues.get_mut(&id).expect("a queue gives commands only while it is open")
     }
 
     fn handle_event(&mut self, link: usize, event: Event, now: Instant) {
@@ -163,22 +159,22 @@ impl Driver {
                         link.overloaded_at = Some(now);
                     }
                     let Some(attempt) = self.attempts.remove(&id) else { continue };
-                    let Some(routed) = self.streams.get_mut(&attempt.routed) else { continue };
-                    routed.pipeline.answer(attempt.first, id, result, now);
-                    if routed.pipeline.is_holding_back() {
-                        self.stirred.insert(attempt.routed);
+                    let Some(routed) = self.queues.get_mut(&attempt.queue) else { continue };
+                    routed.requests.answer(attempt.key, id, result, now);
+                    if routed.requests.is_holding_back() {
+                        self.ready.insert(attempt.queue);
                     }
                 }
             }
             Event::Refused(failure) if self.links.iter().all(Option::is_none) => {
-                self.streams.values_mut().for_each(|routed| routed.pipeline.fail_all(&failure));
+                self.queues.values_mut().for_each(|routed| routed.requests.fail_all(&failure));
             }
             Event::Refused(_) => {}
             Event::Closed => {
                 self.links[link] = None;
-                for (&id, routed) in self.streams.iter_mut().filter(|(_, routed)| routed.link == link) {
-                    routed.pipeline.abandon(now);
-                    self.stirred.insert(id);
+                for (&id, routed) in self.queues.iter_mut().filter(|(_, routed)| routed.link == link) {
+                    routed.requests.abandon(now);
+                    self.ready.insert(id);
                 }
             }
         }
@@ -188,18 +184,18 @@ impl Driver {
         for (id, attempt) in
             self.attempts.extract_if(|_, attempt| now > attempt.sent_at + CLIENT_ATTEMPT_TIMEOUT)
         {
-            if let Some(routed) = self.streams.get_mut(&attempt.routed) {
+            if let Some(routed) = self.queues.get_mut(&attempt.queue) {
                 let failure = Code::OutcomeUnknown.because("the gateway did not answer");
-                routed.pipeline.answer(attempt.first, id, Err(failure), now);
+                routed.requests.answer(attempt.key, id, Err(failure), now);
             }
         }
         latency_monitor::review(self.links.iter_mut().flatten().map(|link| &mut link.latency), now);
         self.tick_at = (now < self.ping_until).then_some(now + TICK);
-        self.streams.retain(|&id, routed| {
-            routed.pipeline.expire(now);
-            let is_awaited = routed.pipeline.is_awaited();
-            if is_awaited || !(routed.is_closed || routed.pipeline.is_drained()) {
-                self.stirred.insert(id);
+        self.queues.retain(|&id, routed| {
+            routed.requests.expire(now);
+            let is_awaited = routed.requests.is_awaited();
+            if is_awaited || !(routed.is_closed || routed.requests.is_drained()) {
+                self.ready.insert(id);
                 self.tick_at = Some(now + TICK);
             }
             is_awaited || !routed.is_closed
@@ -207,27 +203,21 @@ impl Driver {
     }
 
     fn flush(&mut self, ping: bool, now: Instant) {
-        for id in self.stirred.drain() {
-            let Some(routed) = self.streams.get_mut(&id) else { continue };
-            let Some(chosen) = choose_link(&self.links, id, routed, now) else { continue };
-            if std::mem::replace(&mut routed.link, chosen) != chosen && !routed.pipeline.is_drained() {
+        for id in self.ready.drain() {
+            let Some(routed) = self.queues.get_mut(&id) else { continue };
+            let Some(chosen) = choose_link(&self.links, id / 2, routed, now) else { continue };
+            if std::mem::replace(&mut routed.link, chosen) != chosen && !routed.requests.is_drained() {
                 routed.stays_until = now + STAY_AFTER_MOVE;
-                routed.pipeline.abandon(now);
+                routed.requests.abandon(now);
             }
             let link = self.links[chosen].as_mut().expect("only an open link is chosen");
             if link.is_swamped(now) {
                 let failure = Code::Overloaded.because("the gateway is offered more than it can answer");
-                routed.pipeline.refuse_waiting(&failure);
+                routed.requests.refuse_waiting(&failure);
             }
-            routed.pipeline.poll(now, |first, transactions| {
+            routed.requests.poll(now, |key, request| {
                 self.attempts_made += 1;
-                self.attempts.insert(self.attempts_made, Attempt { routed: id, first, sent_at: now });
-                let request = SubmitRequest {
-                    stream: Some(routed.name.clone()),
-                    first: Some(first),
-                    packed: transactions.bytes().clone(),
-                    ..SubmitRequest::default()
-                };
+                self.attempts.insert(self.attempts_made, Attempt { queue: id, key, sent_at: now });
                 let key = routed.key.to_string();
                 link.outbox.push(Submission { id: self.attempts_made, key, request: Some(request) });
                 self.attempts_made
@@ -238,9 +228,9 @@ impl Driver {
 }
 
 /// The link that a stream should use now.
-fn choose_link(links: &[Option<Link>], id: usize, routed: &RoutedStream, now: Instant) -> Option<usize> {
+fn choose_link(links: &[Option<Link>], id: usize, routed: &RoutedQueue, now: Instant) -> Option<usize> {
     let open = links.iter().enumerate().filter_map(|(place, link)| Some((place, link.as_ref()?)));
-    let Some(current) = links[routed.link].as_ref().filter(|_| !routed.pipeline.is_drained()) else {
+    let Some(current) = links[routed.link].as_ref().filter(|_| !routed.requests.is_drained()) else {
         return pick(open, id, now);
     };
     let better = match current.trouble(now) {

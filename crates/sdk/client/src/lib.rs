@@ -2,14 +2,13 @@
 //!
 //! A [`Client`] keeps one connection to each gateway, shared by all its clones, keys and [`Stream`]s. It
 //! notices a dead, silent or cut-off gateway within about 100 ms and sends what was in flight to another.
-//! Stream numbers make that safe.
+//! A request's id, or its numbers in a stream, make that safe.
 //!
 //! ```no_run
 //! # use keelhaul_client::{Client, Failure, Options};
 //! # async fn example(transactions: Vec<keelhaul_clearing::Transaction>) -> Result<(), Failure> {
 //! let client = Client::new(Options::new(vec!["http://127.0.0.1:7400".into()], "KEY"))?;
-//! let stream = client.resume_stream("desk-7").await?;
-//! let results = stream.submit(transactions.iter().collect()).await?;
+//! let results = client.submit(transactions.iter().collect()).await?;
 //! let balances = client.query(&[keelhaul_clearing::AccountId(7)]).await?;
 //! # Ok(()) }
 //! ```
@@ -20,38 +19,46 @@ mod feed;
 mod latency_monitor;
 mod link;
 mod pipeline;
+mod queue;
 mod reads;
+mod results;
 mod split_request;
-mod stream;
+mod submission;
+mod unordered;
 
 use std::{
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering},
     },
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 pub use feed::Feed;
 pub use keelhaul_api_types as rpc;
-use keelhaul_clearing::{BrokerId, Outcome, Seq};
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_manifest::Manifest;
-pub use keelhaul_public_types::api::{Code, Failure};
+pub use keelhaul_public_types::{
+    RequestId,
+    api::{Code, Failure},
+};
 pub use reads::{Entry, LogPage};
-pub use stream::Stream;
-use tokio::sync::mpsc;
+pub use results::Results;
+pub use submission::Stream;
 
-use crate::{driver::Command, link::Rpc};
+use crate::{link::Rpc, submission::QueueHandle};
 
-/// The acknowledgement of a request: each transaction's sequence number and result.
-pub type Results = Vec<(Seq, Outcome)>;
+/// A new id for a request. The venue takes it for about a minute.
+pub fn new_id() -> RequestId {
+    RequestId::new(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64, rand::random())
+}
 
 /// What to do when the cluster refuses for a reason that will pass, such as overload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OnRefusal {
     /// Fail that request. Later ones on its stream go ahead without it.
     Report,
-    /// Try again until the timeout. No request overtakes another: if one fails, so do all after it.
+    /// Try again until the timeout. On a stream no request overtakes another: if one fails, so do all after it.
     Retry,
 }
 
@@ -97,7 +104,8 @@ impl Options {
 pub struct Client {
     shared: Arc<Shared>,
     key: Arc<str>,
-    commands: mpsc::UnboundedSender<Command>,
+    /// This key's requests with ids.
+    requests: Arc<QueueHandle>,
 }
 
 struct Shared {
@@ -107,9 +115,9 @@ struct Shared {
     preferred: AtomicUsize,
     /// The highest sequence number that was acknowledged or read.
     seen: AtomicU64,
-    /// Transactions without an answer. Its limit is what bounds the queue of orders.
+    /// Transactions without an answer. Its limit is what bounds the queue of commands.
     outstanding: AtomicUsize,
-    streams_opened: AtomicUsize,
+    queues_opened: [AtomicUsize; 2],
 }
 
 impl Client {
@@ -121,22 +129,24 @@ impl Client {
         let dial = |url: &String| link::dial(url, options.ca.as_deref());
         let gateways = options.gateways.iter().map(dial).collect::<Result<Vec<_>, _>>()?;
         let start = rand::random_range(0..gateways.len());
-        let key = options.key.as_str().into();
+        let key: Arc<str> = options.key.as_str().into();
         let shared = Arc::new(Shared {
             options,
             gateways,
             preferred: start.into(),
             seen: 0.into(),
             outstanding: 0.into(),
-            streams_opened: start.into(),
+            queues_opened: [start.into(), start.into()],
         });
-        Ok(Self { commands: driver::spawn(shared.clone()), shared, key })
+        let requests = QueueHandle::open(shared.clone(), driver::spawn(shared.clone()), key.clone(), None);
+        Ok(Self { shared, key, requests: requests.into() })
     }
 
     /// Acts with another key, over the same connections.
     #[must_use]
     pub fn with_key(&self, key: &str) -> Self {
-        Self { key: key.into(), ..self.clone() }
+        let key: Arc<str> = key.into();
+        Self { shared: self.shared.clone(), requests: self.requests.sibling(key.clone(), None).into(), key }
     }
 
     /// The highest sequence number that this client, with all its clones, was acknowledged or has read.
@@ -146,7 +156,7 @@ impl Client {
 
     /// Opens a stream that expects number `next`. Nobody else may write to it meanwhile.
     pub fn stream(&self, name: &str, next: u64) -> Stream {
-        Stream::open(self.clone(), name, next)
+        Stream(self.requests.sibling(self.key.clone(), Some((name.to_owned(), next))))
     }
 
     /// Opens a stream with a new, random name. A broker may open only 65,536 streams, ever, so this is for a sender

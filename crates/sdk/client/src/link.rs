@@ -127,13 +127,13 @@ fn decode(Answers { answers, connected, ping_id, log_round_trip_us }: Answers) -
     let garbled = || Code::OutcomeUnknown.because("the gateway's answer cannot be read");
     let results_of = |result| match result {
         Some(answer::Result::Reply(reply)) => {
-            let mut results = Results::new();
+            let mut results = Results { outcomes: Vec::new(), replayed: reply.replayed };
             for run in reply.packed {
                 let mut rest = &run.outcomes[..];
                 for seq in (run.first..).take(run.count as usize) {
                     let (outcome, tail) =
                         postcard::take_from_bytes::<Outcome>(rest).map_err(|_| garbled())?;
-                    results.push((Seq(seq), outcome));
+                    results.outcomes.push((Seq(seq), outcome));
                     rest = tail;
                 }
             }

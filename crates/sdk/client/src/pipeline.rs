@@ -198,7 +198,8 @@ impl Pipeline {
             (Ok(results), _) if results.len() != entry.request.transactions.len() => {}
             // Results are good whichever attempt brings them.
             (result, _) => {
-                entry.request.finish(result);
+                let own_doing = entry.in_doubt;
+                entry.request.finish(result.map(|it| Results { replayed: it.replayed && !own_doing, ..it }));
                 entry.state = State::Applied;
                 self.window = self.window.saturating_add(1);
                 while self.numbered.pop_front_if(|entry| matches!(entry.state, State::Applied)).is_some() {}
@@ -225,11 +226,8 @@ impl Pipeline {
             Code::OutOfOrder if leads => return self.fail_all(&failure),
             Code::OutOfOrder => Duration::ZERO,
             code if retries && !code.is_retryable() => return self.fail_all(&failure),
-            Code::SettlementBacklog | Code::StorageFull if retries => BACKLOG_PAUSE,
-            _ if retries && failure.retry_after.is_some() => {
-                failure.retry_after.unwrap_or_default().min(BACKLOG_PAUSE)
-            }
-            _ if retries || self.numbered.iter().any(|entry| entry.in_doubt) => RETRY_PAUSE,
+            _ if retries => retry_pause(&failure),
+            _ if self.numbered.iter().any(|entry| entry.in_doubt) => RETRY_PAUSE,
             _ => Duration::ZERO,
         };
         self.retry_at = self.retry_at.max(Some(now + pause));
@@ -324,6 +322,14 @@ impl Pipeline {
         }
         self.waiting.drain(..).for_each(|mut request| request.finish(Err(failure.clone())));
         self.broken = Some(failure.clone());
+    }
+}
+
+/// How long to wait before a request that failed in this way is sent again.
+pub fn retry_pause(failure: &Failure) -> Duration {
+    match failure.code {
+        Code::SettlementBacklog | Code::StorageFull => BACKLOG_PAUSE,
+        _ => failure.retry_after.unwrap_or(RETRY_PAUSE).min(BACKLOG_PAUSE),
     }
 }
 

@@ -37,20 +37,20 @@ fn combine(answers: Vec<Result<Results, Failure>>) -> Result<Results, Failure> {
         Err(failure) => matches!(failure.code, Code::OutcomeUnknown | Code::AlreadyApplied),
     };
     let is_partial = answers.iter().any(may_be_applied);
-    let mut results = Results::new();
+    let mut results = Results::default();
     for answer in answers {
         match answer {
-            Ok(piece) => results.extend(piece),
-            // A refusal would promise that nothing of the request was applied.
-            Err(failure) if is_partial => {
-                let message = format!(
-                    "it was sent in pieces, and only its first {} transactions are confirmed ({failure})",
-                    results.len()
-                );
-                return Err(Code::OutcomeUnknown.because(message));
-            }
+            Ok(piece) => results.append(piece, true),
+            Err(failure) if is_partial => return Err(failed_midway(results.len(), &failure)),
             Err(failure) => return Err(failure),
         }
     }
     Ok(results)
+}
+
+/// A refusal would promise that nothing of the request was applied.
+pub fn failed_midway(confirmed: usize, failure: &Failure) -> Failure {
+    Code::OutcomeUnknown.because(format_args!(
+        "it was sent in pieces, and only its first {confirmed} transactions are confirmed ({failure})"
+    ))
 }

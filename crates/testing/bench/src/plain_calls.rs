@@ -3,17 +3,13 @@
 //! The gateways take turns, as behind a balancer. Nothing is batched, hedged or held back, and over HTTP/1.1 every call
 //! that finds no idle connection opens one more.
 
-use std::{
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
-    time::SystemTime,
-};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use keelhaul_clearing::{AccountId, Amount, Outcome, Packed, Seq, Status, Transaction, json};
 use keelhaul_client::{
     Code, Failure, Options, Results,
     rpc::{self, keelhaul_client::KeelhaulClient},
 };
-use keelhaul_public_types::RequestId;
 use reqwest::{Url, header::HeaderValue};
 use serde::Deserialize;
 use tonic::{
@@ -81,9 +77,8 @@ impl PlainCalls {
     }
 
     pub async fn submit(&self, transactions: &Packed<Transaction>) -> Result<Results, Failure> {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let id = RequestId::new(now.as_millis() as u64, rand::random()).to_string();
-        let results: Option<Results> = match self.next_gateway() {
+        let id = keelhaul_client::new_id().to_string();
+        let outcomes: Option<Vec<_>> = match self.next_gateway() {
             Gateway::Grpc(rpc) => {
                 let txs = transactions.iter().map(|each| rpc::typed::transaction(&each)).collect();
                 let request =
@@ -106,7 +101,8 @@ impl PlainCalls {
                 reply.results.iter().map(read).collect()
             }
         };
-        let results = results.ok_or_else(|| broken("a result cannot be read"))?;
+        let results =
+            Results { outcomes: outcomes.ok_or_else(|| broken("a result cannot be read"))?, replayed: false };
         results.last().inspect(|(seq, _)| _ = self.seen.fetch_max(seq.0, Relaxed));
         Ok(results)
     }

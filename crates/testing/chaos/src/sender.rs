@@ -142,7 +142,7 @@ impl Sender {
         let (notebook, start, sent) = (self.notebook.clone(), self.start, TICK * tick);
         let Some(submit_id) = notebook.open().begin_submit(sent) else { return };
         stream.submit_then(request.transactions.clone(), move |answer| {
-            let (returned, answer) = (start.elapsed(), answer.map_err(Into::into));
+            let (returned, answer) = (start.elapsed(), answer.map(|it| it.outcomes).map_err(Into::into));
             notebook
                 .open()
                 .end_submit(submit_id, Exchange { request, sent, returned, due: Due::Nothing, answer });

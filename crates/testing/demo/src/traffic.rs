@@ -27,18 +27,16 @@ pub fn careless_rule(venue: &Params) -> Packed<Transaction> {
     Workload::new(params).reset().into_iter().filter(is_wanted).collect()
 }
 
-/// Submits about `rate` transactions a second for `duration`, on `stream_count` streams in turn. What the
-/// cluster refuses is dropped.
-pub async fn trade(client: Client, mut traffic: Traffic, stream_count: usize, rate: u32, duration: Duration) {
-    let streams: Vec<_> = (0..stream_count).map(|_| client.new_stream()).collect();
+/// Submits about `rate` transactions a second for `duration`. What the cluster refuses is dropped.
+pub async fn trade(client: Client, mut traffic: Traffic, rate: u32, duration: Duration) {
     let (began, mut ticks, mut due) = (Instant::now(), interval(REQUEST_PERIOD), 0.0);
     // A laptop that wakes from sleep owes nothing.
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    for stream in streams.iter().cycle().take_while(|_| began.elapsed() < duration) {
+    while began.elapsed() < duration {
         let seconds = (ticks.tick().await - began).as_secs_f64();
         let swell: f64 = SWELLS.iter().map(|(period, height)| height * (TAU * seconds / period).sin()).sum();
         due += f64::from(rate) * (1.0 + swell) * REQUEST_PERIOD.as_secs_f64();
-        stream.submit_then(traffic.by_ref().take(due as usize).collect(), drop);
+        client.submit_then(traffic.by_ref().take(due as usize).collect(), drop);
         due = due.fract();
     }
 }

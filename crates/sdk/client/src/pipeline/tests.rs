@@ -33,7 +33,9 @@ fn serve(log: &mut Vec<Transaction>, attempt: &Attempt) -> Result<Results, Failu
     assert_eq!(log[start..start + used], attempt.transactions[..used], "numbers were used for two requests");
     log.extend_from_slice(&attempt.transactions[used..]);
     let outcome = Outcome { status: Status::Ok, amount: Amount(0) };
-    Ok((attempt.first..).take(attempt.transactions.len()).map(|seq| (Seq(seq), outcome)).collect())
+    let outcomes =
+        (attempt.first..).take(attempt.transactions.len()).map(|seq| (Seq(seq), outcome)).collect();
+    Ok(Results { outcomes, replayed: used > 0 })
 }
 
 type Told = Vec<(u64, Result<Results, Failure>)>;
@@ -100,7 +102,10 @@ fn results_name_the_right_transactions_and_a_refused_request_is_never_applied() 
             let applied = (1..).zip(&log).filter(|(_, logged)| **logged == marked(request));
             let applied: Vec<_> = applied.map(|(seq, _)| Seq(seq)).collect();
             match result {
-                Ok(results) => assert!(results.iter().map(|result| result.0).eq(applied), "seed {seed}"),
+                Ok(results) => assert!(
+                    !results.replayed && results.iter().map(|result| result.0).eq(applied),
+                    "seed {seed}"
+                ),
                 Err(failure) if failure.code == Code::OutcomeUnknown => unknown += 1,
                 Err(_) => {
                     assert_eq!(applied, [], "seed {seed}");

@@ -1,0 +1,44 @@
+//! The acknowledgement of a request.
+
+use std::ops::Deref;
+
+use keelhaul_clearing::{Outcome, Seq};
+
+/// Each transaction's sequence number and result. It can be used as that list.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Results {
+    /// The list.
+    pub outcomes: Vec<(Seq, Outcome)>,
+    /// Whether somebody had sent the request before, so that this call added nothing, or only its end. On a stream,
+    /// that shows a second sender. It is never set if this client's own resending may be the cause.
+    pub replayed: bool,
+}
+
+impl Results {
+    /// Adds the results of the request's next piece. Only if a single copy of that was sent is a replay another's doing.
+    pub(crate) fn append(&mut self, piece: Self, was_single: bool) {
+        self.replayed |= piece.replayed && was_single;
+        if self.outcomes.is_empty() {
+            self.outcomes = piece.outcomes
+        } else {
+            self.outcomes.extend(piece.outcomes)
+        }
+    }
+}
+
+impl Deref for Results {
+    type Target = [(Seq, Outcome)];
+
+    fn deref(&self) -> &Self::Target {
+        &self.outcomes
+    }
+}
+
+impl IntoIterator for Results {
+    type Item = (Seq, Outcome);
+    type IntoIter = std::vec::IntoIter<Self::Item>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.outcomes.into_iter()
+    }
+}

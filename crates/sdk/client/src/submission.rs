@@ -1,0 +1,158 @@
+//! The caller's end of a submission: with an id, or on a stream.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use keelhaul_clearing::{Packed, Transaction};
+use keelhaul_public_types::api::{REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{Client, Code, Failure, RequestId, Results, Shared, driver::Command, split_request::Done};
+
+/// Two seconds of the fastest cluster. Past this, a client refuses by itself.
+const OUTSTANDING_TRANSACTIONS_MAX: usize = 2_000_000;
+
+/// The way to one of the driver's queues, which holds the requests of one stream, or those of one key that have ids.
+pub(crate) struct QueueHandle {
+    shared: Arc<Shared>,
+    commands: mpsc::UnboundedSender<Command>,
+    queue: usize,
+}
+
+impl QueueHandle {
+    pub fn open(
+        shared: Arc<Shared>,
+        commands: mpsc::UnboundedSender<Command>,
+        key: Arc<str>,
+        stream: Option<(String, u64)>,
+    ) -> Self {
+        // Each kind is counted apart, since its count is what spreads it over the gateways.
+        let kind = usize::from(stream.is_some());
+        let queue = 2 * shared.queues_opened[kind].fetch_add(1, Ordering::Relaxed) + kind;
+        drop(commands.send(Command::Open { queue, key, stream }));
+        Self { shared, commands, queue }
+    }
+
+    /// Opens another queue of the same driver.
+    pub fn sibling(&self, key: Arc<str>, stream: Option<(String, u64)>) -> Self {
+        Self::open(self.shared.clone(), self.commands.clone(), key, stream)
+    }
+
+    fn submit(
+        &self,
+        id: Option<RequestId>,
+        transactions: Packed<Transaction>,
+    ) -> impl Future<Output = Result<Results, Failure>> + use<> {
+        let (sender, result) = oneshot::channel();
+        self.submit_then(id, transactions, move |results| drop(sender.send(results)));
+        async { result.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because("the runtime stopped"))) }
+    }
+
+    fn submit_then(
+        &self,
+        id: Option<RequestId>,
+        transactions: Packed<Transaction>,
+        done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
+    ) {
+        let (count, queue) = (transactions.len(), self.queue);
+        if count == 0 {
+            return done(Ok(Results::default()));
+        }
+        let too_large = count > REQUEST_TRANSACTIONS_MAX || transactions.bytes().len() > REQUEST_BYTES_MAX;
+        let shared = self.shared.clone();
+        let outstanding = shared.outstanding.fetch_add(count, Ordering::Relaxed);
+        let done: Done = Box::new(move |results| {
+            shared.outstanding.fetch_sub(count, Ordering::Relaxed);
+            if let Some((seq, _)) = results.as_ref().ok().and_then(|results| results.last()) {
+                shared.seen.fetch_max(seq.0, Ordering::Release);
+            }
+            done(results);
+        });
+        let command = if too_large {
+            let failure = Code::TooLarge.because("a request holds at most 8,000 transactions and 6 MiB");
+            Command::Refuse { queue, failure, done }
+        } else if outstanding > OUTSTANDING_TRANSACTIONS_MAX {
+            let failure = Code::Overloaded.because("this client has too much in flight");
+            Command::Refuse { queue, failure, done }
+        } else {
+            Command::Submit { queue, id, transactions, done }
+        };
+        drop(self.commands.send(command));
+    }
+}
+
+impl Drop for QueueHandle {
+    fn drop(&mut self) {
+        drop(self.commands.send(Command::Close { queue: self.queue }));
+    }
+}
+
+impl Client {
+    /// Submits up to 8,000 transactions under a new id, to be applied once, all or none. The request is on its way
+    /// when this returns. Any number of threads may submit at once, and there is no order among their requests.
+    ///
+    /// If the venue finds the request too costly to take whole, it is split and sent in order. Other transactions may
+    /// then come between the pieces, and a failure after the first piece is `OutcomeUnknown`.
+    ///
+    /// # Errors
+    /// [`Code::OutcomeUnknown`] means that no answer came in time, and its message has the id. Any other failure means
+    /// that the transactions never will be applied.
+    pub fn submit(
+        &self,
+        transactions: Packed<Transaction>,
+    ) -> impl Future<Output = Result<Results, Failure>> + use<> {
+        self.requests.submit(None, transactions)
+    }
+
+    /// As [`Self::submit`], with a callback. It runs on the client's own task, and must not block.
+    pub fn submit_then(
+        &self,
+        transactions: Packed<Transaction>,
+        done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
+    ) {
+        self.requests.submit_then(None, transactions, done);
+    }
+
+    /// As [`Self::submit`], with an id from [`crate::new_id`]. Store the id first, and after any crash or failure, any
+    /// process may make the same call again. Such a request is never split.
+    ///
+    /// # Errors
+    /// A refusal says that this call added nothing, but not that no earlier one did. Only [`Code::Expired`] says that
+    /// the id never was nor will be applied.
+    pub fn submit_with_id(
+        &self,
+        id: RequestId,
+        transactions: Packed<Transaction>,
+    ) -> impl Future<Output = Result<Results, Failure>> + use<> {
+        self.requests.submit(Some(id), transactions)
+    }
+}
+
+/// One of a broker's numbered streams. Its requests are applied at most once, in the order submitted.
+pub struct Stream(pub(crate) QueueHandle);
+
+impl Stream {
+    /// As [`Client::submit`], but after all that was submitted to this stream before. Submit several before awaiting
+    /// any. If [`Results::replayed`] is set, somebody else has used these numbers for the same transactions.
+    ///
+    /// # Errors
+    /// Two failures leave it open whether the transactions ran. Any other means that they never will.
+    ///
+    /// - [`Code::OutcomeUnknown`]: the request was sent, and no answer came in time.
+    /// - [`Code::AlreadyApplied`]: these numbers were used long ago, and the venue cannot read its store to say for
+    ///   what. The stream goes on after them.
+    pub fn submit(
+        &self,
+        transactions: Packed<Transaction>,
+    ) -> impl Future<Output = Result<Results, Failure>> + use<> {
+        self.0.submit(None, transactions)
+    }
+
+    /// As [`Self::submit`], with a callback. It runs on the client's own task, and must not block.
+    pub fn submit_then(
+        &self,
+        transactions: Packed<Transaction>,
+        done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
+    ) {
+        self.0.submit_then(None, transactions, done);
+    }
+}

@@ -1,0 +1,138 @@
+//! Requests against a venue that loses, delays, reorders and refuses their copies, lets ids expire, and has some split.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use keelhaul_clearing::{Amount, AssetId, BrokerId, Operation, Outcome, Price, Seq, Status};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const REQUESTS: u64 = 60;
+const SIZE: u64 = 3;
+
+type Told = Vec<(u64, Result<Results, Failure>)>;
+
+fn marked(mark: u64) -> Transaction {
+    Transaction { by: BrokerId(0), operation: Operation::SetPrice { asset: AssetId(1), price: Price(mark) } }
+}
+
+#[derive(Default)]
+struct Venue {
+    log: Vec<Transaction>,
+    /// Each id's first transaction, or `None` if it has expired.
+    ids: BTreeMap<RequestId, Option<u64>>,
+}
+
+impl Venue {
+    fn serve(
+        &mut self,
+        id: RequestId,
+        transactions: &Packed<Transaction>,
+        is_old: bool,
+    ) -> Result<Results, Failure> {
+        let replayed = self.ids.contains_key(&id);
+        let first = *self.ids.entry(id).or_insert((!is_old).then_some(self.log.len() as u64 + 1));
+        let first = first.ok_or_else(|| Code::Expired.because(""))?;
+        if !replayed {
+            self.log.extend(transactions.iter());
+        }
+        assert!(transactions.iter().eq(self.log[first as usize - 1..][..transactions.len()].iter().cloned()));
+        let outcome = Outcome { status: Status::Ok, amount: Amount(0) };
+        Ok(Results {
+            outcomes: (first..).take(transactions.len()).map(|seq| (Seq(seq), outcome)).collect(),
+            replayed,
+        })
+    }
+}
+
+fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration) -> (Vec<Transaction>, Told) {
+    let (mut rng, mut requests) = (StdRng::seed_from_u64(seed), Unordered::new(on_refusal));
+    let (mut venue, mut network, mut attempts) = (Venue::default(), Vec::new(), 0);
+    let (told, mut now) = (Arc::new(Mutex::new(Told::new())), Instant::now());
+    for step in 0.. {
+        now += Duration::from_millis(5);
+        if step < REQUESTS {
+            let told = told.clone();
+            let done = Box::new(move |result| told.lock().unwrap().push((step, result)));
+            requests.push(
+                None,
+                (step * SIZE..).take(SIZE as usize).map(marked).collect(),
+                done,
+                now + timeout,
+            );
+        } else if network.is_empty() && !requests.is_awaited() {
+            break;
+        }
+        requests.expire(now);
+        requests.poll(now, |key, id, transactions| {
+            attempts += 1;
+            network.push((key, attempts, id, transactions.clone()));
+            attempts
+        });
+        for _ in 0..network.len().div_ceil(3) {
+            let (key, attempt, id, transactions) = network.remove(rng.random_range(0..network.len()));
+            let answer = match rng.random_range(0..40) {
+                0..6 => Err(Code::Overloaded.because("")),
+                6..8 => {
+                    requests.abandon();
+                    network.push((key, attempt, id, transactions));
+                    continue;
+                }
+                // The copy may still land, but no more is heard of it.
+                8..11 => {
+                    network.push((u64::MAX, attempt, id, transactions));
+                    Err(Code::OutcomeUnknown.because(""))
+                }
+                11..16 if transactions.len() > 1 => Err(Code::TooLarge.because("").with_fits(1)),
+                choice => venue.serve(id, &transactions, choice == 16),
+            };
+            requests.answer(key, attempt, answer, now);
+        }
+    }
+    (venue.log, std::mem::take(&mut told.lock().unwrap()))
+}
+
+/// Where each of a request's transactions is in the log, as often as it is there.
+fn places(log: &[Transaction], request: u64) -> Vec<Seq> {
+    let of =
+        |mark| (1..).zip(log).filter(move |(_, logged)| **logged == marked(mark)).map(|(seq, _)| Seq(seq));
+    (request * SIZE..).take(SIZE as usize).flat_map(of).collect()
+}
+
+#[test]
+fn nothing_is_applied_twice_and_a_refused_request_never() {
+    let (mut refused, mut unknown) = (0, 0);
+    for (seed, timeout_ms) in (0..300).flat_map(|seed| [(seed, 200), (seed, 15)]) {
+        let (log, told) = run(seed, OnRefusal::Report, Duration::from_millis(timeout_ms));
+        assert_eq!(told.len() as u64, REQUESTS);
+        for (request, result) in told {
+            let places = places(&log, request);
+            assert!(places.len() as u64 <= SIZE && places.is_sorted(), "seed {seed}");
+            match result {
+                Ok(results) => {
+                    assert!(!results.replayed && results.iter().map(|it| it.0).eq(places), "seed {seed}")
+                }
+                Err(failure) if failure.code == Code::OutcomeUnknown => unknown += 1,
+                Err(_) => {
+                    assert_eq!(places, [], "seed {seed}");
+                    refused += 1;
+                }
+            }
+        }
+    }
+    assert!(refused > 100 && unknown > 100, "the test met {refused} refusals and {unknown} unknowns");
+}
+
+#[test]
+fn with_retries_every_request_is_applied_once() {
+    for seed in 0..300 {
+        let (log, told) = run(seed, OnRefusal::Retry, Duration::from_secs(3600));
+        assert_eq!((log.len() as u64, told.len() as u64), (REQUESTS * SIZE, REQUESTS));
+        for (request, result) in told {
+            assert!(result.unwrap().iter().map(|it| it.0).eq(places(&log, request)), "seed {seed}");
+        }
+    }
+}
