@@ -384,9 +384,6 @@ fn a_batch_is_checked_from_a_snapshot_in_the_store_or_from_a_gateway() {
     }
     assert_eq!(venue.json(&format!("challenge --batch {last}"), 0)["upheld"], false);
 
-    let public = GatewaySnapshots::new(&sources[1], None).unwrap();
-    let _manifest = public.newest_through(BatchNumber(u64::MAX)).unwrap().unwrap();
-
     for part in files_under(&store.join("snapshots/parts")) {
         std::fs::write(part, "damaged").unwrap();
     }

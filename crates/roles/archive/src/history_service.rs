@@ -10,7 +10,9 @@ use keelhaul_protocol::{
     timing::Periodic,
 };
 
-use crate::{files::Files, peers::send, reader, records::ReadError, storage::Storage};
+use crate::{
+    block_writer::POLL_PERIOD, files::Files, peers::send, reader, records::ReadError, storage::Storage,
+};
 
 /// Each read of the newest blocks also decodes some that were read before, so they are left to gather.
 const FEED_PERIOD: Duration = Duration::from_millis(50);
@@ -40,16 +42,13 @@ impl HistoryService {
 
     /// Gives the historian some of what it wants, and says when there may be more.
     pub fn feed(&mut self, storage: &Storage, files: &mut Files, now: Time) -> Result<Time, ReadError> {
-        self.historian.set_newest(storage.position().seq);
-        let held = storage.floor().seq.0 + 1..=storage.position().seq.0;
-        let Some(wanted) = self.historian.wanted().filter(|wanted| held.contains(&wanted.0)) else {
-            return Ok(Time::MAX);
-        };
-        if !self.historian.has_questions() && !self.feed_timer.due(now) {
+        self.historian.set_held(Seq(storage.floor().seq.0 + 1)..Seq(storage.position().seq.0 + 1));
+        let Some(wanted) = self.historian.wanted() else { return Ok(Time::MAX) };
+        if !self.historian.is_waiting() && !self.feed_timer.due(now) {
             return Ok(self.feed_timer.next());
         }
-        self.historian.feed(reader::bundles(storage, files, wanted, u32::MAX)?, now);
-        if self.historian.wanted().is_some_and(|wanted| wanted <= storage.position().seq) {
+        self.historian.feed(reader::bundles(storage, files, wanted, u32::MAX)?, now)?;
+        if self.historian.wanted().is_some() {
             self.feed_timer = Periodic::new(FEED_PERIOD);
             return Ok(now);
         }
@@ -63,6 +62,7 @@ impl HistoryService {
         for ((asker, id), result) in self.historian.take_answers() {
             send(io, asker, ArchiveMessage::LookupResult { id, result });
         }
-        Ok(due)
+        let is_starved = self.historian.is_waiting() && self.historian.wanted().is_some();
+        Ok(if is_starved { due.min(io.now() + POLL_PERIOD) } else { due })
     }
 }

@@ -89,6 +89,10 @@ impl Driver {
     fn step(&mut self) {
         let due =
             self.historian.advance(Seq(u64::MAX), self.began.elapsed()).expect("threads can be started");
+        // It keeps no history of its own against which to confirm the store's.
+        if let Some(wanted) = self.historian.wanted().filter(|_| self.historian.is_waiting()) {
+            self.historian.set_held(Seq(wanted.0 + 1)..Seq(u64::MAX));
+        }
         thread::sleep(due.saturating_sub(self.began.elapsed()).min(Duration::from_millis(1)));
     }
 
@@ -158,7 +162,7 @@ fn main() -> std::io::Result<()> {
         let bundles = execute(transactions);
         while driver.historian.stored().0 < transactions {
             if driver.historian.wanted().is_some() {
-                driver.historian.feed(bundles.try_iter().take(4096).collect(), driver.began.elapsed());
+                driver.historian.feed(bundles.try_iter().take(4096).collect(), driver.began.elapsed())?;
             }
             driver.step();
         }

@@ -8,7 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::Time;
+use keelhaul_protocol::Hash;
 use keelhaul_store::Store;
 
 use crate::{
@@ -18,6 +18,7 @@ use crate::{
         Manifest, Span,
         brokers::{self, Brokers, Gatherer},
         catalog::{Catalog, commit},
+        fingerprint,
         lines::{Lines, UnsortedLines},
         references::{self, References},
         sorted::SortedWriter,
@@ -25,7 +26,6 @@ use crate::{
     parquet_file::Files,
     snapshot::Snapshot,
     tables::{legs, transactions},
-    tail::Tail,
 };
 
 /// A range, encoded but not stored.
@@ -73,15 +73,8 @@ fn end_of_full_tail(snapshot: &Snapshot, sizes: Sizes) -> Seq {
 
 /// Finishes a range that was begun. It needs nothing but the store, so it also rebuilds an index that was lost.
 pub(crate) fn finish(files: Files, catalog: Catalog, sizes: Sizes) -> io::Result<Manifest> {
-    let mut tail = Tail::default();
-    tail.begin_after(catalog.stored());
-    let file = transactions::open(&files, Seq(catalog.stored().0 + 1))?;
-    let last = Seq(catalog.stored().0 + file.row_count());
-    while tail.end() < last {
-        for bundle in transactions::read(&file, Seq(tail.end().0 + 1), usize::MAX)? {
-            tail.push(bundle, Time::ZERO);
-        }
-    }
+    let tail = transactions::read_all(&files, Seq(catalog.stored().0 + 1))?;
+    let last = tail.end();
     let snapshot = Snapshot { files, catalog, tail: tail.through(last) };
     complete(&snapshot, encode(&snapshot, last, None), sizes)
 }
@@ -95,7 +88,7 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
     let mut lines = UnsortedLines::default();
     let (mut references, mut listed, mut dates) = (Vec::new(), Vec::new(), Vec::new());
     let mut brokers = Gatherer::new(&snapshot.catalog.carriers);
-    let mut last = snapshot.catalog.stored();
+    let (mut last, mut last_entry) = (snapshot.catalog.stored(), Hash::default());
     for entry in snapshot.unstored(|_| true) {
         assert_eq!(entry.seq.0, last.0 + 1, "the tail follows the store without a gap");
         last = entry.seq;
@@ -111,10 +104,8 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
             dates.push((entry.seq, date));
         }
         brokers.note_entry(&entry);
-        let mut place = 0;
         let take = |leg| {
-            legs.push(&entry, place, &leg);
-            place += 1;
+            legs.push(&entry, &leg);
             brokers.note_leg(&entry, &leg);
             lines.push(&entry, leg);
         };
@@ -125,6 +116,7 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
                 || lines.leg_count() as u64 >= file_transactions * Sizes::LEGS_PER_TRANSACTION
         };
         if last == limit || sizes.is_some_and(is_full) {
+            last_entry = fingerprint(&entry);
             break;
         }
     }
@@ -133,6 +125,7 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
     let (brokers, opened) = brokers.finish();
     let run = Manifest {
         span,
+        last_entry,
         level: 0,
         files,
         listed,
@@ -142,14 +135,22 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
         references: Vec::new(),
         brokers: Vec::new(),
     };
-    Draft { run, transactions: transactions.finish(), legs: legs.finish(), lines, references, brokers }
+    let store = &snapshot.files.store;
+    Draft {
+        run,
+        transactions: transactions.finish(store, first),
+        legs: legs.finish(store, first),
+        lines,
+        references,
+        brokers,
+    }
 }
 
 /// Stores all that follows from a range's file of transactions.
 fn complete(snapshot: &Snapshot, draft: Draft, sizes: Sizes) -> io::Result<Manifest> {
     let Draft { mut run, legs, lines, mut references, brokers, .. } = draft;
     let files = &snapshot.files;
-    files.store.create(&legs::key(run.span.first), legs)?;
+    files.store.put(&legs::key(run.span.first), legs)?;
     run.lines =
         SortedWriter::<Lines, _>::new(files, run.span, sizes.layout()).write_all(lines.into_sorted())?;
     references.sort_unstable();

@@ -9,14 +9,18 @@
 //! | `writer`, `agreement`, `append` | decide when to store the next range and where it ends, and store it |
 //! | `tables` | the files that SQL engines read |
 //! | `index`, `merger` | the same history sorted by account, by reference and by broker, and its upkeep |
+//! | `checker` | finds what is damaged in the store, and makes it again |
 //! | `readers`, `snapshot`, `statement` | answer questions from the store and the tail together |
 //!
-//! The historian has no state but what is in the store, and all slow work is done by its workers.
+//! The historian has no state but what is in the store, and all slow work is done by its workers. It neither adds to
+//! what is stored nor answers from it until it has *confirmed* that it ends as the archive's own history does.
+//!
 //! docs/history.md describes the store's layout, and journal/history-in-the-store.md the reasons for it.
 
 mod agreement;
 mod append;
 mod background;
+mod checker;
 mod index;
 mod merger;
 mod parquet_file;
@@ -28,11 +32,11 @@ mod tables;
 mod tail;
 mod writer;
 
-use std::{io, time::Duration};
+use std::{io, ops::Range, time::Duration};
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
-    Report, Time,
+    Hash, Report, Time,
     archive::{Lookup, LookupResult},
     history::{ExecutedBundle, StatementQuery},
 };
@@ -41,7 +45,8 @@ pub use readers::Asker;
 pub use settings::Sizes;
 
 use crate::{
-    merger::Merger, parquet_file::Files, readers::Readers, snapshot::Snapshot, tail::Tail, writer::Writer,
+    checker::Checker, index::fingerprint, merger::Merger, parquet_file::Files, readers::Readers,
+    snapshot::Snapshot, tail::Tail, writer::Writer,
 };
 
 /// How soon an answer is noticed. A broker is waiting for it.
@@ -51,8 +56,8 @@ const WORKER_POLL_PERIOD: Duration = Duration::from_millis(5);
 
 /// The last transaction that an SQL engine would find in a store. A recovery must not end before it.
 pub fn last_in_tables(store: VenueStore) -> io::Result<Seq> {
-    let first_of = |key: &str| key.rsplit_once('/')?.1.strip_suffix(".parquet")?.parse().ok().map(Seq);
-    let Some(first) = store.list("transactions")?.iter().filter_map(|object| first_of(&object.key)).max()
+    let Some(first) =
+        store.list("transactions")?.iter().filter_map(|object| tables::first_of(&object.key)).max()
     else {
         return Ok(Seq(0));
     };
@@ -92,7 +97,12 @@ pub struct Historian {
     tail: Tail,
     writer: Writer,
     merger: Merger,
+    checker: Checker,
     readers: Readers,
+    /// The transactions that the archive can feed it.
+    held: Range<Seq>,
+    /// The last stored transaction that was found in the archive, and its fingerprint.
+    confirmed: Option<(Seq, Hash)>,
 }
 
 impl Historian {
@@ -102,8 +112,11 @@ impl Historian {
         Self {
             writer: Writer::new(files.clone(), rank, slot, sizes),
             // A merge reads everything once, and would only push out of the caches what statements need.
-            merger: Merger::new(Files::new(files.store.clone()), slot, sizes),
+            merger: Merger::new(files.uncached(), slot, sizes),
+            checker: Checker::new(files.clone()),
             readers: Readers::new(),
+            held: Seq(1)..Seq(u64::MAX),
+            confirmed: None,
             tail: Tail::default(),
             files,
             sizes,
@@ -112,31 +125,64 @@ impl Historian {
 
     /// The last transaction that is known to be in the store, with all before it.
     pub fn stored(&self) -> Seq {
-        self.writer.stored()
-    }
-
-    /// The transaction to be fed next, if there is room for it.
-    pub fn wanted(&self) -> Option<Seq> {
-        let has_room = self.tail.size_bytes() < self.sizes.tail_bytes;
-        (self.writer.catalog().is_some() && has_room).then_some(Seq(self.tail.end().0 + 1))
-    }
-
-    /// Learns how much there is to store. Until it does, it works as fast as it can.
-    pub fn set_newest(&mut self, newest: Seq) {
-        self.writer.newest = newest;
-    }
-
-    /// Takes in consecutive bundles, from the one that holds the [wanted](Self::wanted) transaction on.
-    pub fn feed(&mut self, bundles: Vec<ExecutedBundle>, now: Time) {
-        if self.writer.catalog().is_some() {
-            bundles.into_iter().for_each(|bundle| self.tail.push(bundle, now));
+        match self.unconfirmed() {
+            Some((last, _)) => self.confirmed.map_or(Seq(0), |(confirmed, _)| confirmed.min(last)),
+            None => self.writer.stored(),
         }
     }
 
-    /// Whether it can be expected to answer a question: the store works, and it is not too far behind.
+    /// The last stored transaction and its fingerprint, if that is yet to be confirmed. Whatever the archive has pruned
+    /// was confirmed before.
+    fn unconfirmed(&self) -> Option<(Seq, Hash)> {
+        let last = self.writer.catalog()?.runs.last().map(|run| (run.span.last, run.last_entry));
+        last.filter(|&(seq, _)| last != self.confirmed && seq >= self.held.start)
+    }
+
+    fn has_room(&self) -> bool {
+        self.writer.catalog().is_some() && self.tail.size_bytes() < self.sizes.tail_bytes
+    }
+
+    /// The transaction to be fed next, if the archive holds one that is wanted.
+    pub fn wanted(&self) -> Option<Seq> {
+        let next = self.has_room().then_some(Seq(self.tail.end().0 + 1));
+        let wanted = [self.unconfirmed().map(|(seq, _)| seq), self.checker.wanted(), next];
+        wanted.into_iter().flatten().find(|seq| self.held.contains(seq))
+    }
+
+    /// Learns which transactions the archive holds. Until it does, it works as fast as it can.
+    pub fn set_held(&mut self, held: Range<Seq>) {
+        self.writer.newest = Seq(held.end.0 - 1);
+        self.held = held;
+    }
+
+    /// Takes in consecutive bundles, from the one that holds the [wanted](Self::wanted) transaction on.
+    ///
+    /// It fails if they show that the store holds another history.
+    pub fn feed(&mut self, bundles: Vec<ExecutedBundle>, now: Time) -> io::Result<()> {
+        if let Some((seq, stored)) = self.unconfirmed()
+            && let Some(bundle) = bundles.iter().find(|bundle| (bundle.first..=bundle.last()).contains(&seq))
+        {
+            if !bundle.entries().any(|entry| entry.seq == seq && fingerprint(&entry) == stored) {
+                return Err(io::Error::other(format!(
+                    "the tables in the store are of another history: their transaction {seq} is not this archive's. \
+                     Stop the venue, and run `keelhaul recover`"
+                )));
+            }
+            self.confirmed = Some((seq, stored));
+        }
+        self.checker.feed(&bundles);
+        if self.has_room() {
+            bundles.into_iter().for_each(|bundle| self.tail.push(bundle, now));
+        }
+        Ok(())
+    }
+
+    /// Whether it can be expected to answer a question: the store works, and neither that nor the archive is far ahead.
     pub fn can_answer(&self, lookup: &Lookup) -> bool {
-        let is_within_reach = |reach| reach <= self.tail.end() || self.wanted().is_some();
-        self.writer.failure().is_none() && readers::reach(lookup).is_some_and(is_within_reach)
+        let is_within_reach = |reach| reach <= self.tail.end() || self.has_room();
+        self.writer.failure().is_none()
+            && self.writer.stored() < self.held.end
+            && readers::reach(lookup).is_some_and(is_within_reach)
     }
 
     /// Whether it has looked at the store, and found that neither that nor the tail holds a transaction.
@@ -144,16 +190,16 @@ impl Historian {
         self.writer.catalog().is_some() && self.tail.end() < seq && !self.writer.has_unfinished_range()
     }
 
-    /// Whether a question is waiting, perhaps for transactions that have yet to be fed.
-    pub fn has_questions(&self) -> bool {
-        self.readers.has_waiting()
+    /// Whether a question or the confirming of the store may be waiting for transactions that have yet to be fed.
+    pub fn is_waiting(&self) -> bool {
+        self.readers.has_waiting() || self.unconfirmed().is_some()
     }
 
     /// Takes in a question for entries, a statement or a reference. It may never be answered.
     pub fn ask(&mut self, asker: Asker, mut lookup: Lookup, now: Time) {
         // While storing lags by more than the tail holds, a statement stops where the tail does.
         if let Lookup::Statement(query @ StatementQuery { date: None, .. }) = &mut lookup
-            && self.wanted().is_none()
+            && !self.has_room()
             && query.from <= self.tail.end()
         {
             query.to = query.to.min(self.tail.end());
@@ -175,8 +221,14 @@ impl Historian {
         if self.merger.poll(now) | self.readers.poll(now) {
             self.writer.refresh_soon();
         }
-        let mut due = self.writer.advance(&mut self.tail, limit, now)?;
-        if let Some(catalog) = self.writer.catalog() {
+        if self.writer.catalog().is_some_and(|catalog| self.checker.poll(catalog, &self.held, now)) {
+            self.writer.refresh_soon();
+        }
+        self.writer.poll(&mut self.tail, now);
+        let is_confirmed = self.unconfirmed().is_none();
+        let mut due = self.writer.advance(&self.tail, is_confirmed.then_some(limit), now)?;
+        if let Some(catalog) = self.writer.catalog().filter(|_| is_confirmed) {
+            self.checker.advance(catalog, &self.held, now)?;
             self.merger.advance(catalog, self.writer.is_active(), now)?;
             let snapshot = |last| Snapshot {
                 files: self.files.clone(),
@@ -187,7 +239,7 @@ impl Historian {
         }
         if self.readers.is_busy() {
             due = due.min(now + READER_POLL_PERIOD);
-        } else if self.writer.is_busy() || self.merger.is_busy() {
+        } else if self.writer.is_busy() || self.merger.is_busy() || self.checker.is_busy() {
             due = due.min(now + WORKER_POLL_PERIOD);
         }
         Ok(due)
@@ -218,6 +270,16 @@ impl Historian {
                 "history_files_total",
                 "Ranges of history that this archive stored.",
                 self.writer.file_count,
+            )
+            .counter(
+                "history_damage_total",
+                "Files of the tables and the index that were found missing or damaged.",
+                self.checker.damage_count,
+            )
+            .gauge(
+                "history_lost_files",
+                "Those that this archive cannot make again.",
+                self.checker.lost.len(),
             )
             .counter("history_merges_total", "Merges of the index's runs.", self.merger.merge_count)
             .counter(

@@ -32,7 +32,7 @@ impl Snapshot {
     pub fn unstored(&self, wanted: impl Fn(&Unstored) -> bool) -> impl Iterator<Item = Entry<'_>> {
         let stored = self.catalog.stored();
         let bundles = self.tail.iter().filter(move |unstored| wanted(unstored));
-        bundles.flat_map(|unstored| unstored.entries()).filter(move |entry| entry.seq > stored)
+        bundles.flat_map(|unstored| unstored.bundle.entries()).filter(move |entry| entry.seq > stored)
     }
 
     /// The terms of every bond and fund, including those that were listed in the tail.

@@ -7,6 +7,7 @@ use keelhaul_protocol::history::{Line, STATEMENT_LINES_MAX, Statement, Statement
 
 use crate::{
     index::lines::{self, AccountLines, Sums},
+    parquet_file::damaged,
     snapshot::Snapshot,
     tail::Unstored,
 };
@@ -83,10 +84,10 @@ pub(crate) fn statement(snapshot: &Snapshot, query: StatementQuery) -> io::Resul
         entry.for_each_leg(|asset| terms.get(&asset).copied(), take);
     }
 
-    let opening = balances(&sums);
+    let opening = balances(&sums)?;
     page.lines.iter().for_each(|line| add(&mut sums, line.asset, line.amount));
     let Page { lines, to, has_more, .. } = page;
-    Ok(Statement { from, to, opening, lines, closing: balances(&sums), has_more })
+    Ok(Statement { from, to, opening, lines, closing: balances(&sums)?, has_more })
 }
 
 /// The first and the last transaction to cover. If there is none, the last is the one before the first.
@@ -110,11 +111,11 @@ fn range(snapshot: &Snapshot, query: StatementQuery) -> (Seq, Seq) {
     (from.min(Seq(to.0 + 1)), to)
 }
 
-fn balances(sums: &Sums) -> Vec<(AssetId, Amount)> {
-    let balance = |(&asset, &sum): (&AssetId, &i64)| {
-        (asset, Amount(u64::try_from(sum).expect("no account gives more than it has received")))
-    };
-    let mut balances: Vec<_> = sums.iter().filter(|&(_, &sum)| sum != 0).map(balance).collect();
+fn balances(sums: &Sums) -> io::Result<Vec<(AssetId, Amount)>> {
+    let balance = |(&asset, &sum): (&AssetId, &i64)| Some((asset, Amount(u64::try_from(sum).ok()?)));
+    let balances: Option<Vec<_>> = sums.iter().filter(|&(_, &sum)| sum != 0).map(balance).collect();
+    let mut balances =
+        balances.ok_or_else(|| damaged("the index", "an account gives more than it has received"))?;
     balances.sort_unstable();
-    balances
+    Ok(balances)
 }

@@ -6,18 +6,12 @@ use std::{
 };
 
 use keelhaul_clearing::{AccountId, Operation, Seq};
-use keelhaul_protocol::{
-    Time,
-    history::{Entry, ExecutedBundle},
-};
+use keelhaul_protocol::{Time, history::ExecutedBundle};
 
 /// A bundle of the tail. Workers share it.
 #[derive(Debug)]
 pub(crate) struct Unstored {
     pub bundle: ExecutedBundle,
-    /// Its first transaction that the tail did not have yet. A store cuts history into other bundles than an archive
-    /// does, so two bundles may overlap.
-    first_new: Seq,
     arrived_at: Time,
     /// The first statement that passes over the bundle makes this, so that the others can skip it.
     digest: OnceLock<Digest>,
@@ -31,11 +25,6 @@ struct Digest {
 }
 
 impl Unstored {
-    /// Its entries, without those that the bundle before it holds.
-    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
-        self.bundle.entries().filter(|entry| entry.seq >= self.first_new)
-    }
-
     fn digest(&self) -> &Digest {
         self.digest.get_or_init(|| {
             let mut digest = Digest::default();
@@ -73,6 +62,11 @@ pub(crate) struct Tail {
 }
 
 impl Tail {
+    /// An empty one, which waits for what follows a transaction.
+    pub fn after(end: Seq) -> Self {
+        Self { end, ..Self::default() }
+    }
+
     pub fn end(&self) -> Seq {
         self.end
     }
@@ -88,16 +82,10 @@ impl Tail {
 
     /// Adds a bundle if it holds the next transaction.
     pub fn push(&mut self, bundle: ExecutedBundle, now: Time) {
-        let first_new = Seq(self.end.0 + 1);
-        if (bundle.first..=bundle.last()).contains(&first_new) {
+        if (bundle.first..=bundle.last()).contains(&Seq(self.end.0 + 1)) {
             self.end = bundle.last();
             self.size_bytes += bundle.size_bytes();
-            self.bundles.push_back(Arc::new(Unstored {
-                bundle,
-                first_new,
-                arrived_at: now,
-                digest: OnceLock::new(),
-            }));
+            self.bundles.push_back(Arc::new(Unstored { bundle, arrived_at: now, digest: OnceLock::new() }));
         }
     }
 
@@ -107,13 +95,13 @@ impl Tail {
             self.size_bytes -= oldest.bundle.size_bytes();
         }
         // The store may have passed the tail, or have lost what lay before it.
-        if self.bundles.front().is_none_or(|oldest| oldest.first_new.0 > stored.0 + 1) {
-            *self = Self { end: stored, ..Self::default() };
+        if self.bundles.front().is_none_or(|oldest| oldest.bundle.first.0 > stored.0 + 1) {
+            *self = Self::after(stored);
         }
     }
 
-    /// The bundles up to the one that brought a transaction, for a worker.
+    /// The bundles up to the one that holds a transaction, for a worker.
     pub fn through(&self, last: Seq) -> Vec<Arc<Unstored>> {
-        self.bundles.iter().take_while(|unstored| unstored.first_new <= last).cloned().collect()
+        self.bundles.iter().take_while(|unstored| unstored.bundle.first <= last).cloned().collect()
     }
 }

@@ -112,25 +112,29 @@ impl Writer {
         self.refresh_due = Time::ZERO;
     }
 
-    /// Takes in the worker's result, gives it its next job, and says when that will be due if it is not yet.
-    pub fn advance(&mut self, tail: &mut Tail, limit: Seq, now: Time) -> io::Result<Time> {
+    /// Takes in the worker's result, if it has one.
+    pub fn poll(&mut self, tail: &mut Tail, now: Time) {
         match self.worker.poll() {
             Some(Ok(visit)) => self.take_visit(visit, tail, now),
             Some(Err(error)) => self.take_failure(&error, now),
             None => {}
         }
+    }
+
+    /// Gives the worker its next job, or says when that will be due. With no `limit` it only looks at the store.
+    pub fn advance(&mut self, tail: &Tail, limit: Option<Seq>, now: Time) -> io::Result<Time> {
         if self.worker.is_busy() {
             return Ok(Time::MAX);
         }
-        let limit = limit.min(tail.end());
-        let append_due = self.append_due(tail, limit);
+        let limit = limit.map(|limit| limit.min(tail.end()));
+        let append_due = limit.map_or(Time::MAX, |limit| self.append_due(tail, limit));
         let retry_at = self.failure.as_ref().map_or(Time::ZERO, |&(_, retry_at)| retry_at);
         let due = append_due.min(self.refresh_due).max(retry_at);
         if now < due {
             return Ok(due);
         }
         self.refresh_due = now + self.slot / 4;
-        self.start_visit(tail, (now >= append_due).then_some(limit))?;
+        self.start_visit(tail, limit.filter(|_| now >= append_due))?;
         Ok(Time::MAX)
     }
 
@@ -180,7 +184,8 @@ impl Writer {
             // Whoever began the range is given time to finish it.
             visit.has_rival = run.is_none();
             visit.has_appended = run.is_some();
-            visit.catalog.extend(run);
+            // A run that was made again may have joined the catalog to those after it, which are no rival's work.
+            visit.catalog = visit.catalog.refreshed(&files.store)?;
             visit.is_begun = self::is_begun(&files.store, &visit.catalog)?;
             Ok(visit)
         })

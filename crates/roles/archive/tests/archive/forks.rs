@@ -3,6 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use keelhaul_archive::Settings;
+use keelhaul_clearing::{AccountId, Seq};
+use keelhaul_protocol::{archive::Lookup, history::StatementQuery};
 use keelhaul_store::{MemoryStore, Owner, Store, VenueStore};
 
 use crate::rig::{ARCHIVES, Rig, archive};
@@ -59,7 +61,12 @@ fn archives_stop_at_a_store_of_another_history_and_neither_write_to_it_nor_answe
     for length in [100, 1200] {
         let mut rig = on_a_used_store(2, length);
         let before = rig.store.list("").unwrap();
-        rig.play(length as usize);
+        for _ in 0..length / 50 {
+            rig.play(50);
+            let (from, to) = (Seq(1), rig.position().seq);
+            let query = StatementQuery { account: AccountId(1), from, to, date: None, limit: 100 };
+            assert!(rig.look_up(0, Lookup::Statement(query)).is_none());
+        }
         rig.world.run_for(A_WHILE);
         assert_eq!(rig.store.list("").unwrap(), before);
         let failures = rig.world.take_failures();

@@ -6,11 +6,11 @@
 use std::{io, sync::Arc};
 
 use keelhaul_clearing::{AssetId, Date, Seq, Terms};
-use keelhaul_store::Store;
+use keelhaul_store::{Store, VenueStore};
 use rustc_hash::FxHashMap;
 
 use super::{FOLDER, MANIFESTS, Manifest, Span, brokers::Carriers};
-use crate::parquet_file::{seal, unseal};
+use crate::parquet_file::{decode, encode};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Catalog {
@@ -39,8 +39,16 @@ impl Catalog {
         files[files.partition_point(|&first| first <= seq) - 1]
     }
 
+    /// The transactions of the file that holds one, unless that is not stored.
+    pub fn file_span(&self, seq: Seq) -> Option<Span> {
+        let run = self.runs.get(self.runs.partition_point(|run| run.span.last < seq))?;
+        let next = run.files.partition_point(|&first| first <= seq);
+        let last = run.files.get(next).map_or(run.span.last, |next| Seq(next.0 - 1));
+        Some(Span { first: run.files[next.checked_sub(1)?], last })
+    }
+
     /// What the store holds now. Only the manifests that are not in this catalog are read.
-    pub fn refreshed(&self, store: &dyn Store) -> io::Result<Self> {
+    pub fn refreshed(&self, store: &VenueStore) -> io::Result<Self> {
         let mut spans: Vec<_> =
             store.list(MANIFESTS)?.iter().filter_map(|it| Span::of_key(&it.key)).collect();
         spans.sort_unstable_by_key(|span| (span.first, std::cmp::Reverse(span.last)));
@@ -49,10 +57,16 @@ impl Catalog {
             if span.first.0 != fresh.stored().0 + 1 {
                 continue;
             }
-            fresh.runs.push(match self.runs.binary_search_by_key(&span, |run| run.span) {
-                Ok(place) => self.runs[place].clone(),
-                Err(_) => Arc::new(unseal(&span.manifest_key(), &store.get(&span.manifest_key())?)?),
-            });
+            let known = self.runs.binary_search_by_key(&span, |run| run.span).map(|place| &self.runs[place]);
+            let key = span.manifest_key();
+            match known.cloned().or_else(|_| decode(&key, &store.private().get(&key)?).map(Arc::new)) {
+                // The writer makes the run again.
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    tracing::warn!(%error, "deleting a manifest of the index");
+                    store.delete(&key)?;
+                }
+                run => fresh.runs.push(run?),
+            }
         }
         // Assets are only ever added, so if their number has not changed, neither have they.
         let listed = fresh.runs.iter().flat_map(|run| &run.listed);
@@ -66,19 +80,6 @@ impl Catalog {
             Arc::make_mut(&mut fresh.carriers).extend(opened.copied());
         }
         Ok(fresh)
-    }
-
-    /// Adds the run that follows the last, if there is one.
-    pub fn extend(&mut self, run: Option<Manifest>) {
-        let Some(run) = run else { return };
-        assert_eq!(run.span.first.0, self.stored().0 + 1, "runs leave no gap");
-        if !run.listed.is_empty() {
-            Arc::make_mut(&mut self.terms).extend(run.listed.iter().copied());
-        }
-        if !run.opened.is_empty() {
-            Arc::make_mut(&mut self.carriers).extend(run.opened.iter().copied());
-        }
-        self.runs.push(Arc::new(run));
     }
 
     /// Deletes what this catalog's runs have replaced. Whoever reads the store must have had time to learn of them.
@@ -95,6 +96,6 @@ impl Catalog {
 }
 
 /// Makes a run count. All its parts must be stored.
-pub(crate) fn commit(store: &dyn Store, run: &Manifest) -> io::Result<()> {
-    store.create(&run.span.manifest_key(), seal(run).into()).map(drop)
+pub(crate) fn commit(store: &VenueStore, run: &Manifest) -> io::Result<()> {
+    store.private().put(&run.span.manifest_key(), encode(run).into())
 }

@@ -59,6 +59,7 @@ impl Merge {
         let inputs = self.inputs.iter();
         let merged = Manifest {
             span: self.span(),
+            last_entry: self.inputs[self.inputs.len() - 1].last_entry,
             level: self.inputs[0].level + 1,
             files: inputs.clone().flat_map(|run| &run.files).copied().collect(),
             listed: inputs.clone().flat_map(|run| &run.listed).copied().collect(),

@@ -17,8 +17,10 @@ pub(crate) mod sorted;
 use std::fmt;
 
 use keelhaul_clearing::{AssetId, Date, Seq, Terms};
+use keelhaul_protocol::{Hash, history::Entry};
 use serde::{Deserialize, Serialize};
 
+use self::sorted::Table;
 use crate::parquet_file::Key;
 
 const FOLDER: &str = "index";
@@ -32,7 +34,7 @@ pub(crate) struct Span {
 }
 
 impl Span {
-    fn manifest_key(self) -> String {
+    pub fn manifest_key(self) -> String {
         format!("{MANIFESTS}/{self}")
     }
 
@@ -41,7 +43,7 @@ impl Span {
     }
 
     /// The span of the run that an object of the index belongs to.
-    fn of_key(key: &str) -> Option<Self> {
+    pub fn of_key(key: &str) -> Option<Self> {
         let mut numbers = key.rsplit('/').next()?.split('-').map(|number| number.parse().ok().map(Seq));
         Some(Self { first: numbers.next()??, last: numbers.next()?? })
     }
@@ -61,6 +63,8 @@ impl fmt::Display for Span {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub span: Span,
+    /// The [`fingerprint`] of its last transaction.
+    pub last_entry: Hash,
     /// How many times its rows have been merged.
     pub level: u8,
     /// The first transaction of each file of `transactions/` in its span.
@@ -77,4 +81,27 @@ pub(crate) struct Manifest {
     pub references: Vec<Key>,
     /// The same for its brokers.
     pub brokers: Vec<Key>,
+}
+
+impl Manifest {
+    /// The keys of all the run's objects.
+    pub fn keys(&self) -> impl Iterator<Item = String> {
+        let tables = [
+            (lines::Lines::NAME, self.lines.len()),
+            (references::References::NAME, self.references.len()),
+            (brokers::Brokers::NAME, self.brokers.len()),
+        ];
+        let parts = tables
+            .into_iter()
+            .flat_map(move |(name, count)| (0..count).map(move |part| self.span.part_key(name, part)));
+        parts.chain([self.span.manifest_key()])
+    }
+}
+
+/// Tells a transaction from the one that has its number in another history, if only by its time.
+///
+/// The log's own hash would not do, as the tables outlive a recovery that makes the log anew.
+pub(crate) fn fingerprint(entry: &Entry) -> Hash {
+    blake3::hash(&crate::parquet_file::encode(&(entry.seq, entry.time, &entry.transaction, entry.outcome)))
+        .into()
 }

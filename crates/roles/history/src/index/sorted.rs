@@ -100,10 +100,11 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
         Ok(())
     }
 
-    /// Whoever else has written this part wrote the same rows, so it does not matter who was first.
+    /// Whoever else has written this part wrote the same rows, so it replaces nothing but damage.
     fn store_part(&mut self) -> io::Result<()> {
         let file = std::mem::replace(&mut self.file, FileWriter::new(T::COLUMNS));
-        self.files.store.create(&self.span.part_key(T::NAME, self.parts.len() - 1), file.finish()).map(drop)
+        let key = self.span.part_key(T::NAME, self.parts.len() - 1);
+        self.files.store.put(&key, file.finish(&self.files.store, &key))
     }
 
     /// Writes a whole table, and gives the first key of each part.

@@ -1,15 +1,18 @@
 //! Parquet files of integers and text, written whole and read one row group at a time.
 //!
 //! Any SQL engine reads these files as they are. For its own reads, Keelhaul adds a *directory* to each file's
-//! footer: where each row group lies, the key of its first row, and its checksum. So finding a row costs one
-//! ranged read, and a damaged file gives an error, never a wrong answer.
+//! footer: where each row group lies, the key of its first row, and its hash. So finding a row costs one ranged read.
+//!
+//! The footer also holds a *proof*, made with the venue's key, of the file's name and of the whole footer. So a file that
+//! is damaged, forged or under another's name gives an error, never a wrong answer.
 
 mod cache;
 mod reader;
 mod writer;
 
-use std::io;
+use std::{io, ops::Range};
 
+use keelhaul_protocol::Hash;
 use parquet::data_type::ByteArray;
 pub(crate) use reader::{FileReader, Files};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -17,8 +20,14 @@ pub(crate) use writer::FileWriter;
 
 /// The footer's entry that holds the directory.
 const DIRECTORY_KEY: &str = "keelhaul.directory";
-/// The first byte of whatever [`seal`] encodes. It changes whenever a reader of this version would misread a file.
-const FORMAT: u8 = 1;
+/// The footer's entry that holds the proof: this word, and then hexadecimal digits, which are zeros while it is made.
+const PROOF_KEY: &str = "keelhaul.proof";
+const PROOF_PREFIX: &str = "keyed-blake3:";
+const PROOF_DIGITS: usize = 2 * size_of::<keelhaul_store::Proof>();
+/// A file ends in its footer's size and four letters.
+const TRAILER_BYTES: usize = 8;
+/// The first byte of whatever [`encode`] makes. It changes whenever a reader of this version would misread a file.
+const FORMAT: u8 = 2;
 
 /// Stands for SQL's null in a column of integers. No column's own values come near it.
 pub(crate) const NULL: i64 = i64::MIN;
@@ -106,29 +115,42 @@ struct Group {
     offset: u64,
     /// Its columns lie one after another, and have these sizes.
     column_bytes: Vec<u32>,
-    checksum: u32,
+    hash: Hash,
 }
 
-/// Encodes a value behind the format's number, and adds a checksum.
-pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = postcard::to_extend(value, vec![FORMAT]).expect("encoding into memory cannot fail");
-    let checksum = crc32fast::hash(&bytes);
-    bytes.extend(checksum.to_le_bytes());
-    bytes
+/// The size of the footer, with its trailer, of a file that ends with these bytes.
+fn footer_bytes(end: &[u8]) -> Option<usize> {
+    let stated = end.last_chunk::<TRAILER_BYTES>()?.first_chunk()?;
+    Some(u32::from_le_bytes(*stated) as usize + TRAILER_BYTES)
 }
 
-/// Reads what [`seal`] wrote into the object under `key`.
-pub(crate) fn unseal<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> io::Result<T> {
-    let (body, checksum) = bytes.split_last_chunk().ok_or_else(|| damaged(key, "it is cut short"))?;
-    match body {
-        _ if crc32fast::hash(body) != u32::from_le_bytes(*checksum) => {
-            Err(damaged(key, "a checksum is wrong"))
-        }
-        [FORMAT, value @ ..] => postcard::from_bytes(value).map_err(|error| damaged(key, error)),
-        _ => {
-            Err(io::Error::other(format!("{key} in the store was written by a version with another format")))
-        }
-    }
+/// Where the proof's digits are in a footer. Whatever brokers wrote, such as a column's least value, comes earlier.
+fn proof_place(footer: &[u8]) -> Option<Range<usize>> {
+    let start = footer.windows(PROOF_PREFIX.len()).rposition(|it| it == PROOF_PREFIX.as_bytes())?
+        + PROOF_PREFIX.len();
+    Some(start..start + PROOF_DIGITS).filter(|place| place.end <= footer.len())
+}
+
+/// Encodes a value behind the format's number.
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("encoding into memory cannot fail")
+}
+
+/// Reads what [`encode`] wrote into the object under `key`, whose proof has been checked.
+pub(crate) fn decode<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> io::Result<T> {
+    let value = bytes.strip_prefix(&[FORMAT]).and_then(|value| postcard::from_bytes(value).ok());
+    value.ok_or_else(|| {
+        io::Error::other(format!("{key} in the store was written by a version with another format"))
+    })
+}
+
+/// Whether a read failed because the object is damaged or missing, and not because the store did.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    // A file that is cut short has no bytes where a directory that was read before says.
+    matches!(
+        error.kind(),
+        io::ErrorKind::InvalidData | io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
+    )
 }
 
 pub(crate) fn damaged(key: &str, cause: impl std::fmt::Display) -> io::Error {

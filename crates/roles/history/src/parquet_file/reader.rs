@@ -1,6 +1,10 @@
 //! Reading single row groups from files in the store.
 
-use std::{io, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{Arc, Mutex, MutexGuard},
+};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
@@ -16,14 +20,13 @@ use parquet::{
 };
 
 use super::{
-    Column, DIRECTORY_KEY, Group, Key, NULL, Rows, cache::Cache, damaged, unseal, writer::schema_of,
+    Column, DIRECTORY_KEY, Group, Key, NULL, Rows, TRAILER_BYTES, cache::Cache, damaged, decode,
+    footer_bytes, is_damage, proof_place, writer::schema_of,
 };
 
 /// One read of a file's end nearly always brings its whole footer.
 const FOOTER_GUESS_BYTES: u64 = 128 << 10;
-/// A file ends in its footer's size and four letters.
-const TRAILER_BYTES: usize = 8;
-/// A directory takes up to 12 KB, so these take up to 24 MB.
+/// A directory takes up to 16 KB, so these take up to 32 MB.
 const DIRECTORIES_KEPT: usize = 1024;
 /// A broker that asks for its accounts' statements one after another needs the same row group of each run again and
 /// again. One takes about 70 KB.
@@ -37,6 +40,8 @@ pub(crate) struct Files {
     directories: Arc<Cache<String, Arc<[Group]>>>,
     /// By file and by offset.
     groups: Arc<Cache<(String, u64), Bytes>>,
+    /// The keys of files that have failed a read.
+    suspects: Arc<Mutex<BTreeSet<String>>>,
 }
 
 /// A file whose directory is at hand.
@@ -53,11 +58,37 @@ impl Files {
             store,
             directories: Arc::new(Cache::new(DIRECTORIES_KEPT)),
             groups: Arc::new(Cache::new(GROUPS_KEPT)),
+            suspects: Arc::default(),
+        }
+    }
+
+    /// The same store and the same suspects, with caches of its own.
+    pub fn uncached(&self) -> Self {
+        Self { suspects: self.suspects.clone(), ..Self::new(self.store.clone()) }
+    }
+
+    /// A file that has failed a read.
+    pub fn take_suspect(&self) -> Option<String> {
+        let suspect = self.suspects().pop_first()?;
+        // It may have been made again since its directory was read.
+        self.forget();
+        Some(suspect)
+    }
+
+    fn suspects(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        self.suspects.lock().expect("nothing panics while it holds the suspects")
+    }
+
+    fn note_failure(&self, key: &str, error: &io::Error) {
+        // A store that is away tells nothing about the file, but some give no clear word for a range beyond its end.
+        if is_damage(error) || error.kind() == io::ErrorKind::Other {
+            self.suspects().insert(key.to_owned());
         }
     }
 
     pub fn open(&self, key: String, columns: &'static [Column]) -> io::Result<FileReader> {
-        let groups = self.directories.get_or_load(key.clone(), || self.read_directory(&key))?;
+        let groups = self.directories.get_or_load(key.clone(), || self.read_directory(&key));
+        let groups = groups.inspect_err(|error| self.note_failure(&key, error))?;
         Ok(FileReader { files: self.clone(), key, columns, groups })
     }
 
@@ -67,28 +98,61 @@ impl Files {
         self.groups.clear();
     }
 
+    /// Reads a whole file, fails unless every byte of it is as it was written, and gives its size.
+    pub fn check(&self, key: &str) -> io::Result<u64> {
+        let file = self.store.get(key)?;
+        let is_intact = |group: &Group| {
+            let range = group.range();
+            file.get(range.start as usize..range.end as usize)
+                .is_some_and(|it| blake3::hash(it) == group.hash)
+        };
+        let groups = self.directory_in(key, &file)?;
+        let end =
+            groups.last().map_or(0, |last| last.range().end) as usize + footer_bytes(&file).unwrap_or(0);
+        if file.starts_with(b"PAR1") && groups.iter().all(is_intact) && end == file.len() {
+            return Ok(file.len() as u64);
+        }
+        Err(damaged(key, "it differs from what its footer says"))
+    }
+
     fn read_directory(&self, key: &str) -> io::Result<Arc<[Group]>> {
         let size = self.store.size(key)?;
         if size <= TRAILER_BYTES as u64 {
             return Err(damaged(key, "it is cut short"));
         }
         let mut end = self.store.get_range(key, size.saturating_sub(FOOTER_GUESS_BYTES)..size)?;
-        let stated = end[end.len() - TRAILER_BYTES..].first_chunk().expect("the trailer has eight bytes");
-        let wanted = u32::from_le_bytes(*stated) as usize + TRAILER_BYTES;
-        if wanted > end.len() {
-            let start =
-                size.checked_sub(wanted as u64).ok_or_else(|| damaged(key, "its footer is too long"))?;
-            end = self.store.get_range(key, start..size)?;
+        if let Some(wanted) = footer_bytes(&end).filter(|&wanted| wanted > end.len() && wanted as u64 <= size)
+        {
+            end = self.store.get_range(key, size - wanted as u64..size)?;
         }
-        let footer =
-            ParquetMetaDataReader::decode_metadata(&end[end.len() - wanted..end.len() - TRAILER_BYTES])
-                .map_err(|error| damaged(key, error))?;
+        self.directory_in(key, &end)
+    }
+
+    /// The directory of a file that ends with these bytes. Nothing is parsed before the proof has been checked.
+    fn directory_in(&self, key: &str, end: &[u8]) -> io::Result<Arc<[Group]>> {
+        let take_proof = || {
+            let mut footer = end[end.len().checked_sub(footer_bytes(end)?)?..].to_vec();
+            let place = proof_place(&footer)?;
+            let proof = blake3::Hash::from_hex(&footer[place.clone()]).ok()?;
+            footer[place].fill(b'0');
+            Some((footer, proof))
+        };
+        let (footer, proof) = take_proof().ok_or_else(|| damaged(key, "it has no footer with a proof"))?;
+        self.store.verify(key, &footer, proof.as_bytes())?;
+        let footer = ParquetMetaDataReader::decode_metadata(&footer[..footer.len() - TRAILER_BYTES])
+            .map_err(|error| damaged(key, error))?;
         let mut entries = footer.file_metadata().key_value_metadata().into_iter().flatten();
         let directory = entries
             .find(|entry| entry.key == DIRECTORY_KEY)
             .and_then(|entry| BASE64_STANDARD.decode(entry.value.as_ref()?).ok())
             .ok_or_else(|| damaged(key, "its footer has no directory"))?;
-        unseal(key, &directory)
+        decode(key, &directory)
+    }
+}
+
+impl Group {
+    fn range(&self) -> std::ops::Range<u64> {
+        self.offset..self.offset + self.column_bytes.iter().copied().map(u64::from).sum::<u64>()
     }
 }
 
@@ -119,21 +183,19 @@ impl FileReader {
         number: usize,
     ) -> io::Result<Rows<NUMBERS, TEXTS>> {
         let group = &self.groups[number];
-        let size: u64 = group.column_bytes.iter().copied().map(u64::from).sum();
         let load = || {
-            let bytes = self.files.store.get_range(&self.key, group.offset..group.offset + size)?;
-            if crc32fast::hash(&bytes) != group.checksum || group.column_bytes.len() != self.columns.len() {
-                return Err(damaged(&self.key, format_args!("the checksum of row group {number} is wrong")));
+            let bytes = self.files.store.get_range(&self.key, group.range())?;
+            if blake3::hash(&bytes) != group.hash || group.column_bytes.len() != self.columns.len() {
+                return Err(damaged(&self.key, format_args!("the hash of row group {number} is wrong")));
             }
             Ok(bytes)
         };
         // A row group of transactions that install rules can be a thousand times as large as others.
-        let bytes = match size {
-            ..=KEPT_GROUP_BYTES_MAX => {
-                self.files.groups.get_or_load((self.key.clone(), group.offset), load)?
-            }
-            _ => load()?,
+        let bytes = match group.range().end - group.offset {
+            ..=KEPT_GROUP_BYTES_MAX => self.files.groups.get_or_load((self.key.clone(), group.offset), load),
+            _ => load(),
         };
+        let bytes = bytes.inspect_err(|error| self.files.note_failure(&self.key, error))?;
         self.decode(group, bytes).map_err(|error| damaged(&self.key, error))
     }
 

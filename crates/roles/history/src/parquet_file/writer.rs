@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
+use keelhaul_store::VenueStore;
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
     column::writer::ColumnWriter,
@@ -16,7 +17,10 @@ use parquet::{
     schema::{parser::parse_message_type, types::TypePtr},
 };
 
-use super::{Column, DIRECTORY_KEY, Group, Key, Kind, NULL, Rows, seal};
+use super::{
+    Column, DIRECTORY_KEY, Group, Key, Kind, NULL, PROOF_DIGITS, PROOF_KEY, PROOF_PREFIX, Rows, encode,
+    footer_bytes, proof_place,
+};
 
 const IN_MEMORY: &str = "writing to memory cannot fail";
 
@@ -88,8 +92,8 @@ impl FileWriter {
             written.columns().iter().map(|column| column.byte_range().1 as u32).collect();
         let bytes = &self.writer.inner()[offset..];
         assert_eq!(column_bytes.iter().sum::<u32>() as usize, bytes.len(), "a row group is only its columns");
-        let checksum = crc32fast::hash(bytes);
-        self.groups.push(Group { first_key, rows: row_count, offset: offset as u64, column_bytes, checksum });
+        let hash = blake3::hash(bytes).into();
+        self.groups.push(Group { first_key, rows: row_count, offset: offset as u64, column_bytes, hash });
     }
 
     fn encode<const NUMBERS: usize, const TEXTS: usize>(
@@ -129,10 +133,18 @@ impl FileWriter {
         Ok(self.writer.flush()?)
     }
 
-    pub fn finish(mut self) -> Bytes {
-        let directory = BASE64_STANDARD.encode(seal(&self.groups));
+    /// The whole file, as it is to be stored under `key`.
+    pub fn finish(mut self, store: &VenueStore, key: &str) -> Bytes {
+        let directory = BASE64_STANDARD.encode(encode(&self.groups));
+        let blank_proof = format!("{PROOF_PREFIX}{}", "0".repeat(PROOF_DIGITS));
         self.writer.append_key_value_metadata(KeyValue::new(DIRECTORY_KEY.to_owned(), directory));
-        self.writer.into_inner().expect(IN_MEMORY).into()
+        self.writer.append_key_value_metadata(KeyValue::new(PROOF_KEY.to_owned(), blank_proof));
+        let mut file = self.writer.into_inner().expect(IN_MEMORY);
+        let footer_offset = file.len() - footer_bytes(&file).expect("it has a footer");
+        let footer = &mut file[footer_offset..];
+        let (place, proof) = (proof_place(footer).expect("that has a proof"), store.prove(key, footer));
+        footer[place].copy_from_slice(blake3::Hash::from(proof).to_hex().as_bytes());
+        file.into()
     }
 }
 

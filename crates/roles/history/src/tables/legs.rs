@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use keelhaul_clearing::{AccountId, Seq, SettledLeg};
 use keelhaul_protocol::history::Entry;
+use keelhaul_store::VenueStore;
 
 use super::{file_key, word};
 use crate::parquet_file::{Column, FileWriter, Kind, NULL, Rows};
@@ -28,14 +29,18 @@ pub(crate) fn key(first: Seq) -> String {
 pub(crate) struct Writer {
     file: FileWriter,
     rows: Rows<8, 1>,
+    /// The last leg's transaction, and its place in that.
+    last: (Seq, i64),
 }
 
 impl Writer {
     pub fn new() -> Self {
-        Self { file: FileWriter::new(COLUMNS), rows: Rows::default() }
+        Self { file: FileWriter::new(COLUMNS), rows: Rows::default(), last: (Seq(0), 0) }
     }
 
-    pub fn push(&mut self, entry: &Entry, place: i64, leg: &SettledLeg) {
+    pub fn push(&mut self, entry: &Entry, leg: &SettledLeg) {
+        let place = if self.last.0 == entry.seq { self.last.1 + 1 } else { 0 };
+        self.last = (entry.seq, place);
         let account = |account: Option<AccountId>| account.map_or(NULL, |account| account.0.into());
         let numbers = [
             entry.seq.0.cast_signed(),
@@ -53,8 +58,8 @@ impl Writer {
         }
     }
 
-    pub fn finish(mut self) -> Bytes {
+    pub fn finish(mut self, store: &VenueStore, first: Seq) -> Bytes {
         self.file.write_group(&mut self.rows);
-        self.file.finish()
+        self.file.finish(store, &key(first))
     }
 }

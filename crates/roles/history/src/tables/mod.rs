@@ -17,6 +17,11 @@ fn file_key(table: &str, first: Seq) -> String {
     format!("{table}/{:06}/{:016}.parquet", first.0 / FOLDER_TRANSACTIONS, first.0)
 }
 
+/// The first transaction of the file under a key, if that is one of either table's.
+pub(crate) fn first_of(key: &str) -> Option<Seq> {
+    key.rsplit_once('/')?.1.strip_suffix(".parquet")?.parse().ok().map(Seq)
+}
+
 fn word(text: &'static str) -> Option<ByteArray> {
     Some(Bytes::from_static(text.as_bytes()).into())
 }

@@ -11,14 +11,18 @@ use keelhaul_clearing::{
     Status, Transaction, json,
 };
 use keelhaul_protocol::{
-    RequestId, Timestamp,
+    RequestId, Time, Timestamp,
     history::{Entry, ExecutedBundle, Particulars},
     log::{Reference, StreamId},
 };
+use keelhaul_store::VenueStore;
 use parquet::data_type::ByteArray;
 
 use super::{file_key, word};
-use crate::parquet_file::{Column, FileReader, FileWriter, Files, Kind, NULL, Rows, damaged};
+use crate::{
+    parquet_file::{Column, FileReader, FileWriter, Files, Kind, NULL, Rows, damaged},
+    tail::Tail,
+};
 
 const COLUMNS: &[Column] = &[
     Column::new("seq", Kind::Rising),
@@ -144,9 +148,9 @@ impl Writer {
         is_first
     }
 
-    pub fn finish(mut self) -> Bytes {
+    pub fn finish(mut self, store: &VenueStore, first: Seq) -> Bytes {
         self.file.write_group(&mut self.rows);
-        self.file.finish()
+        self.file.finish(store, &key(first))
     }
 }
 
@@ -227,6 +231,17 @@ pub(crate) fn read(file: &FileReader, from: Seq, limit: usize) -> io::Result<Vec
         }
         _ => Err(damaged(file.key(), format_args!("it does not hold transaction {from}"))),
     }
+}
+
+/// Every transaction of the file that begins with `first`.
+pub(crate) fn read_all(files: &Files, first: Seq) -> io::Result<Tail> {
+    let (file, mut tail) = (open(files, first)?, Tail::after(Seq(first.0 - 1)));
+    while tail.end().0 + 1 < first.0 + file.row_count() {
+        for bundle in read(&file, Seq(tail.end().0 + 1), usize::MAX)? {
+            tail.push(bundle, Time::ZERO);
+        }
+    }
+    Ok(tail)
 }
 
 /// Packs entries of one time and one date.

@@ -1,6 +1,7 @@
 //! Historians against one-at-a-time execution, with a store that fails and historians that crash.
 
 mod book;
+mod damage;
 mod rig;
 
 use std::{sync::Arc, time::Duration};
@@ -51,24 +52,6 @@ fn assert_tables_are_whole(rig: &Rig) {
     assert!(rig.seqs_in("transactions").into_iter().eq(1..=rig.book.end().0), "a row is missing or repeated");
     let legs = rig.seqs_in("legs");
     assert!(legs.is_sorted() && legs.len() == rig.book.leg_count, "a leg is missing or repeated");
-}
-
-#[test]
-fn sources_that_cut_history_into_different_bundles_repeat_no_line_or_row() {
-    let rng = &mut ChaCha8Rng::seed_from_u64(0);
-    let mut rig = Rig::new(book(0, 3_000, rng), 1);
-    let mut other_bundles = book(0, 3_000, rng).bundles;
-    let (&account, lines) = rig.book.lines.iter().max_by_key(|(_, lines)| lines.len()).unwrap();
-    let seqs: Vec<_> = lines.iter().map(|line| line.seq).collect();
-    while rig.executed < rig.book.end() {
-        std::mem::swap(&mut rig.book.bundles, &mut other_bundles);
-        rig.execute(40);
-        let to = rig.executed;
-        let stated = statement(&mut rig, 0, whole(account, to)).unwrap().lines;
-        assert!(stated.iter().map(|line| line.seq).eq(seqs.iter().copied().filter(|&seq| seq <= to)));
-    }
-    rig.run_for(SLOT * 10);
-    assert_tables_are_whole(&rig);
 }
 
 #[test]
@@ -291,31 +274,6 @@ fn merging_keeps_the_index_short_and_deletes_what_it_replaced() {
 }
 
 #[test]
-fn a_damaged_file_gives_no_answer_rather_than_a_wrong_one() {
-    let rng = &mut ChaCha8Rng::seed_from_u64(1);
-    let mut rig = Rig::new(book(1, 600, rng), 1);
-    rig.execute(u32::MAX.into());
-    rig.run_for(10 * SLOT);
-    let query = whole(AccountId(1), rig.book.end());
-    let expected = statement(&mut rig, 0, query).unwrap();
-    let (objects, mut refusals) = (rig.store.list("index").unwrap(), 0);
-    for _ in 0..60 {
-        let key = &objects.choose(rng).unwrap().key;
-        let intact = rig.store.get(key).unwrap();
-        let mut damaged = intact.to_vec();
-        damaged[rng.random_range(0..intact.len())] ^= 1 << rng.random_range(0..8);
-        rig.store.put(key, damaged.into()).unwrap();
-        rig.historians[0] = rig.start(0);
-        match statement(&mut rig, 0, query) {
-            Some(found) => assert_eq!(found, expected),
-            None => refusals += 1,
-        }
-        rig.store.put(key, intact).unwrap();
-    }
-    assert!(refusals > 5);
-}
-
-#[test]
 fn a_store_that_has_lost_its_index_or_everything_is_filled_again() {
     for folder in ["index", ""] {
         let mut rig = Rig::new(book(1, 2_000, &mut ChaCha8Rng::seed_from_u64(1)), 2);
@@ -330,7 +288,7 @@ fn a_store_that_has_lost_its_index_or_everything_is_filled_again() {
         lost.for_each(|object| rig.store.delete(&object.key).unwrap());
         if folder == "index" {
             // The table of transactions is enough, so nothing is fed any more.
-            rig.executed = Seq(0);
+            rig.pruned = rig.executed;
         }
         rig.run_for(20 * SLOT);
         assert_tables_are_whole(&rig);

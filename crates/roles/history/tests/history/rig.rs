@@ -18,7 +18,7 @@ use crate::book::Book;
 
 pub const SLOT: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_millis(1);
-const GATEWAY: NodeId = NodeId { role: Role::Gateway, index: 0 };
+pub const GATEWAY: NodeId = NodeId { role: Role::Gateway, index: 0 };
 
 pub struct Rig {
     pub book: Book,
@@ -28,6 +28,8 @@ pub struct Rig {
     pub paused_until: Vec<Time>,
     /// The last transaction that has been executed so far.
     pub executed: Seq,
+    /// The last that the archives have pruned.
+    pub pruned: Seq,
     pub now: Time,
     question_count: u64,
 }
@@ -40,6 +42,7 @@ impl Rig {
             historians: Vec::new(),
             paused_until: vec![Time::ZERO; historians],
             executed: Seq(0),
+            pruned: Seq(0),
             now: Time::ZERO,
             question_count: 0,
         };
@@ -63,10 +66,11 @@ impl Rig {
             if self.now < paused_until {
                 continue;
             }
+            historian.set_held(Seq(self.pruned.0 + 1)..Seq(self.executed.0 + 1));
             if let Some(wanted) = historian.wanted() {
                 let bundles =
                     self.book.bundles_from(wanted).iter().take_while(|it| it.last() <= self.executed);
-                historian.feed(bundles.take(4).cloned().collect(), self.now);
+                historian.feed(bundles.take(4).cloned().collect(), self.now).unwrap();
             }
             historian.advance(Seq(u64::MAX), self.now).unwrap();
         }

@@ -1,0 +1,230 @@
+//! Reading every file of the tables and the index back, slowly, and making again what is missing or damaged.
+//!
+//! | object | is made again from |
+//! |---|---|
+//! | a run of the index | the files of transactions: its manifest is deleted, and the writer goes over that span again |
+//! | a file of legs | its file of transactions |
+//! | a file of transactions | the archive's own files, for as long as it holds them; after that it is *lost* |
+//!
+//! A file that has failed a read is looked at first.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    ops::Range,
+    time::Duration,
+};
+
+use keelhaul_clearing::Seq;
+use keelhaul_disk::Worker;
+use keelhaul_protocol::{Time, history::ExecutedBundle};
+use keelhaul_store::Store;
+use tracing::{error, warn};
+
+use crate::{
+    background,
+    index::{
+        Span,
+        catalog::{self, Catalog},
+    },
+    parquet_file::{Files, is_damage},
+    tables::{self, legs, transactions},
+    tail::Tail,
+};
+
+/// The least rest between two objects, since a store may charge for each.
+const REST_MIN: Duration = Duration::from_millis(50);
+const BYTES_PER_S: f64 = 4e6;
+
+enum Finding {
+    /// With the object's size.
+    Intact(u64),
+    Mended,
+    /// The file of transactions that begins with this one is missing or damaged.
+    BadTransactions(Seq),
+}
+
+/// One round through the store, in the order of the sequence.
+#[derive(Default)]
+struct Round {
+    next: Seq,
+    keys: VecDeque<String>,
+}
+
+impl Round {
+    /// The next object. After the last, the round begins again with the file that holds `first`.
+    fn next_key(&mut self, catalog: &Catalog, first: Seq) -> Option<String> {
+        if self.keys.is_empty() {
+            let next =
+                Some(self.next).filter(|next| (first..=catalog.stored()).contains(next)).unwrap_or(first);
+            let file = catalog.file_span(next)?;
+            let run = catalog.runs.iter().find(|run| run.span.first == file.first);
+            self.keys.extend(run.into_iter().flat_map(|run| run.keys()));
+            self.keys.extend([transactions::key(file.first), legs::key(file.first)]);
+            self.next = Seq(file.last.0 + 1);
+        }
+        self.keys.pop_front()
+    }
+}
+
+pub(crate) struct Checker {
+    files: Files,
+    worker: Worker<io::Result<(String, Finding)>>,
+    /// They take turns: one goes through all history, and one through what the archive can still make again.
+    rounds: [Round; 2],
+    is_recent_round: bool,
+    resume_at: Time,
+    /// A file of transactions that is to be made again, and those of them that the archive has given so far.
+    remake: Option<(Span, Tail)>,
+    /// The keys of the files that are lost.
+    pub lost: BTreeSet<String>,
+    pub damage_count: u64,
+}
+
+impl Checker {
+    pub fn new(files: Files) -> Self {
+        Self {
+            files,
+            worker: Worker::new("history-checker"),
+            rounds: Default::default(),
+            is_recent_round: false,
+            resume_at: Time::ZERO,
+            remake: None,
+            lost: BTreeSet::new(),
+            damage_count: 0,
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.worker.is_busy()
+    }
+
+    /// The transaction that it must be fed next, if any.
+    pub fn wanted(&self) -> Option<Seq> {
+        let (span, tail) = self.remake.as_ref()?;
+        (tail.end() < span.last).then_some(Seq(tail.end().0 + 1))
+    }
+
+    pub fn feed(&mut self, bundles: &[ExecutedBundle]) {
+        if let Some((_, tail)) = &mut self.remake {
+            bundles.iter().for_each(|bundle| tail.push(bundle.clone(), Time::ZERO));
+        }
+    }
+
+    /// Takes in the worker's result, and says whether the store has changed. The archive holds what is `held`.
+    pub fn poll(&mut self, catalog: &Catalog, held: &Range<Seq>, now: Time) -> bool {
+        let Some(result) = self.worker.poll() else { return false };
+        self.resume_at = now + REST_MIN;
+        // If the store fails, the writer says so, and the next round comes back to the object.
+        let Ok((key, finding)) = result else { return false };
+        match finding {
+            Finding::Intact(size) => {
+                self.resume_at = now + REST_MIN.max(Duration::from_secs_f64(size as f64 / BYTES_PER_S));
+                self.lost.remove(&key);
+            }
+            Finding::Mended => {
+                warn!(key, "a file in the store was missing or damaged, and is made again");
+                self.damage_count += 1;
+                self.lost.remove(&key);
+                self.files.forget();
+                return true;
+            }
+            Finding::BadTransactions(first) => match catalog.file_span(first) {
+                Some(span) if held.contains(&first) => {
+                    self.remake = Some((span, Tail::after(Seq(first.0 - 1))))
+                }
+                _ if self.lost.insert(transactions::key(first)) => {
+                    error!(
+                        key = transactions::key(first),
+                        "a file in the store is missing or damaged: put it back"
+                    );
+                    self.damage_count += 1;
+                }
+                _ => {}
+            },
+        }
+        false
+    }
+
+    /// Gives the worker its next job, if it is time for one.
+    pub fn advance(&mut self, catalog: &Catalog, held: &Range<Seq>, now: Time) -> io::Result<()> {
+        self.remake.take_if(|(span, tail)| tail.end() < span.last && tail.end().0 + 1 < held.start.0);
+        if self.worker.is_busy() || now < self.resume_at || self.wanted().is_some() {
+            return Ok(());
+        }
+        let (files, is_simulated) = (Files::new(self.files.store.clone()), self.files.store.is_simulated());
+        if let Some((span, tail)) = self.remake.take() {
+            return self.worker.start_job(is_simulated, move || {
+                let (key, mut writer) = (transactions::key(span.first), transactions::Writer::new());
+                let bundles = tail.through(span.last);
+                let entries = bundles.iter().flat_map(|unstored| unstored.bundle.entries());
+                entries
+                    .filter(|entry| (span.first..=span.last).contains(&entry.seq))
+                    .for_each(|entry| _ = writer.push(&entry));
+                files
+                    .store
+                    .put(&key, writer.finish(&files.store, span.first))
+                    .map(|()| (key, Finding::Mended))
+            });
+        }
+        let mut key = self.files.take_suspect();
+        if key.is_none() {
+            self.is_recent_round ^= true;
+            let first = if self.is_recent_round { held.start } else { Seq(1) };
+            key = self.rounds[usize::from(self.is_recent_round)].next_key(catalog, first);
+        }
+        let Some(key) = key else { return Ok(()) };
+        let catalog = catalog.clone();
+        self.worker.start_job(is_simulated, move || {
+            background::begin(is_simulated, false);
+            check(&files, &catalog, &key).map(|finding| (key, finding))
+        })
+    }
+}
+
+fn check(files: &Files, catalog: &Catalog, key: &str) -> io::Result<Finding> {
+    let run = catalog.runs.iter().find(|run| Span::of_key(key) == Some(run.span));
+    if let Some(run) = run.filter(|run| run.span.manifest_key() == key) {
+        return match files.store.private().get(key) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                catalog::commit(&files.store, run).map(|()| Finding::Mended)
+            }
+            other => other.map(|bytes| Finding::Intact(bytes.len() as u64)),
+        };
+    }
+    match files.check(key) {
+        Err(error) if is_damage(&error) => {}
+        other => return other.map(Finding::Intact),
+    }
+    if let Some(first) = tables::first_of(key) {
+        return match catalog.file_span(first).filter(|_| key == legs::key(first)) {
+            Some(span) => remake_legs(files, catalog, span),
+            None => Ok(Finding::BadTransactions(first)),
+        };
+    }
+    // The run may only have been merged away.
+    let fresh = catalog.refreshed(&files.store)?;
+    let Some(run) = run.filter(|run| fresh.runs.iter().any(|it| it.span == run.span)) else {
+        return Ok(Finding::Intact(0));
+    };
+    // Most of a run still serves, so it stays unless it can be made again.
+    for &first in &run.files {
+        match files.check(&transactions::key(first)) {
+            Err(error) if is_damage(&error) => return Ok(Finding::BadTransactions(first)),
+            other => other?,
+        };
+    }
+    files.store.delete(&run.span.manifest_key()).map(|()| Finding::Mended)
+}
+
+fn remake_legs(files: &Files, catalog: &Catalog, span: Span) -> io::Result<Finding> {
+    let tail = match transactions::read_all(files, span.first) {
+        Err(error) if is_damage(&error) => return Ok(Finding::BadTransactions(span.first)),
+        other => other?,
+    };
+    let mut writer = legs::Writer::new();
+    for entry in tail.through(span.last).iter().flat_map(|unstored| unstored.bundle.entries()) {
+        entry.for_each_leg(|asset| catalog.terms.get(&asset).copied(), |leg| writer.push(&entry, &leg));
+    }
+    files.store.put(&legs::key(span.first), writer.finish(&files.store, span.first)).map(|()| Finding::Mended)
+}

@@ -1,0 +1,116 @@
+//! Each kind of file in the store is harmed in each way. No answer is ever wrong, and the file is made again unasked.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use keelhaul_clearing::AccountId;
+use keelhaul_protocol::archive::{Lookup, LookupResult};
+use keelhaul_store::Store;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    book,
+    rig::{Rig, SLOT},
+    statement, whole,
+};
+
+const FOLDERS: [&str; 6] =
+    ["transactions", "legs", "index/manifests", "index/lines", "index/references", "index/brokers"];
+/// Long enough for the checker to come round.
+const A_WHILE: Duration = Duration::from_secs(8);
+
+/// A store that holds merged runs and others.
+fn stored_venue(seed: u64) -> Rig {
+    let mut rig = Rig::new(book(seed, 1_900, &mut ChaCha8Rng::seed_from_u64(seed)), 1);
+    rig.execute(u32::MAX.into());
+    rig.run_for(10 * SLOT);
+    rig
+}
+
+fn objects(rig: &Rig, folder: &str) -> BTreeMap<String, Bytes> {
+    let listed = rig.store.list(folder).unwrap().into_iter();
+    listed.map(|object| (object.key.clone(), rig.store.get(&object.key).unwrap())).collect()
+}
+
+/// Asks for a statement and for each stream's last number. It returns how many went unanswered.
+fn ask_around(rig: &mut Rig, expected: &keelhaul_protocol::history::Statement) -> usize {
+    let found = statement(rig, 0, whole(AccountId(1), rig.book.end()));
+    assert!(found.as_ref().is_none_or(|found| found == expected));
+    let mut silences = usize::from(found.is_none());
+    for (stream, seqs) in rig.book.streams.clone().into_iter().take(4) {
+        match rig.ask(0, &Lookup::Reference { stream, number: seqs.len() as u64, min_seq: rig.book.end() }) {
+            Some(LookupResult::Reference(found)) => assert_eq!(found.as_ref(), seqs.last()),
+            _ => silences += 1,
+        }
+    }
+    silences
+}
+
+#[test]
+fn any_file_that_is_harmed_is_made_again_and_meanwhile_gives_no_wrong_answer() {
+    let (mut rig, rng) = (stored_venue(1), &mut ChaCha8Rng::seed_from_u64(1));
+    let end = rig.book.end();
+    let (intact, expected) = (objects(&rig, ""), statement(&mut rig, 0, whole(AccountId(1), end)).unwrap());
+    for folder in FOLDERS {
+        let keys: Vec<_> = objects(&rig, folder).into_keys().collect();
+        for harm in ["flip", "flip near the end", "truncate", "delete", "copy", "swap"] {
+            for is_asked in [false, true] {
+                let [key, other] = keys.choose_multiple_array(rng).unwrap();
+                println!("{harm} of {key}, asked: {is_asked}");
+                let mut left = intact[&key].to_vec();
+                let size = left.len();
+                match harm {
+                    "flip" => left[rng.random_range(0..size)] ^= 1 << rng.random_range(0..8),
+                    "flip near the end" => left[size - rng.random_range(1..size.min(400))] ^= 1,
+                    "truncate" => left.truncate(rng.random_range(0..size)),
+                    _ => left = intact[&other].to_vec(),
+                }
+                rig.store.put(&key, left.into()).unwrap();
+                match harm {
+                    "delete" => rig.store.delete(&key).unwrap(),
+                    "swap" => rig.store.put(&other, intact[&key].clone()).unwrap(),
+                    _ => {}
+                }
+                if is_asked {
+                    rig.historians[0] = rig.start(0);
+                    ask_around(&mut rig, &expected);
+                }
+                rig.run_for(A_WHILE);
+                let found = objects(&rig, "");
+                let differing =
+                    intact.keys().chain(found.keys()).find(|key| found.get(*key) != intact.get(*key));
+                assert_eq!(differing, None);
+                assert_eq!(ask_around(&mut rig, &expected), 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_file_of_transactions_that_the_archive_has_pruned_is_reported_lost_until_it_is_put_back() {
+    let mut rig = stored_venue(1);
+    rig.pruned = rig.executed;
+    let (key, intact) = objects(&rig, "transactions").pop_first().unwrap();
+    rig.store.delete(&key).unwrap();
+    rig.run_for(A_WHILE);
+    assert_eq!(["history_damage_total", "history_lost_files"].map(|name| rig.metric(0, name)), [1, 1]);
+    rig.store.put(&key, intact).unwrap();
+    rig.run_for(A_WHILE);
+    assert_eq!(rig.metric(0, "history_lost_files"), 0);
+}
+
+#[test]
+fn a_store_of_another_history_stops_the_historian_before_it_answers_or_writes() {
+    let (mut rig, other) = (stored_venue(1), stored_venue(3));
+    rig.store = other.store;
+    let (before, mut historian) = (objects(&rig, ""), rig.start(0));
+    let question = Lookup::Statement(whole(AccountId(1), rig.book.end()));
+    let failure = (1..1000).map(Duration::from_millis).find_map(|now| {
+        historian.ask((crate::rig::GATEWAY, 1), question.clone(), now);
+        historian.advance(rig.book.end(), now).unwrap();
+        historian.feed(rig.book.bundles_from(historian.wanted()?).to_vec(), now).err()
+    });
+    assert!(failure.unwrap().to_string().contains("of another history"));
+    assert!(historian.take_answers().is_empty() && objects(&rig, "") == before);
+}
