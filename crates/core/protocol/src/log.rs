@@ -43,6 +43,8 @@ pub enum Command {
     Bundle(Bundle),
     /// Ends the open batch, if it holds any transaction.
     Seal,
+    /// Ends a range of transactions, which share a file in the store's tables. One follows within a slot of any bundle.
+    EndRange,
     /// A challenge of this batch was upheld: no later transaction is taken.
     Halt(BatchNumber),
     /// A bundle that was checked against its keys before a disaster. Its proofs are gone, as no backup holds any.

@@ -105,7 +105,7 @@ impl Registry {
                 self.halted.get_or_insert(*batch);
                 Admitted::Nothing
             }
-            Command::Seal | Command::Nothing => Admitted::Nothing,
+            Command::Seal | Command::EndRange | Command::Nothing => Admitted::Nothing,
         })
     }
 

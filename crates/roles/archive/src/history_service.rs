@@ -47,7 +47,7 @@ impl HistoryService {
         if !self.historian.is_waiting() && !self.feed_timer.due(now) {
             return Ok(self.feed_timer.next());
         }
-        self.historian.feed(reader::bundles(storage, files, wanted, u32::MAX)?, now)?;
+        self.historian.feed(reader::bundles(storage, files, wanted, u32::MAX)?)?;
         if self.historian.wanted().is_some() {
             self.feed_timer = Periodic::new(FEED_PERIOD);
             return Ok(now);
@@ -57,8 +57,8 @@ impl HistoryService {
 
     /// Lets the historian work, sends its answers, and says when to be called again. It stores nothing after
     /// `backed_up`, which a recovery could lose.
-    pub fn advance(&mut self, backed_up: Seq, io: &mut dyn Io) -> std::io::Result<Time> {
-        let due = self.historian.advance(backed_up, io.now())?;
+    pub fn advance(&mut self, backed_up: Seq, storage: &Storage, io: &mut dyn Io) -> std::io::Result<Time> {
+        let due = self.historian.advance(backed_up, |first| storage.range_end(first), io.now())?;
         for ((asker, id), result) in self.historian.take_answers() {
             send(io, asker, ArchiveMessage::LookupResult { id, result });
         }

@@ -82,13 +82,17 @@ fn execute(count: u64) -> Receiver<ExecutedBundle> {
 
 struct Driver {
     historian: Historian,
+    /// The log's last transaction.
+    last: Seq,
     began: Instant,
 }
 
 impl Driver {
     fn step(&mut self) {
-        let due =
-            self.historian.advance(Seq(u64::MAX), self.began.elapsed()).expect("threads can be started");
+        let due = self
+            .historian
+            .advance(Seq(u64::MAX), |seq| Some(self.last).filter(|&last| seq <= last), self.began.elapsed())
+            .expect("threads can be started");
         // It keeps no history of its own against which to confirm the store's.
         if let Some(wanted) = self.historian.wanted().filter(|_| self.historian.is_waiting()) {
             self.historian.set_held(Seq(wanted.0 + 1)..Seq(u64::MAX));
@@ -154,15 +158,17 @@ fn main() -> std::io::Result<()> {
     store.found()?;
     let destination = Destination { store: store.clone(), sizes: Sizes::default() };
     let historian = Historian::new(destination, 0, Duration::from_secs(12));
-    let mut driver = Driver { historian, began: Instant::now() };
+    let mut driver = Driver { historian, last: Seq(transactions), began: Instant::now() };
     while driver.historian.wanted().is_none() {
         driver.step();
     }
     if driver.historian.stored().0 < transactions {
         let bundles = execute(transactions);
         while driver.historian.stored().0 < transactions {
-            if driver.historian.wanted().is_some() {
-                driver.historian.feed(bundles.try_iter().take(4096).collect(), driver.began.elapsed())?;
+            while driver.historian.wanted().is_some()
+                && let Ok(bundle) = bundles.try_recv()
+            {
+                driver.historian.feed(vec![bundle])?;
             }
             driver.step();
         }

@@ -1,8 +1,8 @@
 //! Storing the next range of the sequence: its two files, and its run of the index.
 //!
-//! Writers first agree where the range ends, so any two of them make the same bytes. A node that finds the file of
-//! transactions there already, because a rival was quicker or because it crashed halfway itself, reads the file and
-//! makes the rest from it. So no row is stored twice, whoever stops whenever.
+//! Where a range ends follows from the log alone, so any two writers make the same bytes, and have nothing to agree on.
+//! A node that finds the file of transactions there already, because a rival was quicker or because it crashed halfway
+//! itself, reads the file and makes the rest from it. So no row is stored twice, whoever stops whenever.
 
 use std::io;
 
@@ -13,7 +13,6 @@ use keelhaul_store::Store;
 
 use crate::{
     Sizes,
-    agreement::agree_on_end,
     index::{
         Manifest, Span,
         brokers::{self, Brokers, Gatherer},
@@ -26,6 +25,7 @@ use crate::{
     parquet_file::Files,
     snapshot::Snapshot,
     tables::{legs, transactions},
+    tail::Tail,
 };
 
 /// A range, encoded but not stored.
@@ -46,29 +46,18 @@ pub(crate) fn is_begun(store: &dyn Store, catalog: &Catalog) -> io::Result<bool>
     }
 }
 
-/// Stores some of the tail, but nothing after `limit`. It gives `None` if another was quicker to begin the range.
-pub(crate) fn append(snapshot: &Snapshot, limit: Seq, sizes: Sizes) -> io::Result<Option<Manifest>> {
-    let mut draft = encode(snapshot, limit.min(end_of_full_tail(snapshot, sizes)), Some(sizes));
-    let Span { first, last: proposed } = draft.run.span;
-    let last = agree_on_end(&snapshot.files.store, first, proposed)?;
-    if last > limit {
-        return Ok(None);
-    }
-    if last != proposed {
-        draft = encode(snapshot, last, None);
-    }
-    let (key, file) = (transactions::key(first), std::mem::take(&mut draft.transactions));
-    snapshot.files.store.create(&key, file)?.then(|| complete(snapshot, draft, sizes)).transpose()
+/// The furthest that the file which begins with `first` goes: to where the log ends its range, to where the file has
+/// enough rows, or to where the tail became full, so that every rival's tail can hold it too.
+pub(crate) fn end_of_file(first: Seq, range_end: Option<Seq>, tail: &Tail, sizes: Sizes) -> Seq {
+    let ends = [range_end, tail.filled_at(sizes.tail_bytes)].into_iter().flatten();
+    ends.fold(Seq(first.0 + sizes.file_transactions - 1), Seq::min)
 }
 
-/// Where the tail became full. A range goes no further, so that every rival's tail can hold it too.
-fn end_of_full_tail(snapshot: &Snapshot, sizes: Sizes) -> Seq {
-    let mut size_bytes = 0;
-    let filling = snapshot.tail.iter().find(|unstored| {
-        size_bytes += unstored.bundle.size_bytes();
-        size_bytes >= sizes.tail_bytes
-    });
-    filling.map_or(Seq(u64::MAX), |unstored| unstored.bundle.last())
+/// Stores the tail up to `end`, or less if that has too many legs. It gives `None` if another was quicker to begin.
+pub(crate) fn append(snapshot: &Snapshot, end: Seq, sizes: Sizes) -> io::Result<Option<Manifest>> {
+    let mut draft = encode(snapshot, end, sizes.file_transactions * Sizes::LEGS_PER_TRANSACTION);
+    let (key, file) = (transactions::key(draft.run.span.first), std::mem::take(&mut draft.transactions));
+    snapshot.files.store.create(&key, file)?.then(|| complete(snapshot, draft, sizes)).transpose()
 }
 
 /// Finishes a range that was begun. It needs nothing but the store, so it also rebuilds an index that was lost.
@@ -76,11 +65,11 @@ pub(crate) fn finish(files: Files, catalog: Catalog, sizes: Sizes) -> io::Result
     let tail = transactions::read_all(&files, Seq(catalog.stored().0 + 1))?;
     let last = tail.end();
     let snapshot = Snapshot { files, catalog, tail: tail.through(last) };
-    complete(&snapshot, encode(&snapshot, last, None), sizes)
+    complete(&snapshot, encode(&snapshot, last, u64::MAX), sizes)
 }
 
-/// Encodes the tail up to `limit`, or with `sizes` until a file is full.
-fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
+/// Encodes the tail up to `end`, or until it has `legs_max` legs.
+fn encode(snapshot: &Snapshot, end: Seq, legs_max: u64) -> Draft {
     let first = Seq(snapshot.catalog.stored().0 + 1);
     let mut terms = (*snapshot.catalog.terms).clone();
     let mut date = snapshot.catalog.dates().next_back().map(|(_, date)| date).unwrap_or_default();
@@ -111,16 +100,12 @@ fn encode(snapshot: &Snapshot, limit: Seq, sizes: Option<Sizes>) -> Draft {
         };
         entry.for_each_leg(|asset| terms.get(&asset).copied(), take);
 
-        let is_full = |Sizes { file_transactions, .. }| {
-            last.0 - first.0 + 1 >= file_transactions
-                || lines.leg_count() as u64 >= file_transactions * Sizes::LEGS_PER_TRANSACTION
-        };
-        if last == limit || sizes.is_some_and(is_full) {
+        if last == end || lines.leg_count() as u64 >= legs_max {
             last_entry = fingerprint(&entry);
             break;
         }
     }
-    assert!(first <= last && (sizes.is_some() || last == limit), "the tail holds what is to be stored");
+    assert!(last_entry != Hash::default(), "the tail holds what is to be stored");
     let (span, files) = (Span { first, last }, vec![first]);
     let (brokers, opened) = brokers.finish();
     let run = Manifest {

@@ -107,7 +107,7 @@ impl Checker {
 
     pub fn feed(&mut self, bundles: &[ExecutedBundle]) {
         if let Some((_, tail)) = &mut self.remake {
-            bundles.iter().for_each(|bundle| tail.push(bundle.clone(), Time::ZERO));
+            bundles.iter().for_each(|bundle| tail.push(bundle.clone()));
         }
     }
 
@@ -174,15 +174,15 @@ impl Checker {
             key = self.rounds[usize::from(self.is_recent_round)].next_key(catalog, first);
         }
         let Some(key) = key else { return Ok(()) };
-        let catalog = catalog.clone();
+        let (catalog, held) = (catalog.clone(), held.clone());
         self.worker.start_job(is_simulated, move || {
             background::begin(is_simulated, false);
-            check(&files, &catalog, &key).map(|finding| (key, finding))
+            check(&files, &catalog, &held, &key).map(|finding| (key, finding))
         })
     }
 }
 
-fn check(files: &Files, catalog: &Catalog, key: &str) -> io::Result<Finding> {
+fn check(files: &Files, catalog: &Catalog, held: &Range<Seq>, key: &str) -> io::Result<Finding> {
     let run = catalog.runs.iter().find(|run| Span::of_key(key) == Some(run.span));
     if let Some(run) = run.filter(|run| run.span.manifest_key() == key) {
         return match files.store.private().get(key) {
@@ -192,7 +192,12 @@ fn check(files: &Files, catalog: &Catalog, key: &str) -> io::Result<Finding> {
             other => other.map(|bytes| Finding::Intact(bytes.len() as u64)),
         };
     }
+    let unindexed = tables::first_of(key).filter(|&first| first > catalog.stored() && held.contains(&first));
     match files.check(key) {
+        // The writer is yet to come to it, and will store the same range again.
+        Err(error) if error.kind() == io::ErrorKind::InvalidData && unindexed.is_some() => {
+            return files.store.delete(key).map(|()| Finding::Mended);
+        }
         Err(error) if is_damage(&error) => {}
         other => return other.map(Finding::Intact),
     }

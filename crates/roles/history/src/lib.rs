@@ -6,7 +6,7 @@
 //! | module | does |
 //! |---|---|
 //! | `tail` | holds what is executed and not yet stored |
-//! | `writer`, `agreement`, `append` | decide when to store the next range and where it ends, and store it |
+//! | `writer`, `append` | decide when to store the next range, and store it |
 //! | `tables` | the files that SQL engines read |
 //! | `index`, `merger` | the same history sorted by account, by reference and by broker, and its upkeep |
 //! | `checker` | finds what is damaged in the store, and makes it again |
@@ -17,7 +17,6 @@
 //!
 //! docs/history.md describes the store's layout, and journal/history-in-the-store.md the reasons for it.
 
-mod agreement;
 mod append;
 mod background;
 mod checker;
@@ -158,7 +157,7 @@ impl Historian {
     /// Takes in consecutive bundles, from the one that holds the [wanted](Self::wanted) transaction on.
     ///
     /// It fails if they show that the store holds another history.
-    pub fn feed(&mut self, bundles: Vec<ExecutedBundle>, now: Time) -> io::Result<()> {
+    pub fn feed(&mut self, bundles: Vec<ExecutedBundle>) -> io::Result<()> {
         if let Some((seq, stored)) = self.unconfirmed()
             && let Some(bundle) = bundles.iter().find(|bundle| (bundle.first..=bundle.last()).contains(&seq))
         {
@@ -171,8 +170,10 @@ impl Historian {
             self.confirmed = Some((seq, stored));
         }
         self.checker.feed(&bundles);
-        if self.has_room() {
-            bundles.into_iter().for_each(|bundle| self.tail.push(bundle, now));
+        for bundle in bundles {
+            if self.has_room() {
+                self.tail.push(bundle);
+            }
         }
         Ok(())
     }
@@ -213,10 +214,16 @@ impl Historian {
         std::mem::take(&mut self.readers.answers)
     }
 
-    /// Keeps the workers busy, and says when to be called again. Nothing after `limit` is stored.
+    /// Keeps the workers busy, and says when to be called again. Nothing after `limit` is stored. `range_end` says
+    /// where the log ends the range that a transaction is in, if it has done so.
     ///
     /// It fails only if a thread cannot be started. Failures of the store are waited out.
-    pub fn advance(&mut self, limit: Seq, now: Time) -> io::Result<Time> {
+    pub fn advance(
+        &mut self,
+        limit: Seq,
+        range_end: impl Fn(Seq) -> Option<Seq>,
+        now: Time,
+    ) -> io::Result<Time> {
         // A read may have failed because its run was merged away.
         if self.merger.poll(now) | self.readers.poll(now) {
             self.writer.refresh_soon();
@@ -226,7 +233,10 @@ impl Historian {
         }
         self.writer.poll(&mut self.tail, now);
         let is_confirmed = self.unconfirmed().is_none();
-        let mut due = self.writer.advance(&self.tail, is_confirmed.then_some(limit), now)?;
+        let first = Seq(self.writer.stored().0 + 1);
+        let end = append::end_of_file(first, range_end(first), &self.tail, self.sizes);
+        let is_ready = is_confirmed && end <= limit.min(self.tail.end());
+        let mut due = self.writer.advance(&self.tail, is_ready.then_some(end), is_confirmed, now)?;
         if let Some(catalog) = self.writer.catalog().filter(|_| is_confirmed) {
             self.checker.advance(catalog, &self.held, now)?;
             self.merger.advance(catalog, self.writer.is_active(), now)?;

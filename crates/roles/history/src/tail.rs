@@ -6,13 +6,12 @@ use std::{
 };
 
 use keelhaul_clearing::{AccountId, Operation, Seq};
-use keelhaul_protocol::{Time, history::ExecutedBundle};
+use keelhaul_protocol::history::ExecutedBundle;
 
 /// A bundle of the tail. Workers share it.
 #[derive(Debug)]
 pub(crate) struct Unstored {
     pub bundle: ExecutedBundle,
-    arrived_at: Time,
     /// The first statement that passes over the bundle makes this, so that the others can skip it.
     digest: OnceLock<Digest>,
 }
@@ -75,17 +74,18 @@ impl Tail {
         self.size_bytes
     }
 
-    /// Since when its oldest transaction has waited.
-    pub fn waiting_since(&self) -> Option<Time> {
-        self.bundles.front().map(|oldest| oldest.arrived_at)
+    /// The transaction with which it reached a size, if it has.
+    pub fn filled_at(&self, size_bytes: usize) -> Option<Seq> {
+        // Nothing is added to a tail that is full, so only its last bundle can have filled it.
+        self.bundles.back().filter(|_| self.size_bytes >= size_bytes).map(|last| last.bundle.last())
     }
 
     /// Adds a bundle if it holds the next transaction.
-    pub fn push(&mut self, bundle: ExecutedBundle, now: Time) {
+    pub fn push(&mut self, bundle: ExecutedBundle) {
         if (bundle.first..=bundle.last()).contains(&Seq(self.end.0 + 1)) {
             self.end = bundle.last();
             self.size_bytes += bundle.size_bytes();
-            self.bundles.push_back(Arc::new(Unstored { bundle, arrived_at: now, digest: OnceLock::new() }));
+            self.bundles.push_back(Arc::new(Unstored { bundle, digest: OnceLock::new() }));
         }
     }
 

@@ -41,9 +41,9 @@ struct Visit {
 pub(crate) struct Writer {
     files: Files,
     sizes: Sizes,
-    /// A transaction waits this long for others to share its file. It must be stored within five times that.
+    /// The log ends a range within this time, and that must be stored within five times as long.
     slot: Duration,
-    /// How much longer it waits while this node stands by: half a slot to two slots.
+    /// How long a range waits while this node stands by: half a slot to two slots.
     standby_delay: Duration,
     worker: Worker<io::Result<Visit>>,
     /// Absent until the store has been reached.
@@ -53,6 +53,8 @@ pub(crate) struct Writer {
     refresh_due: Time,
     /// Since when the next range has been seen to be begun, by a rival or by a node that has stopped.
     begun_since: Option<Time>,
+    /// Since when the next range could have been stored.
+    ready_since: Option<Time>,
     backoff: Backoff,
     /// While the store fails: why, and when to try again.
     failure: Option<(String, Time)>,
@@ -75,6 +77,7 @@ impl Writer {
             rival_seen_at: Time::ZERO,
             refresh_due: Time::ZERO,
             begun_since: None,
+            ready_since: None,
             backoff: Backoff::new(RETRY_DELAY_MIN, slot.clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX)),
             failure: None,
             newest: Seq(u64::MAX),
@@ -121,45 +124,39 @@ impl Writer {
         }
     }
 
-    /// Gives the worker its next job, or says when that will be due. With no `limit` it only looks at the store.
-    pub fn advance(&mut self, tail: &Tail, limit: Option<Seq>, now: Time) -> io::Result<Time> {
+    /// Gives the worker its next job, or says when that will be due. The next file may be stored if its `end` is given,
+    /// and one that was begun may be finished if the store `is_confirmed`.
+    pub fn advance(
+        &mut self,
+        tail: &Tail,
+        end: Option<Seq>,
+        is_confirmed: bool,
+        now: Time,
+    ) -> io::Result<Time> {
         if self.worker.is_busy() {
             return Ok(Time::MAX);
         }
-        let limit = limit.map(|limit| limit.min(tail.end()));
-        let append_due = limit.map_or(Time::MAX, |limit| self.append_due(tail, limit));
+        self.ready_since = end.map(|_| self.ready_since.unwrap_or(now));
+        let append_due = match self.begun_since.or(self.ready_since).filter(|_| is_confirmed) {
+            None => Time::MAX,
+            Some(since) if self.is_active => since,
+            // A rival that keeps up stores something in every slot, or sooner if files fill.
+            Some(since) => since.max(self.rival_seen_at + self.slot) + self.standby_delay,
+        };
         let retry_at = self.failure.as_ref().map_or(Time::ZERO, |&(_, retry_at)| retry_at);
         let due = append_due.min(self.refresh_due).max(retry_at);
         if now < due {
             return Ok(due);
         }
         self.refresh_due = now + self.slot / 4;
-        self.start_visit(tail, limit.filter(|_| now >= append_due))?;
+        self.start_visit(tail, now >= append_due, end)?;
         Ok(Time::MAX)
     }
 
-    fn append_due(&self, tail: &Tail, limit: Seq) -> Time {
-        let is_file_full = limit.0 >= self.stored().0 + self.sizes.file_transactions
-            || tail.size_bytes() >= self.sizes.tail_bytes;
-        let due = match (self.begun_since, tail.waiting_since()) {
-            (Some(begun_since), _) => begun_since,
-            (None, Some(since)) if limit > self.stored() => {
-                if is_file_full {
-                    since
-                } else {
-                    since + self.slot
-                }
-            }
-            (None, _) => return Time::MAX,
-        };
-        // A rival that keeps up stores something in every slot, or sooner if files fill.
-        if self.is_active { due } else { due.max(self.rival_seen_at + self.slot) + self.standby_delay }
-    }
-
-    fn start_visit(&mut self, tail: &Tail, limit: Option<Seq>) -> io::Result<()> {
+    fn start_visit(&mut self, tail: &Tail, may_write: bool, end: Option<Seq>) -> io::Result<()> {
         let (files, sizes, known) = (self.files.clone(), self.sizes, self.catalog.clone());
         let is_behind = self.newest.0 > self.stored().0 + BEHIND_FILES * sizes.file_transactions;
-        let tail = limit.map(|limit| tail.through(limit)).unwrap_or_default();
+        let tail = end.filter(|_| may_write).map(|end| tail.through(end)).unwrap_or_default();
         let (is_simulated, was_begun) = (files.store.is_simulated(), self.begun_since.is_some());
         self.worker.start_job(is_simulated, move || {
             background::begin(is_simulated, is_behind);
@@ -169,17 +166,15 @@ impl Writer {
             let is_begun = is_begun(&files.store, &catalog)?;
             let mut visit = Visit { catalog, has_rival, has_appended: false, is_begun };
             // If the store has moved, the tail that was handed over no longer begins where it ends.
-            let Some(limit) = limit.filter(|_| before == Some(visit.catalog.stored())) else {
+            if !may_write || before != Some(visit.catalog.stored()) {
                 return Ok(visit);
-            };
+            }
             let catalog = visit.catalog.clone();
-            let run = match (is_begun, was_begun) {
-                (true, true) => Some(finish(files.clone(), catalog, sizes)?),
-                (false, _) if limit > catalog.stored() => {
-                    append(&Snapshot { files: files.clone(), catalog, tail }, limit, sizes)?
-                }
-                (false, _) => return Ok(visit),
-                (true, false) => None,
+            let run = match (is_begun, end) {
+                (true, _) if was_begun => Some(finish(files.clone(), catalog, sizes)?),
+                (true, _) => None,
+                (false, Some(end)) => append(&Snapshot { files: files.clone(), catalog, tail }, end, sizes)?,
+                (false, None) => return Ok(visit),
             };
             // Whoever began the range is given time to finish it.
             visit.has_rival = run.is_none();
@@ -220,6 +215,7 @@ impl Writer {
         self.file_count += u64::from(visit.has_appended);
         let begun_since = self.begun_since.filter(|_| stored == before).unwrap_or(now);
         self.begun_since = visit.is_begun.then_some(begun_since);
+        self.ready_since.take_if(|_| stored != before);
         self.catalog = Some(visit.catalog);
         tail.begin_after(stored);
     }

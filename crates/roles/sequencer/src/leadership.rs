@@ -9,7 +9,7 @@ use std::{
 };
 
 use keelhaul_protocol::{
-    Io, NodeId, Time, Timestamp,
+    Io, NodeId, Time, Timestamp, Topology,
     chain::{ChainHash, ChainKey},
     log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal},
 };
@@ -74,29 +74,30 @@ impl ChainEnd {
     }
 }
 
+/// A command that ends a stretch of the log, once in each period that has a bundle.
+struct Cut {
+    command: Command,
+    period: Duration,
+    due: Time,
+    /// Whether a bundle may follow the last one. A new leader does not know, so it assumes one does.
+    is_owed: bool,
+}
+
 pub struct Leadership {
     term: u64,
     pub chain: ChainEnd,
-    batch_period: Duration,
-    seal_at: Time,
-    /// Whether a bundle may follow the last seal. A new leader does not know, so it assumes one does.
-    is_unsealed: bool,
+    /// The ends of batches, and those of ranges.
+    cuts: [Cut; 2],
     channels: BTreeMap<NodeId, OpenChannel>,
     /// Subscribers that have an entry which this log had not reached: that entry, and the one appended on hearing so.
     ahead: BTreeMap<NodeId, (LogIndex, LogIndex)>,
 }
 
 impl Leadership {
-    pub fn new(term: u64, chain: ChainEnd, now: Time, batch_period: Duration) -> Self {
-        Self {
-            term,
-            chain,
-            batch_period,
-            seal_at: now,
-            is_unsealed: true,
-            channels: BTreeMap::new(),
-            ahead: BTreeMap::new(),
-        }
+    pub fn new(term: u64, chain: ChainEnd, now: Time, topology: &Topology) -> Self {
+        let cuts = [(Command::Seal, topology.batch_period()), (Command::EndRange, topology.slot)];
+        let cuts = cuts.map(|(command, period)| Cut { command, period, due: now, is_owed: true });
+        Self { term, chain, cuts, channels: BTreeMap::new(), ahead: BTreeMap::new() }
     }
 
     pub fn term(&self) -> u64 {
@@ -134,7 +135,7 @@ impl Leadership {
                 open.next += 1;
                 open.uncommitted
                     .push_back((index, Committed { channel, through: number, was_relayed: relay.is_some() }));
-                self.is_unsealed = true;
+                self.cuts.iter_mut().for_each(|cut| cut.is_owed = true);
                 appended += 1;
             }
         }
@@ -152,12 +153,12 @@ impl Leadership {
         }
     }
 
-    /// Ends the batch, if its period is over. A seal that finds the queue full is tried in the next turn.
-    pub fn seal(&mut self, replica: &mut Replica, now: Time) {
-        if now >= self.seal_at && (!self.is_unsealed || self.chain.append(&Command::Seal, replica).is_some())
-        {
-            self.is_unsealed = false;
-            self.seal_at = now + self.batch_period;
+    /// Ends the batch and the range, each if its period is over. A cut that finds the queue full is tried in the next turn.
+    pub fn cut(&mut self, replica: &mut Replica, now: Time) {
+        for cut in &mut self.cuts {
+            if now >= cut.due && (!cut.is_owed || self.chain.append(&cut.command, replica).is_some()) {
+                (cut.is_owed, cut.due) = (false, now + cut.period);
+            }
         }
     }
 

@@ -182,7 +182,7 @@ impl Sequencer {
             && let Some(hash) = payload::hash_through(&mut self.replica, LogIndex(u64::MAX))?
         {
             let chain = ChainEnd { key: self.chain_key, hash };
-            self.leadership = Some(Leadership::new(term, chain, now, self.topology.batch_period()));
+            self.leadership = Some(Leadership::new(term, chain, now, &self.topology));
         }
         Ok(())
     }
@@ -242,7 +242,7 @@ impl Node for Sequencer {
         self.disk_watch.advance(0, io);
         self.track_leadership(io.now())?;
         if let Some(leadership) = &mut self.leadership {
-            leadership.seal(&mut self.replica, io.now());
+            leadership.cut(&mut self.replica, io.now());
         }
         // What this burst brought goes out first, so that it does not wait for the next entries' fsync.
         self.publish(io)?;

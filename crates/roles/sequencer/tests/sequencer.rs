@@ -166,7 +166,7 @@ fn confirmed_bundles_outlive_their_leader_and_each_busy_period_ends_in_one_seal(
     let time = |command| if let Command::Bundle(bundle) = command { Some(bundle.time.0) } else { None };
     let times: Vec<_> = entries(heard).into_iter().filter_map(time).collect();
     assert!(0 < times[0] && times[0] < times[1], "the leader stamped {times:?}");
-    assert_eq!(log, ["Seal", "0", "Seal", "1", "Seal"]);
+    assert_eq!(log, ["Seal", "EndRange", "0", "Seal", "EndRange", "1", "Seal", "EndRange"]);
     assert_eq!(commands(scene.wait(3 * BATCH_PERIOD_MS)), [""; 0], "an idle log grew");
 }
 

@@ -282,7 +282,7 @@ impl Archive {
     fn keep_history(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let fed = self.history.feed(&self.storage, &mut self.files, io.now());
         let feed_due = self.tolerate(fed)?.unwrap_or(Time::MAX);
-        Ok(feed_due.min(self.history.advance(self.backup.confirmed.position.seq, io)?))
+        Ok(feed_due.min(self.history.advance(self.backup.confirmed.position.seq, &self.storage, io)?))
     }
 
     /// Works towards the next checkpoint, and says when to look again.

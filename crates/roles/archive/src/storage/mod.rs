@@ -16,6 +16,7 @@ pub(crate) mod split;
 
 use std::{collections::VecDeque, io, time::Duration};
 
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Time,
     archive::{ArchiveFile, Block, Position},
@@ -191,6 +192,17 @@ impl Storage {
     /// Where the history starts.
     pub fn floor(&self) -> Position {
         self.segment(|_| false).start
+    }
+
+    /// Where the log ends the range that a transaction is in, if it has done so.
+    pub fn range_end(&self, seq: Seq) -> Option<Seq> {
+        let later =
+            self.finished.range(self.finished.partition_point(|segment| segment.end.position.seq < seq)..);
+        later
+            .chain([&self.tail.segment])
+            .flat_map(|segment| &segment.range_ends)
+            .copied()
+            .find(|&end| end >= seq)
     }
 
     /// Every file that should be on the disk, the most needed first.

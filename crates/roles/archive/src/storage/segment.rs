@@ -131,6 +131,8 @@ struct Indexes {
 pub(crate) struct Segment {
     pub start: Position,
     pub end: Mark,
+    /// The last transaction before each [`Command::EndRange`] in it.
+    pub range_ends: Vec<Seq>,
     /// Where each record of the footer ends: the marks, then the buckets.
     footer: Vec<u64>,
     #[serde(skip)]
@@ -170,7 +172,7 @@ impl Segment {
 
     /// A cheap copy, which says where its records lie but cannot search them while it is the tail.
     pub fn without_indexes(&self) -> Self {
-        Self { footer: self.footer.clone(), indexes: None, ..*self }
+        Self { range_ends: self.range_ends.clone(), footer: self.footer.clone(), indexes: None, ..*self }
     }
 
     /// The size of its blocks.
@@ -220,12 +222,20 @@ impl Tail {
     pub fn new(start: Position) -> Self {
         let end = Mark { position: start, ..Mark::default() };
         let indexes = Some(Indexes { marks: vec![end], buckets: vec![Bucket::new(); BUCKETS] });
-        let segment = Segment { start, end, footer: Vec::new(), indexes, finished_at: Time::ZERO };
+        let segment = Segment {
+            start,
+            end,
+            range_ends: Vec::new(),
+            footer: Vec::new(),
+            indexes,
+            finished_at: Time::ZERO,
+        };
         Self { segment, history: Vec::new(), writes: Vec::new() }
     }
 
     pub fn push(&mut self, entry: &HistoryRecord, change: &WritesRecord) {
         self.index(entry);
+        self.segment.range_ends.extend((entry.command == Command::EndRange).then_some(entry.end.seq));
         let before = (self.history.len(), self.writes.len());
         let (history, writes) = (self.segment.history(), self.segment.changes(0));
         records::append(&mut self.history, history.file, history.end - before.0 as u64, entry);

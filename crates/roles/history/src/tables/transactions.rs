@@ -11,7 +11,7 @@ use keelhaul_clearing::{
     Status, Transaction, json,
 };
 use keelhaul_protocol::{
-    RequestId, Time, Timestamp,
+    RequestId, Timestamp,
     history::{Entry, ExecutedBundle, Particulars},
     log::{Reference, StreamId},
 };
@@ -238,7 +238,7 @@ pub(crate) fn read_all(files: &Files, first: Seq) -> io::Result<Tail> {
     let (file, mut tail) = (open(files, first)?, Tail::after(Seq(first.0 - 1)));
     while tail.end().0 + 1 < first.0 + file.row_count() {
         for bundle in read(&file, Seq(tail.end().0 + 1), usize::MAX)? {
-            tail.push(bundle, Time::ZERO);
+            tail.push(bundle);
         }
     }
     Ok(tail)

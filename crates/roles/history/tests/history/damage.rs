@@ -4,7 +4,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use keelhaul_clearing::AccountId;
-use keelhaul_protocol::archive::{Lookup, LookupResult};
+use keelhaul_protocol::{
+    archive::{Lookup, LookupResult},
+    history::Statement,
+    log::Reference,
+};
 use keelhaul_store::Store;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -34,12 +38,13 @@ fn objects(rig: &Rig, folder: &str) -> BTreeMap<String, Bytes> {
 }
 
 /// Asks for a statement and for each stream's last number. It returns how many went unanswered.
-fn ask_around(rig: &mut Rig, expected: &keelhaul_protocol::history::Statement) -> usize {
+fn ask_around(rig: &mut Rig, expected: &Statement) -> usize {
     let found = statement(rig, 0, whole(AccountId(1), rig.book.end()));
     assert!(found.as_ref().is_none_or(|found| found == expected));
     let mut silences = usize::from(found.is_none());
     for (stream, seqs) in rig.book.streams.clone().into_iter().take(4) {
-        match rig.ask(0, &Lookup::Reference { stream, number: seqs.len() as u64, min_seq: rig.book.end() }) {
+        let reference = Reference::Stream(stream, seqs.len() as u64);
+        match rig.ask(0, &Lookup::Reference { reference, min_seq: rig.book.end() }) {
             Some(LookupResult::Reference(found)) => assert_eq!(found.as_ref(), seqs.last()),
             _ => silences += 1,
         }
@@ -88,6 +93,18 @@ fn any_file_that_is_harmed_is_made_again_and_meanwhile_gives_no_wrong_answer() {
 }
 
 #[test]
+fn a_file_of_transactions_that_is_harmed_together_with_the_index_is_made_again() {
+    let mut rig = stored_venue(1);
+    let intact = objects(&rig, "");
+    objects(&rig, "index").keys().for_each(|key| rig.store.delete(key).unwrap());
+    let keys: Vec<_> = objects(&rig, "transactions").into_keys().collect();
+    rig.store.put(&keys[1], "rubbish".into()).unwrap();
+    rig.store.delete(&keys[3]).unwrap();
+    rig.run_for(A_WHILE);
+    assert!(objects(&rig, "") == intact);
+}
+
+#[test]
 fn a_file_of_transactions_that_the_archive_has_pruned_is_reported_lost_until_it_is_put_back() {
     let mut rig = stored_venue(1);
     rig.pruned = rig.executed;
@@ -108,8 +125,8 @@ fn a_store_of_another_history_stops_the_historian_before_it_answers_or_writes() 
     let question = Lookup::Statement(whole(AccountId(1), rig.book.end()));
     let failure = (1..1000).map(Duration::from_millis).find_map(|now| {
         historian.ask((crate::rig::GATEWAY, 1), question.clone(), now);
-        historian.advance(rig.book.end(), now).unwrap();
-        historian.feed(rig.book.bundles_from(historian.wanted()?).to_vec(), now).err()
+        historian.advance(rig.book.end(), Some, now).unwrap();
+        historian.feed(rig.book.bundles_from(historian.wanted()?).to_vec()).err()
     });
     assert!(failure.unwrap().to_string().contains("of another history"));
     assert!(historian.take_answers().is_empty() && objects(&rig, "") == before);

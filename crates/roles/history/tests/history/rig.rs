@@ -1,6 +1,6 @@
 //! Historians on one store in memory, fed from a book as archives would feed them.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use keelhaul_clearing::Seq;
 use keelhaul_history::{Destination, Historian};
@@ -30,6 +30,9 @@ pub struct Rig {
     pub executed: Seq,
     /// The last that the archives have pruned.
     pub pruned: Seq,
+    /// Where the log has ended ranges, and when it ends the next.
+    range_ends: BTreeSet<Seq>,
+    range_due: Time,
     pub now: Time,
     question_count: u64,
 }
@@ -43,6 +46,8 @@ impl Rig {
             paused_until: vec![Time::ZERO; historians],
             executed: Seq(0),
             pruned: Seq(0),
+            range_ends: BTreeSet::new(),
+            range_due: SLOT,
             now: Time::ZERO,
             question_count: 0,
         };
@@ -62,6 +67,11 @@ impl Rig {
 
     pub fn tick(&mut self) {
         self.now += TICK;
+        if self.now >= self.range_due {
+            self.range_due = self.now + SLOT;
+            self.range_ends.insert(self.executed);
+        }
+        let range_end = |seq| self.range_ends.range(seq..).next().copied();
         for (historian, &paused_until) in self.historians.iter_mut().zip(&self.paused_until) {
             if self.now < paused_until {
                 continue;
@@ -70,9 +80,9 @@ impl Rig {
             if let Some(wanted) = historian.wanted() {
                 let bundles =
                     self.book.bundles_from(wanted).iter().take_while(|it| it.last() <= self.executed);
-                historian.feed(bundles.take(4).cloned().collect(), self.now).unwrap();
+                historian.feed(bundles.take(4).cloned().collect()).unwrap();
             }
-            historian.advance(Seq(u64::MAX), self.now).unwrap();
+            historian.advance(Seq(u64::MAX), range_end, self.now).unwrap();
         }
     }
 
