@@ -5,6 +5,7 @@ use std::{
     collections::BTreeMap,
     io::ErrorKind,
     rc::Rc,
+    sync::Arc,
     sync::mpsc::{self, Receiver},
 };
 
@@ -25,7 +26,7 @@ use keelhaul_replicated_log::StoppedLog;
 use keelhaul_resolver::Resolver;
 use keelhaul_sequencer::Sequencer;
 use keelhaul_sim_world::World;
-use keelhaul_store::MemoryStore;
+use keelhaul_store::{MemoryStore, Owner, VenueStore};
 
 use crate::{
     Coverage, count,
@@ -35,7 +36,7 @@ use crate::{
 };
 
 /// The metrics that show whether a run reached the code that it is meant to test.
-const COVERAGE_METRICS: [(Role, &str, &str); 21] = [
+const COVERAGE_METRICS: [(Role, &str, &str); 23] = [
     (Role::Archive, "history_merges_total", "merges of history"),
     (Role::Archive, "history_store_failures_total", "failures of the store"),
     (Role::Gateway, "bundles_resent_total", "bundles resent"),
@@ -51,6 +52,8 @@ const COVERAGE_METRICS: [(Role, &str, &str); 21] = [
     (Role::Archive, "pruned_seq", "transactions pruned"),
     (Role::Archive, "damaged_files_total", "damaged files found"),
     (Role::Archive, "backup_checks_total", "checks of the backup"),
+    (Role::Archive, "backup_damage_total", "objects of the backup mended"),
+    (Role::Archive, "history_damage_total", "files of the tables and the index mended"),
     (Role::Archive, "refills_total", "refills from the store"),
     (Role::Archive, "snapshots_total", "snapshots stored"),
     (Role::Referee, "referee_checkpoints_total", "checkpoints of the referee"),
@@ -63,6 +66,11 @@ pub(crate) struct Cluster {
     pub world: World,
     /// The object store, which all archives share.
     pub store: MemoryStore,
+    /// Whether an object of it has been deleted or spoilt.
+    pub is_store_harmed: bool,
+    /// An archive that finds `empty_folder` in place of the store.
+    pub unmounted: Option<NodeId>,
+    pub empty_folder: MemoryStore,
     pub scenario: Scenario,
     drives: BTreeMap<NodeId, FaultyDisk>,
     connections: BTreeMap<NodeId, Rc<RefCell<Connection>>>,
@@ -88,6 +96,9 @@ impl Cluster {
         Self {
             world,
             store: MemoryStore::default(),
+            is_store_harmed: false,
+            unmounted: None,
+            empty_folder: MemoryStore::default(),
             scenario,
             drives,
             connections,
@@ -146,7 +157,11 @@ impl Cluster {
             ),
             Role::Executor => world.start(id, Executor::new(id, topology)),
             Role::Archive => {
-                let destination = Destination::small(&self.store);
+                let mut destination = Destination::small(&self.store);
+                if self.unmounted == Some(id) {
+                    let owner = Owner { venue: "simulated".to_owned(), generation: 0, key: [0; 32] };
+                    destination.store = VenueStore::new(Arc::new(self.empty_folder.clone()), owner);
+                }
                 world.start(id, Archive::new(id, topology, scenario.archive, disk, destination)?);
             }
             Role::Poster => {

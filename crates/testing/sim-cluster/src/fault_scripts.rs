@@ -46,6 +46,7 @@ impl ScriptBuilder<'_> {
             FaultKind::KillMinority | FaultKind::LostMajority => self.kill_sequencers(kind),
             FaultKind::LostShard => self.kill(self.copies(executor)),
             FaultKind::LostRole => self.kill(self.cluster.of(node.role)),
+            FaultKind::LostArchives if self.cluster.is_store_harmed => None,
             FaultKind::LostArchives => {
                 let archives = self.cluster.of(Role::Archive);
                 let (down, wipes) = (

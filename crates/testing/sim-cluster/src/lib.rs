@@ -22,6 +22,7 @@ pub mod partial_failures;
 mod reading;
 mod run;
 mod scenario;
+mod store_mistakes;
 mod stream;
 
 use std::{

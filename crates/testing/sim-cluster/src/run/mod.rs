@@ -33,6 +33,7 @@ use crate::{
     history::{self, StoreFaults},
     nemesis::Nemesis,
     scenario::{Scenario, pick},
+    store_mistakes::StoreMistakes,
 };
 
 /// How often clients and the nemesis act.
@@ -53,6 +54,7 @@ struct Run {
     clients: Clients,
     nemesis: Nemesis,
     store_faults: StoreFaults,
+    store_mistakes: StoreMistakes,
     clock_faults: ClockFaults,
     fork_detector: Rc<RefCell<ForkDetector>>,
     is_trading: bool,
@@ -87,6 +89,7 @@ impl Run {
             clients: Clients::new(SeededRng::from_rng(&mut rng), scenario.traffic(seed)),
             nemesis: Nemesis::new(SeededRng::from_rng(&mut rng)),
             store_faults: StoreFaults::new(seed),
+            store_mistakes: StoreMistakes::new(seed),
             clock_faults: ClockFaults::new(seed),
             fork_detector: ForkDetector::install(&mut world),
             cluster: Cluster::new(world, scenario),
@@ -107,6 +110,9 @@ impl Run {
             self.run_degraded()?;
         }
         self.heal()?;
+        if self.cluster.is_store_harmed {
+            self.prove_backup()?;
+        }
         if self.rng.random_ratio(1, 3) {
             let mistake = pick(&mut self.rng, &Mistake::ALL);
             self.make_mistake(mistake)?;
@@ -115,12 +121,29 @@ impl Run {
         self.check()
     }
 
+    /// Once the archives have checked the store, they all lose their disks, so that it must hold everything.
+    fn prove_backup(&mut self) -> Result<(), Violation> {
+        let archive = self.cluster.of(Role::Archive)[0];
+        // One check may be under way already.
+        let wanted = self.cluster.report(archive).metric("backup_checks_total") + 2;
+        self.wait(|run| {
+            let report = run.cluster.report(archive);
+            (report.metric("backup_checks_total") < wanted).then(|| format!("checks stall: {report:?}"))
+        })?;
+        // A fresh snapshot may have been called for at the very end.
+        self.pass(Duration::from_secs(1))?;
+        self.cluster.is_store_harmed = false;
+        self.nemesis.inject(FaultKind::LostArchives, POLL_PERIOD, &mut self.cluster);
+        self.heal()
+    }
+
     fn pass(&mut self, duration: Duration) -> Result<(), Violation> {
         let (end, cluster) = (self.cluster.world.now() + duration, &mut self.cluster);
         while cluster.world.now() < end {
             self.nemesis.step(cluster);
             self.store_faults.step(&cluster.store, cluster.world.now());
             self.clock_faults.step(cluster, &self.nemesis.incidents);
+            self.store_mistakes.step(cluster)?;
             self.clients.listen(cluster);
             if self.is_trading && self.rng.random_bool(STEP.div_duration_f64(cluster.scenario.request_gap)) {
                 self.clients.act(cluster);
@@ -188,6 +211,7 @@ impl Run {
                 Duration::from_millis(duration_ms),
                 &mut self.cluster,
             );
+            self.store_mistakes.deal(&mut self.cluster, &mut self.coverage);
             self.pass_some(1..gap_ms)?;
             self.is_trading = self.rng.random_ratio(7, 8);
             if floods && self.rng.random() {
@@ -223,7 +247,8 @@ impl Run {
 
     fn heal(&mut self) -> Result<(), Violation> {
         self.store_faults.end(&self.cluster.store);
-        self.wait(|run| (!run.nemesis.is_idle()).then(|| "faults go on".into()))?;
+        let is_over = |run: &Self| run.nemesis.is_idle() && run.cluster.unmounted.is_none();
+        self.wait(|run| (!is_over(run)).then(|| "faults go on".into()))?;
         // Recovery must not depend on new traffic, nor be held up by it.
         self.is_trading = self.rng.random();
         self.await_health()?;
