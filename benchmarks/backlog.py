@@ -171,8 +171,8 @@ def lose_every_disk(venue):
         if node["role"] in ("sequencer", "archive"):
             shutil.rmtree(node["data_dir"])
     began = time.monotonic()
-    kept = venue.run("recover", "--dir", venue.folder).split(".")[0]
-    say(f"{executed} executed just before every disk was lost. {kept}, in {time.monotonic() - began:.1f} s")
+    kept = json.loads(venue.run("recover", "--confirm", "--json", "--dir", venue.folder))["kept_through"]
+    say(f"{executed} executed just before every disk was lost. Kept {kept}, in {time.monotonic() - began:.1f} s")
     say("after the recovery: " + venue.start())
 
 

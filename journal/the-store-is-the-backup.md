@@ -51,5 +51,5 @@ transactions against the ledger's headers.
 - We first bounded the recovery's end by the backup's own. If the backup's last objects are lost, the Parquet tables can be further on, so it checks those too.
 
 **How it is tested.** The simulation wipes all archives and takes the store away, among its other faults. `keelhaul chaos` destroys disks and kills
-`recover` again and again until one run finishes. [These tests](../crates/cli/tests/operations/recovery.rs) cover the refusals and the fencing.
+`recover` again and again until one run finishes. [These tests](../crates/cli/tests/operations/recovery) cover the refusals and the fencing.
 [A day's backlog](a-days-backlog.md) has the times.

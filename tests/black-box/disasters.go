@@ -140,7 +140,7 @@ func (o *operator) recover(struck time.Duration, interrupted bool) error {
 	relic := o.all[slices.IndexFunc(o.all, func(p *process) bool { return p.Role == "resolver" })]
 	relicConfig := relic.config
 	for delay := 10 * time.Millisecond; interrupted && delay < time.Second; delay *= 2 {
-		command := exec.Command(*program, "recover", "--dir", office)
+		command := exec.Command(*program, "recover", "--confirm", "--take-over", "--dir", office)
 		must(command.Start())
 		time.AfterFunc(delay, func() { command.Process.Kill() })
 		if command.Wait() == nil {
@@ -148,7 +148,7 @@ func (o *operator) recover(struck time.Duration, interrupted bool) error {
 		}
 		o.note("recover-interrupted", o.now(), nil)
 	}
-	output, err := exec.Command(*program, "recover", "--dir", office).CombinedOutput()
+	output, err := exec.Command(*program, "recover", "--confirm", "--dir", office).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("recover: %s", output)
 	}

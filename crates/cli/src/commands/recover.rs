@@ -2,19 +2,53 @@
 
 use std::path::PathBuf;
 
-/// Brings a venue back after the loss of its disks, or of a majority of its sequencers
+use anyhow::bail;
+
+/// Checks that the venue could be brought back after a disaster, or brings it back
 ///
-/// With the venue's nodes stopped, it makes the sequencers' and the archives' data folders anew from the store, the
-/// base ledger and the folders that survive in DIR/data, and says what it kept. It fails, changing nothing, rather
-/// than contradict the base ledger. If it is interrupted, run it again.
+/// It rebuilds the venue from the store, the base ledger and the data folders that survive under DIR, and says what it
+/// would keep. That changes nothing, so beside a live venue it is a rehearsal, and a check of the backup.
+///
+/// With --confirm it then waits for the venue's lease to run out, shuts the old nodes out of the store, and makes the
+/// sequencers' and the archives' folders anew. It fails rather than contradict the base ledger, or drop anything that
+/// is known to have been committed. If it is interrupted, run it again.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder that `up` or `init` was given
+    /// The folder that `up` or `init` was given, or one with a copy of its plan.json
     #[arg(long, default_value = ".keelhaul")]
     dir: PathBuf,
+    /// Recover the venue
+    #[arg(long)]
+    confirm: bool,
+    /// Do so even if it still runs somewhere, and lose what it acknowledges until it learns of this
+    #[arg(long, requires = "confirm")]
+    take_over: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    say!("{}", keelhaul_node::recover(&args.dir)?.trim_end());
+    let (report, records) = match args.confirm {
+        true => keelhaul_node::recover(&args.dir, args.take_over)
+            .map(|(report, records)| (report, Some(records)))?,
+        false => (keelhaul_node::rehearse(&args.dir)?, None),
+    };
+    if args.json {
+        say!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        say!("{report}");
+    }
+    match (report.refusal, records) {
+        (Some(reason), _) => bail!("the venue cannot be recovered, and nothing was changed: {reason}"),
+        _ if args.json => {}
+        (_, None) => say!("Nothing was changed. To recover the venue, stop it and run this with --confirm."),
+        (_, Some(records)) => say!(
+            "The venue is recovered, and the old folders are in {}.\n\
+             Tell the brokers: whatever was acknowledged after that history is lost, and its sequence numbers will be given \
+             out again. Each must ask where its streams stand, and for its last requests' ids.",
+            records.display()
+        ),
+    }
     Ok(())
 }

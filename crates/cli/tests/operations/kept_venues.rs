@@ -113,7 +113,7 @@ fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
                 fs::remove_dir_all(node.path()).unwrap();
             }
         }
-        keelhaul(&ruined, "recover --dir .");
+        keelhaul(&ruined, "recover --dir . --confirm");
         assert_resumes(&ruined);
     }
 }

@@ -161,7 +161,7 @@ fn recover_from_a_disaster(operator: &mut Operator) {
             _ => fs::remove_dir_all(folder).unwrap(),
         }
     }
-    keelhaul(&operator.dir, "recover --dir venue");
+    keelhaul(&operator.dir, "recover --dir venue --confirm");
     for node in with_disks {
         fs::rename(folders.join(&node.name), operator.path(&host_of(node), "data")).unwrap();
     }

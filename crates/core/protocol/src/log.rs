@@ -47,9 +47,6 @@ pub enum Command {
     EndRange,
     /// A challenge of this batch was upheld: no later transaction is taken.
     Halt(BatchNumber),
-    /// A bundle that was checked against its keys before a disaster. Its proofs are gone, as no backup holds any.
-    /// Only `keelhaul recover` writes these, into the log that it makes anew, and no sequencer appends one.
-    Recovered(Bundle),
 }
 
 /// A gateway's numbering of its bundles. They count once each and in order, so the gateway may send them again

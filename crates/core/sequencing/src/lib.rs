@@ -9,6 +9,7 @@ mod channels;
 mod ids;
 mod paged_map;
 mod pages;
+mod recovery;
 mod streams;
 
 use std::collections::BTreeMap;
@@ -100,7 +101,6 @@ impl Registry {
                 self.position.batch.0 += 1;
                 Admitted::Sealed(self.position.batch)
             }
-            Command::Recovered(_) => unreachable!("authorizing a recovered bundle makes it an ordinary one"),
             Command::Halt(batch) => {
                 self.halted.get_or_insert(*batch);
                 Admitted::Nothing
@@ -183,7 +183,7 @@ impl Registry {
                 if number > next {
                     return Err(Disposition::OutOfOrder { next });
                 }
-                self.streams.advance(stream.broker, key, next, count)
+                self.streams.advance(stream.broker, key, next, count.into())
             }
         }
     }
@@ -196,12 +196,6 @@ impl Registry {
                 .filter(|&next| number < next)
                 .map(|next| Precedent::Stream { next }),
         }
-    }
-
-    /// Notes that the entries which come next were recovered without their ids, and that none was sequenced after
-    /// `until`. An id that could have been among them is never again taken for new, nor said to have expired.
-    pub fn lose_ids_through(&mut self, until: Timestamp) {
-        self.ids.lost.push((self.time, until));
     }
 
     /// How many ids it remembers.

@@ -47,7 +47,7 @@ impl Streams {
         broker: BrokerId,
         key: StreamKey,
         next: u64,
-        count: u32,
+        count: u64,
     ) -> Result<(), Disposition> {
         if next == 1 {
             let opened = self.opened.entry(broker).or_default();
@@ -56,7 +56,7 @@ impl Streams {
             }
             *opened += 1;
         }
-        self.next.insert(key, next + u64::from(count));
+        self.next.insert(key, next + count);
         Ok(())
     }
 }

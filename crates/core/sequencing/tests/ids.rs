@@ -83,7 +83,7 @@ fn an_id_of_a_time_that_was_recovered_without_ids_is_neither_new_nor_expired() {
     let registry = &mut Registry::default();
     let known = RequestId::new(NOW, 0);
     submit(registry, NOW, 1, known);
-    registry.lose_ids_through(Timestamp(NOW + 5_000));
+    registry.lose_ids(Timestamp(NOW), Timestamp(NOW + 5_000));
     let lost = Repeat(Precedent::OldId { may_be_lost: true });
     assert_eq!(submit(registry, NOW + 20_000, 1, known), repeat(1));
     let times = [NOW - 65_001, NOW - 65_000, NOW + 15_000, NOW + 15_001];

@@ -26,7 +26,7 @@ pub use audit::{Audit, Summary};
 pub use auditor::Executed;
 pub use error::{Defect, Error, InvalidBatch};
 pub use gateway_snapshots::GatewaySnapshots;
-pub use publication::confirm_published;
+pub use publication::{Published, confirm_published};
 pub use ranges::audit_ranges;
 pub use referee::Referee;
 pub use source::{Anchored, LedgerSource, RemoteLedger, Withheld};

@@ -1,6 +1,10 @@
-//! Making sure that a batch is published, without taking the venue's word for it and without executing it.
+//! Reading what is published, without taking the venue's word for it and without executing it.
 
-use keelhaul_protocol::settlement::BatchNumber;
+use keelhaul_clearing::{Seq, Transaction};
+use keelhaul_protocol::{
+    ledger::{Reply, Request},
+    settlement::BatchNumber,
+};
 
 use crate::{
     Error, LedgerSource,
@@ -30,4 +34,40 @@ pub fn confirm_published(source: &mut dyn LedgerSource, batch: BatchNumber) -> R
         reader.take(&entries.after(source, reader.state.link)?);
     }
     Ok(())
+}
+
+/// Decodes what the ledger has published, final or not, for a recovery that has lost those transactions.
+pub struct Published(Reader);
+
+impl Published {
+    /// Begins after a batch, unless that is not published itself.
+    pub fn after(source: &mut dyn LedgerSource, batch: BatchNumber) -> Result<Option<Self>, Error> {
+        if batch == BatchNumber(0) {
+            return Ok(Some(Self(Reader::new(ReaderState::genesis(), WarmUp::default()))));
+        }
+        let top = source.head()?.included().height;
+        let is_published = source.watermarks_at(top)?.published.batch >= batch;
+        is_published.then(|| Ok(Self(Start::after(source, top, batch, None)?.reader))).transpose()
+    }
+
+    /// The next transactions, and the number of the first. They are of one batch.
+    pub fn next_frame(
+        &mut self,
+        source: &mut dyn LedgerSource,
+    ) -> Result<Option<(Seq, Vec<Transaction>)>, Error> {
+        loop {
+            if let Some(frame) = self.0.next_frame() {
+                return Ok(Some((frame.first, frame.transactions)));
+            }
+            let link = self.0.state.link;
+            match source.ask(Request::Entries { from: link.height.next(), limit: 1, pending: true })?.reply {
+                Reply::Entries(entries)
+                    if !self.0.is_stopped() && entries.first().is_some_and(|it| it.parent == link.hash) =>
+                {
+                    self.0.take(&entries[0])
+                }
+                _ => return Ok(None),
+            }
+        }
+    }
 }

@@ -31,6 +31,7 @@ pub struct FileDisk {
 struct Folder {
     path: PathBuf,
     file: File,
+    is_writable: bool,
     /// Whether it may hold a name that is not durable yet.
     names_changed: Mutex<bool>,
 }
@@ -42,7 +43,9 @@ impl Folder {
 
     fn open(&self, name: &str, create: bool) -> io::Result<File> {
         let path = self.path.join(name);
-        let open = |create| File::options().read(true).write(true).create(create).truncate(false).open(&path);
+        let open = |create| {
+            File::options().read(true).write(self.is_writable).create(create).truncate(false).open(&path)
+        };
         match open(false) {
             Err(error) if create && error.kind() == io::ErrorKind::NotFound => {
                 // The lock is held until the name exists, so that no sync comes between the two.
@@ -77,7 +80,15 @@ impl FileDisk {
         if let Some(parent) = path.parent() {
             File::open(parent)?.sync_all()?;
         }
-        let folder = Arc::new(Folder { path, file: folder, names_changed: Mutex::new(true) });
+        let folder =
+            Arc::new(Folder { path, file: folder, is_writable: true, names_changed: Mutex::new(true) });
+        Ok(Self { folder, open: BTreeMap::new(), waits_for_room: false })
+    }
+
+    /// Opens a folder only to read it, without its lock.
+    pub fn inspect(path: &Path) -> io::Result<Self> {
+        let (path, file) = (path.to_owned(), File::open(path)?);
+        let folder = Arc::new(Folder { path, file, is_writable: false, names_changed: Mutex::new(false) });
         Ok(Self { folder, open: BTreeMap::new(), waits_for_room: false })
     }
 

@@ -7,7 +7,7 @@ use keelhaul_disk::Disk;
 use keelhaul_protocol::log::LogIndex;
 
 use crate::{
-    log::{Entry, Log, Position},
+    log::{Entry, Log, Position, first_of},
     settings::Settings,
 };
 
@@ -51,6 +51,32 @@ impl StoppedLog {
     /// Whether the disk has taken part in its log. One that has not may hold a part of it, but shows nothing by its end.
     pub fn is_whole(&self) -> bool {
         self.0.is_whole()
+    }
+
+    /// The last term that it has seen.
+    pub fn term(&self) -> u64 {
+        self.0.hard_state().0
+    }
+
+    /// The term of an entry, damaged or not, unless that is pruned or beyond the end.
+    pub fn term_of(&self, index: LogIndex) -> Option<u64> {
+        self.0.position(index.0).filter(|_| index > self.pruned()).map(|position| position.term)
+    }
+
+    /// What its files show to be committed. More may be.
+    pub fn committed(&self) -> LogIndex {
+        LogIndex(self.0.committed())
+    }
+
+    /// Reads it all, and says what is damaged. `original` is its disk as it was before it was opened.
+    pub fn find_damage(&mut self, original: &dyn Disk) -> io::Result<Vec<String>> {
+        (0..self.0.segment_count()).try_for_each(|_| self.0.scrub())?;
+        let holes = self.0.holes().iter().map(|index| format!("entry {index} is damaged"));
+        let is_cut_off =
+            |name: &String| first_of(name).is_some_and(|first| first.index > self.0.last().index);
+        let lost =
+            original.list()?.into_iter().filter(is_cut_off).map(|name| format!("{name} cannot be read"));
+        Ok(holes.chain(lost).collect())
     }
 
     /// The last entry that is gone.

@@ -17,7 +17,7 @@ use std::io;
 use keelhaul_clearing::{Packed, Write};
 pub use manifest::{Manifest, Part};
 use serde::{Deserialize, Serialize};
-pub use source::{SnapshotSource, read_chunks, read_state, remove_after};
+pub use source::{SnapshotSource, read_chunks, read_state, retain};
 pub use writer::Writer;
 
 /// A part ends with the chunk that takes it past this size before compression.

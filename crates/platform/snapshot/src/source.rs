@@ -4,9 +4,9 @@ use std::io;
 
 use bytes::Bytes;
 use keelhaul_clearing::{Amount, Authority, Packer, Shard, View, Write};
-use keelhaul_protocol::settlement::BatchNumber;
+use keelhaul_protocol::settlement::{BatchNumber, Header};
 use keelhaul_state::State;
-use keelhaul_store::{SharedStore, Store};
+use keelhaul_store::{Object, SharedStore, Store};
 
 use crate::{
     Chunk, Manifest, PART_BYTES, PART_BYTES_MAX, Part, invalid,
@@ -104,12 +104,13 @@ fn is_sound(write: &Write, state: &State) -> bool {
     }
 }
 
-/// Deletes the snapshots after a batch. A recovery that loses batches must, as their numbers will be used again.
-pub fn remove_after(store: &dyn Store, last: BatchNumber) -> io::Result<()> {
-    for manifest in store.list(MANIFESTS_FOLDER)? {
-        if let Some(batch) = batch_of(&manifest.key).filter(|&batch| batch > last) {
+/// Deletes the snapshots whose manifests are damaged, or whose headers are not wanted.
+pub fn retain(store: &dyn Store, is_wanted: impl Fn(&Header) -> bool) -> io::Result<()> {
+    for Object { key, .. } in store.list(MANIFESTS_FOLDER)? {
+        let is_kept = Manifest::decode(&store.get(&key)?).is_ok_and(|manifest| is_wanted(&manifest.header));
+        if let Some(batch) = batch_of(&key).filter(|_| !is_kept) {
             // The manifest goes first, so that an interruption leaves no snapshot that lacks parts.
-            store.delete(&manifest.key)?;
+            store.delete(&key)?;
             store.list(&parts_folder(batch))?.iter().try_for_each(|part| store.delete(&part.key))?;
         }
     }

@@ -4,7 +4,7 @@ use std::{io::ErrorKind, sync::Arc};
 
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard, Write};
 use keelhaul_protocol::settlement::{BatchNumber, Header};
-use keelhaul_snapshot::{Chunk, Manifest, SnapshotSource, Writer, read_state, remove_after};
+use keelhaul_snapshot::{Chunk, Manifest, SnapshotSource, Writer, read_state, retain};
 use keelhaul_state::{Serial, State};
 use keelhaul_store::{MemoryStore, SharedStore};
 use proptest::prelude::*;
@@ -55,7 +55,7 @@ fn the_newest_snapshot_through_a_batch_is_found_across_folders() {
         [4, 5, 999_998, 2_999_999, 9_000_000].map(found),
         [None, Some(5), Some(5), Some(999_999), Some(3_000_000)]
     );
-    remove_after(&*store, BatchNumber(5)).unwrap();
+    retain(&*store, |header| header.number <= BatchNumber(5)).unwrap();
     assert_eq!((found(9_000_000), store.list("snapshots").unwrap().len()), (Some(5), 2));
 }
 

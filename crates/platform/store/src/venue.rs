@@ -79,12 +79,13 @@ pub struct VenueStore {
     owner: Owner,
     /// Once it is known, nothing more is read: the same keys may now hold another history.
     successor: Arc<OnceLock<u32>>,
+    is_for_reading: bool,
 }
 
 impl VenueStore {
     /// Nothing is read or written yet, so this succeeds while the store is away.
     pub fn new(objects: SharedStore, owner: Owner) -> Self {
-        Self { objects, owner, successor: Arc::default() }
+        Self { objects, owner, successor: Arc::default(), is_for_reading: false }
     }
 
     /// A venue's store in memory, for simulations and tests. It is marked as that venue's in any condition.
@@ -103,6 +104,11 @@ impl VenueStore {
     /// The same store, as another generation of the venue sees it.
     pub fn of_generation(&self, generation: u32) -> Self {
         Self::new(self.objects.clone(), Owner { generation, ..self.owner.clone() })
+    }
+
+    /// The view of a recovery, which reads what a generation has left, whoever has the store by now.
+    pub fn for_reading(&self, generation: u32) -> Self {
+        Self { is_for_reading: true, ..self.of_generation(generation) }
     }
 
     /// The view for objects that only the venue reads, and that stay true through a recovery.
@@ -175,10 +181,16 @@ impl VenueStore {
     }
 
     /// Takes the store from the venue's older generations, which can write nothing that counts from then on.
+    ///
+    /// It fails if a rival has taken it for this generation. The caller answers for a store whose marks are lost.
     pub fn take_over(&self) -> io::Result<()> {
+        let first_mark = self.marks(self.owner.generation).next().expect("there are some");
         match self.standing()? {
-            Standing::Ours | Standing::Outdated(_) => self.mark(),
-            other => Err(denied(other)),
+            Standing::Outdated(_) | Standing::Empty if self.objects.create(&first_mark, Bytes::new())? => {
+                self.mark()
+            }
+            Standing::Foreign(venue) => Err(denied(Standing::Foreign(venue))),
+            _ => Err(denied("another recovery has taken the store")),
         }
     }
 
@@ -195,6 +207,9 @@ impl VenueStore {
     }
 
     fn check(&self) -> io::Result<()> {
+        if self.is_for_reading {
+            return Ok(());
+        }
         match self.standing()? {
             Standing::Ours => Ok(()),
             other => Err(denied(other)),
@@ -202,6 +217,7 @@ impl VenueStore {
     }
 
     fn write<T>(&self, call: impl FnOnce(&dyn Store) -> io::Result<T>) -> io::Result<T> {
+        assert!(!self.is_for_reading, "a view for reading is not written through");
         self.check()?;
         let answer = call(&*self.objects)?;
         self.check().map(|()| answer)

@@ -14,7 +14,7 @@
 //! | `scrub` | finds damage |
 //! | `history_service` | has all history copied to the object store, and statements made from it |
 //! | `backup` | keeps in the object store all that a recovery needs, and refills the disk from there |
-//! | `salvage` | makes one whole archive from the backup and from old disks, for `keelhaul recover` |
+//! | `salvage` | reads what is left of the backup and of old disks, for `keelhaul recover` |
 //!
 //! Archives need no consensus among themselves. Their files are pure functions of the log, alike to the byte, so one
 //! that lacks something stays silent about it until it has refilled from the store. Workers do all that is slow, such
@@ -39,7 +39,8 @@ mod settings;
 mod storage;
 
 pub use archive::Archive;
-pub use backup::{Downloaded, download_backup};
+pub use backup::{NewBackup, check_snapshots, download_backup, stored_keys};
 pub use keelhaul_history::Destination;
-pub use salvage::{Salvage, SalvagedCheckpoint};
+pub use salvage::Remains;
 pub use settings::Settings;
+pub use storage::{batches::Batch, segment::HistoryRecord};

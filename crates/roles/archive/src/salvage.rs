@@ -1,216 +1,286 @@
-//! Making one whole archive from what is left of several, while none of them runs.
+//! Reading what is left of an archive's files, in its folder or in the backup, for a recovery.
 //!
-//! Every archive's files are alike to the byte, and so are those that are downloaded from the backup. So each record
-//! is taken from whichever source still has it intact. The sources are only read.
+//! Either may have holes anywhere, so neither is read as an archive would read it. Every record that is intact is given
+//! out with its place in the log, and it is for the caller to join them.
 
-use std::io;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+};
 
-use keelhaul_clearing::{Packed, Seq, Shard, Write};
-use keelhaul_disk::Disk;
+use keelhaul_clearing::{Packed, Packer, Seq, Shard, Transaction, View, Write};
+use keelhaul_disk::{Disk, SimulatedDisk, record};
 use keelhaul_protocol::{
+    NodeId, Role, Timestamp,
     archive::{ArchiveFile, Position},
-    chain::Link,
-    log::{Command, LogIndex},
-    settlement::{BatchNumber, Header},
+    history::{ExecutedBundle, Particulars},
+    log::{Bundle, Channel, Command, LogIndex, Request},
+    settlement::BatchNumber,
 };
 use keelhaul_sequencing::Registry;
-use keelhaul_state::{Serial, State};
+use keelhaul_state::{PREFETCH_BATCH, Serial, State};
+use keelhaul_store::VenueStore;
 
 use crate::{
+    backup::salvage::{self as backup, Pieces},
     files::Files,
-    records::{self, Extent, ReadError},
+    records::{self, ReadError},
     storage::{
-        batches::{self, Batch},
-        checkpoint::{Manifest, Section},
+        batches::Batch,
+        checkpoint::{MANIFEST, Manifest, Section},
         segment::HistoryRecord,
     },
 };
 
-/// How much of a file is read at a time.
-const STEP_BYTES: u64 = 4 << 20;
-
-struct Source {
-    name: String,
-    files: Files,
+/// What is left of one copy of the archives' files. It is only read.
+pub struct Remains {
+    /// Its headers.
+    pub batches: BTreeMap<BatchNumber, Batch>,
+    /// The transaction after which its history begins, if it has any.
+    pub start: Option<Seq>,
+    /// Its last entry.
+    pub end: Position,
+    /// What is wrong with it, in words.
+    pub flaws: Vec<String>,
+    pub(crate) checkpoints: Vec<Position>,
+    /// Its history in parts that are read at once, each with its last entry.
+    pub(crate) parts: Vec<(Position, Part)>,
+    origin: Origin,
+    /// The next part to read, and what is left of the last.
+    cursor: (usize, VecDeque<HistoryRecord>),
 }
 
-/// The folders of archives, each of which may be old, incomplete or damaged.
-#[derive(Default)]
-pub struct Salvage {
-    sources: Vec<Source>,
+pub(crate) enum Origin {
+    Folder(Files),
+    Backup(VenueStore),
 }
 
-/// The checkpoint that a salvaged archive starts from.
-pub struct SalvagedCheckpoint {
-    /// The source whose checkpoint it is, unless it is the start of the log.
-    pub source: Option<String>,
-    /// The registry, which knows the checkpoint's position.
-    pub registry: Registry,
-    /// Where the history that was kept begins.
-    pub floor: Position,
-    /// Where the last segment before the checkpoint begins.
-    pub last_segment: LogIndex,
+pub(crate) enum Part {
+    File(LogIndex),
+    Pieces(Pieces),
 }
 
-impl Salvage {
-    /// Adds a source, unless its headers show that it is of another history than an earlier one's.
-    pub fn add(&mut self, name: &str, disk: Box<dyn Disk>) -> io::Result<bool> {
-        let mut files = Files::new(disk);
-        for other in &mut self.sources {
-            let common_bytes =
-                files.length(ArchiveFile::Headers)?.min(other.files.length(ArchiveFile::Headers)?);
-            // Each header names the one before, so the last that both have intact speaks for all.
-            for batch in (1..=batches::header_count(common_bytes)).rev().map(BatchNumber) {
-                match (read_header(&mut files, batch)?, read_header(&mut other.files, batch)?) {
-                    (Some(ours), Some(theirs)) if ours == theirs => break,
-                    (Some(_), Some(_)) => return Ok(false),
-                    _ => {}
+impl Remains {
+    pub(crate) fn new(origin: Origin) -> Self {
+        let (batches, start, end, flaws, checkpoints, parts, cursor) = Default::default();
+        Self { batches, start, end, flaws, checkpoints, parts, origin, cursor }
+    }
+
+    /// Reads through the folder of an archive that is not running.
+    pub fn of_folder(disk: Box<dyn Disk>) -> io::Result<Self> {
+        let mut files = Files::new(disk.share());
+        let mut remains = Self::new(Origin::Folder(Files::new(disk)));
+        let names = files.disk.list()?;
+        let named = names.iter().filter_map(|name| records::parse_name(name));
+        let segments = named.filter(|(kind, _)| *kind == "history").map(|(_, index)| index);
+        for (file, segment) in segments.map(|index| (ArchiveFile::History(index), index)) {
+            let bytes = read_whole(&mut files, file)?;
+            if remains.start.is_some() && remains.end.index < segment {
+                remains.flaws.push(format!("it lacks the entries after {}", remains.end.index.0));
+            }
+            remains.take_history(&decode_history(segment, 0, &bytes));
+            remains.parts.push((remains.end, Part::File(segment)));
+            remains.check_records(file, &bytes);
+        }
+        let headers = read_whole(&mut files, ArchiveFile::Headers)?;
+        remains.take_headers(0, &headers);
+        remains.check_records(ArchiveFile::Headers, &headers);
+        for name in names.iter().filter(|name| name.starts_with(MANIFEST) && !name.ends_with(".new")) {
+            match files.load::<Manifest>(name)? {
+                Some(manifest) if files.is_intact(manifest.state())? => {
+                    remains.checkpoints.push(manifest.position)
                 }
+                _ => remains.flaws.push(format!("the checkpoint of {name} is damaged")),
             }
         }
-        self.sources.push(Source { name: name.to_owned(), files });
-        Ok(true)
+        Ok(remains)
     }
 
-    /// A batch's header, if any source has it.
-    pub fn header(&mut self, batch: BatchNumber) -> io::Result<Option<Header>> {
-        self.sources
-            .iter_mut()
-            .find_map(|source| read_header(&mut source.files, batch).transpose())
-            .transpose()
+    /// Reads through the backup of a generation, and lists its snapshots.
+    pub fn of_backup(store: &VenueStore) -> io::Result<Self> {
+        backup::survey(store)
     }
 
-    /// Writes to an empty disk the newest checkpoint that can be had whole, with its headers and with the history
-    /// before it, which must reach back to the transaction after `needed_after`. If there is no such checkpoint it
-    /// writes nothing, and the archive starts at the start of the log.
-    pub fn write_archive(
-        &mut self,
-        disk: Box<dyn Disk>,
-        needed_after: Seq,
-    ) -> io::Result<SalvagedCheckpoint> {
-        let mut candidates = Vec::new();
-        for source in &mut self.sources {
-            candidates.extend(
-                Manifest::load_all(&mut source.files)?.into_iter().map(|it| (source.name.clone(), it)),
-            );
+    /// A record that is cut short is no damage. It is what a loss of power leaves, and nothing depends on it.
+    fn check_records(&mut self, file: ArchiveFile, bytes: &[u8]) {
+        let rest = &bytes[records::intact_bytes(file, 0, bytes)..];
+        if record::parse(rest).err() != Some(record::RecordError::Truncated) {
+            self.flaws.push(format!(
+                "{} is damaged at offset {}",
+                records::name(file),
+                bytes.len() - rest.len()
+            ));
         }
-        candidates.sort_by_key(|(_, manifest)| std::cmp::Reverse(manifest.position.index));
-        let mut target = Files::new(disk);
-        for (source, mut manifest) in candidates {
-            if let Some(registry) = self.copy_checkpoint(&mut manifest, needed_after, &mut target)? {
-                target.save(&manifest.name(), &manifest)?;
-                let starts =
-                    || manifest.segments.iter().map(|segment| segment.start).chain([manifest.position]);
-                let floor = starts().next().expect("the chain is not empty");
-                let last_segment = starts().nth_back(1).unwrap_or(floor).index;
-                return Ok(SalvagedCheckpoint { source: Some(source), registry, floor, last_segment });
+    }
+
+    pub(crate) fn take_history(&mut self, records: &[HistoryRecord]) {
+        self.start = self.start.or(records.first().map(|first| Seq(first.first().0 - 1)));
+        self.end =
+            records.last().map(|last| last.end).filter(|end| end.index > self.end.index).unwrap_or(self.end);
+    }
+
+    pub(crate) fn take_headers(&mut self, offset: u64, bytes: &[u8]) {
+        let batches =
+            intact_values(ArchiveFile::Headers, offset, bytes).filter_map(|it| postcard::from_bytes(it).ok());
+        self.batches.extend(batches.map(|batch: Batch| (batch.header.number, batch)));
+    }
+
+    /// How far it reaches, in words, unless it holds nothing.
+    pub fn describe(&self) -> Option<String> {
+        let is_empty = self.start.is_none() && self.batches.is_empty() && self.checkpoints.is_empty();
+        let holds = format!("transactions {} to {}", self.start.unwrap_or(self.end.seq).0 + 1, self.end.seq);
+        (!is_empty).then_some(holds)
+    }
+
+    /// The last transaction in its history or its checkpoints. A header counts for nothing, since it holds no transaction,
+    /// and one that was written just before a crash may be ahead of those.
+    pub fn last_shown(&self) -> Seq {
+        self.checkpoints.iter().map(|position| position.seq).fold(self.end.seq, Seq::max)
+    }
+
+    /// Where it has checkpoints or snapshots.
+    pub fn checkpoints(&self) -> &[Position] {
+        &self.checkpoints
+    }
+
+    /// One of those, unless it is damaged. It is for the caller to check the state's root.
+    pub fn load(&mut self, position: Position) -> io::Result<Option<(State, Registry)>> {
+        let mut scratch = Files::new(Box::new(SimulatedDisk::new()));
+        let (manifest, files) = match &mut self.origin {
+            Origin::Folder(files) => (files.load(&records::numbered(MANIFEST, position.index))?, files),
+            Origin::Backup(store) => {
+                (backup::download_snapshot(store, position.index, &mut scratch)?, &mut scratch)
             }
-            target.disk.list()?.iter().try_for_each(|name| target.disk.remove(name))?;
+        };
+        match manifest.map(|manifest| read_checkpoint(&manifest, files)) {
+            None | Some(Err(ReadError::Damaged(_))) => Ok(None),
+            Some(Err(ReadError::Fatal(error))) => Err(error),
+            Some(Ok(checkpoint)) => Ok(Some(checkpoint)),
         }
-        let floor = Position::default();
-        Ok(SalvagedCheckpoint {
-            source: None,
-            registry: Registry::default(),
-            floor,
-            last_segment: floor.index,
-        })
     }
 
-    /// Leaves in the manifest only the segments that were copied.
-    fn copy_checkpoint(
+    /// Its first record whose end `is_wanted`, which must then hold of all later ones. Those before are forgotten.
+    pub fn next_record(
         &mut self,
-        manifest: &mut Manifest,
-        needed_after: Seq,
-        target: &mut Files,
-    ) -> io::Result<Option<Registry>> {
-        if !self.copy(manifest.state(), target)?
-            || !self.copy(batches::headers_through(manifest.position.batch), target)?
-        {
-            return Ok(None);
-        }
-        let mut kept = manifest.segments.len();
-        while kept > 0 && self.copy(manifest.segments[kept - 1].history(), target)? {
-            kept -= 1;
-        }
-        manifest.segments.drain(..kept);
-        if manifest.segments.first().map_or(manifest.position, |segment| segment.start).seq > needed_after {
-            return Ok(None);
-        }
-        match has_its_root(manifest, target).and_then(|has_it| Ok((has_it, manifest.read_registry(target)?)))
-        {
-            Ok((has_its_root, registry)) => Ok(has_its_root.then_some(registry)),
-            Err(ReadError::Damaged(_)) => Ok(None),
-            Err(ReadError::Fatal(error)) => Err(error),
-        }
-    }
-
-    /// Whether the whole of it could be copied.
-    fn copy(&mut self, mut extent: Extent, target: &mut Files) -> io::Result<bool> {
-        while !extent.is_empty() {
-            let Some((_, bytes)) = self.read(extent)? else { return Ok(false) };
-            target.write(extent.file, extent.offset, &bytes)?;
-            extent.offset += bytes.len() as u64;
-        }
-        target.sync(extent.file).map(|()| true)
-    }
-
-    /// The first records of an extent, from the first source that has them.
-    fn read(&mut self, extent: Extent) -> io::Result<Option<(&str, Vec<u8>)>> {
-        for Source { name, files } in &mut self.sources {
-            let bytes = files.intact(extent, STEP_BYTES)?;
-            if !bytes.is_empty() {
-                return Ok(Some((name, bytes)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Shows `visit` each entry of the log from the start of a segment on, with the name of its source, as far as
-    /// the sources have them without a gap.
-    pub fn read_log(
-        &mut self,
-        after: LogIndex,
-        mut visit: impl FnMut(&str, LogIndex, Link, Command),
-    ) -> io::Result<()> {
-        let (mut segment, mut last) = (after, after);
+        is_wanted: impl Fn(Position) -> bool,
+    ) -> io::Result<Option<&HistoryRecord>> {
+        let (next_part, records) = &mut self.cursor;
         loop {
-            let mut extent = Extent::whole(ArchiveFile::History(segment), u64::MAX);
-            'file: while let Some((source, bytes)) = self.read(extent)? {
-                extent.offset += bytes.len() as u64;
-                for value in records::values(&bytes) {
-                    match postcard::from_bytes::<HistoryRecord>(value) {
-                        Ok(record) if record.end.index == last.next() => {
-                            last = record.end.index;
-                            visit(source, last, record.link(), record.command);
-                        }
-                        // This is the footer.
-                        _ => break 'file,
-                    }
+            while records.pop_front_if(|record| !is_wanted(record.end)).is_some() {}
+            let Some((last, part)) = self.parts.get(*next_part).filter(|_| records.is_empty()) else { break };
+            *next_part += 1;
+            *records = match (part, &mut self.origin) {
+                _ if !is_wanted(*last) => continue,
+                (&Part::File(segment), Origin::Folder(files)) => {
+                    decode_history(segment, 0, &read_whole(files, ArchiveFile::History(segment))?).into()
                 }
-            }
-            // The next file is named for this one's last entry. After a gap, no file has that name.
-            if last == segment {
-                return Ok(());
-            }
-            segment = last;
+                (Part::Pieces(pieces), Origin::Backup(store)) => pieces.read(store)?.into(),
+                _ => unreachable!("a folder has files, and the backup has pieces"),
+            };
         }
+        Ok(records.front())
+    }
+
+    /// Makes [`Self::next_record`] begin again.
+    pub fn rewind(&mut self) {
+        self.cursor = Default::default();
     }
 }
 
-/// Whether a checkpoint's state is the one that its batch's header names. Checksums cannot show that.
-fn has_its_root(manifest: &Manifest, files: &mut Files) -> Result<bool, ReadError> {
+fn read_whole(files: &mut Files, file: ArchiveFile) -> io::Result<Vec<u8>> {
+    records::or_missing(files.disk.read(&records::name(file), 0, usize::MAX))
+}
+
+fn read_checkpoint(manifest: &Manifest, files: &mut Files) -> Result<(State, Registry), ReadError> {
     let mut state = State::genesis(Shard::WHOLE);
     for chunk in manifest.chunks.iter().filter(|chunk| chunk.section != Section::Registry) {
         state.apply_all(manifest.read::<Packed<Write>>(files, chunk)?.iter());
     }
-    let expected = match manifest.position.batch {
-        BatchNumber(0) => Some(keelhaul_state::genesis_root()),
-        batch => read_header(files, batch)?.map(|header| header.root),
-    };
-    Ok(expected == Some(Serial::resume(state).root()))
+    Ok((state, manifest.read_registry(files)?))
 }
 
-fn read_header(files: &mut Files, batch: BatchNumber) -> io::Result<Option<Header>> {
-    let bytes = files.intact(batches::headers_between(BatchNumber(batch.0 - 1), batch), u64::MAX)?;
-    Ok(records::decode::<Batch>(bytes).next().map(|batch| batch.header))
+/// The values of the intact records in bytes that were read at `offset`. It steps over a damaged one whose size is known.
+fn intact_values(file: ArchiveFile, offset: u64, bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut passed = 0;
+    let runs = std::iter::from_fn(move || {
+        let rest = bytes.get(passed..).filter(|rest| record::size(rest).is_ok())?;
+        let intact = &rest[..records::intact_bytes(file, offset + passed as u64, rest)];
+        passed += intact.len().max(record::size(rest).ok()?);
+        Some(records::values(intact))
+    });
+    runs.flatten()
+}
+
+/// The entries in bytes of a history file, without its footer.
+pub(crate) fn decode_history(segment: LogIndex, offset: u64, bytes: &[u8]) -> Vec<HistoryRecord> {
+    let decode = |value| match postcard::take_from_bytes::<HistoryRecord>(value) {
+        Ok((record, []))
+            if record.end.index > segment && record.end.seq.0 >= record.outcomes.len() as u64 =>
+        {
+            Some(record)
+        }
+        _ => None,
+    };
+    intact_values(ArchiveFile::History(segment), offset, bytes).filter_map(decode).collect()
+}
+
+/// A recovery's ways to make records. Their places in the log count for nothing, as the new backup gives them others.
+impl HistoryRecord {
+    pub(crate) fn of_command(command: Command, time: Timestamp) -> Self {
+        let (end, previous, sequenced, outcomes, particulars) = Default::default();
+        Self { end, previous, time, command, sequenced, outcomes, particulars }
+    }
+
+    fn of_requests(last: Seq, time: Timestamp, requests: Vec<Request>) -> Self {
+        let channel =
+            Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
+        let (end, sequenced) = (Position { seq: last, ..Position::default() }, vec![true; requests.len()]);
+        let bundle = Bundle { requests, time, ..Bundle::new(channel, 0, []) };
+        Self { end, sequenced, ..Self::of_command(Command::Bundle(bundle), time) }
+    }
+
+    /// The record of transactions that follow `after`, and that have yet to be executed.
+    pub fn of_transactions(after: Seq, time: Timestamp, transactions: Packed<Transaction>) -> Self {
+        let last = Seq(after.0 + transactions.len() as u64);
+        Self::of_requests(last, time, vec![Request::Submit { reference: None, transactions }])
+    }
+
+    /// The record of rows from the tables.
+    pub fn of_bundle(bundle: &ExecutedBundle) -> Self {
+        let mut transactions = bundle.transactions.iter();
+        let requests = bundle.requests.iter().map(|(count, reference)| Request::Submit {
+            reference,
+            transactions: transactions.by_ref().take(count as usize).collect(),
+        });
+        let record = Self::of_requests(bundle.last(), bundle.time, requests.collect());
+        Self { outcomes: bundle.outcomes.clone(), particulars: bundle.particulars.clone(), ..record }
+    }
+
+    /// Executes its transactions, and takes their results in place of any that it has.
+    pub fn execute(&mut self, serial: &mut Serial) -> io::Result<()> {
+        let (date, mut outcomes, mut details) = (serial.state().date(), Packer::default(), Packer::default());
+        let mut transactions = Vec::new();
+        for packed in self.sequenced_transactions() {
+            if !packed.decodes_all(|transaction| {
+                transaction.check().inspect(|()| transactions.push(transaction.clone())).is_ok()
+            }) {
+                return Err(io::Error::other(format!("a transaction up to {} is malformed", self.end.seq)));
+            }
+        }
+        for group in transactions.chunks(PREFETCH_BATCH) {
+            serial.state().prefetch_for(group);
+            for transaction in group {
+                let (outcome, detail) = serial.execute_in_detail(transaction);
+                detail.into_iter().for_each(|detail| details.push(&(outcomes.count(), detail)));
+                outcomes.push(&outcome);
+            }
+        }
+        (self.outcomes, self.particulars) = (outcomes.take(), Particulars { date, details: details.take() });
+        serial.state().feature_level().ensure_supported().map_err(io::Error::other)
+    }
+
+    /// The transactions that got sequence numbers.
+    pub fn sequenced_transactions(&self) -> impl Iterator<Item = &Packed<Transaction>> {
+        self.submissions().map(|submission| submission.transactions)
+    }
 }

@@ -11,6 +11,7 @@
 //! | `index`, `merger` | the same history sorted by account, by reference and by broker, and its upkeep |
 //! | `checker` | finds what is damaged in the store, and makes it again |
 //! | `readers`, `snapshot`, `statement` | answer questions from the store and the tail together |
+//! | `salvage` | reads the table of transactions back for a recovery |
 //!
 //! The historian has no state but what is in the store, and all slow work is done by its workers. It neither adds to
 //! what is stored nor answers from it until it has *confirmed* that it ends as the archive's own history does.
@@ -24,6 +25,7 @@ mod index;
 mod merger;
 mod parquet_file;
 mod readers;
+mod salvage;
 mod settings;
 mod snapshot;
 mod statement;
@@ -39,8 +41,9 @@ use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     history::{ExecutedBundle, StatementQuery},
 };
-use keelhaul_store::{MemoryStore, Store, VenueStore};
+use keelhaul_store::{MemoryStore, VenueStore};
 pub use readers::Asker;
+pub use salvage::Tables;
 pub use settings::Sizes;
 
 use crate::{
@@ -52,21 +55,6 @@ use crate::{
 const READER_POLL_PERIOD: Duration = Duration::from_millis(1);
 /// How soon the end of other work is noticed.
 const WORKER_POLL_PERIOD: Duration = Duration::from_millis(5);
-
-/// The last transaction that an SQL engine would find in a store. A recovery must not end before it.
-pub fn last_in_tables(store: VenueStore) -> io::Result<Seq> {
-    let Some(first) =
-        store.list("transactions")?.iter().filter_map(|object| tables::first_of(&object.key)).max()
-    else {
-        return Ok(Seq(0));
-    };
-    match tables::transactions::open(&Files::new(store), first) {
-        Ok(file) => Ok(Seq(first.0 + file.row_count() - 1)),
-        // Nobody can read its rows, but those before it are there.
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(Seq(first.0 - 1)),
-        Err(error) => Err(error),
-    }
-}
 
 /// The store that a historian uses, and how.
 #[derive(Clone)]

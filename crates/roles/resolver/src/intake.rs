@@ -143,11 +143,7 @@ impl KeyCheck {
         registry: &Registry,
         now: Time,
     ) -> Command {
-        let mut bundle = match command {
-            Command::Bundle(bundle) => bundle,
-            Command::Recovered(bundle) => return Command::Bundle(bundle),
-            other => return other,
-        };
+        let Command::Bundle(mut bundle) = command else { return command };
         let replaced = self.authorizer.authorize(&mut bundle, submitters, registry);
         self.requests_unauthorized += replaced as u64;
         if replaced > 0

@@ -18,5 +18,5 @@ pub use keelhaul_runtime::{Cut, Faults};
 pub use local::{LocalCluster, Options, hold_lock, interrupt_flag, reap};
 pub use plan::{Plan, RotationStep, Tuning, init, rotate};
 pub use process::{LogFormat, run, start_logging};
-pub use recovery::recover;
+pub use recovery::{recover, rehearse};
 pub use starting::{bootstrap, resume};

@@ -147,8 +147,8 @@ impl Leases {
         key.rsplit('/').next()
     }
 
-    /// Whether any node of a generation has ever run.
-    pub fn has_any_of(&self, generation: u32) -> bool {
-        self.0.keys().any(|key| key.starts_with(&format!("{FOLDER}/{generation}/")))
+    /// The generations that have run.
+    pub(crate) fn generations(&self) -> impl Iterator<Item = u32> {
+        self.0.keys().filter_map(|key| key.split('/').nth(1)?.parse().ok())
     }
 }

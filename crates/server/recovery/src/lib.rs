@@ -1,5 +1,111 @@
 //! Brings a venue back after a disaster, and keeps its generations apart.
+//!
+//! A recovery is one pass over the venue's history. It takes each entry from whichever of its [`Sources`] still has it,
+//! executes all that follows the newest checkpoint, and holds the result against the base ledger. To [`rehearse`] is to
+//! make that pass and no more. To [`recover`] is to make it while writing the backup of the venue's next *generation*,
+//! which ends in a snapshot of its last entry. So the new venue begins like any whose archives have lost their disks,
+//! and needs nothing on its own disks but a log that [starts there](write_log).
+//!
+//! | module | is |
+//! |---|---|
+//! | `lease` | how a running venue shows that it lives, and learns that it has been replaced |
+//! | `lineage` | which generation is the last, and where each earlier one was cut off |
+//! | `survey` | what each source holds, and what is wrong with it |
+//! | `ledger`, `logs` | the base ledger and the sequencers' logs, as sources |
+//! | `replay`, `batches` | the pass itself, and the headers that it makes |
+//! | `report` | what the operator is told |
 
+mod batches;
 mod lease;
+mod ledger;
+mod lineage;
+mod logs;
+mod replay;
+mod report;
+mod survey;
 
-pub use lease::{Leaseholder, Leases};
+use std::io;
+
+use anyhow::Context;
+use keelhaul_audit::LedgerSource;
+use keelhaul_disk::Disk;
+use keelhaul_protocol::{NodeId, Timestamp, archive::Position, keys::Keyring};
+use keelhaul_store::VenueStore;
+
+use crate::survey::Survey;
+pub use crate::{
+    lease::{Leaseholder, Leases},
+    ledger::StoppedLedger,
+    logs::write_log,
+    report::{Bridged, Condition, Kept, Report, Source},
+};
+
+/// The disk of an archive or a sequencer that is not running. It is only read.
+pub struct Folder {
+    /// What the operator calls it.
+    pub name: String,
+    /// Whose it was.
+    pub node: NodeId,
+    /// The generation that wrote it, if that is known.
+    pub generation: Option<u32>,
+    /// Its files.
+    pub disk: Box<dyn Disk>,
+}
+
+/// All that a recovery starts from.
+pub struct Sources<'a> {
+    /// The store, as the newest generation that the operator knows of.
+    pub store: VenueStore,
+    /// The base ledger.
+    pub ledger: &'a mut dyn LedgerSource,
+    /// The disks that survive.
+    pub folders: Vec<Folder>,
+    /// How many sequencers the venue has.
+    pub sequencer_count: usize,
+    /// The API keys that it began with.
+    pub initial_keys: Keyring,
+    /// A time after which it sequenced nothing that the base ledger has.
+    pub stopped_by: Timestamp,
+}
+
+/// The generation that a recovery has made.
+#[derive(Clone, Copy, Debug)]
+pub struct Recovered {
+    /// Its number.
+    pub generation: u32,
+    /// Where its log starts.
+    pub start: Position,
+}
+
+/// Rebuilds the venue in memory and checks it. It changes nothing, and may run beside a live venue.
+pub fn rehearse(sources: &mut Sources) -> Report {
+    let mut report = Report::default();
+    let rehearsal = Survey::take(sources, &mut report).and_then(|mut survey| replay::run(&mut survey, None));
+    report.conclude(rehearsal.map(|rebuilt| rebuilt.kept))
+}
+
+/// Shuts every earlier generation out of the store, and only then reads what it keeps and writes the next one's backup.
+///
+/// Call it once a rehearsal has succeeded. If it fails or is interrupted, the generation that it began never counts,
+/// and it can be called again.
+pub fn recover(sources: &mut Sources) -> anyhow::Result<(Recovered, Report)> {
+    let generation = lineage::unused_generation(sources)?;
+    let store = sources.store.of_generation(generation);
+    store.take_over().context("cannot take the store over")?;
+
+    let mut report = Report::default();
+    let mut survey = Survey::take(sources, &mut report)?;
+    let rebuilt = replay::run(&mut survey, Some(&store))?;
+    remove_lost_snapshots(&store, &rebuilt.headers).context("cannot write to the store")?;
+    survey.tables.trim(&store).context("cannot write to the store")?;
+    survey.lineage.succeed(rebuilt.cut, &store)?;
+    Ok((Recovered { generation, start: rebuilt.start }, report.conclude(Ok(rebuilt.kept))))
+}
+
+/// The numbers of batches that were lost will be used again, and a snapshot must not pass for one of the new ones.
+fn remove_lost_snapshots(store: &VenueStore, batches: &[keelhaul_archive::Batch]) -> io::Result<()> {
+    keelhaul_snapshot::retain(store, |header| {
+        let place = header.number.0.checked_sub(1);
+        place.and_then(|place| batches.get(place as usize)).is_some_and(|batch| batch.header == *header)
+    })
+}

@@ -17,7 +17,8 @@ use crate::{RECOVERY_TIMEOUT, damage::Damage};
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 /// The first recovery is killed after about this long, and each further one runs 1.5 times as long, until one
-/// finishes. So some are interrupted in every part of their work, however long that takes.
+/// finishes. So some are interrupted in every part of their work, however long that takes. They do not wait for the
+/// lease, or nearly all would be interrupted while they wait.
 const FIRST_LIFE_MS: std::ops::Range<u64> = 5..15;
 
 /// Stops the cluster, empties the disks of the `lost` nodes, and recovers it.
@@ -51,7 +52,7 @@ fn recover_through_interruptions(program: &Path, dir: &Path, seed: u64) -> anyho
     loop {
         let mut command = Command::new(program);
         let mut recovery = command
-            .args(["recover", "--dir"])
+            .args(["recover", "--confirm", "--take-over", "--dir"])
             .arg(dir)
             .stdout(Stdio::null())
             .stderr(Stdio::piped())

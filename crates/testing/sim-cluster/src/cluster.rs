@@ -71,6 +71,8 @@ pub(crate) struct Cluster {
     /// An archive that finds `empty_folder` in place of the store.
     pub unmounted: Option<NodeId>,
     pub empty_folder: MemoryStore,
+    /// How many times the venue has been recovered.
+    pub generation: u32,
     pub scenario: Scenario,
     drives: BTreeMap<NodeId, FaultyDisk>,
     connections: BTreeMap<NodeId, Rc<RefCell<Connection>>>,
@@ -99,6 +101,7 @@ impl Cluster {
             is_store_harmed: false,
             unmounted: None,
             empty_folder: MemoryStore::default(),
+            generation: 0,
             scenario,
             drives,
             connections,
@@ -110,6 +113,11 @@ impl Cluster {
 
     pub fn of(&self, role: Role) -> Vec<NodeId> {
         self.scenario.topology.of(role).collect()
+    }
+
+    /// The store, as the running generation sees it.
+    pub fn venue_store(&self) -> VenueStore {
+        VenueStore::simulated(&self.store).of_generation(self.generation)
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
@@ -138,6 +146,7 @@ impl Cluster {
 
     fn try_start(&mut self, id: NodeId) -> Result<(), Fatal> {
         let disk = Box::new(self.drive(id).clone());
+        let store = self.venue_store();
         let Self { world, scenario, .. } = self;
         let topology = &scenario.topology;
         match id.role {
@@ -157,7 +166,7 @@ impl Cluster {
             ),
             Role::Executor => world.start(id, Executor::new(id, topology)),
             Role::Archive => {
-                let mut destination = Destination::small(&self.store);
+                let mut destination = Destination { store, ..Destination::small(&self.store) };
                 if self.unmounted == Some(id) {
                     let owner = Owner { venue: "simulated".to_owned(), generation: 0, key: [0; 32] };
                     destination.store = VenueStore::new(Arc::new(self.empty_folder.clone()), owner);
@@ -233,6 +242,6 @@ pub fn venue_key() -> KeyProof {
     KeyProof::of("venue")
 }
 
-fn initial_keys() -> Keyring {
+pub fn initial_keys() -> Keyring {
     [(venue_key().key_id(), KeyGrant::full(keelhaul_clearing::BrokerId::VENUE))].into()
 }

@@ -21,8 +21,8 @@ use bytes::Bytes;
 use keelhaul_disk::Disk;
 use serde::{Deserialize, Serialize};
 
-pub use self::tail_cache::weight;
 use self::{metadata::Metadata, segment::Segment, tail_cache::TailCache, write_behind::WriteBehind};
+pub use self::{segment::first_of, tail_cache::weight};
 use crate::settings::Settings;
 
 /// Old files kept in memory: one each for a few readers that are catching up.

@@ -9,11 +9,7 @@ use std::{
 };
 
 use keelhaul_disk::Disk;
-use keelhaul_protocol::{
-    archive::{ArchiveFile, Position},
-    log::LogIndex,
-    settlement::BatchNumber,
-};
+use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex, settlement::BatchNumber};
 use keelhaul_store::{SharedStore, VenueStore};
 
 use super::{
@@ -27,21 +23,11 @@ use crate::{
     storage::{batches, checkpoint::Manifest, segment::Segment},
 };
 
-/// What the store gave.
-#[derive(Debug, Default)]
-pub struct Downloaded {
-    /// The last entry of the log that the backup was written through.
-    pub end: Position,
-    /// The keys, within the backup's folder, of the objects that were damaged or missing, and were left out.
-    pub damaged: Vec<String>,
-}
-
-/// Writes the backup's files to a disk, with the newest snapshot that they cover as the checkpoint.
-pub fn download_backup(store: &VenueStore, disk: Box<dyn Disk>) -> io::Result<Downloaded> {
+/// Makes an archive's folder from the backup, with the newest snapshot as its checkpoint.
+pub fn download_backup(store: &VenueStore, disk: Box<dyn Disk>) -> io::Result<()> {
     let mut files = Files::new(disk);
-    let (downloaded, manifest) = download(store, &mut files, Vec::new())?;
-    manifest.map_or(Ok(()), |manifest| files.save(&manifest.name(), &manifest))?;
-    Ok(downloaded)
+    download(store, &mut files, Vec::new())?
+        .map_or(Ok(()), |manifest| files.save(&manifest.name(), &manifest))
 }
 
 /// Leaves everything durable but the manifest, which would make the checkpoint count. The disk has been holding the
@@ -50,7 +36,7 @@ pub(super) fn download(
     store: &VenueStore,
     files: &mut Files,
     own: Vec<Segment>,
-) -> Result<(Downloaded, Option<Manifest>), JobError> {
+) -> Result<Option<Manifest>, JobError> {
     let backup = store.backup();
     let pieces = Place::list(&*backup)?;
     let last_header = pieces.iter().map(|place| place.headers).max().unwrap_or_default();
@@ -59,12 +45,10 @@ pub(super) fn download(
         files,
         segments: own.into_iter().map(|segment| (segment.end.position.index, segment)).collect(),
         written: BTreeSet::new(),
-        downloaded: Downloaded::default(),
     };
     download.pages(last_header.0 / PAGE_HEADERS)?;
     download.pieces(pieces, last_header)?;
-    let manifest = download.newest_checkpoint(store, last_header)?;
-    Ok((download.downloaded, manifest))
+    download.newest_checkpoint(store, last_header)
 }
 
 struct Download<'a> {
@@ -74,7 +58,6 @@ struct Download<'a> {
     segments: BTreeMap<LogIndex, Segment>,
     /// The segments of which a piece has come.
     written: BTreeSet<LogIndex>,
-    downloaded: Downloaded,
 }
 
 impl Download<'_> {
@@ -88,7 +71,7 @@ impl Download<'_> {
         for (&page, bytes) in wanted.iter().zip(layout::read_all(&*backup, &wanted, read)) {
             match bytes? {
                 Some(bytes) => self.write(&Stretch::of_headers(BatchNumber(page * PAGE_HEADERS), &bytes))?,
-                None => self.downloaded.damaged.push(layout::page_key(page)),
+                None => tracing::warn!(page, "passing over a page of headers that is missing or damaged"),
             }
         }
         Ok(())
@@ -112,7 +95,7 @@ impl Download<'_> {
         {
             match piece? {
                 Some(piece) => self.take(piece)?,
-                None => self.downloaded.damaged.push(end.key()),
+                None => tracing::warn!(key = end.key(), "passing over a piece that is missing or damaged"),
             }
         }
         // What the disk had may be left from a download that was interrupted, and be no more durable than the rest.
@@ -125,7 +108,6 @@ impl Download<'_> {
         piece.stretches().iter().try_for_each(|stretch| self.write(stretch))?;
         self.written.insert(piece.start.history.0);
         self.segments.extend(piece.finished.map(|segment| (segment.end.position.index, segment)));
-        self.downloaded.end = piece.end.position;
         Ok(())
     }
 

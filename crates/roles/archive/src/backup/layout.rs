@@ -37,7 +37,7 @@ const VERSION: u8 = 2;
 /// The fastest usual level. Higher ones save little more of a history file.
 const COMPRESSION_LEVEL: i32 = 1;
 /// A distant store answers in tens of milliseconds, and a day's backup has 86,400 pieces.
-const PARALLEL_READS: usize = 16;
+pub(super) const PARALLEL_READS: usize = 16;
 
 /// A place in the backup: a history file with an offset in that, and the last batch that has its header.
 /// Places are in the order of their keys.
@@ -141,6 +141,11 @@ pub(super) fn page_extent(page: u64) -> Extent {
 
 pub(super) fn page_key(page: u64) -> String {
     format!("{HEADERS_FOLDER}/{page:010}")
+}
+
+/// How many pages the backup lists.
+pub(super) fn page_count(backup: &dyn Store) -> io::Result<u64> {
+    Ok(backup.list(HEADERS_FOLDER)?.len() as u64)
 }
 
 /// Copies a page from an archive's file, and says whether it was intact there.

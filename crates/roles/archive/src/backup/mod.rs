@@ -11,13 +11,17 @@
 //! 3. The backup counts only as far as this archive has *confirmed* it, by finding its hash in its own files. One
 //!    that finds another hash stops.
 //!
-//! The `uploader` adds to it, the `checker` finds and mends its damage, and a `refill` reads it back.
+//! The `uploader` adds to it, the `checker` finds and mends its damage, and a `refill` reads it back. A recovery
+//! reads it through `salvage`, and makes the next generation's with `rewrite`.
 
 mod check;
 mod checker;
 mod download;
+mod keys;
 mod layout;
 mod refill;
+mod rewrite;
+pub(crate) mod salvage;
 mod snapshot;
 mod snapshot_uploader;
 mod upload;
@@ -33,9 +37,9 @@ use keelhaul_protocol::{
 };
 use keelhaul_store::VenueStore;
 
-pub use self::download::{Downloaded, download_backup};
 pub(crate) use self::refill::{Refill, Refilled};
-use self::{checker::Checker, snapshot_uploader::SnapshotUploader, uploader::Uploader};
+use self::{checker::Checker, keys::KeyUploader, snapshot_uploader::SnapshotUploader, uploader::Uploader};
+pub use self::{download::download_backup, keys::stored_keys, rewrite::NewBackup, salvage::check_snapshots};
 use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Storage};
 
 /// How often a worker is looked at if nobody waits for it.
@@ -67,6 +71,7 @@ pub(crate) struct Backup {
     uploader: Uploader,
     snapshots: SnapshotUploader,
     checker: Checker,
+    keys: KeyUploader,
     /// How far the backup is known to hold this archive's own history.
     pub confirmed: BackupEnd,
     /// An end that the archive is yet to reach. A later one does not replace it, or it might never be reached.
@@ -86,6 +91,7 @@ impl Backup {
             uploader: Uploader::new(id, store.backup(), slot),
             snapshots: SnapshotUploader::new(id, store.clone()),
             checker: Checker::new(store.clone()),
+            keys: KeyUploader::new(store),
             confirmed: BackupEnd::default(),
             awaited: None,
             snapshot: Position::default(),
@@ -163,6 +169,7 @@ impl Backup {
             self.snapshots.advance(may_upload, storage, files, now)?,
             self.uploader.advance(self.confirmed, storage, files, peers, now)?,
             self.checker.advance((self.confirmed, self.snapshot.index), storage, files, now)?,
+            self.keys.advance(&storage.registry, now)?,
         ];
         Ok(due.into_iter().fold(Time::MAX, Time::min))
     }

@@ -77,7 +77,7 @@ impl Refill {
 }
 
 fn refill(store: &VenueStore, files: &mut Files, own: Vec<Segment>) -> Result<Refilled, JobError> {
-    let mut manifest = download(store, files, own)?.1.unwrap_or_default();
+    let mut manifest = download(store, files, own)?.unwrap_or_default();
     let has_registry = match manifest.read_registry(files) {
         Err(ReadError::Fatal(error)) => return Err(JobError::Fatal(error)),
         other => other.is_ok(),

@@ -4,7 +4,7 @@
 //! partitions as fit in memory. Then each of those partitions in turn is loaded, brought up to date and
 //! written out. One that nothing touched is copied as it is.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, io};
 
 use bytes::Bytes;
 use keelhaul_clearing::{AccountId, PARTITIONS, Packed, Packer, Shard, Write};
@@ -12,12 +12,13 @@ use keelhaul_protocol::{
     archive::{ArchiveFile, Position},
     log::LogIndex,
 };
+use keelhaul_sequencing::Registry;
 use keelhaul_state::State;
 use serde::Serialize;
 
 use crate::{
     files::Files,
-    records::{self, ReadError},
+    records::{self, Extent, ReadError},
     storage::{
         SYNC_BYTES, Storage,
         checkpoint::{Chunk, Manifest, Section},
@@ -274,4 +275,35 @@ fn chunked(writes: impl Iterator<Item = Write>) -> (Vec<Packed<Write>>, Option<A
     }
     chunks.push(packer.take());
     (chunks, next)
+}
+
+/// Writes the state file of a checkpoint that has no chunks yet, from a state that is all in memory.
+pub(crate) fn write_whole(
+    checkpoint: &mut Manifest,
+    state: &State,
+    registry: Registry,
+    files: &mut Files,
+) -> io::Result<()> {
+    let mut append = |section, contents: &dyn Fn(&mut Vec<u8>)| {
+        let (Extent { file, end: offset, .. }, mut bytes) = (checkpoint.state(), Vec::new());
+        records::append_with(&mut bytes, file, offset, contents);
+        checkpoint.chunks.push(Chunk { section, offset, end: offset + bytes.len() as u64 });
+        files.write(file, offset, &bytes)
+    };
+    for writes in chunked(state.catalog_writes()).0 {
+        append(Section::Catalog, &|bytes| records::encode(bytes, &writes))?;
+    }
+    for partition in Shard::WHOLE.partitions() {
+        let mut unwritten = Some(AccountId(0));
+        while let Some(first) = unwritten {
+            let chunks;
+            (chunks, unwritten) = chunked(state.partition_writes_from(partition, first));
+            for writes in chunks.iter().filter(|writes| !writes.is_empty()) {
+                append(Section::Partition(partition), &|bytes| records::encode(bytes, writes))?;
+            }
+        }
+    }
+    registry
+        .into_pages()
+        .try_for_each(|page| append(Section::Registry, &|bytes| records::encode(bytes, &page)))
 }

@@ -14,6 +14,7 @@ use keelhaul_disk::Worker;
 use keelhaul_protocol::Time;
 
 use self::job::Compaction;
+pub(crate) use self::job::write_whole;
 use crate::{
     block_writer::POLL_PERIOD,
     files::Files,

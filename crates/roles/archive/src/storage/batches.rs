@@ -31,7 +31,8 @@ pub(crate) const HEADERS_MAX: u32 = 2048;
 
 /// A batch's slot in the file of headers.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Batch {
+pub struct Batch {
+    /// Its header.
     pub header: Header,
     /// The size of its transactions and all before them.
     pub total_bytes: u64,
@@ -275,7 +276,7 @@ fn slots(first: BatchNumber, count: u64) -> Extent {
 
 /// Stores consecutive batches durably. A lost header can be made again, but perhaps only by executors that
 /// go back to a checkpoint.
-fn save(files: &mut Files, batches: &[Batch]) -> io::Result<()> {
+pub(crate) fn save(files: &mut Files, batches: &[Batch]) -> io::Result<()> {
     let Some(first) = batches.first() else { return Ok(()) };
     let (offset, mut bytes) = (slots(first.header.number, 1).offset, Vec::new());
     for (batch, count) in batches.iter().zip(1..) {

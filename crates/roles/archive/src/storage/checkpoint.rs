@@ -29,7 +29,7 @@ const PAGE_BYTES: u64 = 1 << 20;
 /// Each read of a replaced checkpoint keeps it for another grace period, up to this many in all, so that a slow reader
 /// cannot keep it for ever.
 const GRACES_MAX: u32 = 6;
-pub(super) const MANIFEST: &str = "manifest";
+pub(crate) const MANIFEST: &str = "manifest";
 
 /// What a stretch of a state file is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

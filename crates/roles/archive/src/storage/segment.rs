@@ -34,18 +34,21 @@ const _: () = assert!(CHANGES_BYTES > MARK_SPAN_BYTES, "a read from a mark reach
 const BUCKETS: usize = 64;
 
 /// A block without its writes: one record of the history.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct HistoryRecord {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HistoryRecord {
     /// The log's position after it.
     pub end: Position,
     /// The log's hash before it.
     pub previous: ChainHash,
     /// When it was sequenced.
     pub time: Timestamp,
+    /// The entry.
     pub command: Command,
     /// For each request, whether its transactions got sequence numbers. Empty if the bundle did not count.
     pub sequenced: Vec<bool>,
+    /// One for each transaction that got a number.
     pub outcomes: Packed<Outcome>,
+    /// What else is needed to show them.
     pub particulars: Particulars,
 }
 
@@ -67,7 +70,7 @@ impl HistoryRecord {
         Seq(self.end.seq.0 + 1 - self.outcomes.len() as u64)
     }
 
-    pub fn submissions(&self) -> impl Iterator<Item = Submission<'_>> {
+    pub(crate) fn submissions(&self) -> impl Iterator<Item = Submission<'_>> {
         let requests = if let Command::Bundle(bundle) = &self.command { &bundle.requests[..] } else { &[] };
         let mut next = self.first();
         requests.iter().zip(&self.sequenced).filter_map(move |pair| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_archive::{Settings, download_backup};
+use keelhaul_archive::{Remains, Settings, download_backup};
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Role,
@@ -79,7 +79,9 @@ fn any_one_archive_keeps_the_backup_up_and_it_gives_the_same_files_again() {
     assert!(!rig.store.list("backup/0/headers").unwrap().is_empty(), "a page of headers was filled");
 
     let mut restored = keelhaul_disk::SimulatedDisk::new();
-    assert_eq!(download_backup(&rig.destination.store, restored.share()).unwrap().end, rig.position());
+    download_backup(&rig.destination.store, restored.share()).unwrap();
+    let remains = Remains::of_backup(&rig.destination.store).unwrap();
+    assert_eq!((remains.end, remains.flaws), (rig.position(), Vec::new()));
     let original = &mut rig.disks[0];
     for name in original.list().unwrap().iter().filter(|name| name.starts_with('h')) {
         assert!(

@@ -23,8 +23,8 @@ use serde::{Deserialize, Serialize};
 use self::sorted::Table;
 use crate::parquet_file::Key;
 
-const FOLDER: &str = "index";
-const MANIFESTS: &str = "index/manifests";
+pub(crate) const FOLDER: &str = "index";
+pub(crate) const MANIFESTS: &str = "index/manifests";
 
 /// The transactions that a run covers, both ends included. All its objects are named after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

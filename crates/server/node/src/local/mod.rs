@@ -64,7 +64,6 @@ impl LocalCluster {
     pub fn start(program: &Path, dir: &Path, options: Options) -> anyhow::Result<Self> {
         let folder_lock = lock_folder(dir)?;
         let (program, dir) = (std::path::absolute(program)?, fs::canonicalize(dir)?);
-        crate::recovery::ensure_none_is_unfinished(&dir)?;
         let mut plan = Plan::open(&dir)?;
         let is_local = plan.endpoints().values().all(|place| is_loopback(&place.host));
         ensure!(is_local, "{} holds a cluster for other machines; use another folder", dir.display());
@@ -75,6 +74,7 @@ impl LocalCluster {
         if plan.is_new() {
             plan.found_store()?;
         }
+        crate::recovery::ensure_not_superseded(&plan)?;
         plan.write()?;
         for folder in ["logs", LOCKS_FOLDER] {
             fs::create_dir_all(dir.join(folder))?;

@@ -202,6 +202,11 @@ impl Plan {
         !self.dir.join("plan.json").exists()
     }
 
+    /// The venue's name.
+    pub(crate) fn venue(&self) -> &str {
+        &self.venue
+    }
+
     /// The nodes that have a role.
     pub(crate) fn nodes(&self, role: Role) -> impl Iterator<Item = NodeId> {
         self.members.keys().copied().filter(move |id| id.role == role)

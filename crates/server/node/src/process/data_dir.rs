@@ -2,12 +2,13 @@
 
 use std::{
     fs::{self, File},
+    io,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_disk::{Disk, FileDisk};
-use keelhaul_protocol::Role;
+use keelhaul_protocol::{NodeId, Role};
 
 use crate::{Config, files::lock_folder};
 
@@ -31,26 +32,19 @@ impl DataDir {
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
 
-    /// Fails if the folder bears another stamp than this node's.
-    pub fn check_owner(path: &Path, config: &Config) -> anyhow::Result<()> {
+    fn check_owner(path: &Path, config: &Config) -> anyhow::Result<()> {
         let owner = owner(config);
-        for file in fs::read_dir(path)? {
-            if let Some(other) = file?.file_name().to_string_lossy().strip_prefix(STAMP_PREFIX)
-                && other != owner
-            {
-                ensure!(
-                    other.ends_with(FORMAT),
-                    "{} was written by a release of Keelhaul whose format {} cannot read; run that release, or give this node an empty folder",
-                    path.display(),
-                    env!("CARGO_PKG_VERSION")
-                );
-                bail!(
-                    "{} belongs to another node or cluster, or predates a recovery ({other}, not {owner}); give this node an empty folder",
-                    path.display()
-                );
-            }
-        }
-        Ok(())
+        let Some(other) = read_stamp(path)?.filter(|other| *other != owner) else { return Ok(()) };
+        ensure!(
+            other.ends_with(FORMAT),
+            "{} was written by a release of Keelhaul whose format {} cannot read; run that release, or give this node an empty folder",
+            path.display(),
+            env!("CARGO_PKG_VERSION")
+        );
+        bail!(
+            "{} belongs to another node or cluster, or predates a recovery ({other}, not {owner}); give this node an empty folder, or the one that `keelhaul recover` made for it",
+            path.display()
+        )
     }
 
     /// The role's own part of the folder.
@@ -75,11 +69,23 @@ impl DataDir {
 
 /// The name that a node's folder bears. A recovery gives the log another future, but not the base ledger.
 fn owner(config: &Config) -> String {
-    let cluster = &config.venue;
-    match (config.name.role, config.generation) {
-        (Role::Sequencer | Role::Archive, generation @ 1..) => {
-            format!("{}.{cluster}.{generation}{FORMAT}", config.name)
+    let generation =
+        if matches!(config.name.role, Role::Sequencer | Role::Archive) { config.generation } else { 0 };
+    format!("{}.{}.{generation}{FORMAT}", config.name, config.venue)
+}
+
+/// The name that a folder bears, if any.
+pub fn read_stamp(path: &Path) -> io::Result<Option<String>> {
+    for file in fs::read_dir(path)? {
+        if let Some(stamp) = file?.file_name().to_string_lossy().strip_prefix(STAMP_PREFIX) {
+            return Ok(Some(stamp.to_owned()));
         }
-        _ => format!("{}.{cluster}{FORMAT}", config.name),
     }
+    Ok(None)
+}
+
+/// The node and the generation in such a name, unless it is of another venue or format.
+pub fn parse_stamp(stamp: &str, venue: &str) -> Option<(NodeId, u32)> {
+    let (node, generation) = stamp.strip_suffix(FORMAT)?.split_once(&format!(".{venue}."))?;
+    Some((node.parse().ok()?, generation.parse().ok()?))
 }

@@ -2,7 +2,7 @@
 //! configuration file. There is no orderly shutdown, as every role must survive a crash anyway.
 
 mod config_watcher;
-mod data_dir;
+pub(crate) mod data_dir;
 #[cfg(target_os = "linux")]
 mod kernel;
 mod logging;

@@ -1,201 +1,142 @@
-//! Bringing a venue back from the store, the base ledger and whatever disks survive.
+//! `keelhaul recover` on a venue's folder: finding the sources, waiting for the lease, and giving the nodes new folders.
 //!
-//! A recovery has two phases, and may be interrupted and run again at any point of either.
-//!
-//! 1. It *prepares* new data folders under `recovery/`, and changes nothing else. This is the phase that can refuse.
-//! 2. It writes its [`Decision`] there, and carries that out by steps that can all be repeated. Until it has
-//!    finished, the venue does not start.
-//!
-//! The recovered venue is the next *generation*. Nodes of an earlier one cannot connect to it or write to its store,
-//! and it does not open their folders.
+//! A recovery is complete once the store says so, which is before any folder is touched. So it may be interrupted at
+//! any point and run again, here or on another machine.
 
-mod ledger;
-mod rebuild;
+mod folders;
 
 use std::{
-    fmt::Write,
     fs::{self, File},
-    io,
-    net::{TcpStream, ToSocketAddrs},
     path::{Path, PathBuf},
-    time::Duration,
+    thread,
+    time::Instant,
 };
 
-use anyhow::{Context, ensure};
-use keelhaul_archive::{Downloaded, download_backup};
+use anyhow::{Context, bail, ensure};
 use keelhaul_audit::{LedgerSource, RemoteLedger};
 use keelhaul_base_ledger::http::Client;
-use keelhaul_disk::{Disk, FileDisk, SimulatedDisk};
-use keelhaul_protocol::{NodeId, Role, archive::Position};
-use keelhaul_sequencing::Authorizer;
-use serde::{Deserialize, Serialize};
-
-use self::{
-    ledger::StoppedLedger,
-    rebuild::{NamedDisk, Rebuilt, Survivors},
+use keelhaul_disk::{Disk, SimulatedDisk};
+use keelhaul_protocol::{
+    Role, Timestamp,
+    timing::{LEASE_RENEWAL_PERIOD, LEASE_TERM},
 };
+use keelhaul_recovery::{Condition, Folder, Leases, Recovered, Report, Sources, StoppedLedger};
+use keelhaul_replicated_log::StoppedLog;
+use keelhaul_store::{Standing, VenueStore};
+
+use self::folders::Survivors;
 use crate::{
-    Config, Plan,
+    Plan,
     files::{lock_folder, write_private},
     process::DataDir,
 };
 
-const WORK_FOLDER: &str = "recovery";
-const DECISION_FILE: &str = "recovery/decision.json";
-/// The roles whose folders are made anew.
-const ROLES: [Role; 2] = [Role::Archive, Role::Sequencer];
-/// The report shows this many streams, and names the file that has all.
-const STREAMS_SHOWN_MAX: usize = 250;
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// The old folders and the report are kept in a folder whose name is this and the new generation.
+const RECORDS_PREFIX: &str = "recovery-";
 
-/// What the second phase does.
-#[derive(Serialize, Deserialize)]
-struct Decision {
-    generation: u32,
-    /// The end of the recovered log.
-    end: Position,
-    report: String,
+/// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
+pub fn rehearse(dir: &Path) -> anyhow::Result<Report> {
+    let (dir, plan) = open(dir)?;
+    let mut survivors = Survivors::find(&dir, &plan)?;
+    let (mut ledger, _) = open_ledger(&dir, &plan, &mut survivors)?;
+    let (mut sources, others) = (gather(&plan, survivors.folders, ledger.as_mut())?, survivors.others);
+    Ok(with_others(keelhaul_recovery::rehearse(&mut sources), &others))
 }
 
-/// Recovers the venue whose plan is in `dir`, and returns a report for the operator.
-pub fn recover(dir: &Path) -> anyhow::Result<String> {
+/// Recovers the venue in `dir`. With `take_over` it does so even if the venue still runs somewhere else.
+///
+/// If the report has a refusal, nothing was changed. Otherwise the old folders are in the folder that comes with it.
+pub fn recover(dir: &Path, take_over: bool) -> anyhow::Result<(Report, PathBuf)> {
     crate::files::keep_new_files_private();
+    let (dir, _) = open(dir)?;
+    let _lock = lock_folder(&dir).context("stop the venue first")?;
+    let mut plan = Plan::open(&dir)?;
+    let mut survivors = Survivors::find(&dir, &plan)?;
+    if let Some(id) = survivors.running.iter().find(|id| id.role != Role::Ledger) {
+        bail!("{id} is running on its folder: stop the venue first");
+    }
+    let (mut ledger, is_ledger_stopped) = open_ledger(&dir, &plan, &mut survivors)?;
+    let (mut sources, others) = (gather(&plan, survivors.folders, ledger.as_mut())?, survivors.others);
+    let (leases, read_at) = (Leases::read(&sources.store.for_reading(0)), Instant::now());
+    let rehearsal = keelhaul_recovery::rehearse(&mut sources);
+    if rehearsal.refusal.is_some() {
+        return Ok((with_others(rehearsal, &others), dir));
+    }
+    if take_over {
+        sources.stopped_by = Timestamp::now();
+    } else {
+        await_expiry(&sources.store, &leases?, read_at).context("nothing was changed")?;
+    }
+
+    let unfinished = "the recovery is unfinished: run it again";
+    let (recovered, report) = keelhaul_recovery::recover(&mut sources).context(unfinished)?;
+    let (report, records) =
+        (with_others(report, &others), dir.join(format!("{RECORDS_PREFIX}{}", recovered.generation)));
+    write_private(&records.join("report.txt"), &report.to_string()).context(unfinished)?;
+    plan.generation = recovered.generation;
+    plan.write().context(unfinished)?;
+    replace_folders(&dir, &plan, &sources.folders, &records, recovered).context(unfinished)?;
+    if is_ledger_stopped && plan.is_local() {
+        restart_ledger(&dir, &plan).context(unfinished)?;
+    }
+    Ok((report, records))
+}
+
+/// Fails if the store has gone to a later generation than the plan's, whose nodes would then stop at once.
+pub(crate) fn ensure_not_superseded(plan: &Plan) -> anyhow::Result<()> {
+    if let Ok(standing @ Standing::Superseded(_)) = open_store(plan)?.standing() {
+        bail!("{standing}. If that recovery is unfinished, run `keelhaul recover --confirm` again");
+    }
+    Ok(())
+}
+
+fn open_store(plan: &Plan) -> anyhow::Result<VenueStore> {
+    plan.config(plan.nodes(Role::Archive).next().context("a cluster needs at least one archive")?)
+        .open_store()
+}
+
+fn open(dir: &Path) -> anyhow::Result<(PathBuf, Plan)> {
     ensure!(dir.join("plan.json").is_file(), "{} has no plan.json; put your copy of it there", dir.display());
-    let _lock = lock_folder(dir).context("stop the venue first")?;
-    let dir = &fs::canonicalize(dir)?;
-    let mut plan = Plan::open(dir)?;
-    let decision = match fs::read(dir.join(DECISION_FILE)) {
-        Ok(json) => serde_json::from_slice(&json)?,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            remove_folder(&dir.join(WORK_FOLDER))?;
-            let decision = prepare(dir, &plan).inspect_err(|_| _ = remove_folder(&dir.join(WORK_FOLDER)));
-            let decision = decision.context("nothing was changed")?;
-            write_private(&dir.join(DECISION_FILE), &serde_json::to_string(&decision)?)?;
-            sync_folder(&dir.join(WORK_FOLDER))?;
-            decision
-        }
-        Err(error) => return Err(error.into()),
-    };
-    carry_out(dir, &mut plan, &decision).context("the recovery is unfinished: run it again")?;
-    Ok(decision.report)
+    let dir = fs::canonicalize(dir)?;
+    Plan::open(&dir).map(|plan| (dir, plan))
 }
 
-/// Fails if a recovery was interrupted in its second phase, when the folders are neither all old nor all new.
-pub(crate) fn ensure_none_is_unfinished(dir: &Path) -> anyhow::Result<()> {
-    ensure!(
-        !dir.join(DECISION_FILE).exists(),
-        "a recovery of {} is unfinished: run `keelhaul recover` again",
-        dir.display()
-    );
-    Ok(())
+fn with_others(mut report: Report, others: &Report) -> Report {
+    report.sources.extend_from_slice(&others.sources);
+    report
 }
 
-fn nodes(plan: &Plan, role: Role) -> Vec<NodeId> {
-    plan.nodes(role).collect()
+fn gather<'a>(
+    plan: &Plan,
+    folders: Vec<Folder>,
+    ledger: &'a mut dyn LedgerSource,
+) -> anyhow::Result<Sources<'a>> {
+    let resolver = plan.nodes(Role::Resolver).next().context("a cluster needs at least one resolver")?;
+    Ok(Sources {
+        store: open_store(plan)?,
+        ledger,
+        folders,
+        sequencer_count: plan.nodes(Role::Sequencer).count(),
+        initial_keys: plan.config(resolver).keys()?,
+        stopped_by: Timestamp::now(),
+    })
 }
 
-fn data_dir(dir: &Path, id: NodeId) -> PathBuf {
-    dir.join(format!("data/{id}"))
-}
-
-fn new_data_dir(dir: &Path, id: NodeId) -> PathBuf {
-    dir.join(format!("{WORK_FOLDER}/{id}"))
-}
-
-/// Keeps the old folders, the report and the list of streams.
-fn records_dir(dir: &Path, generation: u32) -> PathBuf {
-    dir.join(format!("recovery-{generation}"))
-}
-
-fn prepare(dir: &Path, plan: &Plan) -> anyhow::Result<Decision> {
-    let [archive, sequencer] = ROLES.map(|role| nodes(plan, role)[0]);
-    let (config, mut report) = (plan.config(archive), String::new());
-    ensure_stopped(plan, &config)?;
-    let mut survivors = Survivors {
-        archives: surviving_disks(dir, plan, Role::Archive, &mut report)?,
-        sequencers: surviving_disks(dir, plan, Role::Sequencer, &mut report)?,
-        backup_end: Position::default(),
-        last_in_tables: Default::default(),
-        authorizer: Authorizer::new(plan.config(nodes(plan, Role::Resolver)[0]).keys()?),
-    };
-    let mut ledger = open_ledger(dir, plan, &config)?;
-    {
-        let store = config.open_store()?;
-        let disk = FileDisk::open(dir.join(WORK_FOLDER).join("download"))?;
-        let Downloaded { end, damaged } =
-            download_backup(&store, disk.share()).context("cannot read the store")?;
-        damaged.iter().try_for_each(|key| writeln!(report, "Left out {key} of the store: it is damaged."))?;
-        survivors.backup_end = end;
-        survivors.last_in_tables =
-            keelhaul_history::last_in_tables(store).context("cannot read the store")?;
-        survivors.archives.insert(0, ("the store".to_owned(), Box::new(disk)));
-    }
-
-    let mut next = plan.clone();
-    next.generation += 1;
-    let new_disk = |id| DataDir::claim(&new_data_dir(dir, id), &next.config(id))?.disk();
-    let rebuilt = rebuild::rebuild(survivors, ledger.as_mut(), new_disk(archive)?, new_disk(sequencer)?)?;
-    remove_folder(&dir.join(WORK_FOLDER).join("download"))?;
-    for role in ROLES {
-        let replicas = nodes(plan, role);
-        let mut original = new_disk(replicas[0])?;
-        replicas[1..]
-            .iter()
-            .try_for_each(|&id| anyhow::Ok(copy_disk(original.as_mut(), new_disk(id)?.as_mut())?))?;
-    }
-    let streams = describe_streams(&rebuilt);
-    write_private(&dir.join(WORK_FOLDER).join("streams.tsv"), &streams)?;
-    let report = write_report(&rebuilt, &report, &streams, &records_dir(dir, next.generation))?;
-    Ok(Decision { generation: next.generation, end: rebuilt.registry.position(), report })
-}
-
-/// On one machine, the locks on the folders show that. Other machines can only be asked.
-fn ensure_stopped(plan: &Plan, config: &Config) -> anyhow::Result<()> {
-    for (id, address) in config.nodes.iter().filter(|(id, _)| ROLES.contains(&id.role) && !plan.is_local()) {
-        let mut addresses = address.to_socket_addrs().into_iter().flatten();
-        let is_listening =
-            addresses.any(|address| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT).is_ok());
-        ensure!(!is_listening, "{id} is running at {address}: stop the venue first");
-    }
-    Ok(())
-}
-
-/// A node's disk, if its folder has one. It stays locked while it is open.
-fn open_disk(dir: &Path, id: NodeId) -> anyhow::Result<Option<Box<dyn Disk>>> {
-    let path = data_dir(dir, id).join("disk");
-    if !path.is_dir() {
-        return Ok(None);
-    }
-    Ok(Some(Box::new(FileDisk::open(&path).with_context(|| format!("stop {id} first"))?)))
-}
-
-fn surviving_disks(
+/// Gives the base ledger, and says whether it was read from its folders.
+///
+/// That of a venue on one machine stops with the venue, and is whatever its folders still hold. Any other is asked as the
+/// public would ask it, and its folders are read only if it does not answer.
+fn open_ledger(
     dir: &Path,
     plan: &Plan,
-    role: Role,
-    report: &mut String,
-) -> anyhow::Result<Vec<NamedDisk>> {
-    let mut disks = Vec::new();
-    for id in nodes(plan, role) {
-        let Some(disk) = open_disk(dir, id)? else { continue };
-        match DataDir::check_owner(&data_dir(dir, id), &plan.config(id)) {
-            Ok(()) => disks.push((id.to_string(), disk)),
-            Err(_) => writeln!(
-                report,
-                "Left out {id}: its folder is of another node, venue, generation or version."
-            )?,
-        }
-    }
-    Ok(disks)
-}
-
-/// The ledger of a venue on one machine stops with the venue. Any other is asked as the public would ask it.
-fn open_ledger(dir: &Path, plan: &Plan, config: &Config) -> anyhow::Result<Box<dyn LedgerSource>> {
-    let open = |id| Ok((id, open_disk(dir, id)?.unwrap_or_else(|| Box::new(SimulatedDisk::new()))));
-    if plan.is_local()
-        && let Ok(disks) = nodes(plan, Role::Ledger).into_iter().map(open).collect::<anyhow::Result<_>>()
-    {
-        return Ok(Box::new(StoppedLedger::open(&config.topology(), disks)?));
+    survivors: &mut Survivors,
+) -> anyhow::Result<(Box<dyn LedgerSource>, bool)> {
+    let is_running = survivors.running.iter().any(|id| id.role == Role::Ledger);
+    let ledgers = survivors.folders.extract_if(.., |folder| folder.node.role == Role::Ledger);
+    let (stopped, copies): (Vec<_>, Vec<_>) =
+        ledgers.partition(|folder| folders::homes(dir, plan, folder.node).contains(&dir.join(&folder.name)));
+    for copy in copies {
+        survivors.others.note(copy.name, Condition::Unused, "a copy of the base ledger may be out of date");
     }
     let manifest = plan.manifest();
     let client = manifest
@@ -203,86 +144,79 @@ fn open_ledger(dir: &Path, plan: &Plan, config: &Config) -> anyhow::Result<Box<d
         .as_deref()
         .into_iter()
         .try_fold(Client::new(&manifest.ledgers), Client::with_authority)?;
-    Ok(Box::new(RemoteLedger::new(client)?))
+    let mut remote = RemoteLedger::new(client)?;
+    let is_stopped = match (plan.is_local(), stopped.is_empty()) {
+        (true, false) => true,
+        (false, true) => false,
+        _ => remote.head().is_err(),
+    };
+    if is_running || !is_stopped {
+        return Ok((Box::new(remote), false));
+    }
+    let mut disks = Vec::<(_, Box<dyn Disk>)>::new();
+    for id in plan.nodes(Role::Ledger) {
+        let folder = stopped.iter().find(|folder| folder.node == id);
+        if folder.is_none() {
+            survivors.others.note(id, Condition::Missing, "the base ledger is what its other folders hold");
+        }
+        disks.push((
+            id,
+            folder.map_or_else(|| Box::new(SimulatedDisk::new()) as _, |folder| folder.disk.share()),
+        ));
+    }
+    Ok((Box::new(StoppedLedger::open(&plan.config(disks[0].0).topology(), disks)?), true))
 }
 
-fn copy_disk(from: &mut dyn Disk, to: &mut dyn Disk) -> io::Result<()> {
-    const STEP_BYTES: usize = 8 << 20;
-    for name in from.list()? {
-        for offset in (0..=from.length(&name)?).step_by(STEP_BYTES) {
-            to.write(&name, offset, &from.read(&name, offset, STEP_BYTES)?)?;
-        }
-        to.sync(&name)?;
+/// Lets the ledger of a venue on one machine go on from the best log that survives, if it has lost most of its folders.
+fn restart_ledger(dir: &Path, plan: &Plan) -> anyhow::Result<()> {
+    let open = |id| DataDir::claim(&folders::homes(dir, plan, id)[0], &plan.config(id))?.disk();
+    let disks = plan.nodes(Role::Ledger).map(open).collect::<anyhow::Result<Vec<_>>>()?;
+    let is_whole = |disk: &dyn Disk| StoppedLog::open(disk.share()).is_ok_and(|log| log.is_whole());
+    if 2 * disks.iter().filter(|disk| is_whole(disk.as_ref())).count() <= disks.len() {
+        disks.into_iter().try_for_each(StoppedLog::bootstrap)?;
     }
     Ok(())
 }
 
-fn describe_streams(Rebuilt { registry, streams, .. }: &Rebuilt) -> String {
-    let line = |stream| {
-        let next = registry.stream_next(stream);
-        format!("{}\t{}\t{next}\n", stream.broker, stream.name)
-    };
-    std::iter::once("broker\tstream\tnext\n".to_owned()).chain(streams.iter().map(line)).collect()
+fn await_expiry(store: &VenueStore, before: &Leases, read_at: Instant) -> anyhow::Result<()> {
+    loop {
+        let has_run_out = read_at.elapsed() >= LEASE_TERM;
+        if let Some(node) = Leases::read(&store.for_reading(0))?.renewed_since(before) {
+            bail!(
+                "the venue is still running, as {node} has renewed its lease; stop it, or shut it out with --take-over"
+            );
+        } else if has_run_out {
+            return Ok(());
+        }
+        thread::sleep(LEASE_RENEWAL_PERIOD.min(LEASE_TERM.saturating_sub(read_at.elapsed())));
+    }
 }
 
-fn write_report(rebuilt: &Rebuilt, left_out: &str, streams: &str, records: &Path) -> anyhow::Result<String> {
-    let (end, mut report) = (rebuilt.registry.position(), String::new());
-    match end.seq.0 {
-        0 => writeln!(report, "Kept no transaction, as there was none to keep.")?,
-        seq => {
-            writeln!(report, "Kept transactions 1 to {seq}. The log ends at {}.", rebuilt.registry.time())?
+/// Gives each sequencer the new log, and each archive an empty folder, which it refills from the store.
+fn replace_folders(
+    dir: &Path,
+    plan: &Plan,
+    old: &[Folder],
+    records: &Path,
+    recovered: Recovered,
+) -> anyhow::Result<()> {
+    let nodes = || [Role::Archive, Role::Sequencer].into_iter().flat_map(|role| plan.nodes(role));
+    let homes =
+        || nodes().flat_map(|id| folders::homes(dir, plan, id).into_iter().map(move |home| (id, home)));
+    for path in homes().map(|(_, home)| home).chain(old.iter().map(|folder| dir.join(&folder.name))) {
+        if path.exists() {
+            let name = path.strip_prefix(dir)?;
+            let kept = records.join(name.strip_prefix("data").unwrap_or(name));
+            fs::create_dir_all(kept.parent().unwrap_or(records))?;
+            fs::rename(&path, &kept)
+                .with_context(|| format!("cannot move {} to {}", path.display(), kept.display()))?;
         }
     }
-    write!(report, "{}{left_out}", rebuilt.account)?;
-    writeln!(
-        report,
-        "\nAnything that was acknowledged after that is lost, changes to keys too, and its sequence numbers will be"
-    )?;
-    writeln!(
-        report,
-        "given out again. Each broker must send again from the next number of each of its streams:\n"
-    )?;
-    streams.lines().take(1 + STREAMS_SHOWN_MAX).try_for_each(|line| writeln!(report, "{line}"))?;
-    let (count, records) = (rebuilt.streams.len(), records.display());
-    writeln!(report, "\n{records}/streams.tsv lists all {count} streams in the history that was kept.")?;
-    writeln!(report, "GET /v1/streams/NAME tells of any other. The old data folders are in {records}.")?;
-    Ok(report)
-}
-
-fn carry_out(dir: &Path, plan: &mut Plan, decision: &Decision) -> anyhow::Result<()> {
-    plan.generation = decision.generation;
-    plan.write()?;
-    let config = plan.config(nodes(plan, Role::Archive)[0]);
-    {
-        config.open_store()?.take_over()?;
-        let store = config.open_public_store()?;
-        keelhaul_snapshot::remove_after(&*store, decision.end.batch)?;
-    }
-    let (data, records) = (dir.join("data"), records_dir(dir, decision.generation));
-    [&data, &records].into_iter().try_for_each(fs::create_dir_all)?;
-    for id in ROLES.into_iter().flat_map(|role| nodes(plan, role)) {
-        let (current, new) = (data_dir(dir, id), new_data_dir(dir, id));
-        if !new.exists() {
-            continue;
+    for (id, home) in homes() {
+        let disk = DataDir::claim(&home, &plan.config(id))?.disk()?;
+        if id.role == Role::Sequencer {
+            keelhaul_recovery::write_log(disk, recovered.start)?;
         }
-        move_if_present(&current, &records.join(id.to_string()))?;
-        fs::rename(new, current)?;
     }
-    move_if_present(&dir.join(WORK_FOLDER).join("streams.tsv"), &records.join("streams.tsv"))?;
-    write_private(&records.join("report.txt"), &decision.report)?;
-    [data.as_path(), records.as_path(), dir].into_iter().try_for_each(sync_folder)?;
-    remove_folder(&dir.join(WORK_FOLDER))?;
-    Ok(sync_folder(dir)?)
-}
-
-fn move_if_present(from: &Path, to: &Path) -> io::Result<()> {
-    if from.exists() { fs::rename(from, to) } else { Ok(()) }
-}
-
-fn remove_folder(path: &Path) -> io::Result<()> {
-    if path.exists() { fs::remove_dir_all(path) } else { Ok(()) }
-}
-
-fn sync_folder(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    Ok(File::open(dir)?.sync_all()?)
 }

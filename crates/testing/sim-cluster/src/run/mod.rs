@@ -2,8 +2,9 @@
 //!
 //! First comes one fault alone, through which service must go on. Then comes a storm of overlapping ones,
 //! in which only the truth is owed. Then all is healed, and must come back by itself. In a third of the seeds an
-//! operator then makes one of the [`mistakes`].
+//! operator then makes one of the [`mistakes`]. One seed in five ends with a [`disaster`].
 
+mod disaster;
 mod mistakes;
 #[cfg(test)]
 mod tests;
@@ -58,6 +59,7 @@ struct Run {
     clock_faults: ClockFaults,
     fork_detector: Rc<RefCell<ForkDetector>>,
     is_trading: bool,
+    has_disaster: bool,
     coverage: Coverage,
 }
 
@@ -95,6 +97,7 @@ impl Run {
             cluster: Cluster::new(world, scenario),
             rng,
             is_trading: true,
+            has_disaster: seed % 5 == 4,
             coverage: Coverage::new(),
         }
     }
@@ -116,6 +119,10 @@ impl Run {
         if self.rng.random_ratio(1, 3) {
             let mistake = pick(&mut self.rng, &Mistake::ALL);
             self.make_mistake(mistake)?;
+            self.heal()?;
+        }
+        if self.has_disaster {
+            self.suffer_disaster()?;
             self.heal()?;
         }
         self.check()

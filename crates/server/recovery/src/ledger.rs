@@ -7,9 +7,9 @@ use std::{
 };
 
 use anyhow::bail;
-use keelhaul_audit::{Error, LedgerSource};
+use keelhaul_audit::{Error, LedgerSource, Published};
 use keelhaul_base_ledger::Ledger;
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_disk::{Disk, OverlayDisk};
 use keelhaul_ledger_format::Payload;
 use keelhaul_protocol::{
@@ -25,14 +25,41 @@ const STEP: Duration = Duration::from_millis(1);
 const STEPS_PER_ATTEMPT: u32 = 200;
 const ATTEMPTS_MAX: u32 = 3_000;
 
-/// The transaction after which the posters need the history, to compress it again.
-pub fn history_needed_after(ledger: &mut dyn LedgerSource) -> anyhow::Result<Seq> {
-    let finalized = ledger.head()?.finalized.height;
-    Ok(ledger.watermarks_at(finalized)?.segment.after.seq)
+/// What the ledger binds the venue to. Pending entries count, as they will be included.
+pub(crate) struct Anchors {
+    newest: Option<Header>,
+    /// The transaction after which the posters need the history, to compress it again.
+    pub needed_after: Seq,
 }
 
-/// The ledger's newest header, and those before it back to `oldest`. Pending entries count, as they will be included.
-pub fn newest_headers(
+impl Anchors {
+    pub fn read(ledger: &mut dyn LedgerSource) -> anyhow::Result<Self> {
+        let finalized = ledger.head()?.finalized.height;
+        let needed_after = ledger.watermarks_at(finalized)?.segment.after.seq;
+        Ok(Self {
+            newest: newest_headers(ledger, BatchNumber(u64::MAX))?.into_values().next_back(),
+            needed_after,
+        })
+    }
+
+    /// The last transaction that has a header.
+    pub fn last(&self) -> Seq {
+        self.newest.map_or(Seq(0), |header| header.last)
+    }
+
+    /// The newest header, and those before it back to `oldest`.
+    pub fn headers_from(
+        &self,
+        oldest: BatchNumber,
+        ledger: &mut dyn LedgerSource,
+    ) -> anyhow::Result<Vec<Header>> {
+        let Some(newest) = self.newest else { return Ok(Vec::new()) };
+        let earlier = if oldest < newest.number { newest_headers(ledger, oldest)? } else { BTreeMap::new() };
+        Ok(earlier.into_values().filter(|header| header.number < newest.number).chain([newest]).collect())
+    }
+}
+
+fn newest_headers(
     ledger: &mut dyn LedgerSource,
     oldest: BatchNumber,
 ) -> anyhow::Result<BTreeMap<BatchNumber, Header>> {
@@ -52,6 +79,42 @@ pub fn newest_headers(
         }
     }
     Ok(headers)
+}
+
+/// The transactions that the ledger has published, read forwards.
+#[derive(Default)]
+pub(crate) struct Bodies {
+    published: Option<Published>,
+    /// The last that were decoded, and the number of the one before them.
+    frame: (Seq, Vec<Transaction>),
+}
+
+impl Bodies {
+    /// Some of the transactions after one and up to `last`, which all follow the batch `sealed`. There are none if the
+    /// ledger lacks them.
+    pub fn read(
+        &mut self,
+        ledger: &mut dyn LedgerSource,
+        sealed: BatchNumber,
+        after: Seq,
+        last: Seq,
+    ) -> Result<Packed<Transaction>, Error> {
+        if self.published.is_none() {
+            self.published = Published::after(ledger, sealed)?;
+        }
+        while self.frame.0.0 + self.frame.1.len() as u64 <= after.0 {
+            let Some(published) = &mut self.published else { return Ok(Packed::default()) };
+            let Some((first, transactions)) = published.next_frame(ledger)? else {
+                return Ok(Packed::default());
+            };
+            self.frame = (Seq(first.0 - 1), transactions);
+        }
+        let numbered = self.frame.1.iter().zip(self.frame.0.0 + 1..);
+        Ok(numbered
+            .filter(|(_, seq)| (after.0 + 1..=last.0).contains(seq))
+            .map(|(transaction, _)| transaction)
+            .collect())
+    }
 }
 
 /// The ledger's replicas, run in this process on views of their disks, which therefore do not change.
@@ -81,6 +144,7 @@ impl Io for Network {
 }
 
 impl StoppedLedger {
+    /// Opens each replica on its disk.
     pub fn open(topology: &Topology, disks: Vec<(NodeId, Box<dyn Disk>)>) -> Result<Self, Fatal> {
         // No slot may end, or entries would become final here that the real ledger can still rewrite.
         let topology =

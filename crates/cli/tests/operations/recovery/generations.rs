@@ -1,0 +1,144 @@
+//! A recovery beside a venue that lives, and one that is interrupted.
+
+use keelhaul_client::Code;
+
+use super::*;
+use crate::{node, process::Running, stores::health};
+
+/// Spare machines, which have a copy of the plan and reach the store at this path.
+fn spare(venue: &Venue, store: &Path) -> TempDir {
+    let (dir, plan) = (TempDir::new().unwrap(), fs::read(venue.path("plan.json")).unwrap());
+    let mut plan: Value = serde_json::from_slice(&plan).unwrap();
+    plan["store"] = format!("file://{}", store.display()).into();
+    fs::write(dir.path().join("plan.json"), plan.to_string()).unwrap();
+    dir
+}
+
+fn assert_stops_acknowledging(venue: &Venue, cluster: &LocalCluster) {
+    let has_stopped = |name| health(cluster, name).contains("the venue was recovered");
+    until("the old nodes learn of it", || SEQUENCERS.into_iter().chain(ARCHIVES).all(has_stopped));
+    let (threads, manifest) = (Connection::new(&cluster.manifest()).threads, cluster.manifest());
+    let answer = threads.block_on(async {
+        let options = keelhaul_client::Options {
+            timeout: Duration::from_secs(6),
+            ..keelhaul_client::Options::of(&manifest)
+        };
+        Client::new(options).unwrap().stream("late", 1).submit(venue.transactions[..1].iter().collect()).await
+    });
+    assert!(matches!(answer.unwrap_err().code, Code::Unavailable | Code::OutcomeUnknown));
+}
+
+#[test]
+fn a_live_venue_is_not_disturbed_by_rehearsals_and_is_replaced_only_if_it_is_taken_over() {
+    let venue = Venue::new();
+    let cluster = venue.start();
+    let (spare, acknowledged) = (spare(&venue, &venue.path("store")), AtomicU64::new(0));
+    let (trader, watcher) = (Connection::new(&cluster.manifest()), Connection::new(&cluster.manifest()));
+    let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            trader.threads.block_on(async {
+                tokio::select! { () = venue.trade(&trader.client, &acknowledged) => {}, _ = stopped => {} }
+            });
+        });
+        let _stop = stop;
+        until("rehearsals have met a snapshot", || {
+            let anchored = watcher.status().anchored;
+            [&venue.dir, &spare].map(|dir| recover(dir, "")).iter().all(|report| {
+                assert!(kept(report) >= anchored && !report.to_string().contains("damaged"));
+                report["executed_after"] != 0
+            })
+        });
+    });
+    // An idle venue holds its lease too.
+    let before = contents(spare.path());
+    assert!(failure(&mut recover_command(&spare, " --confirm")).contains("has renewed its lease"));
+    assert!(contents(spare.path()) == before);
+    let last = venue.submit(&watcher, REQUEST_SIZE);
+    await_settlement(&watcher, last);
+
+    assert_eq!(kept(&recover(&spare, " --confirm --take-over")), last);
+    assert_stops_acknowledging(&venue, &cluster);
+    drop(cluster);
+    // The old site's plan is out of date, and its folders have nothing that was not kept.
+    assert!(
+        failure(Command::new(PROGRAM).args(["up", "--dir"]).arg(venue.dir.path())).contains("was recovered")
+    );
+    let report = recover(&venue.dir, "");
+    assert_eq!(condition(&report, "data/archive-0"), "unused");
+    assert_eq!(kept(&venue.recover()), last);
+    venue.check(last);
+}
+
+#[test]
+fn a_second_recovery_does_not_discard_what_a_venue_acknowledged_while_it_could_not_reach_its_store() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let (cluster, store) = (venue.start(), elsewhere.path().join("store"));
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 1_000));
+    fs::rename(venue.path("store"), &store).unwrap();
+    assert_eq!(kept(&recover(&spare(&venue, &store), " --confirm")), 1_000);
+    (0..5).for_each(|_| _ = venue.submit(&connection, 1_000));
+
+    let before = contents(&store);
+    fs::rename(&store, venue.path("store")).unwrap();
+    assert_stops_acknowledging(&venue, &cluster);
+    drop(cluster);
+    assert!(
+        contents(&venue.path("store")).into_values().eq(before.into_values()),
+        "the old venue wrote to the store"
+    );
+    venue.destroy(&ARCHIVES);
+    assert!(venue.recovery_fails().contains("that an earlier recovery did not keep"));
+}
+
+#[test]
+fn one_archive_and_one_sequencer_are_enough_without_a_snapshot_and_the_old_nodes_are_shut_out() {
+    let venue = Venue::new();
+    let LastWords { anchored, .. } = venue.trade_and_die();
+    fs::create_dir(venue.path("old-config")).unwrap();
+    venue.destroy(&["sequencer-0", "sequencer-1", "archive-1", "archive-2"]);
+    fs::remove_dir_all(venue.path("store/snapshots")).unwrap();
+    let report = venue.recover();
+    assert!(kept(&report) >= anchored && report["executed_after"] != 0);
+    assert_eq!(condition(&report, "snapshots"), "damaged");
+    venue.check(kept(&report));
+
+    let mut cluster = venue.start();
+    let node_command = |config: &str, name: &str| {
+        let mut command = Command::new(PROGRAM);
+        let files = format!(
+            "node --config {config}/{name}.toml --data-dir recovery-1/{name} --log-file old-{name}.log"
+        );
+        command.args(files.split(' ')).current_dir(venue.dir.path());
+        command
+    };
+    cluster.kill(node("archive-0")).unwrap();
+    assert!(failure(&mut node_command("config", "archive-0")).contains("predates a recovery"));
+    let config = fs::read_to_string(venue.path("config/archive-0.toml")).unwrap();
+    fs::write(venue.path("old-config/archive-0.toml"), config.replace("generation = 1", "generation = 0"))
+        .unwrap();
+    let _old = Running::start(&mut node_command("old-config", "archive-0"));
+    let has_logged =
+        |words| fs::read_to_string(venue.path("old-archive-0.log")).is_ok_and(|log| log.contains(words));
+    until("the cluster refuses it", || has_logged("does not know the cluster's secret"));
+    until("the store refuses it", || has_logged("the venue was recovered"));
+}
+
+#[test]
+fn a_recovery_that_is_stopped_while_it_writes_the_store_or_moves_the_folders_is_finished_by_the_next() {
+    let venue = Venue::new();
+    let LastWords { acknowledged, .. } = venue.trade_and_die();
+    // The first cannot store its snapshot. The second stops with some of the old folders moved away.
+    for obstacle in ["store/backup/1/snapshots", "recovery-2/sequencer-1"] {
+        let obstacle = venue.path(obstacle);
+        fs::create_dir_all(obstacle.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink("/dev/null", &obstacle).unwrap();
+        assert!(failure(&mut recover_command(&venue.dir, " --confirm --take-over")).contains("unfinished"));
+        failure(Command::new(PROGRAM).args(["up", "--dir"]).arg(venue.dir.path()));
+        fs::remove_file(obstacle).unwrap();
+    }
+    let last = kept(&venue.recover());
+    assert!(last >= acknowledged);
+    venue.check(last);
+}

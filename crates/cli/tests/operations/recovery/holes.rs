@@ -1,0 +1,148 @@
+//! A backup that has holes, or objects that do not belong in it.
+
+use keelhaul_clearing::BrokerId;
+use keelhaul_client::Code;
+use keelhaul_protocol::{RequestId, Timestamp};
+use serde_json::json;
+
+use super::*;
+
+fn files(venue: &Venue, folder: &str) -> Vec<PathBuf> {
+    contents(&venue.path(folder)).into_keys().filter(|path| !path.to_string_lossy().contains('#')).collect()
+}
+
+fn works(connection: &Connection, key: &str) -> bool {
+    match connection.threads.block_on(connection.client.with_key(key).stream_next("any")) {
+        Err(failure) if failure.code == Code::Unauthenticated => false,
+        answer => answer.map(|_| true).unwrap(),
+    }
+}
+
+/// Sends a transaction under an id, until the gateway knows what to say, or says that it cannot know.
+fn send_with_id(cluster: &LocalCluster, id: RequestId) -> Value {
+    let (manifest, body) = (
+        cluster.manifest(),
+        json!({"id": id.to_string(), "txs": [{"op": "set_date", "date": "2031-01-01"}]}),
+    );
+    Connection::new(&manifest).threads.block_on(async {
+        let request = reqwest::Client::new().post(format!("{}/v1/transactions", manifest.gateways[0]));
+        request.bearer_auth(&manifest.keys[&0]).json(&body).send().await.unwrap().json().await.unwrap()
+    })
+}
+
+#[test]
+fn holes_before_and_after_a_snapshot_are_bridged_from_the_tables_and_revive_no_key() {
+    let venue = Venue::new();
+    venue.trade_and_die();
+    let cluster = venue.start();
+    let (connection, revoked) = (Connection::new(&cluster.manifest()), cluster.manifest().keys[&7].clone());
+    let before = files(&venue, "store/backup/0/pieces");
+    let added = connection.threads.block_on(async {
+        let keys = connection.client.keys().await.unwrap();
+        connection.client.revoke_key(&keys.iter().find(|key| key.broker == 7).unwrap().id).await.unwrap();
+        connection.client.add_key(BrokerId(7)).await.unwrap().key.unwrap()
+    });
+    await_settlement(&connection, venue.submit(&connection, 500));
+    let lost: Vec<_> =
+        files(&venue, "store/backup/0/pieces").into_iter().filter(|it| !before.contains(it)).collect();
+    let last = venue.submit(&connection, 500);
+    await_settlement(&connection, last);
+    drop(cluster);
+    venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    lost.iter().try_for_each(fs::remove_file).unwrap();
+    let mut flipped = fs::read(&before[before.len() / 3]).unwrap();
+    flipped[40] ^= 1;
+    fs::write(&before[before.len() / 3], flipped).unwrap();
+
+    let report = venue.recover();
+    assert_eq!((kept(&report), report["certain_through"].as_u64()), (last, Some(last)));
+    assert_eq!(["backup", "tables"].map(|it| condition(&report, it)), ["damaged", "whole"]);
+    let bridged = json!({"first": last - 999, "last": last - 500, "from_ledger": false});
+    assert!(report["bridged"].as_array().unwrap().contains(&bridged));
+    venue.check(last);
+    let cluster = venue.start();
+    let connection = Connection::new(&cluster.manifest());
+    assert_eq!([&revoked, &added].map(|key| works(&connection, key)), [false, true]);
+}
+
+#[test]
+fn an_id_is_replayed_from_the_tables_and_is_never_new_or_expired_if_only_the_ledger_has_its_request() {
+    let (venue, bare) = (Venue::new(), Venue::new());
+    let cluster = venue.start();
+    let (connection, id) = (Connection::new(&cluster.manifest()), RequestId::new(Timestamp::now().0, 1));
+    venue.submit(&connection, 3_000);
+    assert_eq!(send_with_id(&cluster, id)["results"][0]["seq"], "3001");
+    await_settlement(&connection, 3_001);
+    drop(cluster);
+    venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    fs::remove_dir_all(venue.path("store/backup")).unwrap();
+    ["plan.json", "data", "store"].into_iter().for_each(|name| copy(&venue.path(name), &bare.path(name)));
+
+    // The tables alone also show whose store it is.
+    fs::remove_dir_all(venue.path("store/owner")).unwrap();
+    assert_eq!(venue.recover()["bridged"], json!([{"first": 1, "last": 3_001, "from_ledger": false}]));
+    let cluster = venue.start();
+    until("it is replayed", || send_with_id(&cluster, id)["replayed"] == true);
+    drop(cluster);
+
+    // The index outlives the rows, and remembers their times.
+    ["transactions", "legs"]
+        .into_iter()
+        .for_each(|it| fs::remove_dir_all(bare.path("store").join(it)).unwrap());
+    assert_eq!(bare.recover()["bridged"], json!([{"first": 1, "last": 3_001, "from_ledger": true}]));
+    let cluster = bare.start();
+    await_settlement(&Connection::new(&cluster.manifest()), 3_001);
+    // The second is too old to be taken, and may have been applied for all that the venue knows.
+    for id in [id, RequestId::new(Timestamp::now().0 - 900_000, 2)] {
+        assert_eq!(send_with_id(&cluster, id)["error"]["code"], "unavailable");
+    }
+}
+
+#[test]
+fn a_key_cannot_be_planted_in_a_snapshots_registry() {
+    let [venue, forger] = [(); 2].map(|()| Venue::new());
+    let mut planted = String::new();
+    for each in [&venue, &forger] {
+        let cluster = each.start();
+        let connection = Connection::new(&cluster.manifest());
+        planted =
+            connection.threads.block_on(connection.client.add_key(BrokerId::VENUE)).unwrap().key.unwrap();
+        await_settlement(&connection, each.submit(&connection, 1_000));
+        drop(cluster);
+        each.recover();
+    }
+    let [own, forged] = [&venue, &forger].map(|each| files(each, "store/backup/1/registry").remove(0));
+    fs::copy(&forged, own.with_file_name(forged.file_name().unwrap())).unwrap();
+    files(&forger, "store/keys").iter().for_each(|key| copy(key, &venue.path("store/keys")));
+    assert_eq!(condition(&recover(&venue.dir, ""), "snapshots"), "whole");
+    fs::copy(&forged, &own).unwrap();
+
+    let report = venue.recover();
+    assert_eq!((kept(&report), condition(&report, "snapshots")), (1_000, "damaged"));
+    venue.check(1_000);
+    let cluster = venue.start();
+    assert!(!works(&Connection::new(&cluster.manifest()), &planted));
+}
+
+#[test]
+fn snapshots_of_entries_that_are_lost_do_not_outlive_them() {
+    let (venue, earlier) = (Venue::new(), Venue::new());
+    let cluster = venue.start();
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 1_000));
+    drop(cluster);
+    ["plan.json", "data", "store"].into_iter().for_each(|name| copy(&venue.path(name), &earlier.path(name)));
+    venue.trade_and_die();
+    copy(&venue.path("store/snapshots"), &earlier.path("store"));
+    // With its private half, a snapshot proves that there was more.
+    copy(&venue.path("store/backup/0/snapshots"), &earlier.path("store/backup/0"));
+    assert!(earlier.recovery_fails().contains("in the backup, but only those up to 1000"));
+    fs::remove_dir_all(earlier.path("store/backup/0/snapshots")).unwrap();
+
+    assert_eq!(kept(&earlier.recover()), 1_000);
+    let manifests = files(&earlier, "store/snapshots/manifests");
+    let last_of =
+        |path| serde_json::from_slice::<Value>(&fs::read(path).unwrap()).unwrap()["header"]["last"].clone();
+    assert_eq!(manifests.iter().map(last_of).collect::<Vec<_>>(), [1_000]);
+    earlier.check(1_000);
+}

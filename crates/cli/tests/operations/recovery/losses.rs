@@ -1,0 +1,142 @@
+//! What is kept when disks are lost.
+
+use keelhaul_node::{Cut, Faults};
+use keelhaul_protocol::Role;
+
+use super::*;
+use crate::node;
+
+#[test]
+fn a_venue_comes_back_from_the_store_alone_with_all_that_was_anchored_and_again_later() {
+    let (venue, mut last) = (Venue::new(), 0);
+    for _ in 0..2 {
+        let LastWords { anchored, .. } = venue.trade_and_die();
+        venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+        let report = recover(&venue.dir, " --confirm");
+        last = kept(&report);
+        assert!(last >= anchored && anchored > 0 && report["certain_through"] == last);
+        let conditions =
+            ["backup", "snapshots", "tables", "ledger", "archive-1"].map(|it| condition(&report, it));
+        assert_eq!(conditions, ["whole", "whole", "whole", "whole", "missing"]);
+    }
+    venue.check(last);
+}
+
+#[test]
+fn a_venue_on_one_machine_that_has_lost_its_ledger_too_posts_its_chain_again() {
+    let venue = Venue::new();
+    let LastWords { anchored, .. } = venue.trade_and_die();
+    fs::remove_dir_all(venue.path("data")).unwrap();
+    let report = venue.recover();
+    assert!(kept(&report) >= anchored && condition(&report, "ledger-0") == "missing");
+    venue.check(kept(&report));
+}
+
+#[test]
+fn nothing_is_lost_with_the_archives_while_the_sequencers_survive_and_the_store_lags() {
+    let venue = Venue::new();
+    let LastWords { acknowledged, .. } = venue.trade_and_die();
+    venue.destroy(&ARCHIVES);
+    // The newest piece of the backup is damaged, and so is one sequencer's newest file.
+    for (folder, prefix) in [("store/backup/0/pieces", ""), ("data/sequencer-1/disk", "log-")] {
+        let is_meant = |name: &str| name.starts_with(prefix) && !name.contains('#');
+        let mut files = contents(&venue.path(folder)).into_keys();
+        fs::write(
+            files.rfind(|path| is_meant(&path.file_name().unwrap().to_string_lossy())).unwrap(),
+            "rubbish",
+        )
+        .unwrap();
+    }
+    let report = venue.recover();
+    assert!(
+        kept(&report) >= acknowledged
+            && report["certain_through"].as_u64() >= Some(acknowledged - REQUEST_SIZE as u64)
+    );
+    let conditions = ["backup", "data/sequencer-0", "data/sequencer-1"].map(|it| condition(&report, it));
+    assert_eq!(conditions, ["damaged", "whole", "damaged"]);
+    // The store now has all that only the sequencers had.
+    venue.destroy(&SEQUENCERS);
+    assert_eq!(venue.recover()["root"], report["root"]);
+    venue.check(kept(&report));
+}
+
+#[test]
+fn folders_are_found_under_their_default_names_and_none_is_passed_over_in_silence() {
+    let (venue, other) = (Venue::new(), Venue::new());
+    drop(other.start());
+    let cluster = venue.start();
+    fs::rename(venue.path("store"), other.path("away")).unwrap();
+    let acknowledged = venue.submit(&Connection::new(&cluster.manifest()), 5_000);
+    drop(cluster);
+    fs::rename(other.path("away"), venue.path("store")).unwrap();
+    venue.destroy(&ARCHIVES);
+    let places = ["config/sequencer-0.data", "data/sequencer-1.data", "sequencer-2.data"];
+    for (name, place) in SEQUENCERS.into_iter().zip(places) {
+        fs::rename(venue.path(&format!("data/{name}")), venue.path(place)).unwrap();
+    }
+    fs::rename(other.path("data/archive-0"), venue.path("data/archive-0")).unwrap();
+
+    let report = venue.recover();
+    assert_eq!((kept(&report), report["certain_through"].as_u64()), (acknowledged, Some(acknowledged)));
+    assert!(places.iter().any(|place| condition(&report, place) == "whole"));
+    assert!(places.iter().all(|place| condition(&report, place) != "not listed"));
+    assert_eq!(condition(&report, "data/archive-0"), "unused");
+    venue.check(acknowledged);
+}
+
+/// A leader that is cut off appends many requests, and the others commit one request in their place.
+#[test]
+fn an_overruled_tail_gives_way_to_a_newer_log_and_is_never_called_certain() {
+    const COMMON: usize = 3_000;
+    const OVERRULED_REQUESTS: usize = 40;
+    let (venue, mut deposed) = (Venue::new(), Venue::new());
+    let settings = vec!["sequencer.election_ms=4000".to_owned()];
+    let mut cluster = start(&venue.dir, Options { slot_ms: Some(SLOT_MS), settings, ..Options::default() });
+    let at = |gateway: usize| {
+        let manifest = cluster.manifest();
+        Connection::new(&keelhaul_manifest::Manifest {
+            gateways: vec![manifest.gateways[gateway].clone()],
+            ..manifest
+        })
+    };
+    let (stranded, connection) = (at(0), at(1));
+    await_settlement(&connection, venue.submit(&connection, COMMON));
+    let leader =
+        connection.status().nodes.into_iter().find(|it| it.name.starts_with("sequencer") && it.leader);
+    let leader = node(&leader.unwrap().name);
+    let cut_off = [leader, node("gateway-0")];
+    let others = cluster.nodes().into_iter().filter(|id| !cut_off.contains(id) && id.role <= Role::Sequencer);
+    let cuts = others.flat_map(|a| {
+        cut_off.into_iter().flat_map(move |b| [Cut { from: a, to: b }, Cut { from: b, to: a }])
+    });
+    fs::rename(venue.path("store"), deposed.path("store")).unwrap();
+    cluster.set_faults(Faults { cuts: cuts.collect(), ..Faults::default() }).unwrap();
+    let has_taken = |id| fs::read_to_string(cluster.log_path(id)).unwrap().contains("reconfigured");
+    until("the links are cut", || cluster.nodes().into_iter().all(has_taken));
+
+    deposed.transactions.swap(COMMON, COMMON + 1);
+    let stream = stranded.client.stream("desk", COMMON as u64 + 1);
+    let durable = || cluster.metric(leader, "log_durable_index").unwrap();
+    for transaction in &deposed.transactions[COMMON..][..OVERRULED_REQUESTS] {
+        stranded.threads.block_on(async { stream.submit_then([transaction].into_iter().collect(), drop) });
+        thread::sleep(REQUEST_PAUSE);
+    }
+    until("the old leader has them", || {
+        durable() > cluster.metric(leader, "log_committed_index").unwrap() + 20.0
+    });
+    cluster.kill(node("gateway-0")).unwrap();
+    cluster.kill(leader).unwrap();
+    let acknowledged = venue.submit(&connection, REQUEST_SIZE);
+    drop(cluster);
+    venue.destroy(&ARCHIVES);
+    copy(&deposed.path("store"), &venue.path("store"));
+    ["plan.json", "data"].into_iter().for_each(|name| copy(&venue.path(name), &deposed.path(name)));
+
+    assert_eq!(kept(&venue.recover()), acknowledged);
+    venue.check(acknowledged);
+
+    deposed.destroy(&SEQUENCERS.into_iter().filter(|name| node(name) != leader).collect::<Vec<_>>());
+    let report = deposed.recover();
+    assert!(kept(&report) > acknowledged && report["certain_through"] == COMMON);
+    deposed.check(kept(&report));
+}

@@ -1,0 +1,57 @@
+//! When a recovery fails, changing nothing.
+
+use super::*;
+
+#[test]
+fn it_refuses_to_contradict_the_ledger_and_changes_nothing() {
+    let venue = Venue::new();
+    venue.trade_and_die();
+    let elsewhere = TempDir::new().unwrap();
+    copy(&venue.path("store"), &elsewhere.path().join("store"));
+    // Headers go ahead of bodies, and these are too large for the ledger to keep up with.
+    let options = Options { slot_ms: Some(3_000), ..Options::default() };
+    let running = start(&venue.dir, options);
+    assert!(failure(&mut recover_command(&venue.dir, " --confirm")).contains("stop the venue"));
+    let connection = Connection::new(&running.manifest());
+    let last = (0..50).map(|_| venue.submit(&connection, 8_000)).max();
+    until("more is anchored than published", || Some(connection.status().anchored) == last);
+    drop(running);
+    venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    fs::remove_dir_all(venue.path("store")).unwrap();
+    assert!(venue.recovery_fails().contains("cannot read the store"));
+    copy(&elsewhere.path().join("store"), &venue.path("store"));
+    assert!(venue.recovery_fails().contains("in the base ledger, but only those up to"));
+}
+
+#[test]
+fn it_refuses_a_history_that_is_as_long_as_the_ledgers_but_another() {
+    let (venue, mut other) = (Venue::new(), Venue::new());
+    other.transactions.swap(100, 101);
+    other.outcomes = Serial::new().execute_all(&other.transactions);
+    other.trade_and_die();
+    (0..2).for_each(|_| _ = venue.trade_and_die());
+    for disk in LEDGERS.map(|name| format!("data/{name}/disk")) {
+        fs::remove_dir_all(venue.path(&disk)).unwrap();
+        fs::rename(other.path(&disk), venue.path(&disk)).unwrap();
+    }
+    assert!(venue.recovery_fails().contains("on the base ledger is not the one that survives here"));
+}
+
+#[test]
+fn it_refuses_to_end_before_the_rows_that_the_store_shows_or_what_a_log_has_committed() {
+    let (venue, saved) = (Venue::new(), TempDir::new().unwrap());
+    drop(venue.start());
+    copy(&venue.path("data"), &saved.path().join("empty"));
+    venue.trade_and_die();
+    // With no header on the ledger, only the tables and a pruned log remember that there was more.
+    fs::rename(venue.path("data"), saved.path().join("full")).unwrap();
+    fs::rename(saved.path().join("empty"), venue.path("data")).unwrap();
+    venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    fs::remove_dir_all(venue.path("store/backup")).unwrap();
+    fs::remove_file(contents(&venue.path("store/transactions")).into_keys().next().unwrap()).unwrap();
+    assert!(venue.recovery_fails().contains("in the tables, but only those up to 0"));
+
+    fs::remove_dir_all(venue.path("store/transactions")).unwrap();
+    fs::rename(saved.path().join("full/sequencer-0"), venue.path("data/sequencer-0")).unwrap();
+    assert!(venue.recovery_fails().contains("data/sequencer-0 shows that the log was committed"));
+}

@@ -1,0 +1,71 @@
+//! What only a recovery does to a registry: follow a log that has gaps, and begin another log.
+
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{
+    Hash, Timestamp,
+    archive::Position,
+    keys::KeyGrant,
+    log::{Command, Reference, Request},
+};
+
+use crate::{Registry, StreamKey};
+
+impl Registry {
+    /// Takes in an entry that follows a gap, on the word of whoever executed it. `sequenced` says for each request
+    /// whether it got sequence numbers, and `first` is the first of those.
+    pub fn assume(&mut self, time: Timestamp, command: &Command, sequenced: &[bool], mut first: Seq) {
+        self.time = self.time.max(time);
+        self.ids.forget_old(self.time);
+        if let Command::Halt(batch) = *command {
+            self.halted.get_or_insert(batch);
+        }
+        let Command::Bundle(bundle) = command else { return };
+        for pair in bundle.requests.iter().zip(sequenced) {
+            match pair {
+                (Request::SetKey(change), _) => _ = self.set_key(change),
+                (Request::Submit { reference, transactions }, true) => {
+                    let count = transactions.len() as u32;
+                    reference.iter().for_each(|reference| self.assume_used(reference, first, count));
+                    first.0 += u64::from(count);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// There was room for it when it was sequenced, and this registry knows no more than that one did.
+    fn assume_used(&mut self, reference: &Reference, first: Seq, count: u32) {
+        match *reference {
+            Reference::Stream(ref stream, number) => {
+                let key = StreamKey::of(stream);
+                let next = self.streams.next(key);
+                let skipped = number.saturating_sub(next);
+                _ = self.streams.advance(stream.broker, key, next, skipped + u64::from(count));
+            }
+            // The tables have a row for each of a request's transactions.
+            Reference::Id(broker, id) if self.ids.precedent(broker, id, self.time).is_some() => {}
+            Reference::Id(broker, id) => _ = self.ids.take(broker, id, first, self.time),
+        }
+    }
+
+    /// Adds the keys that it does not know, and revokes those that have no grant.
+    pub fn merge_keys(&mut self, changes: Vec<(Hash, Option<KeyGrant>)>) {
+        for (id, grant) in changes {
+            if self.keys.get(&id).is_none_or(|known| known.is_some() && grant.is_none()) {
+                self.keys.insert(id, grant);
+                self.keys_version += 1;
+            }
+        }
+    }
+
+    /// Notes that the requests which were sequenced between two times were recovered without their ids. An id that could
+    /// have been among them is never again taken for new, nor said to have expired.
+    pub fn lose_ids(&mut self, from: Timestamp, until: Timestamp) {
+        self.ids.lost.push((from, until));
+    }
+
+    /// Makes it the registry at the start of a new log, just after a seal.
+    pub fn restart_at(&mut self, position: Position) {
+        (self.position, self.sealed, self.channels) = (position, position.seq, Default::default());
+    }
+}

@@ -1,0 +1,112 @@
+//! The table of transactions as a source for a recovery.
+
+use std::io;
+
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::history::ExecutedBundle;
+use keelhaul_store::{Object, Store, VenueStore};
+
+use crate::{
+    index::{FOLDER, MANIFESTS, Span},
+    parquet_file::{Files, is_damage},
+    tables::{first_of, transactions},
+};
+
+/// The files of `transactions/`, as they were when they were listed.
+pub struct Tables {
+    files: Files,
+    /// The first transaction of each.
+    firsts: Vec<Seq>,
+    /// The last transaction in any file that can be opened.
+    last: Seq,
+    /// The last in any file that is intact.
+    last_intact: Seq,
+    /// The first transaction of each stretch that is missing or damaged.
+    holes: Vec<Seq>,
+}
+
+fn if_intact<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    read.map(Some).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
+}
+
+impl Tables {
+    /// Lists the files, and finds where they end.
+    pub fn open(store: &VenueStore) -> io::Result<Self> {
+        let objects = store.list("transactions")?;
+        let firsts =
+            objects.iter().filter_map(|object| first_of(&object.key)).filter(|first| first.0 > 0).collect();
+        let (last, last_intact, holes) = Default::default();
+        let mut tables = Self { files: Files::new(store.clone()), firsts, last, last_intact, holes };
+        for &first in tables.firsts.iter().rev() {
+            let Some(file) = if_intact(transactions::open(&tables.files, first))? else { continue };
+            let last = Seq(first.0 + file.row_count() - 1);
+            tables.last = tables.last.max(last);
+            if if_intact(tables.files.check(file.key()))?.is_some() {
+                tables.last_intact = last;
+                break;
+            }
+        }
+        Ok(tables)
+    }
+
+    /// The last transaction that an SQL engine would find, in a file that proves to be the venue's.
+    pub fn last(&self) -> Seq {
+        self.last
+    }
+
+    /// Reads every file that holds a transaction after this one, and returns the first of each stretch that is lost.
+    pub fn check(&mut self, after: Seq) -> io::Result<&[Seq]> {
+        let skipped = self.firsts.partition_point(|first| first.0 <= after.0 + 1).saturating_sub(1);
+        let mut next = if skipped == 0 { Some(Seq(1)) } else { None };
+        for &first in &self.firsts[skipped..] {
+            self.holes.extend(next.filter(|&next| next < first));
+            let file = if_intact(
+                self.files
+                    .check(&transactions::key(first))
+                    .and_then(|_| transactions::open(&self.files, first)),
+            )?;
+            next = file.map(|file| Seq(first.0 + file.row_count()));
+            self.holes.extend(next.is_none().then_some(first));
+        }
+        Ok(&self.holes)
+    }
+
+    /// The transaction up to which no hole was found after `after`.
+    pub fn whole_through(&self, after: Seq) -> Seq {
+        self.holes
+            .iter()
+            .filter(|&&hole| hole > after)
+            .map(|hole| Seq(hole.0 - 1))
+            .fold(self.last_intact, Seq::min)
+    }
+
+    /// Deletes all that was made from transactions after the last intact file, so that the archives store those again.
+    /// A recovery may give them other times, and end their files elsewhere.
+    pub fn trim(&self, store: &VenueStore) -> io::Result<()> {
+        for folder in [MANIFESTS, FOLDER, "legs", "transactions"] {
+            for Object { key, .. } in store.list(folder)? {
+                let reach = Span::of_key(&key).map(|span| span.last).or(first_of(&key));
+                if reach > Some(self.last_intact) {
+                    store.delete(&key)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The first transaction of the first file that begins after this one.
+    pub fn next_file_after(&self, seq: Seq) -> Option<Seq> {
+        self.firsts.iter().copied().find(|&first| first > seq)
+    }
+
+    /// Some transactions from `first` to `last`. There are none if `first` is missing or damaged.
+    pub fn read(&self, first: Seq, last: Seq) -> io::Result<Vec<ExecutedBundle>> {
+        let Some(&start) = self.firsts[..self.firsts.partition_point(|&start| start <= first)].last() else {
+            return Ok(Vec::new());
+        };
+        let limit = (last.0 + 1).saturating_sub(first.0) as usize;
+        let read =
+            transactions::open(&self.files, start).and_then(|file| transactions::read(&file, first, limit));
+        Ok(if_intact(read)?.unwrap_or_default())
+    }
+}

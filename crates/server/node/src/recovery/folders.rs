@@ -1,0 +1,105 @@
+//! Finding the data folders that survive, wherever under the venue's folder the operator has put them.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use keelhaul_disk::FileDisk;
+use keelhaul_protocol::{NodeId, Role};
+use keelhaul_recovery::{Condition, Folder, Report};
+
+use crate::{Config, Plan, process::data_dir};
+
+/// Deep enough for a copy of a whole machine, as in `saved/HOST/var/lib/keelhaul/NAME`.
+const DEPTH_MAX: usize = 8;
+/// The roles whose folders a recovery reads.
+const ROLES: [Role; 3] = [Role::Archive, Role::Sequencer, Role::Ledger];
+
+#[derive(Default)]
+pub struct Survivors {
+    /// The folders that can be read, each named by its path within the venue's folder.
+    pub folders: Vec<Folder>,
+    /// What is to be said of every other folder, and of the archives and sequencers that have none.
+    pub others: Report,
+    /// The nodes that are running on their folders.
+    pub running: Vec<NodeId>,
+}
+
+impl Survivors {
+    pub fn find(dir: &Path, plan: &Plan) -> io::Result<Self> {
+        let mut survivors = Self::default();
+        survivors.search(dir, Path::new(""), plan)?;
+        for id in [Role::Archive, Role::Sequencer].into_iter().flat_map(|role| plan.nodes(role)) {
+            if !survivors.running.contains(&id) && survivors.folders.iter().all(|folder| folder.node != id) {
+                survivors.others.note(id, Condition::Missing, "");
+            }
+        }
+        Ok(survivors)
+    }
+
+    fn search(&mut self, dir: &Path, inside: &Path, plan: &Plan) -> io::Result<()> {
+        let mut names: Vec<_> =
+            fs::read_dir(dir.join(inside))?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
+        names.sort();
+        for name in names.iter().map(|name| name.to_string_lossy()) {
+            let relative = inside.join(&*name);
+            let (path, shown) = (dir.join(&relative), relative.to_string_lossy());
+            let is_records =
+                shown.strip_prefix(super::RECORDS_PREFIX).is_some_and(|number| number.parse::<u32>().is_ok());
+            if !path.is_dir() || is_records || name == "disk" || path.join("leases").is_dir() {
+                continue;
+            }
+            if let Err(error) = fs::read_dir(&path) {
+                self.leave_out(&shown, &format!("it cannot be read: {error}"));
+                continue;
+            }
+            self.consider(&path, &shown, name.trim_end_matches(".data").parse().ok(), plan)?;
+            if relative.components().count() < DEPTH_MAX {
+                self.search(dir, &relative, plan)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A folder's stamp says whose it is, or else its name does.
+    fn consider(&mut self, path: &Path, name: &str, named: Option<NodeId>, plan: &Plan) -> io::Result<()> {
+        let (stamp, has_disk) = (data_dir::read_stamp(path)?, path.join("disk").is_dir());
+        let owner = match &stamp {
+            Some(stamp) => {
+                data_dir::parse_stamp(stamp, plan.venue()).map(|(node, generation)| (node, Some(generation)))
+            }
+            None => named.filter(|_| has_disk).map(|node| (node, None)),
+        };
+        match owner {
+            None if stamp.is_some() => {
+                self.leave_out(name, "it is of another venue, or of another version of Keelhaul")
+            }
+            None if has_disk => self.leave_out(name, "neither a stamp nor its name says whose it is"),
+            None if named.is_some() => self.leave_out(name, "it holds no stamp and no folder `disk`"),
+            Some((node, _)) if ROLES.contains(&node.role) && File::open(path)?.try_lock_shared().is_err() => {
+                self.running.push(node);
+                if node.role != Role::Ledger {
+                    self.leave_out(name, "its node is running");
+                }
+            }
+            Some((node, generation)) if ROLES.contains(&node.role) && has_disk => {
+                let disk = Box::new(FileDisk::inspect(&path.join("disk"))?);
+                self.folders.push(Folder { name: name.to_owned(), node, generation, disk });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn leave_out(&mut self, name: &str, reason: &str) {
+        self.others.note(name, Condition::Unused, reason);
+    }
+}
+
+/// Where a node looks for its files: where `up` and the guide put them, and beside its configuration by default.
+pub fn homes(dir: &Path, plan: &Plan, id: NodeId) -> Vec<PathBuf> {
+    let beside = (!plan.is_local()).then(|| Config::default_data_dir(&plan.config_path(id)));
+    [dir.join(format!("data/{id}"))].into_iter().chain(beside).collect()
+}

@@ -1,0 +1,72 @@
+//! Which generation is the last that counts, and where each earlier one was cut off.
+//!
+//! A recovery takes the store for a new generation first, and stores that generation's lineage last. So one that was
+//! interrupted leaves a generation without a lineage, which never ran and is passed over.
+
+use std::{collections::BTreeMap, io};
+
+use anyhow::{Context, bail};
+use keelhaul_clearing::Seq;
+use keelhaul_history::Tables;
+use keelhaul_protocol::archive::Position;
+use keelhaul_store::{Standing, VenueStore};
+
+use crate::{Leases, Sources};
+
+const FOLDER: &str = "generations";
+
+pub(crate) struct Lineage {
+    /// The generation that a recovery goes on from.
+    pub generation: u32,
+    /// For each earlier one, the last entry of its log that was kept.
+    pub cuts: BTreeMap<u32, Position>,
+}
+
+/// The newest generation that the operator's own files show.
+fn newest_known(sources: &Sources) -> u32 {
+    sources.folders.iter().filter_map(|folder| folder.generation).fold(sources.store.generation(), u32::max)
+}
+
+/// A number that no recovery has used, finished or not.
+pub(crate) fn unused_generation(sources: &Sources) -> anyhow::Result<u32> {
+    let marked = marked_generation(&sources.store)?.unwrap_or(0);
+    Ok(Lineage::read(sources)?.generation.max(marked) + 1)
+}
+
+/// The generation that the store is marked for. It has none if the marks are lost, but its tables prove whose it is.
+pub(crate) fn marked_generation(store: &VenueStore) -> anyhow::Result<Option<u32>> {
+    // A view remembers the first successor that it met, and there may be a later one by now.
+    let store = store.of_generation(store.generation());
+    Ok(match store.standing().context("cannot read the store")? {
+        Standing::Ours => Some(store.generation()),
+        Standing::Outdated(generation) | Standing::Superseded(generation) => Some(generation),
+        Standing::Empty if Tables::open(&store.for_reading(0))?.last() > Seq(0) => None,
+        other => bail!("{other}"),
+    })
+}
+
+impl Lineage {
+    pub fn read(sources: &Sources) -> anyhow::Result<Self> {
+        let store = sources.store.for_reading(0);
+        let objects = store.private();
+        let finished =
+            objects.list(FOLDER)?.into_iter().filter_map(|it| it.key.rsplit('/').next()?.parse().ok());
+        // A generation that has run counts even if its lineage is lost.
+        let generation =
+            finished.chain(Leases::read(&store)?.generations()).fold(newest_known(sources), u32::max);
+        let cuts = match objects.get(&format!("{FOLDER}/{generation}")) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
+                BTreeMap::new()
+            }
+            json => serde_json::from_slice(&json?)?,
+        };
+        Ok(Self { generation, cuts })
+    }
+
+    /// Makes the generation of `store` count, as the one that goes on from `cut` in this one's log.
+    pub fn succeed(mut self, cut: Position, store: &VenueStore) -> anyhow::Result<()> {
+        self.cuts.insert(self.generation, cut);
+        let key = format!("{FOLDER}/{}", store.generation());
+        store.private().put(&key, serde_json::to_vec(&self.cuts)?.into()).context("cannot write to the store")
+    }
+}

@@ -1,0 +1,183 @@
+//! The sequencers' logs, which alone may hold the last entries, and alone may hold entries that were never committed.
+//!
+//! They are read along the history that is being kept. A log that leaves it is dropped there, since Raft has overruled
+//! the rest. Beyond what the archives executed, the history follows the most up-to-date log that is left. Its last
+//! entries may not have been committed, but they may have been acknowledged, so they are kept.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+};
+
+use anyhow::ensure;
+use bytes::Bytes;
+use keelhaul_disk::{Disk, OverlayDisk};
+use keelhaul_protocol::{
+    NodeId,
+    archive::Position,
+    chain::Link,
+    log::{Command, LogEntry, LogIndex},
+};
+use keelhaul_replicated_log::StoppedLog;
+use keelhaul_sequencer::payload;
+
+use crate::Folder;
+
+/// Begins the log of a recovered venue on an empty disk. Every sequencer must be given the same.
+pub fn write_log(disk: Box<dyn Disk>, start: Position) -> io::Result<()> {
+    let mut log = StoppedLog::create(disk, LogIndex(start.index.0.saturating_sub(1)))?;
+    // A leader goes on from the last link in its log, so the snapshot's own entry is there for its hash.
+    let first =
+        (start.index > LogIndex(0)).then(|| payload::encode(Link::unchanged(start.hash), &Command::Seal));
+    log.append(first.into_iter().collect())
+}
+
+pub(crate) struct Log {
+    pub name: String,
+    node: NodeId,
+    pub stopped: StoppedLog,
+    /// The entries from an index on, which were read together.
+    buffered: (LogIndex, VecDeque<Bytes>),
+    /// The last entry before it left the history that is kept.
+    left_after: Option<LogIndex>,
+}
+
+impl Log {
+    pub fn open(folder: &Folder) -> io::Result<Self> {
+        Ok(Self {
+            name: folder.name.clone(),
+            node: folder.node,
+            stopped: StoppedLog::open(Box::new(OverlayDisk::new(folder.disk.share())))?,
+            buffered: Default::default(),
+            left_after: None,
+        })
+    }
+
+    /// An entry, unless it is pruned, damaged or beyond the end.
+    fn entry(&mut self, index: LogIndex) -> io::Result<Option<LogEntry>> {
+        let (first, payloads) = &mut self.buffered;
+        if !(first.0..first.0 + payloads.len() as u64).contains(&index.0) {
+            (*first, *payloads) = (index, self.stopped.read(index)?.into());
+        }
+        payloads.get((index.0 - first.0) as usize).map(|bytes| payload::decode(bytes)).transpose()
+    }
+
+    /// Whether it shows that anything was committed after an entry, beyond seals and reads.
+    pub fn has_committed_requests_after(&mut self, index: LogIndex) -> io::Result<bool> {
+        for later in (index.0 + 1..=self.stopped.committed().0).map(LogIndex) {
+            match self.entry(later)?.map(|entry| entry.command) {
+                Some(Command::Seal | Command::Nothing) => {}
+                Some(Command::Bundle(bundle)) if bundle.requests.is_empty() => {}
+                _ => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether it has committed another entry than the one that leads to a position.
+    pub fn contradicts(&mut self, position: Position) -> io::Result<bool> {
+        let link = self.entry(position.index)?.and_then(|entry| entry.link);
+        Ok(position.index <= self.stopped.committed() && link.is_some_and(|link| link.hash != position.hash))
+    }
+
+    fn leave(&mut self, last_shared: LogIndex) -> anyhow::Result<()> {
+        ensure!(
+            self.stopped.committed() <= last_shared,
+            "{} has committed another history, at or before entry {}; take away whichever sources are not the venue's true ones",
+            self.name,
+            last_shared.0 + 1
+        );
+        self.left_after = Some(last_shared);
+        Ok(())
+    }
+}
+
+pub(crate) struct Logs {
+    /// The most up-to-date first.
+    logs: Vec<Log>,
+    majority: usize,
+}
+
+impl Logs {
+    pub fn new(mut logs: Vec<Log>, sequencer_count: usize) -> Self {
+        logs.sort_by_key(|log| std::cmp::Reverse(log.stopped.last()));
+        Self { logs, majority: sequencer_count / 2 + 1 }
+    }
+
+    /// Forgets which of them have left the history, so that they can be read along it again.
+    pub fn rewind(&mut self) {
+        self.logs.iter_mut().for_each(|log| log.left_after = None);
+    }
+
+    fn following(&mut self) -> impl Iterator<Item = &mut Log> {
+        self.logs.iter_mut().filter(|log| log.left_after.is_none())
+    }
+
+    /// Drops the logs that have anything else than the entry at `index`, which has this link.
+    pub fn follow(&mut self, index: LogIndex, link: Link) -> anyhow::Result<()> {
+        for log in self.following() {
+            if log.entry(index)?.is_some_and(|own| own.link.unwrap_or(Link::unchanged(link.previous)) != link)
+            {
+                log.leave(LogIndex(index.0 - 1))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The entry that continues the history from a position, if any log has one.
+    pub fn entry_after(&mut self, position: Position) -> anyhow::Result<Option<(Link, Command)>> {
+        let (index, mut term) = (position.index.next(), None);
+        for log in self.following() {
+            let Some(own_term) = log.stopped.term_of(index) else { continue };
+            // Another log may stand in for a damaged entry only with the very same entry.
+            if term.is_some_and(|term| term != own_term) {
+                continue;
+            }
+            match log.entry(index)? {
+                None => term = Some(own_term),
+                Some(LogEntry { link: Some(link), .. }) if link.previous != position.hash => {
+                    log.leave(position.index)?
+                }
+                Some(LogEntry { link, command }) => {
+                    return Ok(Some((link.unwrap_or(Link::unchanged(position.hash)), command)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the history's entry at an index is known to have been committed.
+    ///
+    /// A log's own record of that lags by a round trip. But an entry is committed too if a majority holds it, or a later
+    /// one, from the leader of the last term that each of them has seen.
+    pub fn is_committed(&mut self, index: LogIndex) -> bool {
+        let mut holders = BTreeMap::<u64, Vec<NodeId>>::new();
+        let majority = self.majority;
+        self.following().any(|log| {
+            let (term, last) = log.stopped.last();
+            let nodes = holders.entry(term).or_default();
+            if last >= index
+                && term == log.stopped.term()
+                && log.stopped.is_whole()
+                && !nodes.contains(&log.node)
+            {
+                nodes.push(log.node);
+            }
+            index <= log.stopped.committed() || nodes.len() >= majority
+        })
+    }
+
+    /// Fails if any log shows that a request was committed after the last entry that is kept.
+    pub fn ensure_none_committed_after(&mut self, last: LogIndex) -> anyhow::Result<()> {
+        for log in &mut self.logs {
+            ensure!(
+                !log.has_committed_requests_after(last)?,
+                "{} shows that the log was committed up to entry {}, but it can be followed only up to entry {}",
+                log.name,
+                log.stopped.committed().0,
+                last.0
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,342 @@
+//! The one pass over the history.
+//!
+//! Up to a checkpoint, only the transactions that posters or the tables still need are gathered, and the headers vouch
+//! for them. From there on the log is followed by its hash chain, and executed. Where no source has the next entry, the
+//! gap is *bridged* with bare transactions: from the Parquet tables if they have them, and else from the base ledger.
+//! After that the registry is only a good guess, so a sequencer's raw entries cannot be interpreted, until a later
+//! checkpoint makes it exact again.
+
+use anyhow::{Context, bail, ensure};
+use keelhaul_archive::{Batch, HistoryRecord, NewBackup};
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::{
+    Timestamp, archive::Position, chain::Link, log::Command, results::Disposition, settlement::BatchNumber,
+};
+use keelhaul_sequencing::{Admitted, Registry, Submitter};
+use keelhaul_state::Serial;
+use keelhaul_store::VenueStore;
+
+use crate::{Bridged, Kept, batches::Batches, ledger::Bodies, survey::Survey};
+
+/// The history that was kept.
+pub(crate) struct Rebuilt {
+    pub kept: Kept,
+    pub headers: Vec<Batch>,
+    /// The last entry of the old log that is part of it, with the last transaction.
+    pub cut: Position,
+    /// Where the new log starts, if a backup was written.
+    pub start: Position,
+}
+
+/// Starts from the newest checkpoint that serves. With a `store`, it writes that generation's backup.
+pub(crate) fn run(survey: &mut Survey, store: Option<&VenueStore>) -> anyhow::Result<Rebuilt> {
+    let mut latest = Seq(u64::MAX);
+    for (position, source) in survey.checkpoints() {
+        if position.seq <= latest
+            && let Some((serial, registry)) = survey.load(position, source)?
+        {
+            let mut replay = Replay::new(survey, store, serial, registry)?;
+            if replay.gather()? {
+                return replay.execute();
+            }
+            // Only execution can give the results of the next transaction.
+            latest = replay.batches.last_seq;
+        }
+    }
+    Replay::new(survey, store, Serial::new(), Registry::default())?.execute()
+}
+
+struct Replay<'a, 'b> {
+    survey: &'a mut Survey<'b>,
+    output: Option<NewBackup>,
+    batches: Batches,
+    /// The state at the checkpoint, and later after the last transaction that was kept.
+    serial: Serial,
+    registry: Registry,
+    /// Whether the registry has taken in every entry since a checkpoint.
+    is_exact: bool,
+    /// The last entry of the old log that was reached.
+    reached: Position,
+    bodies: Bodies,
+    /// Since when the times and ids of transactions have been unknown, and each earlier stretch of which that was so.
+    unknown_since: Option<Timestamp>,
+    unknown: Vec<(Timestamp, Timestamp)>,
+    kept: Kept,
+}
+
+impl<'a, 'b> Replay<'a, 'b> {
+    fn new(
+        survey: &'a mut Survey<'b>,
+        store: Option<&VenueStore>,
+        serial: Serial,
+        registry: Registry,
+    ) -> anyhow::Result<Self> {
+        survey.archives.iter_mut().for_each(|(_, remains)| remains.rewind());
+        survey.logs.rewind();
+        let (reached, needed_after) = (registry.position(), survey.needed_after());
+        // A backup holds at least the batch that its snapshot follows.
+        let earlier = survey.batches.range(..reached.batch).map(|(_, batch)| *batch);
+        let batches = Batches::after(earlier.take_while(|batch| batch.header.last <= needed_after).collect());
+        let output = store.map(|store| NewBackup::begin(store, &batches.sealed)).transpose()?;
+        let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
+        let (bodies, unknown_since, unknown) = Default::default();
+        Ok(Self {
+            survey,
+            output,
+            batches,
+            serial,
+            registry,
+            is_exact: true,
+            reached,
+            bodies,
+            unknown_since,
+            unknown,
+            kept,
+        })
+    }
+
+    /// Gathers the transactions before the checkpoint, with their results. False if some are in no archive or table.
+    fn gather(&mut self) -> anyhow::Result<bool> {
+        while self.batches.last_seq < self.reached.seq {
+            let (seq, header) =
+                (self.batches.last_seq, self.survey.batches[&self.batches.open_number()].header);
+            let records = match self.survey.first_record(|end| end.seq > seq)? {
+                Some(record) if record.first().0 == seq.0 + 1 => vec![record],
+                later => {
+                    self.read_tables(later.map_or(header.last, |it| header.last.min(Seq(it.first().0 - 1))))?
+                }
+            };
+            if records.is_empty() {
+                return Ok(false);
+            }
+            records.into_iter().try_for_each(|record| self.keep(record))?;
+            if self.batches.last_seq >= header.last {
+                ensure!(
+                    self.batches.last_seq == header.last,
+                    "an entry spans the end of batch {}",
+                    header.number.0
+                );
+                self.seal(header.root)?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn execute(mut self) -> anyhow::Result<Rebuilt> {
+        loop {
+            let next = self.reached.index.next();
+            match self.survey.first_record(|end| end.index >= next)? {
+                Some(record) if record.end.index == next => {
+                    self.survey.ensure_all_follow(self.reached, record.link())?;
+                    self.take_record(record)?;
+                }
+                later => {
+                    // An entry that may have been overruled must give way to whatever is known to be committed.
+                    let is_last = later.is_none() && self.survey.last_shown().1 <= self.batches.last_seq;
+                    let may_follow = self.is_exact && (is_last || self.survey.logs.is_committed(next));
+                    let entry = if may_follow { self.survey.logs.entry_after(self.reached)? } else { None };
+                    if let Some((link, command)) = entry {
+                        self.take_entry(link, command)?;
+                    } else if !self.bridge(later)? {
+                        return self.finish();
+                    }
+                }
+            }
+        }
+    }
+
+    /// Takes an entry that a resolver has executed, and so was committed.
+    fn take_record(&mut self, mut record: HistoryRecord) -> anyhow::Result<()> {
+        if self.is_exact {
+            self.survey.logs.follow(record.end.index, record.link())?;
+            let sequenced = self.admit(record.link(), &record.command)?;
+            ensure!(
+                sequenced == record.sequenced,
+                "entry {} is not what the log makes of it",
+                record.end.index.0
+            );
+        } else {
+            self.registry.assume(record.time, &record.command, &record.sequenced, record.first());
+        }
+        self.reached = record.end;
+        self.check_results(&mut record)?;
+        self.take(record)?;
+        self.kept.certain_through = self.batches.last_seq.0;
+        Ok(())
+    }
+
+    /// Takes an entry that only the sequencers have, as a resolver would.
+    fn take_entry(&mut self, link: Link, mut command: Command) -> anyhow::Result<()> {
+        if let Command::Bundle(bundle) = &mut command {
+            let submitters: Vec<_> = bundle.requests.iter().map(Submitter::of).collect();
+            self.survey.authorizer.authorize(bundle, &submitters, &self.registry);
+        }
+        let sequenced = self.admit(link, &command)?;
+        self.reached = self.registry.position();
+        self.survey.logs.follow(self.reached.index, link)?;
+        let (end, time, (outcomes, particulars)) = (self.reached, self.registry.time(), Default::default());
+        let mut record =
+            HistoryRecord { end, previous: link.previous, time, command, sequenced, outcomes, particulars };
+        record.execute(&mut self.serial)?;
+        self.take(record)?;
+        if self.survey.logs.is_committed(end.index) {
+            self.kept.certain_through = self.batches.last_seq.0;
+        }
+        Ok(())
+    }
+
+    /// Says for each of an entry's requests whether it got sequence numbers.
+    fn admit(&mut self, link: Link, command: &Command) -> anyhow::Result<Vec<bool>> {
+        let Admitted::Bundle(dispositions) = self.registry.admit(self.reached.index.next(), link, command)?
+        else {
+            return Ok(Vec::new());
+        };
+        Ok(dispositions.iter().map(|it| matches!(it, Disposition::Sequenced { .. })).collect())
+    }
+
+    fn check_results(&mut self, record: &mut HistoryRecord) -> anyhow::Result<()> {
+        let (first, recorded) = (Seq(self.batches.last_seq.0 + 1), record.outcomes.clone());
+        ensure!(record.first() == first, "transaction {} comes where {first} should", record.first());
+        record.execute(&mut self.serial)?;
+        ensure!(
+            record.outcomes == recorded,
+            "the transactions from {first} on have other results when executed again"
+        );
+        Ok(())
+    }
+
+    fn take(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
+        if record.command == Command::Seal { self.seal_executed() } else { self.keep(record) }
+    }
+
+    /// Goes some way towards the next entry that any source has, and says whether there was any way to go.
+    fn bridge(&mut self, later: Option<HistoryRecord>) -> anyhow::Result<bool> {
+        let seq = self.batches.last_seq;
+        let goal = later.as_ref().map_or(self.survey.last_shown().1, |record| Seq(record.first().0 - 1));
+        if later.is_none() && goal <= seq {
+            return Ok(false);
+        }
+        self.is_exact = false;
+        let batch_end = self.survey.batch_end_from(Seq(seq.0 + u64::from(self.batches.is_open_empty())));
+        if batch_end == Some(seq) {
+            self.seal_executed()?;
+            return self.adopt_registry().map(|()| true);
+        }
+        if let Some(record) = later.filter(|_| goal <= seq) {
+            return self.take_record(record).map(|()| true);
+        }
+        let last = batch_end.map_or(goal, |end| end.min(goal));
+        let mut records = self.read_tables(last)?;
+        records.iter_mut().try_for_each(|record| {
+            self.check_results(record)?;
+            self.take_bare(record.clone())
+        })?;
+        if records.is_empty() {
+            self.bridge_from_ledger(last)?;
+        }
+        self.kept.certain_through = self.batches.last_seq.0;
+        Ok(true)
+    }
+
+    fn read_tables(&mut self, last: Seq) -> anyhow::Result<Vec<HistoryRecord>> {
+        let first = Seq(self.batches.last_seq.0 + 1);
+        let bundles = self.survey.tables.read(first, last).context("cannot read the store")?;
+        bundles.last().into_iter().for_each(|bundle| self.note_bridged(bundle.last(), false));
+        Ok(bundles.iter().map(HistoryRecord::of_bundle).collect())
+    }
+
+    fn bridge_from_ledger(&mut self, last: Seq) -> anyhow::Result<()> {
+        let (seq, sealed) = (self.batches.last_seq, BatchNumber(self.batches.open_number().0 - 1));
+        let last =
+            self.survey.tables.next_file_after(Seq(seq.0 + 1)).map_or(last, |next| last.min(Seq(next.0 - 1)));
+        let transactions =
+            self.bodies.read(self.survey.ledger, sealed, seq, last).context("cannot read the base ledger")?;
+        if transactions.is_empty() {
+            let (name, shown) = self.survey.last_shown();
+            bail!(
+                "there are transactions up to {shown} in {name}, but only those up to {seq} can be had without a gap"
+            );
+        }
+        self.note_bridged(Seq(seq.0 + transactions.len() as u64), true);
+        let since = self.unknown_since.take().unwrap_or(self.registry.time());
+        let mut record = HistoryRecord::of_transactions(seq, since, transactions);
+        record.execute(&mut self.serial)?;
+        self.take_bare(record)?;
+        self.unknown_since = Some(since);
+        Ok(())
+    }
+
+    fn take_bare(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
+        self.registry.assume(record.time, &record.command, &record.sequenced, record.first());
+        self.keep(record)
+    }
+
+    fn note_bridged(&mut self, Seq(last): Seq, from_ledger: bool) {
+        let (bridged, first) = (&mut self.kept.bridged, self.batches.last_seq.0 + 1);
+        let before = bridged.pop_if(|it| it.last + 1 == first && it.from_ledger == from_ledger);
+        bridged.push(Bridged { first: before.map_or(first, |it| it.first), last, from_ledger });
+    }
+
+    /// A checkpoint here knows all that the gap did to streams, ids and keys.
+    fn adopt_registry(&mut self) -> anyhow::Result<()> {
+        for (position, source) in self.survey.checkpoints() {
+            if position.seq == self.batches.last_seq
+                && position.index > self.reached.index
+                && let Some((_, registry)) = self.survey.load(position, source)?
+            {
+                (self.registry, self.reached, self.is_exact) = (registry, position, true);
+            }
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
+        if record.outcomes.is_empty() {
+            return Ok(());
+        }
+        self.unknown.extend(self.unknown_since.take().map(|since| (since, record.time)));
+        self.batches.add(&record);
+        if let Some(output) = &mut self.output {
+            output.push(record);
+        }
+        Ok(())
+    }
+
+    fn seal_executed(&mut self) -> anyhow::Result<()> {
+        if self.batches.is_open_empty() {
+            return Ok(());
+        }
+        let root = self.serial.root();
+        self.seal(root)
+    }
+
+    fn seal(&mut self, root: keelhaul_protocol::Hash) -> anyhow::Result<()> {
+        let batch = self.batches.seal(root);
+        self.survey.ensure_agrees(&batch.header)?;
+        self.output.as_mut().map_or(Ok(()), |output| output.seal(batch)).context("cannot write to the store")
+    }
+
+    fn finish(mut self) -> anyhow::Result<Rebuilt> {
+        self.survey.logs.ensure_none_committed_after(self.reached.index)?;
+        self.seal_executed()?;
+        let last = self.batches.last_seq;
+        assert!(last >= self.survey.last_shown().1, "the pass ends only when no source shows more");
+
+        let Self { survey, mut registry, mut serial, batches, mut unknown, .. } = self;
+        registry.merge_keys(keelhaul_archive::stored_keys(&survey.store).context("cannot read the store")?);
+        ensure!(
+            last > Seq(0) || registry.keys().is_empty(),
+            "the venue has changed its keys but has no transaction, so make a new one"
+        );
+        unknown.extend(self.unknown_since.map(|since| (since, survey.stopped_by.max(since))));
+        unknown.into_iter().for_each(|(from, until)| registry.lose_ids(from, until));
+        let start = match self.output {
+            Some(output) => output.finish(serial.state(), registry).context("cannot write to the store")?,
+            None => Position::default(),
+        };
+        let anchored_through = survey.anchors.last().0;
+        let kept =
+            Kept { kept_through: last.0, anchored_through, root: hex::encode(serial.root()), ..self.kept };
+        Ok(Rebuilt { kept, headers: batches.sealed, cut: Position { seq: last, ..self.reached }, start })
+    }
+}

@@ -1,0 +1,141 @@
+//! What a recovery tells the operator, in words and as JSON.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// What was found, and what would be kept or why nothing can be.
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    /// Absent if the venue cannot be recovered.
+    #[serde(flatten)]
+    pub kept: Option<Kept>,
+    /// Why it cannot.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<String>,
+    /// Every source.
+    pub sources: Vec<Source>,
+}
+
+/// The history that a recovery keeps.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Kept {
+    /// The last transaction.
+    pub kept_through: u64,
+    /// The last that is known to have been committed. Those after it come from the end of a sequencer's log.
+    pub certain_through: u64,
+    /// The last whose header is on the base ledger.
+    pub anchored_through: u64,
+    /// The checkpoint that it started from, after which it executed every transaction.
+    pub executed_after: u64,
+    /// The state root after the last, in hexadecimal.
+    pub root: String,
+    /// The stretches that neither the backup nor any disk had.
+    pub bridged: Vec<Bridged>,
+}
+
+/// Transactions that came from a source which holds less than the log.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Bridged {
+    /// The first.
+    pub first: u64,
+    /// The last.
+    pub last: u64,
+    /// Whether they came from the base ledger, and not from the Parquet tables.
+    pub from_ledger: bool,
+}
+
+/// One place that may hold some of the history.
+#[derive(Clone, Debug, Serialize)]
+pub struct Source {
+    /// A part of the store, the base ledger, or a folder.
+    pub name: String,
+    /// How it was found.
+    pub condition: Condition,
+    /// What it holds, or what is wrong with it.
+    pub detail: String,
+}
+
+/// How a source was found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// Nothing is wrong with it.
+    Whole,
+    /// Some of it is lost, and the rest is used.
+    Damaged,
+    /// There is none.
+    Missing,
+    /// It is a folder that cannot serve, such as another venue's or a running node's.
+    Unused,
+}
+
+impl Report {
+    /// Lists a source.
+    pub fn note(&mut self, name: impl ToString, condition: Condition, detail: impl ToString) {
+        self.sources.push(Source { name: name.to_string(), condition, detail: detail.to_string() });
+    }
+
+    /// Lists a source that holds something unless `holds` is `None`, and that has these flaws.
+    pub(crate) fn note_flaws(&mut self, name: &str, holds: Option<String>, flaws: &[String]) {
+        match (holds, flaws) {
+            (None, _) => self.note(name, Condition::Missing, ""),
+            (Some(holds), []) => self.note(name, Condition::Whole, holds),
+            (_, [only]) => self.note(name, Condition::Damaged, only),
+            (_, [first, more @ ..]) => {
+                self.note(name, Condition::Damaged, format!("{first}, and {} more", more.len()))
+            }
+        }
+    }
+
+    pub(crate) fn conclude(self, outcome: anyhow::Result<Kept>) -> Self {
+        match outcome {
+            Ok(kept) => Self { kept: Some(kept), ..self },
+            Err(error) => Self { refusal: Some(format!("{error:#}")), ..self },
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let width = self.sources.iter().map(|source| source.name.len()).max().unwrap_or(0);
+        for Source { name, condition, detail } in &self.sources {
+            let line = format!("{name:width$}  {:7}  {detail}", format!("{condition:?}").to_lowercase());
+            writeln!(formatter, "{}", line.trim_end())?;
+        }
+        self.kept.as_ref().map_or(Ok(()), |kept| write!(formatter, "\n{kept}"))
+    }
+}
+
+impl fmt::Display for Kept {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let &Self { kept_through, certain_through, anchored_through, executed_after, .. } = self;
+        writeln!(
+            formatter,
+            "The history is whole up to transaction {kept_through}, with the state root {}.",
+            self.root
+        )?;
+        writeln!(
+            formatter,
+            "It was executed again after transaction {executed_after}, and agrees with the base ledger, whose headers \
+             reach {anchored_through}."
+        )?;
+        if certain_through < kept_through {
+            writeln!(
+                formatter,
+                "Only those up to {certain_through} are known to have been committed. A broker may have been told of \
+                 other transactions under the later numbers."
+            )?;
+        }
+        for Bridged { first, last, from_ledger } in &self.bridged {
+            let source = match from_ledger {
+                false => "the Parquet tables",
+                true => {
+                    "the base ledger, which has no times, ids or streams. A stream that was last used there may expect too low a number"
+                }
+            };
+            writeln!(formatter, "Transactions {first} to {last} came from {source}.")?;
+        }
+        Ok(())
+    }
+}

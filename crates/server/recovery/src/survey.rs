@@ -1,0 +1,304 @@
+//! What each source holds, and what is wrong with it.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, ensure};
+use keelhaul_archive::{Batch, HistoryRecord, Remains};
+use keelhaul_audit::LedgerSource;
+use keelhaul_clearing::Seq;
+use keelhaul_history::Tables;
+use keelhaul_protocol::{
+    Role, Timestamp,
+    archive::Position,
+    chain::Link,
+    settlement::{BatchNumber, Header},
+};
+use keelhaul_sequencing::{Authorizer, Registry};
+use keelhaul_state::Serial;
+use keelhaul_store::VenueStore;
+
+use crate::{
+    Condition, Folder, Report, Sources,
+    ledger::Anchors,
+    lineage::{self, Lineage},
+    logs::{Log, Logs},
+};
+
+const WAY_OUT: &str = "take that source away only if you accept the loss";
+
+/// The sources of one generation, opened.
+pub(crate) struct Survey<'a> {
+    pub lineage: Lineage,
+    pub store: VenueStore,
+    pub ledger: &'a mut dyn LedgerSource,
+    pub anchors: Anchors,
+    pub tables: Tables,
+    /// The backup, and then each archive's folder, with their names.
+    pub archives: Vec<(String, Remains)>,
+    pub logs: Logs,
+    /// Every header that any of them has. All are of one chain, which may have gaps beyond the ledger's end.
+    pub batches: BTreeMap<BatchNumber, Batch>,
+    batch_ends: Vec<Seq>,
+    pub authorizer: Authorizer,
+    pub stopped_by: Timestamp,
+}
+
+impl<'a> Survey<'a> {
+    /// Lists every source in the report, even if one of them makes it fail.
+    ///
+    /// The backup is read after all that is made from it, so that beside a live venue it is ahead of those too.
+    pub fn take(sources: &'a mut Sources, report: &mut Report) -> anyhow::Result<Self> {
+        let anchors = Anchors::read(sources.ledger);
+        match &anchors {
+            Ok(anchors) => report.note(
+                "ledger",
+                Condition::Whole,
+                format!("headers up to transaction {}", anchors.last()),
+            ),
+            Err(error) => report.note("ledger", Condition::Missing, error),
+        }
+        match lineage::marked_generation(&sources.store) {
+            Ok(Some(_)) => {}
+            Ok(None) => report.note("store", Condition::Damaged, "the marks of its owner are gone"),
+            Err(error) => {
+                report.note("store", Condition::Missing, format!("{error:#}"));
+                return Err(error);
+            }
+        }
+        let lineage = Lineage::read(sources).context("cannot read the store")?;
+        let store = sources.store.for_reading(lineage.generation);
+        let shown = anchors.as_ref().map_or(Seq(0), Anchors::last);
+        let (tables, backup) = survey_store(&store, shown, report).context("cannot read the store")?;
+
+        let (mut archives, mut logs, mut objection) =
+            (vec![("the backup".to_owned(), backup)], Vec::new(), Ok(()));
+        for folder in &sources.folders {
+            let unreadable = || format!("cannot read {}", folder.name);
+            match (folder.generation.filter(|&it| it < lineage.generation), folder.node.role) {
+                (Some(generation), _) => {
+                    report.note(
+                        &folder.name,
+                        Condition::Unused,
+                        format!("it is of generation {generation}, from before a recovery"),
+                    );
+                    objection = objection.and(ensure_was_kept(folder, lineage.cuts.get(&generation)));
+                }
+                (None, Role::Archive) => {
+                    let remains = Remains::of_folder(folder.disk.share()).with_context(unreadable)?;
+                    report.note_flaws(&folder.name, remains.describe(), &remains.flaws);
+                    archives.push((folder.name.clone(), remains));
+                }
+                (None, _) => {
+                    let mut log = Log::open(folder).with_context(unreadable)?;
+                    let flaws = log.stopped.find_damage(&*folder.disk).with_context(unreadable)?;
+                    let (last, committed) = (log.stopped.last().1.0, log.stopped.committed().0);
+                    let holds =
+                        format!("the log up to entry {last}, known to be committed up to {committed}");
+                    report.note_flaws(&folder.name, (last > 0 || !flaws.is_empty()).then_some(holds), &flaws);
+                    logs.push(log);
+                }
+            }
+        }
+        objection?;
+        let anchors = anchors.context("cannot read the base ledger")?;
+        let batches = join_headers(&archives, &anchors, sources.ledger)?;
+        Ok(Self {
+            lineage,
+            store,
+            ledger: &mut *sources.ledger,
+            anchors,
+            tables,
+            archives,
+            logs: Logs::new(logs, sources.sequencer_count),
+            batch_ends: batches.values().map(|batch| batch.header.last).collect(),
+            batches,
+            authorizer: Authorizer::new(sources.initial_keys.clone()),
+            stopped_by: sources.stopped_by,
+        })
+    }
+
+    /// The checkpoints before which no header is missing, the newest first, each with the archive that has it.
+    pub fn checkpoints(&self) -> Vec<(Position, usize)> {
+        let chained = self.batches.keys().zip(1..).take_while(|(batch, number)| batch.0 == *number).count();
+        let all = self
+            .archives
+            .iter()
+            .zip(0..)
+            .flat_map(|((_, remains), place)| remains.checkpoints().iter().map(move |&it| (it, place)));
+        let mut usable: Vec<_> =
+            all.filter(|(position, _)| (1..=chained as u64).contains(&position.batch.0)).collect();
+        usable.sort_by_key(|&(position, place)| (std::cmp::Reverse(position.index), place));
+        usable
+    }
+
+    /// A checkpoint's state and registry, unless it is damaged. Only its root can show that a state is the true one.
+    pub fn load(&mut self, position: Position, source: usize) -> anyhow::Result<Option<(Serial, Registry)>> {
+        let (header, (name, remains)) = (self.batches[&position.batch].header, &mut self.archives[source]);
+        let loaded = remains.load(position).with_context(|| format!("cannot read {name}"))?;
+        Ok(loaded.and_then(|(state, registry)| {
+            let mut serial = Serial::resume(state);
+            (header.last == position.seq && serial.root() == header.root).then_some((serial, registry))
+        }))
+    }
+
+    /// The transaction after which the new archives need the history: to post it, to store it, or to mend the tables.
+    pub fn needed_after(&self) -> Seq {
+        let held_after =
+            self.archives.iter().filter_map(|(_, remains)| remains.start).min().unwrap_or(Seq(u64::MAX));
+        self.anchors.needed_after.min(self.tables.whole_through(held_after))
+    }
+
+    /// The earliest record in any archive whose end `is_wanted`. Each archive forgets those before.
+    pub fn first_record(
+        &mut self,
+        is_wanted: impl Fn(Position) -> bool,
+    ) -> anyhow::Result<Option<HistoryRecord>> {
+        let mut records = Vec::new();
+        for (name, remains) in &mut self.archives {
+            records.extend(remains.next_record(&is_wanted).with_context(|| format!("cannot read {name}"))?);
+        }
+        Ok(records.into_iter().min_by_key(|record| record.end.index).cloned())
+    }
+
+    /// Fails unless every archive that has the entry after a position has it with this link, which continues the chain.
+    pub fn ensure_all_follow(&mut self, position: Position, link: Link) -> anyhow::Result<()> {
+        let (index, expected) = (position.index.next(), Link { previous: position.hash, ..link });
+        for (name, remains) in &mut self.archives {
+            let own =
+                remains.next_record(|end| end.index >= index)?.filter(|record| record.end.index == index);
+            ensure!(
+                own.is_none_or(|record| record.link() == expected),
+                "{name} is of another history than the other sources, at or before entry {}",
+                index.0
+            );
+        }
+        Ok(())
+    }
+
+    /// The end of the batch that holds a transaction, or of a later one if that header is lost.
+    pub fn batch_end_from(&self, seq: Seq) -> Option<Seq> {
+        self.batch_ends.get(self.batch_ends.partition_point(|&end| end < seq)).copied()
+    }
+
+    /// Fails if a header that was made anew contradicts the one that is known.
+    ///
+    /// One that never reached the ledger may be cut differently, if the seal before it was lost.
+    pub fn ensure_agrees(&self, header: &Header) -> anyhow::Result<()> {
+        let Some(Batch { header: known, .. }) = self.batches.get(&header.number) else { return Ok(()) };
+        let is_anchored = known.last <= self.anchors.last();
+        ensure!(
+            known == header || !is_anchored && (known.parent, known.last) != (header.parent, header.last),
+            "batch {} {} is not the one that survives here",
+            header.number.0,
+            if is_anchored { "on the base ledger" } else { "in the archives' headers" }
+        );
+        Ok(())
+    }
+
+    /// The last transaction that any source but a sequencer's log shows to have been committed, and that source.
+    pub fn last_shown(&self) -> (&str, Seq) {
+        let archives = self.archives.iter().map(|(name, remains)| (name.as_str(), remains.last_shown()));
+        let all =
+            archives.chain([("the tables", self.tables.last()), ("the base ledger", self.anchors.last())]);
+        all.max_by_key(|&(_, shown)| shown).expect("there are some")
+    }
+}
+
+/// Nothing is shown to the world before it is in the backup. So a backup that ends before that has lost its last pieces.
+fn survey_store(store: &VenueStore, anchored: Seq, report: &mut Report) -> anyhow::Result<(Tables, Remains)> {
+    let mut tables = Tables::open(store)?;
+    let mut backup = Remains::of_backup(store)?;
+    let shown = anchored.max(tables.last()).max(backup.last_shown());
+    if backup.end.seq < shown {
+        backup.flaws.push(format!("it ends at transaction {}, but once reached {shown}", backup.end.seq));
+    }
+    let if_young = |is_young: bool| is_young.then(|| "nothing yet".to_owned());
+    report.note_flaws("backup", backup.describe().or(if_young(shown == Seq(0))), &backup.flaws);
+
+    // Older files cannot be mended any more, and to read them all would take as long as the venue is old.
+    let checked_after = backup.start.unwrap_or_default();
+    let flaws = keelhaul_archive::check_snapshots(store)?;
+    let newest = backup.checkpoints().iter().map(|snapshot| snapshot.seq).max();
+    let holds = newest.map(|seq| format!("the state after transaction {seq}")).or(flaws.first().cloned());
+    report.note_flaws(
+        "snapshots",
+        holds.or(if_young(
+            checked_after == Seq(0) && store.generation() == 0 && (backup.start.is_some() || shown == Seq(0)),
+        )),
+        &flaws,
+    );
+
+    let holes = tables.check(checked_after)?.iter();
+    let flaws: Vec<_> =
+        holes.map(|first| format!("the file from transaction {first} on is missing or damaged")).collect();
+    let holds =
+        (tables.last() > Seq(0) || !flaws.is_empty()).then(|| format!("transactions 1 to {}", tables.last()));
+    report.note_flaws("tables", holds.or(if_young(anchored == Seq(0))), &flaws);
+    Ok((tables, backup))
+}
+
+/// A generation may go on acknowledging after a recovery, if it cannot reach the store to learn of it.
+fn ensure_was_kept(folder: &Folder, cut: Option<&Position>) -> anyhow::Result<()> {
+    let cut = *cut
+        .with_context(|| format!("the store does not say how much of {} was kept; {WAY_OUT}", folder.name))?;
+    let has_more = if folder.node.role == Role::Archive {
+        let mut remains = Remains::of_folder(folder.disk.share())?;
+        let at_cut = remains.next_record(|end| end.index >= cut.index)?.map(|record| record.end);
+        at_cut.is_some_and(|end| end.index == cut.index && end.hash != cut.hash)
+            || remains.last_shown() > cut.seq
+    } else {
+        let mut log = Log::open(folder)?;
+        log.contradicts(cut)? || log.has_committed_requests_after(cut.index)?
+    };
+    ensure!(
+        !has_more,
+        "{} holds committed requests that an earlier recovery did not keep, as the old venue lived on or this folder was \
+         left out. That recovery kept transactions up to {}; {WAY_OUT}",
+        folder.name,
+        cut.seq
+    );
+    Ok(())
+}
+
+/// Each header names the one before, so the ledger is asked only for its newest, and for those that nobody else has.
+fn join_headers(
+    archives: &[(String, Remains)],
+    anchors: &Anchors,
+    ledger: &mut dyn LedgerSource,
+) -> anyhow::Result<BTreeMap<BatchNumber, Batch>> {
+    let mut batches = BTreeMap::<BatchNumber, Batch>::new();
+    for (name, remains) in archives {
+        for batch in remains.batches.values() {
+            ensure!(
+                insert(&mut batches, *batch),
+                "{name} is of another history than the other sources, from batch {} on",
+                batch.header.number.0
+            );
+        }
+    }
+    let first_missing =
+        (1..).map(BatchNumber).find(|number| !batches.contains_key(number)).expect("one is free");
+    for header in anchors.headers_from(first_missing, ledger).context("cannot read the base ledger")? {
+        // Only the estimate of the backlog depends on a batch's size.
+        let total_bytes =
+            batches.range(..header.number).next_back().map_or(0, |(_, before)| before.total_bytes);
+        ensure!(
+            insert(&mut batches, Batch { header, total_bytes }),
+            "batch {} on the base ledger is not the one that survives here",
+            header.number.0
+        );
+    }
+    Ok(batches)
+}
+
+/// False if it does not fit those that are there.
+fn insert(batches: &mut BTreeMap<BatchNumber, Batch>, batch: Batch) -> bool {
+    let Header { number, parent, .. } = batch.header;
+    if let Some(known) = batches.get(&number) {
+        return known.header == batch.header;
+    }
+    batches.insert(number, batch);
+    let neighbour = |number: u64| batches.get(&BatchNumber(number)).map(|batch| batch.header);
+    neighbour(number.0.wrapping_sub(1)).is_none_or(|before| before.hash() == parent)
+        && neighbour(number.0.wrapping_add(1)).is_none_or(|after| after.parent == batch.header.hash())
+}

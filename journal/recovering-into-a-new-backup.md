@@ -1,0 +1,56 @@
+# Recovering into a new backup
+
+## The problem
+
+In 0.2, `recover` downloaded the backup, copied intact records from every source into one archive's folder, wrote the rest as a log for the resolvers to execute, and copied both folders to every replica.
+Trials on real processes found five ways in which that lost or falsified history:
+
+- One deleted piece ended the history there. It kept 683 of 8,043 transactions, though the tables and the base ledger had them all.
+- It was its own rehearsal. Run on spare machines, it took the live store, and it fenced the old venue only after it had read the backup. A second run then discarded 488,601 acknowledged transactions.
+- Folders under their default name were ignored without a word, and 14,600 transactions were dropped.
+- It reported an uncommitted tail as kept.
+- A registry that was added to a snapshot gave it a new venue key.
+
+## What a hole does to the design
+
+The tables and the ledger hold transactions, not entries of the log. So a bridged stretch has other indexes and hashes, and the entries after it, which were admitted by a registry that had seen the lost ones,
+no longer mean the same: their channels and streams have gaps. There were three ways to go on.
+
+| design | what it needs |
+|---|---|
+| **Splice.** Pad the hole to its old length, and give its last entry the old hash. | Commands that make the running registry accept gaps in channels and streams, and that carry keys and lost ids. Every resolver would obey them for ever. |
+| **Complete the store, and write a new log** from the last snapshot before the hole. | The same commands. The venue executes everything since that snapshot again before it serves, and until it has, three sequencers' disks are the only copy of the tail. |
+| **Execute to the end, and write a new backup** that ends in a snapshot. | Nothing in the running venue. |
+
+We chose the third, and did not build the others. A checkpoint's registry is simply loaded, and history before a checkpoint is never folded again, so everything irregular happens once, inside `recover`.
+The checks need the execution anyway. It let us delete `Command::Recovered`, by which a log could hold bundles without proofs of their keys, the copying of folders, and the file that recorded a half-made recovery.
+A new sequencer's folder holds one entry, and a new archive's nothing, so the recovered venue starts the way that every simulated loss of all archives does.
+
+The price is that the unpublished backlog is written to the store again, and that the sources are read twice with `--confirm`: once to check, and once after the fence.
+
+## Generations
+
+We first meant to fence by a check before each write. That cannot work: a node may pause between the check and the write. Two things make late writes harmless in its place.
+
+- A write counts only if the store was still the writer's *after* it. `recover` marks the store before it reads, so it sees everything that the old venue believes to be backed up. And nothing becomes public,
+  as a header, a row or a snapshot, before it is believed to be backed up. So whatever the old venue publishes late is of a history that the new one shares.
+- All that names an index or a hash lies in the generation's own folder, so a late piece lands where nobody reads.
+
+The marks are empty objects whose names carry the proof. There is no bit in them to flip, and the newest generation is a maximum, which no late write can lower.
+
+The lease is therefore only a guard against an operator's mistake. It holds a random number and no time, because a clock that is wrong is one of the mishaps to be survived. `recover` reads it twice, ten seconds apart.
+We did not make the venue stop when it cannot renew the lease. That would close the last gap, in which an old venue without its store goes on trading, but it would turn every outage of the store into one of the venue.
+A later `recover` that is shown such a venue's disks refuses, and says why.
+
+## What is certain
+
+A log records how much was committed when each entry was written, which lags by a round trip. With only that, the last acknowledged request was uncertain even when all three disks survived.
+So an entry also counts as committed if a majority holds it from the leader of the last term that each has seen.
+
+We had kept 0.2's rule that the most up-to-date log gives the tail, until the tables became a source. A deposed leader's overruled entries could then stand in for a stretch that the tables hold truly.
+An entry that is not known to be committed is now taken only when no other source shows anything later.
+
+## Keys
+
+No table has changes to keys, and a revoked key that works again is worse than a lost payment. A later snapshot knows them, but the hole that matters most is after the last one. Refusing to bridge there would
+have made the tables useless when they are needed. So an archive stores each change as a small object of its own too. A revocation is for ever, so they can be merged in any order.
