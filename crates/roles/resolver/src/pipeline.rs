@@ -48,7 +48,7 @@ pub(crate) struct Pipeline {
     discarded: Vec<Arc<Block>>,
     /// The business date before the front entry.
     date: Date,
-    recent_requests: RecentRequests,
+    pub recent_requests: RecentRequests,
 }
 
 impl Pipeline {

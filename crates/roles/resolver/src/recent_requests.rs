@@ -14,9 +14,6 @@ use keelhaul_protocol::{
     results::{Disposition, Original, Precedent},
 };
 
-/// About six seconds of the close. The oldest quarter is dropped at a time, since that takes a pass over the streams.
-const BYTES_MAX: usize = 32 << 20;
-
 /// The requests of one entry that were sequenced.
 struct Kept {
     first: Seq,
@@ -55,15 +52,14 @@ impl RecentRequests {
             });
         // Two copies of a request may be in one bundle.
         self.keep(submissions.clone(), outcomes);
-        let originals = submissions.filter_map(|submission| match submission {
-            (Some(reference), transactions, Disposition::Repeat(precedent)) => {
-                Some(self.compare(reference, precedent, transactions).unwrap_or(Original::NotKept))
-            }
-            _ => None,
-        });
-        let originals = originals.collect();
-        self.trim();
-        originals
+        submissions
+            .filter_map(|submission| match submission {
+                (Some(reference), transactions, Disposition::Repeat(precedent)) => {
+                    Some(self.compare(reference, precedent, transactions).unwrap_or(Original::NotKept))
+                }
+                _ => None,
+            })
+            .collect()
     }
 
     fn keep<'a>(
@@ -140,11 +136,12 @@ impl RecentRequests {
         is_whole.then_some(Original::Different)
     }
 
-    fn trim(&mut self) {
-        if self.size_bytes <= BYTES_MAX {
+    /// Drops the oldest quarter if it holds too much. That is not done often, since it takes a pass over the streams.
+    pub fn trim(&mut self, bytes_max: usize) {
+        if self.size_bytes <= bytes_max {
             return;
         }
-        while self.size_bytes > BYTES_MAX / 4 * 3 {
+        while self.size_bytes > bytes_max / 4 * 3 {
             self.size_bytes -= self.entries.pop_front().expect("the size is that of the entries").size_bytes;
         }
         let oldest = self.entries.front().map_or(Seq(u64::MAX), |entry| entry.first);
@@ -205,10 +202,11 @@ mod tests {
         }
         let (large, results) =
             (request(&Reference::Id(BrokerId(2), RequestId::new(0, 0)), &[1; 8_000]), outcomes(&[1; 8_000]));
-        for first in (5..).step_by(8_000).take(200) {
+        for first in (5..).step_by(8_000).take(10) {
             recent.finish(std::slice::from_ref(&large), &[sequenced(first, 8_000)], &results);
         }
-        assert!(recent.size_bytes <= BYTES_MAX && recent.streams.is_empty());
+        recent.trim(1 << 20);
+        assert!(recent.size_bytes <= 1 << 20 && recent.streams.is_empty());
         for (request, disposition, _) in repeats {
             assert_eq!(recent.finish(&[request], &[disposition], &outcomes(&[])), [Original::NotKept]);
         }

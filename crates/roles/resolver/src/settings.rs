@@ -49,7 +49,8 @@ pub struct Settings {
     pub reads: Reads,
     /// What is done about conflicts.
     pub reruns: Reruns,
-    /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind.
+    /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind. As much again
+    /// holds the latest results, for repeats: the default is about five seconds of the close.
     pub block_buffer_bytes: usize,
 }
 

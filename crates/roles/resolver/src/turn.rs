@@ -138,6 +138,7 @@ impl Resolver {
             self.settings.block_buffer_bytes,
         );
         self.pipeline.discard(trimmed, &self.validator.engine);
+        self.pipeline.recent_requests.trim(self.settings.block_buffer_bytes);
         self.review_readiness(now);
         for other in self.topology.of(Role::Resolver).filter(|&other| other != self.id) {
             let heartbeat = Heartbeat {

@@ -11,6 +11,7 @@ use keelhaul_clearing::{AccountId, Seq};
 use keelhaul_client::{Client, OnRefusal, Options};
 use keelhaul_history_checker::Record;
 use keelhaul_manifest::Manifest;
+use keelhaul_protocol::Timestamp;
 use tokio::runtime::Runtime;
 
 use crate::{
@@ -46,6 +47,7 @@ impl Load {
     /// The record's times count from `start`.
     pub fn start(&self, trial: &Trial, manifest: &Manifest, start: Instant) -> anyhow::Result<()> {
         let _inside = self.runtime.enter();
+        self.recorder().epoch = Timestamp(Timestamp::now().0 - start.elapsed().as_millis() as u64);
         let name = format!("chaos-{}", self.before);
         tokio::spawn(Sender::new(trial, manifest, name, self.notebook.clone(), start)?.run());
         Ok(())

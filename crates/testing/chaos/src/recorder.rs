@@ -8,7 +8,7 @@ use std::{
 use keelhaul_clearing::{Outcome, Seq};
 use keelhaul_client::rpc::StatusReply;
 use keelhaul_history_checker::{Exchange, Observation, Question, Record, Submit};
-use keelhaul_protocol::{NodeId, Time, log::Reference};
+use keelhaul_protocol::{NodeId, Time, Timestamp, log::Reference};
 
 /// An outage of some seconds reaches this, and further reads are left out.
 const READS_IN_FLIGHT_MAX: usize = 2_000;
@@ -30,6 +30,8 @@ pub(crate) struct Recorder {
     pub is_closed: bool,
     /// The latest, and when it was asked for.
     pub status: Option<(Time, StatusReply)>,
+    /// The time of day at the record's time 0.
+    pub epoch: Timestamp,
     last_submit_id: u64,
     submits: Vec<(SubmitId, Attempt)>,
     submits_in_flight: BTreeSet<SubmitId>,
@@ -118,13 +120,7 @@ impl Recorder {
         }
         let (gateways, reads) = self.reads.drain(..).unzip();
         (
-            Record {
-                submits,
-                reads,
-                incidents: Vec::new(),
-                results_kept: RESULTS_KEPT,
-                epoch: Default::default(),
-            },
+            Record { submits, reads, incidents: Vec::new(), results_kept: RESULTS_KEPT, epoch: self.epoch },
             gateways,
         )
     }

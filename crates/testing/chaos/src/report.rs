@@ -59,7 +59,7 @@ impl Report {
     /// All but the verdict.
     pub(crate) fn new(trial: &Trial, started_at: SystemTime, record: &Record, rounds: &[Round]) -> Self {
         let mut answers = BTreeMap::new();
-        for submit in &record.submits {
+        for submit in stalls::honest_submits(record) {
             let name = match submit.answer {
                 Ok(_) => "acknowledged",
                 Err(Failed::Error(code, _)) => code.name(),

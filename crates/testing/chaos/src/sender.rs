@@ -1,8 +1,10 @@
 //! What the clients send.
 //!
 //! Transactions go through the public client, which resends across gateways by itself, so a submit in the
-//! record is what a broker's program saw. A few requests are *echoes*: each has a stream to itself, and is
-//! sent again long afterwards, as by a broker that crashed. Each read goes to one gateway, once, and the
+//! record is what a broker's program saw. Half of the requests have ids, and half are on streams. A few are
+//! *echoes*: each has an id or a stream to itself, and is sent again long afterwards, as by a broker that crashed. An
+//! echo with an id first goes through two gateways at once, and its id is also tried with other transactions.
+//! Each read goes to one gateway, once, and the
 //! gateways take turns. The load is open loop, and a submit counts as sent when it was due.
 
 use std::{
@@ -12,7 +14,7 @@ use std::{
 
 use keelhaul_bench::Source;
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq, Transaction};
-use keelhaul_client::{Client, Failure, Options, Stream};
+use keelhaul_client::{Client, Failure, Options, RequestId, Results, Stream, new_id};
 use keelhaul_history_checker::{Due, Exchange, Question, Submit};
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::log::{Reference, StreamId};
@@ -24,12 +26,15 @@ use crate::{RECOVERY_TIMEOUT, Trial, reads::ask, recorder::SharedRecorder};
 
 /// How often all that has come due is sent.
 const TICK: Duration = Duration::from_millis(10);
+/// Each tick has a request on each stream, and as many with ids.
 const STREAMS: usize = 8;
 /// How often come an echo, and the reads other than of balances.
 const RARE_TICKS: u32 = 10;
 const ECHO_TRANSACTIONS: usize = 3;
 /// Five minutes' worth, which is well within the time that results are kept.
 const ECHOES_MAX: usize = 3_000;
+/// An id of this age has expired.
+const STALE_MS: u64 = 600_000;
 const DEALERS_PER_READ: usize = 2;
 const CASH: AssetId = AssetId(1);
 
@@ -44,6 +49,7 @@ pub(crate) struct Sender {
     writer: Client,
     streams: Vec<(StreamId, Stream)>,
     echoes: Vec<Submit>,
+    id_echoes: Vec<Submit>,
     /// One for each gateway.
     readers: Vec<Client>,
 }
@@ -72,6 +78,7 @@ impl Sender {
             rate: trial.rate,
             read_rate: trial.read_rate,
             echoes: Vec::new(),
+            id_echoes: Vec::new(),
             notebook,
             start,
             name,
@@ -87,17 +94,18 @@ impl Sender {
                 return;
             }
             let transactions: Vec<_> = self.traffic.by_ref().take(turns(self.rate, tick).len()).collect();
-            let requests = transactions.chunks(transactions.len().div_ceil(STREAMS).max(1));
-            for ((id, stream), request) in self.streams.iter().zip(requests) {
-                let request = Submit {
-                    reference: Some(Reference::Stream(id.clone(), 0)),
-                    transactions: request.iter().collect(),
-                };
-                self.submit(stream, request, tick);
+            let mut requests = transactions.chunks(transactions.len().div_ceil(2 * STREAMS).max(1));
+            for ((id, stream), request) in self.streams.iter().zip(requests.by_ref()) {
+                let reference = Some(Reference::Stream(id.clone(), 0));
+                self.submit(stream, Submit { reference, transactions: request.iter().collect() }, tick);
+            }
+            for request in requests {
+                self.submit_with_id(&self.writer, with_id(new_id(), request), tick);
             }
             self.read_balances(&transactions, tick);
             if tick.is_multiple_of(RARE_TICKS) {
                 self.echo(tick);
+                self.echo_with_id(tick);
                 self.read_the_rest((tick / RARE_TICKS) as usize);
             }
         }
@@ -116,6 +124,30 @@ impl Sender {
         }
         self.echoes.push(new);
         self.echoes.drain(..self.echoes.len().saturating_sub(ECHOES_MAX));
+    }
+
+    /// The same with ids. Now and then it also misuses an earlier one, and sends one that is too old.
+    fn echo_with_id(&mut self, tick: u32) {
+        let transactions: Vec<_> = self.traffic.by_ref().take(ECHO_TRANSACTIONS).collect();
+        let new = with_id(new_id(), &transactions);
+        for gateway in self.readers.choose_multiple(&mut self.rng, 2) {
+            self.submit_with_id(gateway, new.clone(), tick);
+        }
+        if let Some(earlier) = self.id_echoes.choose(&mut self.rng).cloned() {
+            if self.rng.random_ratio(1, 8) {
+                let other: Vec<_> = self.traffic.by_ref().take(1).collect();
+                let stale = RequestId::new(new_id().made_at_ms() - STALE_MS, self.rng.random());
+                self.submit_with_id(&self.writer, with_id(stale, &other), tick);
+                self.submit_with_id(
+                    &self.writer,
+                    Submit { transactions: other.iter().collect(), ..earlier.clone() },
+                    tick,
+                );
+            }
+            self.submit_with_id(&self.writer, earlier, tick);
+        }
+        self.id_echoes.push(new);
+        self.id_echoes.drain(..self.id_echoes.len().saturating_sub(ECHOES_MAX));
     }
 
     /// Of accounts that were just traded in, and of the fee account, which tells any two prefixes apart.
@@ -139,14 +171,29 @@ impl Sender {
     }
 
     fn submit(&self, stream: &Stream, request: Submit, tick: u32) {
+        if let Some(done) = self.note(request.clone(), tick) {
+            stream.submit_then(request.transactions, done);
+        }
+    }
+
+    fn submit_with_id(&self, client: &Client, request: Submit, tick: u32) {
+        let id = request.reference.as_ref().and_then(Reference::id).expect("it has an id");
+        if let Some(done) = self.note(request.clone(), tick) {
+            let answer = client.submit_with_id(id, request.transactions);
+            tokio::spawn(async { done(answer.await) });
+        }
+    }
+
+    /// Notes that a request is sent, unless no more may be, and gives what notes its answer.
+    fn note(&self, request: Submit, tick: u32) -> Option<impl FnOnce(Result<Results, Failure>) + use<>> {
         let (notebook, start, sent) = (self.notebook.clone(), self.start, TICK * tick);
-        let Some(submit_id) = notebook.open().begin_submit(sent) else { return };
-        stream.submit_then(request.transactions.clone(), move |answer| {
+        let submit_id = notebook.open().begin_submit(sent)?;
+        Some(move |answer: Result<Results, Failure>| {
             let (returned, answer) = (start.elapsed(), answer.map(|it| it.outcomes).map_err(Into::into));
             notebook
                 .open()
                 .end_submit(submit_id, Exchange { request, sent, returned, due: Due::Nothing, answer });
-        });
+        })
     }
 
     fn read(&self, turn: usize, request: Question) {
@@ -174,4 +221,11 @@ fn turns(rate: u32, tick: u32) -> Range<usize> {
 
 fn stream_id(name: String) -> StreamId {
     StreamId { broker: BrokerId::VENUE, name }
+}
+
+fn with_id(id: RequestId, transactions: &[Transaction]) -> Submit {
+    Submit {
+        reference: Some(Reference::Id(BrokerId::VENUE, id)),
+        transactions: transactions.iter().collect(),
+    }
 }

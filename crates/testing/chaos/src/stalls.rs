@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
-use keelhaul_history_checker::Record;
-use keelhaul_protocol::Time;
+use keelhaul_history_checker::{Failed, Record};
+use keelhaul_protocol::{Time, api::Code};
+
+use crate::recorder::Attempt;
 
 /// A longer delay is a stall.
 pub(crate) const DELAY_MAX: Duration = Duration::from_millis(200);
@@ -24,9 +26,17 @@ pub(crate) struct Stall {
     pub missed: u64,
 }
 
+/// The submits, without those that misused an id on purpose.
+pub(crate) fn honest_submits(record: &Record) -> impl Iterator<Item = &Attempt> {
+    record
+        .submits
+        .iter()
+        .filter(|submit| !matches!(submit.answer, Err(Failed::Error(Code::IdConflict | Code::Expired, _))))
+}
+
 /// Every request, in the order that they were due, as a stall of its own.
 pub(crate) fn delays(record: &Record) -> Vec<Stall> {
-    let mut submits: Vec<_> = record.submits.iter().collect();
+    let mut submits: Vec<_> = honest_submits(record).collect();
     submits.sort_unstable_by_key(|submit| std::cmp::Reverse(submit.sent));
     let mut next_success = submits.iter().map(|submit| submit.returned).max().unwrap_or_default();
     let mut delays: Vec<_> = (submits.into_iter())

@@ -16,6 +16,8 @@ const DEADLINE: Duration = Duration::from_secs(5);
 /// An id is promised to be taken from this long before its time, until this long after.
 const ID_LEAD: Duration = Duration::from_secs(10);
 const ID_AGE: Duration = Duration::from_secs(60);
+/// How far the venue's clock may be from the record's.
+const CLOCK_ERROR: Duration = Duration::from_secs(2);
 
 pub(crate) fn check<'a>(
     record: &'a Record,
@@ -37,7 +39,7 @@ pub(crate) fn check<'a>(
         {
             require!(used.len() == transactions.len(), ExactlyOnce, "{reference:?} stands for two requests");
             require!(
-                made_at <= epoch + at + ID_LEAD,
+                made_at <= epoch + at + ID_LEAD + CLOCK_ERROR,
                 Refusal,
                 "{reference:?} was taken before its time, at {at:?}"
             );
@@ -55,8 +57,7 @@ pub(crate) fn check<'a>(
                 !used.is_empty() && (used.len() != transactions.len() || differs())
             }
             (Code::Expired, .., Some(made_at)) => used.is_empty() && made_at + ID_AGE < epoch + at,
-            // The venue's clock may be a little behind.
-            (Code::Malformed, .., Some(made_at)) => made_at > epoch + attempt.sent + ID_LEAD / 2,
+            (Code::Malformed, .., Some(made_at)) => made_at + CLOCK_ERROR > epoch + attempt.sent + ID_LEAD,
             // Whether it was too costly depends on the rules at that moment, but one transaction never is.
             (Code::TooLarge, ..) => transactions.len() > 1,
             _ => code.is_retryable(),

@@ -16,6 +16,7 @@ use crate::{
     SeededRng,
     cluster::Cluster,
     gateway_host::CallId,
+    ids::Ids,
     reading::{self, Next},
     scenario::{Traffic, pick},
     stream::Stream,
@@ -57,6 +58,7 @@ pub(crate) struct Clients {
     traffic: Traffic,
     /// The first is the venue's, and begins with the set-up.
     streams: Vec<Stream>,
+    ids: Ids,
     pending: BTreeMap<CallId, Pending>,
     last_call_id: CallId,
     /// Runs a nanosecond ahead at each use, so that events of one instant keep their order.
@@ -76,6 +78,7 @@ impl Clients {
             rng,
             traffic,
             streams,
+            ids: Ids::default(),
             pending: BTreeMap::new(),
             last_call_id: 0,
             clock: Time::ZERO,
@@ -103,12 +106,20 @@ impl Clients {
         let place = self.rng.random_range(0..self.streams.len());
         let count = pick(&mut self.rng, &[1, 1, 2, 3, 5, 8, 30]);
         let fresh = self.traffic.endless.by_ref().take(count);
-        let request = match self.rng.random_range(0..10) {
+        let request = match self.rng.random_range(0..14) {
             _ if !self.streams[0].has_begun() => return self.settle(cluster),
             0..5 if self.streams[place].in_flight < STREAM_IN_FLIGHT_MAX => {
                 Request::Submit(self.streams[place].draw(fresh.collect(), &mut self.rng), Some(place))
             }
             5..7 => Request::Submit(Submit { reference: None, transactions: fresh.collect() }, None),
+            10..14 => {
+                let request = self.ids.draw(fresh.collect(), cluster.world.wall_clock(), &mut self.rng);
+                // Two copies leave at once, and as a rule for two gateways.
+                if self.rng.random_ratio(1, 4) {
+                    self.send(Request::Submit(request.clone(), None), cluster);
+                }
+                Request::Submit(request, None)
+            }
             _ => Request::Read(self.question(), Vec::new()),
         };
         self.send(request, cluster);

@@ -17,6 +17,7 @@ mod faulty_disk;
 mod fork_detector;
 mod gateway_host;
 mod history;
+mod ids;
 mod nemesis;
 pub mod partial_failures;
 mod reading;

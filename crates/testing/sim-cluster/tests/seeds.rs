@@ -20,6 +20,9 @@ fn every_promise_holds_through_every_kind_of_fault() {
 
     // A run that never got so far would pass as well.
     let errors = ["already_applied", "out_of_order", "outcome_unknown", "overloaded"].into_iter().chain([
+        "expired",
+        "id_conflict",
+        "malformed",
         "settlement_backlog",
         "silence",
         "stream_conflict",

@@ -1,5 +1,6 @@
 //! Every check can fail, and passes the nearest honest run.
 
+mod ids;
 mod story;
 
 use std::time::Duration;

@@ -16,7 +16,7 @@ use keelhaul_gateway::{Call, Reply};
 use keelhaul_history_checker::{Check, Failed, FaultKind, Violation};
 use keelhaul_ledger_format::Notice;
 use keelhaul_protocol::{
-    Role,
+    Role, Timestamp,
     ledger::{Author, Request},
     settlement::BatchNumber,
 };
@@ -311,6 +311,8 @@ impl Run {
         let mut record = std::mem::take(&mut self.clients.record);
         (record.incidents, record.results_kept) =
             (self.nemesis.incidents.clone(), self.cluster.scenario.results_kept());
+        record.epoch =
+            Timestamp(self.cluster.world.wall_clock().0 - self.cluster.world.now().as_millis() as u64);
         let log = self.cluster.export(end)?;
         let summary = keelhaul_history_checker::check(&record, &log, &mut self.cluster)?;
         self.wait(|run| match run.cluster.call_and_wait(Call::Overview) {
