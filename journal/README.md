@@ -74,6 +74,7 @@ If you read only a few, read these, in this order:
 - [Checkpoints without the state](archive-checkpoints.md)
 - [Two workers for the archive](archive-workers.md)
 - [The store is the backup](the-store-is-the-backup.md)
+- [Recovering into a new backup](recovering-into-a-new-backup.md)
 - [An archive falls back when nobody can mend it](falling-back.md)
 - [A day's backlog](a-days-backlog.md)
 

@@ -1,5 +1,7 @@
 # The store is the backup
 
+Since 0.3 every venue has a store, and `recover` [works in another way](recovering-into-a-new-backup.md). What is copied, and why, still stands.
+
 **The problem.** Nothing survived the loss of all three archives once the log was pruned, or of a majority of the sequencers. The base ledger has
 every transaction, but hours late, and it knows nothing of streams or keys. Worse, headers go ahead of bodies, so a venue that lost its disks
 could be bound for ever to roots whose transactions nobody had.

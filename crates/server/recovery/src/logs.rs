@@ -66,9 +66,9 @@ impl Log {
     pub fn has_committed_requests_after(&mut self, index: LogIndex) -> io::Result<bool> {
         for later in (index.0 + 1..=self.stopped.committed().0).map(LogIndex) {
             match self.entry(later)?.map(|entry| entry.command) {
-                Some(Command::Seal | Command::Nothing) => {}
-                Some(Command::Bundle(bundle)) if bundle.requests.is_empty() => {}
-                _ => return Ok(true),
+                Some(Command::Bundle(bundle)) if !bundle.requests.is_empty() => return Ok(true),
+                None | Some(Command::Halt(_)) => return Ok(true),
+                Some(_) => {}
             }
         }
         Ok(false)

@@ -73,7 +73,14 @@ fn a_live_venue_is_not_disturbed_by_rehearsals_and_is_replaced_only_if_it_is_tak
 #[test]
 fn a_second_recovery_does_not_discard_what_a_venue_acknowledged_while_it_could_not_reach_its_store() {
     let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
-    let (cluster, store) = (venue.start(), elsewhere.path().join("store"));
+    let (mut cluster, store) = (venue.start(), elsewhere.path().join("store"));
+    // These sequencers never reach the store, so they can learn of the recovery only from the archives.
+    for name in SEQUENCERS {
+        let config = venue.path(&format!("config/{name}.toml"));
+        fs::write(&config, fs::read_to_string(&config).unwrap().replace("/store", "/nowhere")).unwrap();
+        cluster.restart(node(name)).unwrap();
+        cluster.wait_until_ready(&[node(name)]).unwrap();
+    }
     let connection = Connection::new(&cluster.manifest());
     await_settlement(&connection, venue.submit(&connection, 1_000));
     fs::rename(venue.path("store"), &store).unwrap();

@@ -99,6 +99,32 @@ fn an_id_is_replayed_from_the_tables_and_is_never_new_or_expired_if_only_the_led
 }
 
 #[test]
+fn a_store_that_has_lost_everything_is_made_again_from_the_ledger_and_the_archives_keys_and_streams_survive()
+{
+    let venue = Venue::new();
+    let settings = ["bytes", "ms", "batches"].map(|limit| format!("archive.history_{limit}=0")).to_vec();
+    let cluster = start(&venue.dir, Options { slot_ms: Some(SLOT_MS), settings, ..Options::default() });
+    let connection = Connection::new(&cluster.manifest());
+    let added = connection.threads.block_on(connection.client.add_key(BrokerId(7))).unwrap().key.unwrap();
+    let mut last = 0;
+    until("every archive has pruned", || {
+        last = venue.submit(&connection, REQUEST_SIZE);
+        ARCHIVES.into_iter().all(|name| connection.metric(name, "pruned_seq") > 0)
+    });
+    drop(cluster);
+    for folder in ["backup", "snapshots", "transactions", "legs", "index", "keys"] {
+        fs::remove_dir_all(venue.path("store").join(folder)).unwrap();
+    }
+    venue.destroy(&["archive-0", "archive-1"]);
+    // What is left of the log begins after a checkpoint, so it can be read only with that one's registry.
+    let report = venue.recover();
+    assert_eq!((kept(&report), &report["bridged"][0]["from_ledger"]), (last, &json!(true)));
+    venue.check(last);
+    let cluster = venue.start();
+    assert!(works(&Connection::new(&cluster.manifest()), &added));
+}
+
+#[test]
 fn a_key_cannot_be_planted_in_a_snapshots_registry() {
     let [venue, forger] = [(); 2].map(|()| Venue::new());
     let mut planted = String::new();
