@@ -55,7 +55,13 @@ func (o *operator) initialise(venue, machines string) (*run, error) {
 	list := filepath.Join(*folder, "machines.txt")
 	must(os.MkdirAll(*folder, 0o700))
 	must(os.WriteFile(list, []byte(machines), 0o600))
-	arguments := append([]string{"init", list, "--dir", filepath.Join(*folder, venue)}, o.flags...)
+	location := "file://" + filepath.Join(*folder, venue+"-store")
+	if venue == "venue" && *bucket != "" {
+		location = "s3://venue/?endpoint=http://" + *bucket + "&region=none"
+	} else if venue == "venue" && *store != "" {
+		location = "file://" + *store
+	}
+	arguments := append([]string{"init", list, "--dir", filepath.Join(*folder, venue), "--store", location}, o.flags...)
 	if output, err := exec.Command(*program, arguments...).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("init: %s", output)
 	}
@@ -97,11 +103,6 @@ func (o *operator) deploy() (fresh []*process) {
 // newOperator makes a cluster, starts it and sets it up.
 func newOperator(machines string, prepare func(*process)) (*operator, error) {
 	o := &operator{machines: machines, flags: flag.Args()}
-	if *bucket != "" {
-		o.flags = append(o.flags, "--store", "s3://venue/?endpoint=http://"+*bucket+"&region=none")
-	} else if *store != "" {
-		o.flags = append(o.flags, "--store", "file://"+*store)
-	}
 	r, err := o.initialise("venue", o.machines)
 	if err != nil {
 		return nil, err

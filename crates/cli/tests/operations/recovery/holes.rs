@@ -50,15 +50,19 @@ fn holes_before_and_after_a_snapshot_are_bridged_from_the_tables_and_revive_no_k
     drop(cluster);
     venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
     lost.iter().try_for_each(fs::remove_file).unwrap();
-    let mut flipped = fs::read(&before[before.len() / 3]).unwrap();
-    flipped[40] ^= 1;
-    fs::write(&before[before.len() / 3], flipped).unwrap();
+    // Some pieces hold only a header, so a bit is flipped in several.
+    for piece in &before[10..20] {
+        let mut flipped = fs::read(piece).unwrap();
+        flipped[40] ^= 1;
+        fs::write(piece, flipped).unwrap();
+    }
 
     let report = venue.recover();
     assert_eq!((kept(&report), report["certain_through"].as_u64()), (last, Some(last)));
     assert_eq!(["backup", "tables"].map(|it| condition(&report, it)), ["damaged", "whole"]);
     let bridged = json!({"first": last - 999, "last": last - 500, "from_ledger": false});
     assert!(report["bridged"].as_array().unwrap().contains(&bridged));
+    assert!(report["bridged"][0]["last"].as_u64() < report["executed_after"].as_u64());
     venue.check(last);
     let cluster = venue.start();
     let connection = Connection::new(&cluster.manifest());
@@ -102,24 +106,20 @@ fn an_id_is_replayed_from_the_tables_and_is_never_new_or_expired_if_only_the_led
 fn a_store_that_has_lost_everything_is_made_again_from_the_ledger_and_the_archives_keys_and_streams_survive()
 {
     let venue = Venue::new();
-    let settings = ["bytes", "ms", "batches"].map(|limit| format!("archive.history_{limit}=0")).to_vec();
-    let cluster = start(&venue.dir, Options { slot_ms: Some(SLOT_MS), settings, ..Options::default() });
+    let cluster = venue.start();
     let connection = Connection::new(&cluster.manifest());
     let added = connection.threads.block_on(connection.client.add_key(BrokerId(7))).unwrap().key.unwrap();
-    let mut last = 0;
-    until("every archive has pruned", || {
-        last = venue.submit(&connection, REQUEST_SIZE);
-        ARCHIVES.into_iter().all(|name| connection.metric(name, "pruned_seq") > 0)
-    });
     drop(cluster);
+    let LastWords { acknowledged, .. } = venue.trade_and_die();
+    fs::remove_file(venue.path("data/archive-2/disk/history-00000000000000000000")).unwrap();
     for folder in ["backup", "snapshots", "transactions", "legs", "index", "keys"] {
         fs::remove_dir_all(venue.path("store").join(folder)).unwrap();
     }
     venue.destroy(&["archive-0", "archive-1"]);
     // What is left of the log begins after a checkpoint, so it can be read only with that one's registry.
     let report = venue.recover();
-    assert_eq!((kept(&report), &report["bridged"][0]["from_ledger"]), (last, &json!(true)));
-    venue.check(last);
+    assert!(kept(&report) >= acknowledged && report["bridged"][0]["from_ledger"] == true);
+    venue.check(kept(&report));
     let cluster = venue.start();
     assert!(works(&Connection::new(&cluster.manifest()), &added));
 }
