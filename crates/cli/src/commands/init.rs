@@ -56,7 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     say!("If the venue is new, then run `keelhaul bootstrap --dir {dir}`.");
     say!("Clients take --cluster {dir}/cluster.json. Keep {dir}/plan.json secret, and keep a copy of it.");
     if let Err(weakness) = plan.check_sites() {
-        eprintln!("keelhaul: warning: {weakness:#}");
+        remark!("keelhaul: warning: {weakness:#}");
     }
     Ok(())
 }
