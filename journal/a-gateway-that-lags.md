@@ -17,7 +17,7 @@ another's slowest, so that hiccups moved nobody, and this was all hiccups. One g
 
 ## The choice
 
-The client already pings every gateway every 15 ms. It now [times the answers](../crates/sdk/client/src/latency_monitor.rs), and for 10 s avoids one whose mean is well above the middle one's.
+The client already pings every gateway every 15 ms. It now times the answers, and for 10 s avoids one whose mean is well above the middle one's.
 
 - **The client judges,** as it sees the whole way to a gateway, and has the others to compare.
 - **Pings, and not results,** which under overload are late everywhere.

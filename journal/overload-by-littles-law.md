@@ -72,7 +72,7 @@ On eight machines, `plain` at 6,000,000 a second had 1,107,000 confirmed in time
 of the 30,000,000 offered. The model could not show this, since its clients never resend. It is a *metastable failure*: the reaction to overload was enough to sustain it.
 
 1. **Clients moved.** A busy gateway was silent for 40 ms, or seemed to lag, so its streams went to another, and all that they had in flight was in doubt.
-   Both judgements now [allow for the pings' queueing](../crates/sdk/client/src/latency_monitor.rs), so at the everyday load they are as quick as before.
+   Both judgements now allow for the pings' queueing, so at the everyday load they are as quick as before.
 2. **What was in doubt was sent again whole, every 20 ms,** until it was taken, and new requests piled up behind it. Now a refused stream [resends through a window](../crates/sdk/client/src/pipeline.rs),
    and where refusals are reported, what waits behind a refusal is refused too. With these two, the same load had 2,253,000, 2,272,000, 2,570,000 and 3,190,000 in time.
 3. **Gateways could not refuse fast enough.** At 9,000,000 a second on two gateways, refusals took a second and almost nothing was in time, in six runs of six. We take it that the queue stood in front of admission,

@@ -145,8 +145,13 @@ fn offer(args: &Args, seconds: u32) -> anyhow::Result<(Record, Vec<keelhaul_benc
     // All parts must draw the same traffic, and the start time is what they have in common.
     let novelty = args.split.start_at.map_or(executed_before.0, u64::from);
     let seed = args.load.traffic_seed.unwrap_or(args.params.seed.wrapping_add(novelty));
+    let protocol = match args.load.protocol {
+        Protocol::Session if keelhaul_bench::lacks_ids(&manifest)? => Protocol::Streams,
+        chosen => chosen,
+    };
     let run = |rates, step_seconds, seed| {
-        trial(args, &manifest, &source, Schedule { rates, step_seconds }, seed).run(&bar("offering"))
+        Trial { protocol, ..trial(args, &manifest, &source, Schedule { rates, step_seconds }, seed) }
+            .run(&bar("offering"))
     };
     if !args.max {
         // The threads are chosen for the rate that so many in flight would give, if each took 50 ms.
@@ -180,7 +185,7 @@ fn trial<'a>(
     let lanes = load.lanes.unwrap_or(rate.div_ceil(LANE_RATE * part.count));
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     let workers = match load.protocol {
-        Protocol::Session if load.shared_connections => lanes,
+        Protocol::Session | Protocol::Streams if load.shared_connections => lanes,
         _ => rate.div_ceil(WORKER_RATE * part.count).min(cores.div_ceil(2)),
     };
     Trial {

@@ -1,8 +1,11 @@
 //! The one task that owns a client's queues of requests, and decides which gateway each of them uses.
 //!
-//! A queue stays on one session while it has requests in flight, as only there is a stream's order kept.
+//! Each queue has a *home* among the gateways, so that the queues are spread evenly. When its oldest request is late,
+//! it *moves*: all that it has in flight is sent through the next gateway too, in order, and the first answer to each
+//! request counts. It returns home after a while, if that is usable by then.
 
 use std::{
+    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -14,25 +17,23 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 
 use crate::{
-    Code, Failure, RequestId, Shared, latency_monitor,
+    Code, Failure, RequestId, Results, Shared,
+    hedging::Hedging,
     link::{self, Event, Link},
     queue::Queue,
     split_request::Done,
 };
 
-/// How often gateways are pinged and timers looked at, while anything is in flight.
+/// How often timeouts and pauses are looked at, while anything is in flight.
 const TICK: Duration = Duration::from_millis(10);
-/// A new session is pinged for this long, so that a distant gateway is known before the first request.
-const WARM_UP: Duration = Duration::from_millis(250);
-/// A move sends all that is in flight again, which can keep the next gateway silent for a moment. To move on from
-/// that one too would send it all once more.
-const STAY_AFTER_MOVE: Duration = Duration::from_millis(300);
+/// A gateway that has made a request late is likely to do it again, so a queue that has moved stays away this long.
+const ABSENCE: Duration = Duration::from_secs(5);
 const QUEUE_EVENTS_MAX: usize = 1024;
 const BURST_MAX: usize = 4096;
 
 /// What callers tell the driver.
 pub enum Command {
-    Open { queue: usize, key: Arc<str>, stream: Option<(String, u64)> },
+    Open { queue: usize, home: usize, key: Arc<str>, stream: Option<(String, u64)> },
     Submit { queue: usize, id: Option<RequestId>, transactions: Packed<Transaction>, done: Done },
     Refuse { queue: usize, failure: Failure, done: Done },
     Close { queue: usize },
@@ -41,9 +42,12 @@ pub enum Command {
 struct RoutedQueue {
     key: Arc<str>,
     requests: Queue,
+    hedging: Hedging,
+    home: usize,
     link: usize,
-    /// It stays on its link until then, unless that closes.
-    stays_until: Instant,
+    away_until: Instant,
+    /// The attempts that went by `link`, from the oldest that is unanswered, and when each did.
+    sent: VecDeque<(u64, Instant)>,
     is_closed: bool,
 }
 
@@ -62,8 +66,6 @@ struct Driver {
     attempts: FxHashMap<u64, Attempt>,
     attempts_made: u64,
     tick_at: Option<Instant>,
-    /// Gateways are pinged until then even if nothing is in flight.
-    ping_until: Instant,
 }
 
 pub fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Command> {
@@ -74,16 +76,7 @@ pub fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Command> {
     }
     let links = shared.gateways.iter().map(|_| None).collect();
     let (queues, ready, attempts) = Default::default();
-    let driver = Driver {
-        shared,
-        links,
-        queues,
-        ready,
-        attempts,
-        attempts_made: 0,
-        tick_at: None,
-        ping_until: Instant::now(),
-    };
+    let driver = Driver { shared, links, queues, ready, attempts, attempts_made: 0, tick_at: None };
     tokio::spawn(driver.run(commands, events));
     command_sender
 }
@@ -103,7 +96,7 @@ impl Driver {
                 Some((link, event)) = events.recv() => self.handle_event(link, event, Instant::now()),
                 () = alarm, if wake_at.is_some() => {}
             }
-            // All that has arrived is heard before any gateway is judged to be silent.
+            // All that has arrived is heard before any request is judged to be late.
             let now = Instant::now();
             for _ in 0..events.len() {
                 let Ok((link, event)) = events.try_recv() else { break };
@@ -115,7 +108,7 @@ impl Driver {
                 self.tick(now);
             }
             if is_tick || (flush_at <= now && !self.ready.is_empty()) {
-                self.flush(is_tick && self.tick_at.is_some(), now);
+                self.flush(now);
                 flush_at = now + self.shared.options.linger;
             }
         }
@@ -124,10 +117,18 @@ impl Driver {
     fn handle_command(&mut self, command: Command, now: Instant) {
         let options = &self.shared.options;
         match command {
-            Command::Open { queue, key, stream } => {
-                let (requests, link) = (Queue::new(stream, options.on_refusal), queue / 2 % self.links.len());
-                self.queues
-                    .insert(queue, RoutedQueue { key, requests, link, stays_until: now, is_closed: false });
+            Command::Open { queue, home, key, stream } => {
+                let routed = RoutedQueue {
+                    key,
+                    requests: Queue::new(stream, options.on_refusal),
+                    hedging: Hedging::new(),
+                    home,
+                    link: home,
+                    away_until: now,
+                    sent: VecDeque::new(),
+                    is_closed: false,
+                };
+                self.queues.insert(queue, routed);
             }
             Command::Submit { queue, id, transactions, done } => {
                 let deadline = now + options.timeout;
@@ -140,31 +141,20 @@ impl Driver {
         self.tick_at.get_or_insert(now);
     }
 
-    fn routed(&mut self, id: usize) -> &mut RoutedQueue {
-        self.queues.get_mut(&id).expect("a queue gives commands only while it is open")
+    fn routed(&mut self, queue: usize) -> &mut RoutedQueue {
+        self.queues.get_mut(&queue).expect("a queue gives commands only while it is open")
     }
 
     fn handle_event(&mut self, link: usize, event: Event, now: Instant) {
         match event {
             Event::Opened(sender) => {
-                self.links[link] = Some(Link::new(sender, now));
-                self.ping_until = now + WARM_UP;
-                self.tick_at.get_or_insert(now);
+                self.links[link] = Some(Link::new(sender));
+                self.ready.extend(self.queues.keys());
             }
             Event::Heard { answers, pong } => {
                 let link = self.links[link].as_mut().expect("a link is opened before it is heard");
-                link.hear(pong, now);
-                for (id, result) in answers {
-                    if matches!(&result, Err(failure) if failure.code == Code::Overloaded) {
-                        link.overloaded_at = Some(now);
-                    }
-                    let Some(attempt) = self.attempts.remove(&id) else { continue };
-                    let Some(routed) = self.queues.get_mut(&attempt.queue) else { continue };
-                    routed.requests.answer(attempt.key, id, result, now);
-                    if routed.requests.is_holding_back() {
-                        self.ready.insert(attempt.queue);
-                    }
-                }
+                pong.into_iter().for_each(|pong| link.hear(pong, now));
+                answers.into_iter().for_each(|(attempt, result)| self.answer(attempt, result, now));
             }
             Event::Refused(failure) if self.links.iter().all(Option::is_none) => {
                 self.queues.values_mut().for_each(|routed| routed.requests.fail_all(&failure));
@@ -172,88 +162,103 @@ impl Driver {
             Event::Refused(_) => {}
             Event::Closed => {
                 self.links[link] = None;
-                for (&id, routed) in self.queues.iter_mut().filter(|(_, routed)| routed.link == link) {
-                    routed.requests.abandon(now);
-                    self.ready.insert(id);
+                for (&queue, routed) in self.queues.iter_mut().filter(|(_, routed)| routed.link == link) {
+                    routed.send_again(now);
+                    self.ready.insert(queue);
                 }
             }
         }
     }
 
-    fn tick(&mut self, now: Instant) {
-        for (id, attempt) in
-            self.attempts.extract_if(|_, attempt| now > attempt.sent_at + CLIENT_ATTEMPT_TIMEOUT)
-        {
-            if let Some(routed) = self.queues.get_mut(&attempt.queue) {
-                let failure = Code::OutcomeUnknown.because("the gateway did not answer");
-                routed.requests.answer(attempt.key, id, Err(failure), now);
+    fn answer(&mut self, attempt: u64, result: Result<Results, Failure>, now: Instant) {
+        let Some(Attempt { queue, key, sent_at }) = self.attempts.remove(&attempt) else { return };
+        let Some(routed) = self.queues.get_mut(&queue) else { return };
+        match &result {
+            // A gateway that was left may answer long afterwards, which says nothing of the usual wait.
+            Ok(_) if routed.sent.front().is_some_and(|&(oldest, _)| oldest <= attempt) => {
+                routed.hedging.on_result(now - sent_at);
             }
+            Err(failure) if failure.code == Code::Overloaded => routed.hedging.on_overload(now),
+            _ => {}
         }
-        latency_monitor::review(self.links.iter_mut().flatten().map(|link| &mut link.latency), now);
-        self.tick_at = (now < self.ping_until).then_some(now + TICK);
-        self.queues.retain(|&id, routed| {
+        while routed.sent.pop_front_if(|(attempt, _)| !self.attempts.contains_key(attempt)).is_some() {}
+        routed.requests.answer(key, attempt, result, now);
+        if routed.requests.is_holding_back() {
+            self.ready.insert(queue);
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        let overdue =
+            self.attempts.iter().filter(|(_, attempt)| now > attempt.sent_at + CLIENT_ATTEMPT_TIMEOUT);
+        for attempt in overdue.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
+            self.answer(attempt, Err(Code::OutcomeUnknown.because("the gateway did not answer")), now);
+        }
+        self.tick_at = None;
+        self.queues.retain(|&queue, routed| {
             routed.requests.expire(now);
             let is_awaited = routed.requests.is_awaited();
             if is_awaited || !(routed.is_closed || routed.requests.is_drained()) {
-                self.ready.insert(id);
+                self.ready.insert(queue);
                 self.tick_at = Some(now + TICK);
             }
             is_awaited || !routed.is_closed
         });
     }
 
-    fn flush(&mut self, ping: bool, now: Instant) {
-        for id in self.ready.drain() {
-            let Some(routed) = self.queues.get_mut(&id) else { continue };
-            let Some(chosen) = choose_link(&self.links, id / 2, routed, now) else { continue };
-            if std::mem::replace(&mut routed.link, chosen) != chosen && !routed.requests.is_drained() {
-                routed.stays_until = now + STAY_AFTER_MOVE;
-                routed.requests.abandon(now);
-            }
-            let link = self.links[chosen].as_mut().expect("only an open link is chosen");
-            if link.is_swamped(now) {
-                let failure = Code::Overloaded.because("the gateway is offered more than it can answer");
-                routed.requests.refuse_waiting(&failure);
-            }
+    fn flush(&mut self, now: Instant) {
+        let usable = link::usable(&self.links, now);
+        for queue in self.ready.drain() {
+            let Some(routed) = self.queues.get_mut(&queue) else { continue };
+            routed.choose_link(&usable, now);
+            let Some(link) = &mut self.links[routed.link] else { continue };
             routed.requests.poll(now, |key, request| {
                 self.attempts_made += 1;
-                self.attempts.insert(self.attempts_made, Attempt { queue: id, key, sent_at: now });
-                let key = routed.key.to_string();
-                link.outbox.push(Submission { id: self.attempts_made, key, request: Some(request) });
-                self.attempts_made
+                let (id, key_shown) = (self.attempts_made, routed.key.to_string());
+                self.attempts.insert(id, Attempt { queue, key, sent_at: now });
+                routed.sent.push_back((id, now));
+                link.outbox.push(Submission { id, key: key_shown, request: Some(request) });
+                id
             });
+            if let Some(late_at) = routed.late_at(now).filter(|&late_at| late_at > now) {
+                self.tick_at = Some(self.tick_at.map_or(late_at, |tick_at| tick_at.min(late_at)));
+            }
         }
-        self.links.iter_mut().flatten().for_each(|link| link.flush(ping, now));
+        self.links.iter_mut().flatten().for_each(|link| link.flush(now));
     }
 }
 
-/// The link that a stream should use now.
-fn choose_link(links: &[Option<Link>], id: usize, routed: &RoutedQueue, now: Instant) -> Option<usize> {
-    let open = links.iter().enumerate().filter_map(|(place, link)| Some((place, link.as_ref()?)));
-    let Some(current) = links[routed.link].as_ref().filter(|_| !routed.requests.is_drained()) else {
-        return pick(open, id, now);
-    };
-    let better = match current.trouble(now) {
-        _ if now < routed.stays_until => None,
-        // Even a gateway that has no leader just now is better, as it holds requests until it has one.
-        Some(since) if current.is_silent(now) => {
-            pick(open.filter(|(_, link)| link.has_answered_since(since, now)), id, now)
-        }
-        Some(since) => pick(open.filter(|(_, link)| link.outlasts(since, now)), id, now),
-        None if current.latency.is_avoided(now) => pick(open.filter(|(_, link)| link.is_sound(now)), id, now),
-        None => None,
-    };
-    better.or(Some(routed.link))
-}
+impl RoutedQueue {
+    fn late_at(&self, now: Instant) -> Option<Instant> {
+        self.sent.front().map(|&(_, sent_at)| sent_at + self.hedging.patience(now))
+    }
 
-/// The best of some links. Streams divide themselves evenly among those that are equally good.
-fn pick<'a>(
-    links: impl Iterator<Item = (usize, &'a Link)> + Clone,
-    stream: usize,
-    now: Instant,
-) -> Option<usize> {
-    let best_rank = links.clone().map(|(_, link)| link.rank(now)).min()?;
-    let mut best = links.filter(|(_, link)| link.rank(now) == best_rank);
-    let count = best.clone().count();
-    best.nth(stream % count).map(|(place, _)| place)
+    /// Moves if a request is late or its gateway is not among the `usable`, and returns home once that is due.
+    fn choose_link(&mut self, usable: &[usize], now: Instant) {
+        let from =
+            |start: usize| usable.iter().copied().find(|&link| link >= start).or(usable.first().copied());
+        let is_late = self.late_at(now).is_some_and(|late_at| late_at <= now);
+        let chosen = if is_late {
+            from(self.link + 1)
+        } else if now < self.away_until {
+            from(self.link)
+        } else {
+            from(self.home)
+        };
+        let Some(chosen) = chosen.filter(|&chosen| chosen != self.link) else { return };
+        if is_late {
+            self.hedging.on_copies(self.sent.len());
+        }
+        // A queue that has sent nothing lately has met no trouble, and may come home as soon as it can.
+        if !self.sent.is_empty() {
+            self.away_until = now + ABSENCE;
+        }
+        self.link = chosen;
+        self.send_again(now);
+    }
+
+    fn send_again(&mut self, now: Instant) {
+        self.requests.abandon(now);
+        self.sent.clear();
+    }
 }

@@ -1,7 +1,7 @@
 //! What a broker links: pipelined, exactly-once submission and consistent reads.
 //!
 //! A [`Client`] keeps one connection to each gateway, shared by all its clones, keys and [`Stream`]s. It
-//! notices a dead, silent or cut-off gateway within about 100 ms and sends what was in flight to another.
+//! sends a request that is late through another gateway too, and takes the first answer.
 //! A request's id, or its numbers in a stream, make that safe.
 //!
 //! ```no_run
@@ -16,7 +16,7 @@
 mod back_office;
 mod driver;
 mod feed;
-mod latency_monitor;
+mod hedging;
 mod link;
 mod pipeline;
 mod queue;
@@ -117,6 +117,7 @@ struct Shared {
     seen: AtomicU64,
     /// Transactions without an answer. Its limit is what bounds the queue of commands.
     outstanding: AtomicUsize,
+    /// How many queues were opened for ids, and how many for streams. Each kind is spread over the gateways.
     queues_opened: [AtomicUsize; 2],
 }
 

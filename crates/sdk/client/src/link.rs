@@ -1,10 +1,12 @@
-//! The connection to one gateway, and the judgement of its health.
+//! The connection to one gateway, and whether it is worth using.
 //!
-//! While anything is in flight every gateway is pinged. One that answers pings as soon as the others do is merely
-//! busy, and sending its work elsewhere would only add load. One that is silent, or says that it has lost the
-//! cluster, is left as soon as another is seen to be better. So is one that lags.
+//! A late request is the sign of nearly all trouble, and `hedging` deals with that. But a gateway that is always slow,
+//! as in a distant site, makes no request unusually late. So a client that is in use pings each now and then.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use keelhaul_api_types::{
     Answers, MESSAGE_BYTES_MAX, Submission, Submissions, answer, failure_of, keelhaul_client::KeelhaulClient,
@@ -17,22 +19,14 @@ use tonic::{
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
 
-use crate::{Code, Failure, Results, latency_monitor::LatencyMonitor};
+use crate::{Code, Failure, Results};
 
-/// With the time to the next ping and the resend, losing a gateway stays under 100 ms. To leave one needlessly costs
-/// only the resend.
-const SILENCE_MAX: Duration = Duration::from_millis(25);
-/// Another gateway must have answered this long after the silence began, or it may be the client that is cut off.
-const WITNESS_DELAY: Duration = Duration::from_millis(15);
-/// When the leader fails, all gateways lose the cluster and regain it, but their pings tell of it up to
-/// this far apart. That is no reason to move.
-const SKEW_MAX: Duration = Duration::from_millis(30);
-/// A gateway that has just come back is busy with what piled up, and may go again.
-const PROBATION: Duration = Duration::from_millis(500);
-/// A refusal for overload is remembered for this long.
-const REFUSAL_MEMORY: Duration = Duration::from_millis(200);
-/// A gateway is swamped if it has lately refused for overload, and what is sent to it waits this long even to be refused.
-const SWAMPED_QUEUEING: Duration = Duration::from_millis(40);
+/// A gateway that has not answered one ping when the next is due is not used.
+const PING_PERIOD: Duration = Duration::from_millis(200);
+/// A gateway's distance is the median of so many pings' round trips, each with its own to the sequencers' leader.
+const DISTANCES_KEPT: usize = 5;
+/// One that is twice as far as the nearest, and this much more, is not used.
+const DISTANCE_MARGIN: Duration = Duration::from_millis(3);
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 /// A connection that carries nothing for this long is probed, and after as long again is made anew.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
@@ -48,7 +42,6 @@ pub type Rpc = KeelhaulClient<Channel>;
 /// The answer to a ping.
 pub struct Pong {
     connected: bool,
-    ping_id: u64,
     log_round_trip: Duration,
 }
 
@@ -97,7 +90,6 @@ pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Send
     let sessions = async {
         loop {
             let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
-            drop(sender.try_send(Submissions { ping: true, ..Submissions::default() }));
             match rpc.session(with_key(ReceiverStream::new(queue), &key)).await {
                 Ok(response) => {
                     let mut messages = response.into_inner();
@@ -123,7 +115,7 @@ pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Send
     }
 }
 
-fn decode(Answers { answers, connected, ping_id, log_round_trip_us }: Answers) -> Event {
+fn decode(Answers { answers, connected, log_round_trip_us, .. }: Answers) -> Event {
     let garbled = || Code::OutcomeUnknown.because("the gateway's answer cannot be read");
     let results_of = |result| match result {
         Some(answer::Result::Reply(reply)) => {
@@ -144,100 +136,66 @@ fn decode(Answers { answers, connected, ping_id, log_round_trip_us }: Answers) -
     };
     let answers = answers.into_iter().map(|answer| (answer.id, results_of(answer.result))).collect();
     let log_round_trip = Duration::from_micros(log_round_trip_us);
-    Event::Heard { answers, pong: connected.map(|connected| Pong { connected, ping_id, log_round_trip }) }
+    Event::Heard { answers, pong: connected.map(|connected| Pong { connected, log_round_trip }) }
 }
 
 /// The driver's end of an open session.
 pub struct Link {
     sender: mpsc::Sender<Submissions>,
     pub outbox: Vec<Submission>,
-    pub latency: LatencyMonitor,
-    /// When the gateway last refused a request as `overloaded`.
-    pub overloaded_at: Option<Instant>,
-    /// When the first ping since the gateway last spoke was sent.
+    /// When the last ping was sent, and whether it is answered.
     pinged_at: Option<Instant>,
-    /// What it last said of its touch with the cluster, when it began to say so, and when it last did.
-    connected: bool,
-    changed_at: Instant,
-    confirmed_at: Instant,
+    is_answered: bool,
+    /// Whether it said that it was in touch with the cluster, in answer to that ping or the one before.
+    is_connected: bool,
+    distances: VecDeque<Duration>,
+    distance: Option<Duration>,
+}
+
+/// The gateways that answer, are in touch with the cluster and are near it. If there is none, any that is open will do.
+pub fn usable(links: &[Option<Link>], now: Instant) -> Vec<usize> {
+    let open = || links.iter().enumerate().filter_map(|(place, link)| Some((place, link.as_ref()?)));
+    let sound =
+        || open().filter(|(_, link)| link.is_connected && (link.is_answered || !link.is_ping_due(now)));
+    let distance_max =
+        sound().filter_map(|(_, link)| link.distance).min().map(|nearest| 2 * nearest + DISTANCE_MARGIN);
+    let near: Vec<_> =
+        sound().filter(|(_, link)| link.distance <= distance_max).map(|(place, _)| place).collect();
+    if near.is_empty() { open().map(|(place, _)| place).collect() } else { near }
 }
 
 impl Link {
-    pub fn new(sender: mpsc::Sender<Submissions>, now: Instant) -> Self {
+    pub fn new(sender: mpsc::Sender<Submissions>) -> Self {
+        let (outbox, distances) = Default::default();
         Self {
             sender,
-            outbox: Vec::new(),
-            latency: LatencyMonitor::new(now),
-            overloaded_at: None,
+            outbox,
             pinged_at: None,
-            connected: true,
-            changed_at: now,
-            confirmed_at: now,
+            is_answered: false,
+            is_connected: false,
+            distances,
+            distance: None,
         }
     }
 
-    pub fn hear(&mut self, pong: Option<Pong>, now: Instant) {
-        if self.is_silent(now) {
-            self.changed_at = now;
-        }
-        self.pinged_at = None;
-        if let Some(Pong { connected, ping_id, log_round_trip }) = pong {
-            self.latency.hear_answer(ping_id, log_round_trip, now);
-            if connected != self.connected {
-                self.changed_at = now;
-            }
-            (self.connected, self.confirmed_at) = (connected, now);
-        }
+    pub fn hear(&mut self, Pong { connected, log_round_trip }: Pong, now: Instant) {
+        (self.is_answered, self.is_connected) = (true, connected);
+        let Some(pinged_at) = self.pinged_at else { return };
+        self.distances.truncate(DISTANCES_KEPT - 1);
+        self.distances.push_front(now - pinged_at + log_round_trip);
+        let mut sorted = Vec::from(self.distances.clone());
+        sorted.sort_unstable();
+        // One ping alone may have met a hiccup.
+        self.distance = (sorted.len() > 1).then(|| sorted[(sorted.len() - 1) / 2]);
     }
 
-    /// Lower is better, for a stream that is free to choose.
-    pub fn rank(&self, now: Instant) -> impl Ord + use<> {
-        (
-            self.is_silent(now),
-            !self.connected,
-            now < self.changed_at + PROBATION,
-            self.latency.is_avoided(now),
-        )
+    fn is_ping_due(&self, now: Instant) -> bool {
+        self.pinged_at.is_none_or(|pinged_at| now >= pinged_at + PING_PERIOD)
     }
 
-    /// Whether there is nothing at all against this gateway.
-    pub fn is_sound(&self, now: Instant) -> bool {
-        self.trouble(now).is_none() && now >= self.changed_at + PROBATION && !self.latency.is_avoided(now)
-    }
-
-    /// Whether a ping has gone unanswered for too long.
-    pub fn is_silent(&self, now: Instant) -> bool {
-        let silence_max = SILENCE_MAX.max(self.latency.busy_silence());
-        self.pinged_at.is_some_and(|pinged_at| now > pinged_at + silence_max)
-    }
-
-    /// Whether the gateway is sent more than it can even refuse. That queue is in front of its admission, which cannot
-    /// see it, and would grow until every answer was late. Pings stand in it too, so the client can.
-    pub fn is_swamped(&self, now: Instant) -> bool {
-        self.latency.queueing_last > SWAMPED_QUEUEING
-            && self.overloaded_at.is_some_and(|overloaded_at| now < overloaded_at + REFUSAL_MEMORY)
-    }
-
-    /// Since when the gateway has been silent or cut off, if it is.
-    pub fn trouble(&self, now: Instant) -> Option<Instant> {
-        if self.is_silent(now) { self.pinged_at } else { (!self.connected).then_some(self.changed_at) }
-    }
-
-    /// Whether this gateway has answered a ping well after `time`.
-    pub fn has_answered_since(&self, time: Instant, now: Instant) -> bool {
-        !self.is_silent(now) && self.confirmed_at >= time + WITNESS_DELAY
-    }
-
-    /// Whether this gateway has been well at a time when one in trouble since `trouble` was not.
-    pub fn outlasts(&self, trouble: Instant, now: Instant) -> bool {
-        self.trouble(now).is_none() && self.confirmed_at >= trouble.max(self.changed_at) + SKEW_MAX
-    }
-
-    /// Sends the outbox, as far as there is room.
-    pub fn flush(&mut self, mut ping: bool, now: Instant) {
-        if ping {
-            self.pinged_at.get_or_insert(now);
-        }
+    /// Sends the outbox, as far as there is room, and a ping if one is due.
+    pub fn flush(&mut self, now: Instant) {
+        let mut ping = self.is_ping_due(now);
         while ping || !self.outbox.is_empty() {
             let Ok(permit) = self.sender.try_reserve() else { return };
             let mut bytes = 0;
@@ -249,42 +207,38 @@ impl Link {
             });
             let count = fitting.count();
             let submissions = self.outbox.drain(..count).collect();
-            permit.send(Submissions {
-                submissions,
-                ping: std::mem::take(&mut ping),
-                ping_id: self.latency.ping_id(now),
-            });
+            if ping {
+                self.is_connected &= self.is_answered;
+                (self.pinged_at, self.is_answered) = (Some(now), false);
+            }
+            permit.send(Submissions { submissions, ping: std::mem::take(&mut ping), ping_id: 0 });
         }
     }
 }
 
 #[test]
-fn a_gateway_whose_pings_have_lately_queued_may_be_silent_for_longer() {
+fn a_gateway_is_not_used_while_it_is_silent_cut_off_or_much_farther_than_another() {
     let (mut now, ms) = (Instant::now(), Duration::from_millis);
-    let mut link = Link::new(mpsc::channel(1).0, now);
-    let mut is_silent_after = |pings: u32, round_trip: Duration| {
-        for _ in 0..pings {
-            let pong = Pong { connected: true, ping_id: link.latency.ping_id(now), log_round_trip: ms(2) };
-            now += round_trip;
-            link.hear(Some(pong), now);
+    let (sender, _pings) = mpsc::channel(1_000);
+    let mut links = [(); 3].map(|()| Some(Link::new(sender.clone())));
+    // For each gateway: whether it is connected, and its round trip to the leader, unless it is silent.
+    let mut usable_after = |rounds, answers: [Option<(bool, u64)>; 3]| {
+        for _ in 0..rounds {
+            for (link, answer) in links.iter_mut().flatten().zip(answers) {
+                link.flush(now);
+                answer.inspect(|&(connected, to_log)| {
+                    link.hear(Pong { connected, log_round_trip: ms(to_log) }, now + ms(2))
+                });
+            }
+            now += PING_PERIOD;
         }
-        link.flush(true, now);
-        link.is_silent(now + ms(50))
+        usable(&links, now)
     };
-    assert!(is_silent_after(100, ms(3)));
-    assert!(!is_silent_after(1, ms(25)));
-    assert!(is_silent_after(100, ms(3)));
-}
-
-#[test]
-fn a_gateway_is_swamped_only_while_it_both_refuses_and_lets_pings_wait() {
-    let (now, ms) = (Instant::now(), Duration::from_millis);
-    let mut link = Link::new(mpsc::channel(1).0, now);
-    link.latency.hear_answer(0, ms(2), now + ms(3));
-    link.latency.hear_answer(0, ms(2), now + ms(150));
-    assert!(!link.is_swamped(now + ms(150)), "it was only paused");
-    link.overloaded_at = Some(now + ms(150));
-    assert!(link.is_swamped(now + ms(160)) && !link.is_swamped(now + ms(400)));
-    link.latency.hear_answer(link.latency.ping_id(now + ms(160)), ms(2), now + ms(170));
-    assert!(!link.is_swamped(now + ms(170)), "it refuses promptly");
+    let (near, far) = (Some((true, 2)), Some((true, 40)));
+    assert_eq!(usable_after(6, [near; 3]), [0, 1, 2]);
+    assert_eq!(usable_after(2, [near, far, near]), [0, 1, 2], "a hiccup moves nobody");
+    assert_eq!(usable_after(1, [near, far, near]), [0, 2]);
+    assert_eq!(usable_after(5, [far; 3]), [0, 1, 2]);
+    assert_eq!(usable_after(1, [None, Some((false, 40)), far]), [2]);
+    assert_eq!(usable_after(1, [None; 3]), [0, 1, 2]);
 }

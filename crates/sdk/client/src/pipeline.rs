@@ -247,7 +247,7 @@ impl Pipeline {
     }
 
     /// Fails the requests that have no numbers, if refusals are reported. Otherwise the window holds them back.
-    pub fn refuse_waiting(&mut self, failure: &Failure) {
+    fn refuse_waiting(&mut self, failure: &Failure) {
         if self.on_refusal == OnRefusal::Report {
             while let Some(mut request) = self.waiting.pop_back_if(|request| !request.is_piece) {
                 request.finish(Err(failure.clone()));

@@ -87,10 +87,6 @@ impl Queue {
         either!(self, expire(now));
     }
 
-    pub fn refuse_waiting(&mut self, failure: &Failure) {
-        either!(self, refuse_waiting(failure));
-    }
-
     pub fn fail_all(&mut self, failure: &Failure) {
         either!(self, fail_all(failure));
     }

@@ -25,10 +25,10 @@ impl QueueHandle {
         key: Arc<str>,
         stream: Option<(String, u64)>,
     ) -> Self {
-        // Each kind is counted apart, since its count is what spreads it over the gateways.
         let kind = usize::from(stream.is_some());
-        let queue = 2 * shared.queues_opened[kind].fetch_add(1, Ordering::Relaxed) + kind;
-        drop(commands.send(Command::Open { queue, key, stream }));
+        let count = shared.queues_opened[kind].fetch_add(1, Ordering::Relaxed);
+        let (queue, home) = (2 * count + kind, count % shared.gateways.len());
+        drop(commands.send(Command::Open { queue, home, key, stream }));
         Self { shared, commands, queue }
     }
 

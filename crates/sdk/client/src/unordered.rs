@@ -212,13 +212,6 @@ impl Unordered {
         self.held.extend(in_flight);
     }
 
-    /// Fails the requests that were never sent, if refusals are reported.
-    pub fn refuse_waiting(&mut self, failure: &Failure) {
-        for key in std::mem::take(&mut self.unsent) {
-            self.take(key).fail(failure);
-        }
-    }
-
     /// Answers the callers whose time has run out.
     pub fn expire(&mut self, now: Instant) {
         while let Some((&key, _)) = self.requests.first_key_value().filter(|(_, it)| it.deadline <= now) {

@@ -11,9 +11,11 @@ use crate::{Trial, plain_calls::PlainCalls, report::MISS_LATENCY};
 /// How requests travel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Protocol {
-    /// The Rust client's long-lived sessions
+    /// The Rust client's long-lived sessions, with an id for each request
     #[default]
     Session,
+    /// The same with a stream for each broker, which `session` means on a cluster of version 0.2
+    Streams,
     /// One plain gRPC call for each request
     Grpc,
     /// One plain HTTP call for each request, from a pool of connections that grows as needed
@@ -32,7 +34,7 @@ impl Connections {
         let options = Options { key: key.to_owned(), ..Options::of(manifest) };
         Ok(match protocol {
             // The load does its own lingering, for a tick.
-            Protocol::Session => Self::Session(Client::new(Options {
+            Protocol::Session | Protocol::Streams => Self::Session(Client::new(Options {
                 timeout: MISS_LATENCY,
                 linger: Duration::ZERO,
                 ..options
@@ -67,15 +69,15 @@ impl Connections {
 
 /// One lane's way to act as one broker.
 pub(crate) enum Broker {
-    Session(Client, Stream),
+    Session(Client, Option<Stream>),
     Plain(Arc<PlainCalls>),
 }
 
 impl Broker {
-    pub fn new(connections: Connections) -> Self {
+    pub fn new(connections: Connections, protocol: Protocol) -> Self {
         match connections {
             Connections::Session(client) => {
-                let stream = crate::new_stream(&client);
+                let stream = (protocol == Protocol::Streams).then(|| client.new_stream());
                 Self::Session(client, stream)
             }
             Connections::Plain(calls) => Self::Plain(calls),
@@ -88,7 +90,8 @@ impl Broker {
         done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
     ) {
         match self {
-            Self::Session(_, stream) => stream.submit_then(transactions, done),
+            Self::Session(client, None) => client.submit_then(transactions, done),
+            Self::Session(_, Some(stream)) => stream.submit_then(transactions, done),
             Self::Plain(calls) => {
                 let calls = calls.clone();
                 tokio::spawn(async move { done(calls.submit(&transactions).await) });

@@ -31,7 +31,7 @@ pub use trial::Trial;
 
 use std::time::Duration;
 
-use keelhaul_client::{Client, OnRefusal, Options, Stream, rpc::StatusReply};
+use keelhaul_client::{Client, OnRefusal, Options, rpc::StatusReply};
 use keelhaul_manifest::Manifest;
 
 /// A cluster that gives no status in this time is taken to be down.
@@ -39,13 +39,13 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// Long enough for a cluster that is busy opening millions of accounts.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 
-fn status(manifest: &Manifest) -> anyhow::Result<StatusReply> {
-    as_venue(manifest, STATUS_TIMEOUT, async |client| Ok(client.status().await?))
+/// Whether a cluster is of a version that has no ids. It would ignore them, and apply every copy of a request.
+pub fn lacks_ids(manifest: &Manifest) -> anyhow::Result<bool> {
+    Ok(status(manifest)?.nodes.iter().all(|node| node.version.is_empty() || node.version.starts_with("0.2.")))
 }
 
-/// A stream keeps its requests in order, and every version of Keelhaul has them.
-fn new_stream(client: &Client) -> Stream {
-    client.stream(&format!("bench-{:016x}", rand::random::<u64>()), 1)
+fn status(manifest: &Manifest) -> anyhow::Result<StatusReply> {
+    as_venue(manifest, STATUS_TIMEOUT, async |client| Ok(client.status().await?))
 }
 
 /// Does untimed work as the venue, with a client that waits out refusals.

@@ -101,7 +101,7 @@ struct Sender<'a> {
 /// Offers one lane's share of the trial. Its answers may come after this has returned.
 pub(crate) fn run(trial: &Trial<'_>, lane: Lane, connections: Vec<Connections>, log: Arc<Log>) {
     let desk = |connections| Desk {
-        broker: Arc::new(Broker::new(connections)),
+        broker: Arc::new(Broker::new(connections, trial.protocol)),
         transactions: Packer::default(),
         due: Vec::new(),
     };

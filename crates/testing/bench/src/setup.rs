@@ -35,7 +35,7 @@ pub fn prepare(manifest: &Manifest, source: &Source, progress: &ProgressBar) -> 
             Source::Workload(workload) => {
                 let failed = submit_once(client, &workload.funding(), progress).await?;
                 // The rule may well be installed already.
-                submit(&crate::new_stream(client), &workload.reset(), progress).await?;
+                submit(&client.new_stream(), &workload.reset(), progress).await?;
                 failed
             }
         };

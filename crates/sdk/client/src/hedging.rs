@@ -1,0 +1,80 @@
+//! When a request is so late that it is sent through another gateway too.
+//!
+//! Nothing has to decide whether a gateway is dead, paused or only crowded. The venue applies a request once and
+//! answers every copy, so a needless copy costs little. But copies would add to an overload, and then all answers are
+//! late. So lateness is measured against the usual wait, and a queue that has sent many copies grows patient.
+
+use std::time::{Duration, Instant};
+
+/// A request is late after so many times the median wait, or so many while its queue's earlier copies are unpaid for.
+const LATE_FACTOR: u32 = 2;
+const INDEBTED_LATE_FACTOR: u32 = 8;
+/// So many results pay for one copy.
+const RESULTS_PER_COPY: usize = 20;
+/// Each answer moves the estimate of the median by one part in so many.
+const MEDIAN_STEP_DIVISOR: u32 = 32;
+/// Timers are not much finer than this. It is also the first estimate.
+const MEDIAN_MIN: Duration = Duration::from_millis(4);
+/// No request waits longer for its copy. After a refusal for overload each waits this long, for as long again.
+const PATIENCE_MAX: Duration = Duration::from_secs(1);
+
+/// What one queue of requests has seen of its waits.
+pub struct Hedging {
+    median: Duration,
+    /// How many results must yet come to pay for the copies so far.
+    debt: usize,
+    /// How often its requests were copied since the last answer.
+    rounds: u32,
+    overloaded_at: Option<Instant>,
+}
+
+impl Hedging {
+    pub fn new() -> Self {
+        Self { median: MEDIAN_MIN, debt: 0, rounds: 0, overloaded_at: None }
+    }
+
+    /// How long a request may wait for its answer before it is late.
+    pub fn patience(&self, now: Instant) -> Duration {
+        if self.overloaded_at.is_some_and(|overloaded_at| now < overloaded_at + PATIENCE_MAX) {
+            return PATIENCE_MAX;
+        }
+        let factor = if self.debt > 0 { INDEBTED_LATE_FACTOR } else { LATE_FACTOR };
+        // While nothing is answered the whole venue may be away, and each round sends all that has piled up.
+        (self.median * factor * (1 << self.rounds.saturating_sub(1).min(8))).min(PATIENCE_MAX)
+    }
+
+    pub fn on_result(&mut self, wait: Duration) {
+        let step = self.median / MEDIAN_STEP_DIVISOR;
+        self.median =
+            if wait > self.median { self.median + step } else { MEDIAN_MIN.max(self.median - step) };
+        (self.debt, self.rounds) = (self.debt.saturating_sub(1), 0);
+    }
+
+    pub fn on_overload(&mut self, now: Instant) {
+        self.overloaded_at = Some(now);
+    }
+
+    pub fn on_copies(&mut self, count: usize) {
+        // What piled up in an outage is not held against the queue for ever.
+        self.debt = count * RESULTS_PER_COPY;
+        self.rounds += 1;
+    }
+}
+
+#[test]
+fn a_queue_copies_what_is_unusually_late_but_not_often_and_not_under_overload() {
+    let (mut hedging, now, ms) = (Hedging::new(), Instant::now(), Duration::from_millis);
+    let answer = |hedging: &mut Hedging, count| {
+        (0..count).for_each(|it| hedging.on_result(ms(if it % 10 == 0 { 500 } else { 10 })))
+    };
+    answer(&mut hedging, 200);
+    assert!((ms(19)..ms(22)).contains(&hedging.patience(now)), "a few long waits do not count");
+    hedging.on_copies(5);
+    assert!((ms(76)..ms(88)).contains(&hedging.patience(now)));
+    (0..20).for_each(|_| hedging.on_copies(5));
+    assert_eq!(hedging.patience(now), PATIENCE_MAX);
+    answer(&mut hedging, 100);
+    assert!(hedging.patience(now) < ms(22), "the copies are paid for");
+    hedging.on_overload(now);
+    assert!(hedging.patience(now + ms(900)) == PATIENCE_MAX && hedging.patience(now + ms(1_100)) < ms(22));
+}
