@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail};
-use keelhaul_clearing::{BrokerId, Operation, RuleId, Transaction, answer, files};
+use keelhaul_clearing::{Amount, AssetId, BrokerId, Operation, RuleId, Transaction, View, answer, files};
 use keelhaul_rules::{Arguments, HostCall, Module, Returned, limits::COST_MAX};
 use keelhaul_state::Serial;
 
@@ -46,15 +46,15 @@ struct Call {
     /// How much of it moves
     #[arg(long, default_value_t = 1)]
     quantity: i64,
-    /// The trade's price, or else the mark
-    #[arg(long, default_value_t = 1_000_000)]
-    price: i64,
-    /// The asset's param
-    #[arg(long, default_value_t = 0)]
-    param: i64,
-    /// The asset's cost_max
-    #[arg(long, default_value_t = COST_MAX, value_parser = clap::value_parser!(u32).range(1..=i64::from(COST_MAX)))]
-    cost_max: u32,
+    /// The trade's price [default: the asset's mark in the state, or 1000000]
+    #[arg(long)]
+    price: Option<i64>,
+    /// The asset's param [default: as in the state, or 0]
+    #[arg(long)]
+    param: Option<i64>,
+    /// The asset's cost_max [default: as in the state, or the highest]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(COST_MAX)))]
+    cost_max: Option<u32>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -88,8 +88,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn call(wasm: &[u8], args: &Args) -> anyhow::Result<()> {
     let Call { op, from, to, asset, quantity, price, param, cost_max } = args.call;
-    let (op, from, to, asset) = (op as i64, from.into(), to.into(), asset.into());
     let venue = args.state.as_deref().map(replay).transpose()?.unwrap_or_default();
+    let record = venue.state().asset(AssetId(asset));
+    let mark =
+        record.and_then(|record| record.listing.security).map(|security| security.price.0.cast_signed());
+    let price = price.or(mark).unwrap_or(1_000_000);
+    let param = param.or(record.map(|record| record.param.0.cast_signed())).unwrap_or(0);
+    let cost_max = cost_max.or(record.map(|record| record.cost_max)).unwrap_or(COST_MAX);
+    let charge_max = record.map_or(Amount::MAX, |record| record.charge_max).0;
+    let (op, from, to, asset) = (op as i64, from.into(), to.into(), asset.into());
     let mut host = |question: HostCall| {
         let given = args.answer.iter().rfind(|(import, _)| import == question.import());
         let value = given.map_or_else(|| answer(venue.state(), question), |&(_, value)| value);
@@ -103,6 +110,9 @@ fn call(wasm: &[u8], args: &Args) -> anyhow::Result<()> {
         .map_err(|failure| anyhow!("rule_failed: {failure}"))?;
     match result {
         ..0 => say!("rule_denied: it returned {result}"),
+        0.. if result.cast_unsigned() > charge_max => {
+            bail!("rule_failed: the charge of {result} is above the asset's charge_max of {charge_max}")
+        }
         0.. => say!("ok: the charge is {result}"),
     }
     say!("cost {cost} of {cost_max}");

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use keelhaul_clearing::{Operation, Packed, Packer, Status, Transaction, files};
+use keelhaul_clearing::{Amount, Operation, Packed, Packer, RuleId, Status, Transaction, files};
 use keelhaul_client::{Code, Stream};
 use tempfile::NamedTempFile;
 
@@ -53,7 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // A malformed line is best found before anything is sent.
     let (total, own_name) = path.is_file().then(|| survey(read(path, &args.file)?)).transpose()?.unzip();
     let name = args.stream.or(own_name).expect("what has no name was copied to a file");
-    let mut transactions = read(path, &args.file)?.fuse();
+    let mut transactions = read(path, &args.file)?.inspect(warn_of_uncapped_rule()).fuse();
     let output = args.results.as_deref().map(Output::create).transpose()?;
     args.cluster.run(async |client, _| {
         let (applied, began) = (client.stream_next(&name).await? - 1, Instant::now());
@@ -113,6 +113,22 @@ impl Sender<'_> {
                     files::write_result(out, seq, outcome)
                 })?;
             }
+        }
+    }
+}
+
+/// It warns only once, since a file may set a rule on thousands of assets.
+fn warn_of_uncapped_rule() -> impl FnMut(&anyhow::Result<Transaction>) {
+    let mut has_warned = false;
+    move |line| {
+        if let Ok(Transaction { operation: Operation::SetRule { asset, rule, charge_max, .. }, .. }) = line
+            && (*rule != RuleId::NONE && *charge_max == Amount::MAX)
+            && !std::mem::replace(&mut has_warned, true)
+        {
+            remark!(
+                "warning: asset {asset} gets a rule with no charge_max. A charge is outside any authority's limit, so the \
+                 rule can empty the account that pays. Set it again with a charge_max, as any other like it."
+            );
         }
     }
 }
