@@ -1,5 +1,5 @@
 // The search box. A bare number may be a transaction, an account or a batch, so it is looked up as all
-// three. A UUID is a request's id. Anything else may be an asset's symbol.
+// three. A UUID is a request's id, `desk-7/1041` a reference on a stream, and anything else may be an asset's symbol.
 //
 // What is found is looked up again at every refresh, so a transaction can be watched becoming final.
 
@@ -10,7 +10,7 @@ import { STAGES } from "./panels.js";
 import { account } from "./statement.js";
 
 const LEGS_SHOWN_MAX = 16;
-const ENTRIES_SHOWN_MAX = 6;
+const REQUEST_SHOWN_MAX = 3;
 const ACCOUNT_FIELDS = ["from", "to", "buyer", "seller", "account", "issuer"];
 const AMOUNT_FIELDS = ["amount", "quantity", "price", "keep", "cash_amount", "units", "supply", "charge_max"];
 
@@ -44,8 +44,8 @@ async function transaction(seq) {
     ...(entry.member === undefined ? [] : [["failed at", `member ${entry.member}, counted from 0`]]),
     ["sequenced", `${moment(entry.time)} UTC`],
     ["business day", entry.date],
-    ...(entry.id === undefined ? [] : [["request", hash(entry.id)]]),
-    ...(entry.stream === undefined ? [] : [["reference", `${entry.stream}, number ${whole(entry.number)}`]]),
+    ...(entry.id === undefined ? [] : [["id", link(entry.id, hash(entry.id))]]),
+    ...(entry.stream === undefined ? [] : [["reference", link(`${entry.stream}/${entry.number}`)]]),
     ...Object.entries(entry.tx).map(field),
     ["in", place],
   ];
@@ -89,23 +89,34 @@ async function card(kind, number, from) {
   return html("section", { class: `card ${kind}` }, html("h2", {}, `${kind} ${whole(number)}`), ...parts);
 }
 
-async function request(id) {
-  const found = await call(`v1/requests/${id}`).catch((error) => error);
-  if (!found.entries) return [html("section", { class: "card" }, note(found.message))];
-  return Promise.all(found.entries.slice(0, ENTRIES_SHOWN_MAX).map(({ seq }) => card("transaction", seq)));
+const noteCard = (text) => html("section", { class: "card" }, note(text));
+
+// What the caller sent under an id or a reference.
+async function sent(path) {
+  try {
+    const answer = await call(path);
+    const seqs = (answer.entries ?? [answer]).map((entry) => entry.seq);
+    const shown = await Promise.all(seqs.slice(0, REQUEST_SHOWN_MAX).map((seq) => card("transaction", seq)));
+    const rest = seqs.length > shown.length ? [noteCard(`The request goes on to transaction ${whole(seqs.at(-1))}.`)] : [];
+    return [...shown, ...rest];
+  } catch (error) {
+    return [noteCard(error.message)];
+  }
 }
 
 async function cards(query) {
   if (query === "") return [];
-  if (/^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i.test(query)) return request(query);
+  if (/^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i.test(query)) return sent(`v1/requests/${query.toLowerCase()}`);
   const [, word, digits, from] = /^([a-z]*)[\s#]*(\d[\d,]*)(?: from (\d+))?$/.exec(query.toLowerCase()) ?? [];
   const isMeant = (kind) => (word ? kind.startsWith(word) || OTHER_WORDS[word] === kind : kind !== "asset");
   const kinds = digits ? Object.keys(KINDS).filter(isMeant) : [];
   if (kinds.length > 0) return Promise.all(kinds.map((kind) => card(kind, digits.replaceAll(",", ""), from)));
   const called = await assetCalled(query);
   if (called !== undefined) return [await card("asset", called)];
-  const advice = `Nothing is called “${query}”. Try a number, a symbol, or “tx 88”, “account 7” or “batch 3”.`;
-  return [html("section", { class: "card" }, note(advice))];
+  const [, stream, number] = /^(.+)\/(\d+)$/.exec(query) ?? [];
+  if (stream) return sent(`v1/streams/${encodeURIComponent(stream)}/${number}`);
+  const examples = "“tx 88”, “account 7”, “batch 3”, a symbol, a request's id, or a reference such as “desk-7/1041”";
+  return [noteCard(`Nothing is called “${query}”. Try ${examples}.`)];
 }
 
 // The query is kept in the address, so that results can be linked to and the back button works.

@@ -53,6 +53,12 @@ impl Browser {
         self.call("Page.navigate", json!({"url": url}));
     }
 
+    /// Makes the page this many pixels wide.
+    pub fn set_width(&mut self, width: u32) {
+        let screen = json!({"width": width, "height": 0, "deviceScaleFactor": 0, "mobile": false});
+        self.call("Emulation.setDeviceMetricsOverride", screen);
+    }
+
     /// The value of a script, or null if it throws, or the page is just being replaced.
     pub fn evaluate(&mut self, script: &str) -> Value {
         self.call("Runtime.evaluate", json!({"expression": script, "returnByValue": true}))["result"]["value"]

@@ -1,8 +1,9 @@
 //! The demo, and the console on it.
 
-use std::path::Path;
+use std::{path::Path, time::SystemTime};
 
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
+use keelhaul_protocol::RequestId;
 use serde_json::{Value, json};
 
 use crate::{
@@ -62,6 +63,7 @@ fn the_console_shows_a_live_venue_finds_things_and_kills_nodes() {
         carries_on_without(&mut browser, node);
     }
     offers_no_killing_to_a_broker_or_at_a_gateway(&mut browser, &manifest(clone.path()));
+    serves_a_broker_on_a_phone(&mut browser, clone.path());
     assert_eq!(browser.complaints, Vec::<Value>::new());
 }
 
@@ -132,6 +134,35 @@ fn offers_no_killing_to_a_broker_or_at_a_gateway(browser: &mut Browser, manifest
     browser.enter("#key", &manifest.keys[&0]);
     browser.see_text("#broker", "The venue");
     assert_eq!(browser.evaluate(offers_killing), false);
+}
+
+fn serves_a_broker_on_a_phone(browser: &mut Browser, clone: &Path) {
+    let manifest = manifest(clone);
+    let pay = |mut request: Value| {
+        request["txs"] = json!([{"op": "transfer", "from": 1, "to": 7, "asset": 1, "amount": 500}]);
+        let (url, key) = (&manifest.gateways[1], &manifest.keys[&1]);
+        paste(
+            clone,
+            &format!("curl -sS {url}/v1/transactions -H 'Authorization: Bearer {key}' -d '{request}'"),
+        )
+    };
+    browser.click("#sign-out");
+    browser.enter("#key", &manifest.keys[&1]);
+    browser.see_text("#accounts", "CASH-1");
+    browser.set_width(375);
+
+    let id = RequestId::new(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64, 7).to_string();
+    let references = [(&*id, json!({"id": id})), ("desk/7/1", json!({"stream": "desk/7", "first": 1}))];
+    for (reference, request) in references {
+        let seq = pay(request);
+        browser.enter("#query", reference);
+        browser.see("#found .transaction h2", |text| text.replace(',', "").ends_with(&format!(" {seq}")));
+        browser.see_text("#found .transaction", reference);
+    }
+    browser.see_text("#recent tr", "result\tamount");
+    let overflow =
+        "(table => table.scrollWidth - table.clientWidth)(document.querySelector('#recent .grid'))";
+    assert_eq!((browser.evaluate("innerWidth"), browser.evaluate(overflow)), (json!(375), json!(0)));
 }
 
 #[test]
