@@ -15,6 +15,9 @@ the description forbids is refused, and that whatever it allows is taken. No sch
 **What Schemathesis found,** in 2,162 cases: `GET /v1/streams/desk/x` answered with the next number of the stream `desk/x`, where the description promised an entry. A name may
 hold slashes, and the first design told a name from a number by whether the last part was all digits. Now a slash in a name must be escaped, as generated clients do anyway.
 
-**Python.** The client for asyncio and the blocking one share all their logic, which is written as coroutines: on blocking sockets those never suspend, and so run without an
-event loop. Its first test of cancellation failed, because before Python 3.12 `asyncio.wait_for` can swallow a cancellation that comes just as its step ends. The client
-has its own timeout for that reason.
+**Answers that a later release may add to.** A description that is silent on other fields allows them, but the generators for Java and Go read silence as a ban, and their clients threw on
+the first new field. So every answer now says `additionalProperties: true`. That was not enough for an entry's transaction: a generated union throws on a new `op`, and has no way to say
+"or anything else". An entry therefore describes its transaction as one object with every operation's fields, while requests keep the closed union, which is what helps a writer.
+
+**The feed.** Generated code reads a body to its end, so a feed of server-sent events delivered nothing, for ever. We could have answered `/v1/feed` in JSON to a caller that accepts JSON, but many HTTP
+libraries send that header by default, and their listeners would have broken. So batches have a path of their own, `/v1/feed/next`, and it has the name `feed` in generated code.

@@ -28,6 +28,7 @@ async fn the_description_is_valid_and_generated_clients_make_a_transfer() {
     tokio::join!(
         run("validate", &["java", "openapi-generator-cli", "openapi-spec-validator"], operator),
         run("java", &["java", "openapi-generator-cli", "mvn"], operator),
+        run("go", &["java", "openapi-generator-cli", "go"], operator),
         run("typescript", &["java", "openapi-generator-cli", "npm"], operator),
     );
 }

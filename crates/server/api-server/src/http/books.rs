@@ -1,6 +1,6 @@
 //! The HTTP routes of a back office: statements, records, lookups by reference, and the feed.
 
-use std::{convert::Infallible, io::Write};
+use std::{convert::Infallible, io::Write, pin::pin};
 
 use axum::{
     body::Body,
@@ -117,11 +117,30 @@ pub struct FeedParameters {
     from: Option<u64>,
 }
 
+/// The caller's next entries, as soon as there are any, or none after a second. Ask again from `next`.
+#[utoipa::path(get, path = "/v1/feed/next", operation_id = "feed", params(FeedParameters),
+    responses((status = OK, body = rpc::LogReply)))]
+pub async fn feed_batch(
+    service: ServiceState,
+    caller: Authenticated,
+    Parameters(start): Parameters<FeedParameters>,
+) -> Answer<rpc::LogReply> {
+    let request = rpc::FeedRequest { from: start.from.unwrap_or(1), packed: false };
+    let mut batches = pin!(handlers::feed::open(&service, &caller, request).await.map_err(ErrorResponse)?);
+    let mut next = async || batches.next().await.expect("only a failure ends a feed");
+    // A feed's first batch comes at once, with entries or without.
+    answer(match next().await {
+        Ok(batch) if batch.entries.is_empty() => next().await,
+        first => first,
+    })
+}
+
 /// The caller's entries as server-sent events, as they happen.
 ///
 /// Each event's `id` is a sequence number, and its `data` is that entry as the log shows it. The stream ends only
-/// if this gateway cannot go on, or the key is revoked.
-#[utoipa::path(get, path = "/v1/feed",
+/// if this gateway cannot go on, or the key is revoked. A generated client waits for that end, so give it
+/// `/v1/feed/next` instead.
+#[utoipa::path(get, path = "/v1/feed", operation_id = "feed_events",
     params(FeedParameters, ("Last-Event-ID" = Option<u64>, Header,
         description = "The last event that was received. The feed goes on after it, whatever `from` says.")),
     responses((status = OK, content_type = "text/event-stream", body = String)))]

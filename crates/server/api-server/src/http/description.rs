@@ -3,7 +3,8 @@
 //! It is derived from the messages, whose types say too little: that an id goes up to 2^32-1, that an amount is a
 //! string, or that a transaction is one of seventeen closed objects, told apart by `op`. Those facts are added here.
 //! Where the API is lenient, as in taking any integer as a number or as a string, the description gives the one form
-//! that answers use, since that is what makes generated clients simple.
+//! that answers use, since that is what makes generated clients simple. Requests are closed, and answers are open, so
+//! that a client which was generated today can read what a later release sends.
 
 use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
 use serde_json::{Map, Value, json};
@@ -19,6 +20,7 @@ pub fn refine(derived: &utoipa::openapi::OpenApi) -> Value {
     let schemas = description["components"]["schemas"].as_object_mut().expect("there are schemas");
     describe_transactions(schemas);
     describe_requests(schemas);
+    leave_answers_open(schemas);
     description
 }
 
@@ -90,7 +92,7 @@ fn describe_transactions(schemas: &mut Map<String, Value>) {
     let derived = schemas.remove("TransactionOp").expect("transactions are described");
     schemas.remove("MovementOp");
     let by = schemas["Transaction"]["allOf"][1]["properties"]["by"].clone();
-    let (mut transactions, mut members) = (Map::new(), Map::new());
+    let (mut transactions, mut members, mut fields) = (Map::new(), Map::new(), Map::new());
     for variant in derived["oneOf"].as_array().expect("a transaction is one of several") {
         let text = |pointer| {
             variant.pointer(pointer).and_then(Value::as_str).expect("a variant has a name and an op")
@@ -102,6 +104,8 @@ fn describe_transactions(schemas: &mut Map<String, Value>) {
         for (field, property) in schema["properties"].as_object_mut().expect("an operation has fields") {
             forbid_null(property);
             amend(property, limits(name, field));
+            let kind = json!({"type": property["type"], "format": property["format"]});
+            amend(fields.entry(field).or_insert(json!({})), kind);
         }
         schema["properties"]["op"] = json!({"type": "string", "enum": [op]});
         schema["required"].as_array_mut().expect("an operation needs a field").insert(0, "op".into());
@@ -121,6 +125,14 @@ fn describe_transactions(schemas: &mut Map<String, Value>) {
         let discriminator = json!({"propertyName": "op", "mapping": mapping});
         amend(&mut schemas[name], json!({"allOf": null, "oneOf": variants, "discriminator": discriminator}));
     }
+    // No generator lets a union gain a member, so an entry's transaction is one object, with every operation's fields.
+    let logged = json!({"$ref": format!("{SCHEMAS}LoggedTransaction")});
+    fields["txs"] = json!({"type": "array", "items": logged});
+    fields.insert("op".into(), json!({"type": "string"}));
+    let about = "A transaction as an entry shows it. It has the fields of its `op`, which may be one of a later release.";
+    let schema = json!({"type": "object", "description": about, "required": ["op"], "properties": fields});
+    schemas.insert("LoggedTransaction".into(), schema);
+    schemas["LogEntry"]["properties"]["tx"] = logged;
 }
 
 fn describe_requests(schemas: &mut Map<String, Value>) {
@@ -141,5 +153,14 @@ fn describe_requests(schemas: &mut Map<String, Value>) {
     for (request, field, changes) in fields {
         amend(&mut schemas[request]["properties"][field], changes);
         schemas[request]["additionalProperties"] = false.into();
+    }
+}
+
+/// To be silent on other fields is to allow them, but the generators for Java and Go read it as forbidding them.
+fn leave_answers_open(schemas: &mut Map<String, Value>) {
+    for schema in schemas.values_mut().filter_map(Value::as_object_mut) {
+        if schema.contains_key("properties") {
+            schema.entry("additionalProperties").or_insert(true.into());
+        }
     }
 }

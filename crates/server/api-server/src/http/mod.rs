@@ -52,6 +52,7 @@ pub fn routes() -> Router<Service> {
         .route("/v1/requests/{id}", get(books::request))
         .route("/v1/log", get(log))
         .route("/v1/feed", get(books::feed))
+        .route("/v1/feed/next", get(books::feed_batch))
         .route("/v1/accounts/{account}", get(books::account))
         .route("/v1/accounts/{account}/statement", get(books::statement))
         .route("/v1/assets", get(books::assets))
@@ -277,7 +278,7 @@ async fn metrics(
     info(title = "Keelhaul", description = "A fault-tolerant clearing engine. Any gateway serves any request."),
     paths(submit, transaction, query, stream, log, status, batch, proof, list_keys, add_key, revoke_key,
         snapshots::manifest, snapshots::part, books::statement, books::account, books::asset, books::assets,
-        books::stream_entry, books::request, books::feed),
+        books::stream_entry, books::request, books::feed, books::feed_batch),
     components(schemas(ErrorBody)),
     security(("key" = [])),
     modifiers(&Common)
