@@ -84,6 +84,7 @@ If you read only a few, read these, in this order:
 - [Legs without storing them](legs-without-storing-them.md)
 - [The feed](the-feed.md)
 - [A description of the API that is true](a-true-description.md)
+- [Four clients that behave alike](four-clients.md)
 
 **Settlement**
 

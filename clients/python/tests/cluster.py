@@ -49,7 +49,7 @@ class ClusterTest(unittest.TestCase):
         until(lambda: cls.path.exists() or process.poll() is not None)
         cls.manifest = json.loads(cls.path.read_bytes())
         with Client.from_cluster_file(cls.path, timeout=TIMEOUT_SECONDS) as venue:
-            venue.stream().submit(
+            venue.submit(
                 [
                     {"op": "open_accounts", "first": 10, "count": 20, "broker": 1},
                     {"op": "list_asset", "asset": 1, "symbol": "EUR", "kind": "cash"},
@@ -81,11 +81,11 @@ class Relay(ThreadingHTTPServer):
         self.last_body = b""
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
-    def deliver(self, body: bytes, path: str = "/v1/transactions") -> tuple[int, bytes]:
+    def deliver(self, body: bytes | None, path: str = "/v1/transactions") -> tuple[int, bytes]:
         """Repeats a request for as long as the cluster is too busy for it."""
         while True:
             connection = HTTPConnection(urlsplit(self.gateway).netloc)
-            connection.request("POST", path, body, {"Authorization": f"Bearer {self.key}"})
+            connection.request("GET" if body is None else "POST", path, body, {"Authorization": f"Bearer {self.key}"})
             response = connection.getresponse()
             answer = response.status, response.read()
             connection.close()
@@ -96,6 +96,9 @@ class Relay(ThreadingHTTPServer):
 
 class RelayHandler(BaseHTTPRequestHandler):
     server: Relay
+
+    def do_GET(self) -> None:
+        self.answer(*self.server.deliver(None, self.path))
 
     def do_POST(self) -> None:
         body = self.server.last_body = self.rfile.read(int(self.headers["Content-Length"]))

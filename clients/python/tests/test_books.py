@@ -14,7 +14,7 @@ from keelhaul import AsyncClient, Leg, Refused, tx
 class Books(ClusterTest):
     def test_a_transfer_shows_in_its_legs_the_feed_a_lookup_and_the_statement(self) -> None:
         client = self.client()
-        self.client(broker=0).stream().submit([{"op": "set_date", "date": "2027-01-04"}])
+        self.client(broker=0).submit([{"op": "set_date", "date": "2027-01-04"}])
         group = tx.atomic(tx.transfer(10, 11, asset=1, amount=1), tx.transfer(10, 11, asset=1, amount=FUNDS))
         paid, failed = client.stream("desk/7").submit([tx.transfer(10, 11, asset=1, amount=5), group], legs=True)
         self.assertEqual((paid.legs, failed.legs), ((Leg("delivery", 10, 11, 1, 5),), ()))
@@ -34,9 +34,8 @@ class Books(ClusterTest):
         self.assertEqual((client.asset(1).symbol, client.asset(1).supply), ("EUR", 20 * FUNDS))
 
     def test_a_long_statement_comes_in_pages_that_join_up(self) -> None:
-        stream = self.client().stream()
         for _ in range(2):
-            stream.submit([tx.transfer(12, 13, asset=1, amount=1)] * 6_000)
+            self.client().submit([tx.transfer(12, 13, asset=1, amount=1)] * 6_000)
         first, second = self.client().statement(13)
         self.assertEqual((first.last + 1, first.closing), (second.first, second.opening))
         self.assertEqual((len(first.lines) + len(second.lines), second.closing), (12_001, {1: FUNDS + 12_000}))
@@ -53,7 +52,7 @@ class WithAsyncio(ClusterTest):
     def test_a_cancelled_submission_is_in_doubt_and_is_applied_once(self) -> None:
         async def run() -> None:
             async with self.connect() as client:
-                stream = await client.stream()
+                stream = await client.stream("cancelled")
                 submitting = asyncio.create_task(stream.submit([tx.transfer(28, 29, asset=1, amount=1)]))
                 while not stream.in_doubt:
                     await asyncio.sleep(0)
@@ -70,7 +69,7 @@ class WithAsyncio(ClusterTest):
         faults = {10: ("gateway-0", signal.SIGKILL), 20: ("gateway-1", signal.SIGSTOP)}
 
         async def pay(client: AsyncClient, giver: int) -> list[int]:
-            stream, acknowledged = await client.stream(), []
+            stream, acknowledged = await client.stream(f"payer-{giver}"), []
             for step in range(30):
                 if giver == 10 and step in faults:
                     self.signal(*faults[step])

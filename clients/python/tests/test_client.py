@@ -1,10 +1,13 @@
 """The installed client, against clusters of real processes."""
 
 import json
+import multiprocessing
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 from unittest.mock import patch
+
+from aiohttp import ClientTimeout
 
 from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest, Relay, until
 from keelhaul import Client, OutcomeUnknown, Refused, Result, Stream, tx
@@ -21,7 +24,7 @@ class Calls(ClusterTest):
         self.addCleanup(relay.server_close)
         self.addCleanup(relay.shutdown)
         # On a busy machine the relay must not seem silent unless its script says so.
-        patient = patch("keelhaul.gateways.SILENCE_SECONDS_MIN", TIMEOUT_SECONDS)
+        patient = patch("keelhaul.gateways.COPY_TIMEOUT", ClientTimeout(TIMEOUT_SECONDS))
         patient.start()
         self.addCleanup(patient.stop)
         return Client([relay.url], key, timeout=TIMEOUT_SECONDS, retry_refusals=retry_refusals), relay
@@ -30,7 +33,7 @@ class Calls(ClusterTest):
         client = self.client()
         group = tx.atomic(tx.sweep(11, 10, asset=1, keep=7), tx.transfer(10, 11, asset=1, amount=1))
         txs = [tx.transfer(10, 11, asset=1, amount=5), tx.transfer(10, 11, asset=1, amount=2**63 - 1), group]
-        results = client.stream().submit(txs)
+        results = client.submit(txs)
         first = results[0].seq
         expected = [
             Result(first, "ok", 5),
@@ -50,7 +53,7 @@ class Calls(ClusterTest):
             tx.redeem(10, asset=9, units=1),
             tx.set_authority(10, broker=2, allowed=False),
         ]
-        statuses = [result.status for result in self.client().stream().submit(txs)]
+        statuses = [result.status for result in self.client().submit(txs)]
         self.assertEqual(statuses, ["unknown_asset"] * 3 + ["ok"])
 
     def test_a_stream_resumes_and_a_saved_request_gets_its_original_results(self) -> None:
@@ -60,8 +63,35 @@ class Calls(ClusterTest):
         self.assertEqual(self.client().stream(name, next=1).submit(txs), results)
         self.assertEqual(self.client().query([13], latest=True)[13, 1], FUNDS + 3)
 
+    def test_a_second_sender_on_a_stream_is_told_though_it_sends_the_same(self) -> None:
+        txs = [tx.transfer(26, 27, asset=1, amount=500)]
+        first, second = (self.relayed()[0].stream(self.id()) for _ in range(2))
+        [paid] = first.submit(txs)
+        self.assertRaisesRegex(Refused, "stream_conflict", second.submit, txs)
+        [repeated] = self.client().stream(self.id(), next=1).submit(txs)
+        self.assertEqual((repeated, repeated.replayed), (paid, True))
+        self.assertEqual(self.client().query([27], latest=True)[27, 1], FUNDS + 500)
+
+    def test_threads_and_forked_processes_share_a_client_and_each_pays(self) -> None:
+        client, txs = self.client(), [tx.transfer(28, 29, asset=1, amount=1)]
+
+        def pay(_: object = None) -> None:
+            for _ in range(10):
+                assert client.submit(txs)[0].ok
+
+        pay()
+        forks = [multiprocessing.get_context("fork").Process(target=pay) for _ in range(4)]
+        for fork in forks:
+            fork.start()
+        with ThreadPoolExecutor(16) as threads:
+            list(threads.map(pay, range(16)))
+        for fork in forks:
+            fork.join(TIMEOUT_SECONDS)
+        self.assertEqual([fork.exitcode for fork in forks], [0] * 4)
+        self.assertEqual(client.query([29], latest=True)[29, 1], FUNDS + 210)
+
     def test_a_refusal_gives_its_numbers_back(self) -> None:
-        stream = self.relayed("overloaded", retry_refusals=False)[0].stream()
+        stream = self.relayed("overloaded", retry_refusals=False)[0].stream(self.id())
         for code in ("overloaded", "malformed"):
             with self.assertRaises(Refused) as caught:
                 stream.submit([{"op": "mint"}])
@@ -72,13 +102,13 @@ class Calls(ClusterTest):
         client, relay = self.relayed(
             "lose_answer", "overloaded", "lose_answer", "new_code", retry_refusals=False
         )
-        [result] = client.stream().submit([tx.transfer(16, 17, asset=1, amount=1)])
+        [result] = client.stream(self.id()).submit([tx.transfer(16, 17, asset=1, amount=1)])
         self.assertEqual(client.query([17])[17, 1], FUNDS + 1)
         self.assertEqual(json.loads(relay.last_body)["min_seq"], result.seq)
 
     def test_a_later_refusal_says_nothing_of_an_attempt_that_went_unanswered(self) -> None:
         client, relay = self.relayed("hold", "overloaded", "unauthenticated", "halted")
-        stream = client.stream()
+        stream = client.stream(self.id())
         self.assertRaises(OutcomeUnknown, stream.submit, [tx.transfer(18, 19, asset=1, amount=1)])
         self.assertRaises(OutcomeUnknown, stream.resend)
         self.assertRaises(Refused, stream.submit, [tx.transfer(18, 19, asset=1, amount=100)])
@@ -95,19 +125,20 @@ class Calls(ClusterTest):
             {"op": "install_rule", "rule": 1, "wasm": LOOPING_RULE},
             {"op": "set_rule", "asset": 2, "rule": 1},
         ]
-        self.assertTrue(all(result.ok for result in self.client(broker=0).stream().submit(set_up)))
+        self.assertTrue(all(result.ok for result in self.client(broker=0).submit(set_up)))
         client, relay = self.relayed()
-        txs = [tx.transfer(20, 21, asset=2, amount=amount) for amount in range(1, 41)]
+        amounts = list(range(1, 51)) * 50
+        txs = [tx.transfer(20, 21, asset=2, amount=amount) for amount in amounts]
         # The gateway hears of the rule a moment after it is set.
         until(lambda: relay.deliver(json.dumps({"txs": txs}, default=dict).encode())[0] == 413)
-        stream = client.stream()
-        self.assertEqual([result.amount for result in stream.submit(txs)], list(range(1, 41)))
-        self.assertEqual(stream.next, 41)
-        self.assertLess(len(json.loads(relay.last_body)["txs"]), 40)
+        stream = client.stream(self.id())
+        self.assertEqual([result.amount for result in stream.submit(txs)], amounts)
+        self.assertEqual(stream.next, len(txs) + 1)
+        self.assertLess(len(json.loads(relay.last_body)["txs"]), len(txs))
 
     def test_a_failure_after_the_first_piece_leaves_the_rest_to_be_sent_again(self) -> None:
         client, _ = self.relayed("too_large", "pass", "overloaded", retry_refusals=False)
-        stream = client.stream()
+        stream = client.stream(self.id())
         txs = [tx.transfer(22, 23, asset=1, amount=amount) for amount in range(1, 6)]
         self.assertRaises(OutcomeUnknown, stream.submit, txs)
         self.assertEqual((stream.in_doubt, client.query([23])[23, 1]), (True, FUNDS + 3))
@@ -116,7 +147,7 @@ class Calls(ClusterTest):
 
     def test_pieces_get_the_results_of_a_whole_request_that_lands_late(self) -> None:
         client, relay = self.relayed("hold", "too_large", "unauthenticated")
-        stream = client.stream()
+        stream = client.stream(self.id())
         self.assertRaises(OutcomeUnknown, stream.submit, [tx.transfer(24, 25, asset=1, amount=1)] * 5)
         late = json.loads(relay.deliver(relay.held.pop())[1])["results"]
         self.assertEqual([result.seq for result in stream.resend()], [int(result["seq"]) for result in late])
@@ -130,9 +161,10 @@ class FailuresUnderTls(ClusterTest):
     flags = ("--tls", "--gateways", "3")
 
     def test_a_gateway_that_the_authority_did_not_sign_is_sent_nothing(self) -> None:
-        stream = Client(self.manifest["gateways"][2:], self.manifest["keys"]["1"], timeout=0).stream()
-        with patch("keelhaul.gateways.SILENCE_SECONDS_MIN", TIMEOUT_SECONDS):
-            self.assertRaisesRegex(Refused, "CERTIFICATE_VERIFY_FAILED", stream.submit, [])
+        client = Client(self.manifest["gateways"][2:], self.manifest["keys"]["1"], timeout=TIMEOUT_SECONDS)
+        # With so long a pause, it makes only one attempt.
+        with patch("keelhaul.gateways.PAUSE_MIN", TIMEOUT_SECONDS):
+            self.assertRaisesRegex(Refused, "CERTIFICATE_VERIFY_FAILED", client.submit, [])
 
     def test_streams_apply_everything_once_while_gateways_are_killed_and_frozen(self) -> None:
         stop = Event()
@@ -156,7 +188,7 @@ class FailuresUnderTls(ClusterTest):
         # They all begin at the gateway that is killed, and go on to the one that is frozen.
         with patch("random.randrange", return_value=0):
             clients = [self.client() for _ in range(4)]
-        streams = [client.stream() for client in clients]
+        streams = [client.stream(f"payer-{number}") for number, client in enumerate(clients)]
         with ThreadPoolExecutor(len(clients)) as threads:
             jobs = [threads.submit(pay, *payer) for payer in zip(clients, streams, (11, 13, 15, 17))]
             try:

@@ -1,14 +1,16 @@
 """What a broker imports: exactly-once submission, and reads that include its own writes.
 
-A `Client` finds a gateway that answers. A `Stream` numbers its transactions, which makes it safe to send
-them again. `keelhaul.tx` builds the transactions. `AsyncClient` and `AsyncStream` are the same for asyncio.
+A `Client` finds a gateway that answers, and gives each request an id, which makes it safe to send again. A `Stream`
+also keeps requests in order. `keelhaul.tx` builds the transactions.
+`AsyncClient` and `AsyncStream` are the same for asyncio.
 """
 
 from . import tx
 from .answers import Account, Asset, Authority, Balances, Entry, Leg, Line, Node, Result, Statement, Status
 from .blocking import Client, Stream
 from .client import AsyncClient
-from .errors import AlreadyApplied, Error, OutcomeUnknown, Refused
+from .errors import AlreadyApplied, Error, OutcomeUnknown, PartlyApplied, Refused
+from .ids import new_id
 from .stream import AsyncStream
 
 __all__ = [
@@ -26,10 +28,12 @@ __all__ = [
     "Line",
     "Node",
     "OutcomeUnknown",
+    "PartlyApplied",
     "Refused",
     "Result",
     "Statement",
     "Status",
     "Stream",
+    "new_id",
     "tx",
 ]

@@ -20,13 +20,15 @@ class Leg:
 class Result:
     """A transaction's place in the sequence, and what came of it. It is durable, and never changes.
 
-    `legs` is None for the result of a submission that did not ask for them.
+    `legs` is None for the result of a submission that did not ask for them. `replayed` says that an earlier copy of
+    the request had been applied, and that this is its result.
     """
 
     seq: int
     status: str
     amount: int
     legs: tuple[Leg, ...] | None = field(default=None, kw_only=True)
+    replayed: bool = field(default=False, kw_only=True, compare=False)
 
     @property
     def ok(self) -> bool:
@@ -38,13 +40,14 @@ class Result:
 class Entry(Result):
     """A transaction in the log, as the API writes it, with its result and the legs that this broker may see.
 
-    `time` is when it was sequenced, and `date` the business date after it. `stream` and `number` are the
+    `time` is when it was sequenced, and `date` the business date after it. `id`, or `stream` and `number`, are the
     submitter's own reference. For a group that failed, `member` says which of its members did.
     """
 
     tx: dict[str, Any]
     time: datetime
     date: date
+    id: str | None
     stream: str | None
     number: int | None
     member: int | None
@@ -165,8 +168,12 @@ def _legs(body: dict[str, Any]) -> tuple[Leg, ...] | None:
     return tuple(Leg(it["kind"], it.get("from"), it.get("to"), it["asset"], int(it["amount"])) for it in body["legs"])
 
 
-def result(body: dict[str, Any]) -> Result:
-    return Result(int(body["seq"]), body["status"], int(body["amount"]), legs=_legs(body))
+def result(body: dict[str, Any], replayed: bool = False) -> Result:
+    return Result(int(body["seq"]), body["status"], int(body["amount"]), legs=_legs(body), replayed=replayed)
+
+
+def results(reply: dict[str, Any]) -> list[Result]:
+    return [result(body, reply.get("replayed", False)) for body in reply["results"]]
 
 
 def entry(body: dict[str, Any]) -> Entry:
@@ -175,6 +182,7 @@ def entry(body: dict[str, Any]) -> Entry:
         tx=body["tx"],
         time=_time(body["time"]),
         date=date.fromisoformat(body["date"]),
+        id=body.get("id"),
         stream=body.get("stream"),
         number=body.get("number"),
         member=body.get("member"),

@@ -1,48 +1,65 @@
-"""The client for programs without asyncio. Each call is that of `AsyncClient`, run on blocking sockets."""
+"""The client for programs without asyncio. Each call is that of `AsyncClient`, run on a thread that all share."""
 
+import asyncio
+import os
 import threading
-from collections.abc import AsyncGenerator, Awaitable, Iterable, Iterator, Sequence
+import weakref
+from collections.abc import AsyncGenerator, Coroutine, Iterable, Iterator, Sequence
 from datetime import date
-from typing import TypeVar
+from typing import Any, TypeVar
+from uuid import UUID
 
+from . import answers
 from .answers import Account, Asset, Balances, Entry, Result, Statement, Status
 from .client import AsyncClient
 from .options import BaseClient
 from .stream import AsyncStream
-from .transport import BlockingTransport
 from .tx import Transaction
 
 T = TypeVar("T")
 
+# By process, since a fork inherits its parent's loop but not the thread that runs it.
+_loops: dict[int, tuple[asyncio.AbstractEventLoop, threading.Thread]] = {}
 
-def _run(call: Awaitable[T]) -> T:
+
+def _loop() -> asyncio.AbstractEventLoop:
+    if os.getpid() not in _loops:
+        loop = asyncio.new_event_loop()
+        thread = threading.Thread(target=loop.run_forever, name="keelhaul", daemon=True)
+        if _loops.setdefault(os.getpid(), (loop, thread))[0] is loop:
+            thread.start()
+        else:
+            loop.close()
+    return _loops[os.getpid()][0]
+
+
+def _run(call: Coroutine[Any, Any, T]) -> T:
+    future = asyncio.run_coroutine_threadsafe(call, _loop())
     try:
-        next(call.__await__())
-    except StopIteration as end:
-        value: T = end.value
-        return value
-    raise AssertionError("a call on blocking sockets never suspends")
-
-
-def _each(items: AsyncGenerator[T, None]) -> Iterator[T]:
-    try:
-        while True:
-            yield _run(anext(items))
-    except StopAsyncIteration:
-        return
+        return future.result()
     finally:
-        _run(items.aclose())
+        # This ends a call that was interrupted, as by Ctrl-C.
+        future.cancel()
 
 
-class _OnBlockingSockets(AsyncClient):
-    _transport = BlockingTransport
+async def _next_of(items: AsyncGenerator[T, None]) -> T | None:
+    return await anext(items, None)
+
+
+def _clean_up(client: AsyncClient) -> None:
+    """Closes a client that its owner did not. That may happen on the loop's thread, which must not wait for itself."""
+    if os.getpid() in _loops:
+        loop, thread = _loops[os.getpid()]
+        closing = asyncio.run_coroutine_threadsafe(client.close(), loop)
+        if threading.current_thread() is not thread:
+            closing.result()
 
 
 class Stream:
-    """Get one from `Client.stream`. It has one request under way at a time, so open one for each thread."""
+    """Get one from `Client.stream`. It has one request under way at a time. Threads may share it, and take turns."""
 
-    def __init__(self, inner: AsyncStream) -> None:
-        self._inner, self._lock = inner, threading.Lock()
+    def __init__(self, client: "Client", inner: AsyncStream) -> None:
+        self._client, self._inner = client, inner
 
     @property
     def name(self) -> str:
@@ -61,41 +78,52 @@ class Stream:
 
     def submit(self, txs: Iterable[Transaction], *, legs: bool = False) -> list[Result]:
         """Sequences transactions in their order, and returns their results. See `AsyncStream.submit`."""
-        with self._lock:
-            return _run(self._inner.submit(txs, legs=legs))
+        return _run(self._inner.submit(list(txs), legs=legs))
 
     def resend(self) -> list[Result]:
         """Sends the request that is in doubt again, and returns its results. It is applied only once."""
-        with self._lock:
-            return _run(self._inner.resend())
+        return _run(self._inner.resend())
 
 
 class Client(BaseClient):
-    """Any number of threads may share one. `AsyncClient` describes each call in full."""
+    """Any number of threads may share one, and it survives a fork. `AsyncClient` describes each call in full."""
 
     def _open(self, gateways: Sequence[str], key: str, ca: str | None, timeout: float, retry: bool) -> None:
-        self._inner = _OnBlockingSockets(gateways, key, ca=ca, timeout=timeout, retry_refusals=retry)
+        self._inner = AsyncClient(gateways, key, ca=ca, timeout=timeout, retry_refusals=retry)
+        weakref.finalize(self, _clean_up, self._inner)
 
     @property
     def seen(self) -> int:
         """The highest sequence number that this client was acknowledged, or has queried at."""
         return self._inner.seen
 
-    def stream(self, name: str | None = None, *, next: int | None = None) -> Stream:
-        """Opens a stream where it left off, or at number `next`. Without a name it opens a new one."""
-        return Stream(_run(self._inner.stream(name, next=next)))
+    def submit(self, txs: Iterable[Transaction], *, id: str | UUID | None = None, legs: bool = False) -> list[Result]:
+        """Sequences up to 8,000 transactions in their order, once, and returns their results."""
+        return _run(self._inner.submit(list(txs), id=id, legs=legs))
+
+    def resend(self, id: str | UUID, txs: Iterable[Transaction], *, legs: bool = False) -> list[Result]:
+        """As `submit`, for a request that may have been sent before. It is applied only once."""
+        return _run(self._inner.resend(id, list(txs), legs=legs))
+
+    def stream(self, name: str, *, next: int | None = None) -> Stream:
+        """Opens a stream where it left off, or at number `next`. Nobody else may write to it meanwhile."""
+        return Stream(self, _run(self._inner.stream(name, next=next)))
 
     def query(self, accounts: Iterable[int], *, latest: bool = False) -> Balances:
         """Balances that include all that this client has written, or with `latest` all that anybody has."""
-        return _run(self._inner.query(accounts, latest=latest))
+        return _run(self._inner.query(list(accounts), latest=latest))
 
     def log(self, first: int = 1) -> Iterator[Entry]:
         """This broker's entries, from `first` to the end of the log."""
-        return _each(self._inner.log(first))
+        return self._entries(self._inner._log_pages(first))
 
     def feed(self, first: int = 1) -> Iterator[Entry]:
         """As `log`, but it goes on with each new entry as it happens."""
-        return _each(self._inner.feed(first))
+        return self._entries(self._inner._gateways.feed(first))
+
+    def request(self, id: str | UUID) -> list[Entry]:
+        """The entries of this broker's request with an id, however old it is."""
+        return _run(self._inner.request(id))
 
     def entry(self, seq: int) -> Entry:
         """The entry with a sequence number."""
@@ -109,7 +137,7 @@ class Client(BaseClient):
         self, account: int, *, first: int = 1, last: int | None = None, day: date | None = None
     ) -> Iterator[Statement]:
         """The pages of an account's statement: from `first` to `last`, or for one business `day`."""
-        return _each(self._inner.statement(account, first=first, last=last, day=day))
+        return self._each(self._inner.statement(account, first=first, last=last, day=day))
 
     def account(self, account: int) -> Account:
         """An account's record, with its authorities and its balances."""
@@ -133,10 +161,19 @@ class Client(BaseClient):
 
     def close(self) -> None:
         """Closes the connections. A later call opens new ones."""
-        self._inner.close()
+        _run(self._inner.close())
 
     def __enter__(self) -> "Client":
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _each(self, items: AsyncGenerator[T, None]) -> Iterator[T]:
+        """If it is dropped half read, the loop closes `items`, as it does any asynchronous generator."""
+        while (item := _run(_next_of(items))) is not None:
+            yield item
+
+    def _entries(self, pages: AsyncGenerator[list[Any], None]) -> Iterator[Entry]:
+        """Entries change threads a page at a time, which is many times quicker than one by one."""
+        return (answers.entry(entry) for page in self._each(pages) for entry in page)

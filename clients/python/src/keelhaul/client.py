@@ -1,75 +1,81 @@
-"""A broker's way into a cluster, for asyncio. `keelhaul.blocking` runs the same code without an event loop."""
+"""A broker's way into a cluster, for asyncio. `keelhaul.blocking` runs it on a thread of its own."""
 
 import json
-import secrets
-import threading
 import time
 from collections.abc import AsyncGenerator, Iterable, Sequence
 from contextlib import aclosing
 from datetime import date
 from typing import Any
 from urllib.parse import quote, urlencode
+from uuid import UUID
 
-from . import answers
-from .answers import Account, Asset, Balances, Entry, Statement, Status
+from . import answers, ids
+from .answers import Account, Asset, Balances, Entry, Result, Statement, Status
 from .errors import OutcomeUnknown, Refused
 from .gateways import Gateways, Request
 from .options import BaseClient
 from .stream import AsyncStream
-from .transport import AsyncioTransport, Transport
+from .tx import Transaction
 
 
 class AsyncClient(BaseClient):
-    """Any number of tasks of one event loop may share one."""
-
-    _transport: type[Transport] = AsyncioTransport
+    """Any number of tasks may share one."""
 
     def _open(self, gateways: Sequence[str], key: str, ca: str | None, timeout: float, retry: bool) -> None:
-        self._gateways = Gateways(self._transport, gateways, key, ca, timeout, retry)
-        self._seen = 0
-        self._lock = threading.Lock()
+        self._gateways = Gateways(gateways, key, ca, timeout, retry)
 
     @property
     def seen(self) -> int:
         """The highest sequence number that this client was acknowledged, or has queried at."""
-        return self._seen
+        return self._gateways.seen
 
-    async def stream(self, name: str | None = None, *, next: int | None = None) -> AsyncStream:
-        """Opens a stream where it left off, or at number `next`. Without a name it opens a new one.
+    async def submit(
+        self, txs: Iterable[Transaction], *, id: str | UUID | None = None, legs: bool = False
+    ) -> list[Result]:
+        """Sequences up to 8,000 transactions in their order, once, and returns their results.
 
-        Nobody else may write to it meanwhile.
+        With `legs`, each result also says what moved. To survive a crash or a cancellation, make the `id` with
+        `new_id`, save it first, and afterwards call `resend`.
+
+        It raises `Refused`, `OutcomeUnknown`, or, if the venue would take the request only in pieces, `PartlyApplied`.
         """
-        if name is None:
-            name, next = f"tmp.{int(time.time())}.{secrets.token_hex(8)}", 1
-        if next is None:
-            next = int((await self._read(f"/v1/streams/{quote(name, safe='')}"))["next"])
-        return AsyncStream(self._gateways, name, next, self._note)
+        return await ids.submit(self._gateways, str(id or ids.new_id()), list(txs), legs, was_sent=False)
+
+    async def resend(self, id: str | UUID, txs: Iterable[Transaction], *, legs: bool = False) -> list[Result]:
+        """As `submit`, for a request that may have been sent before. It is applied only once.
+
+        It raises `Refused` only if no earlier copy can have been applied either.
+        """
+        return await ids.submit(self._gateways, str(id), list(txs), legs, was_sent=True)
+
+    async def stream(self, name: str, *, next: int | None = None) -> AsyncStream:
+        """Opens a stream where it left off, or at number `next`. Nobody else may write to it meanwhile."""
+        if next is not None:
+            return AsyncStream(self._gateways, name, next, may_repeat=True)
+        position = await self._read(f"/v1/streams/{quote(name, safe='')}")
+        return AsyncStream(self._gateways, name, int(position["next"]), may_repeat=False)
 
     async def query(self, accounts: Iterable[int], *, latest: bool = False) -> Balances:
         """Balances that include all that this client has written or queried, which needs no majority.
 
         With `latest`, they include all that anybody was acknowledged.
         """
-        since = {} if latest else {"min_seq": self._seen}
+        since = {} if latest else {"min_seq": self.seen}
         balances = answers.balances(await self._read("/v1/query", {"accounts": list(accounts), **since}))
-        self._note(balances.seq)
+        self._gateways.note(balances.seq)
         return balances
 
-    async def log(self, first: int = 1) -> AsyncGenerator[Entry, None]:
+    def log(self, first: int = 1) -> AsyncGenerator[Entry, None]:
         """What this broker submitted and what touches its accounts, from `first` to the end of the log."""
-        while True:
-            page = await self._read(f"/v1/log?from={first:d}")
-            for entry in page["entries"]:
-                yield answers.entry(entry)
-            if int(page["next"]) == first:
-                return
-            first = int(page["next"])
+        return _entries(self._log_pages(first))
 
-    async def feed(self, first: int = 1) -> AsyncGenerator[Entry, None]:
+    def feed(self, first: int = 1) -> AsyncGenerator[Entry, None]:
         """As `log`, but it goes on with each new entry as it happens, with no gap or repeat whatever gateway fails."""
-        async with aclosing(self._gateways.feed(first)) as entries:
-            async for entry in entries:
-                yield answers.entry(entry)
+        return _entries(self._gateways.feed(first))
+
+    async def request(self, id: str | UUID) -> list[Entry]:
+        """The entries of this broker's request with an id, however old it is. Of a split one, its first piece's."""
+        return list(map(answers.entry, (await self._read(f"/v1/requests/{quote(str(id), safe='')}"))["entries"]))
 
     async def entry(self, seq: int) -> Entry:
         """The entry with a sequence number."""
@@ -121,23 +127,35 @@ class AsyncClient(BaseClient):
         """The last sequence number at each stage, and the nodes."""
         return answers.status(await self._read("/v1/status"))
 
-    def close(self) -> None:
+    async def close(self) -> None:
         """Closes the connections. A later call opens new ones."""
-        self._gateways.close()
+        await self._gateways.close()
 
     async def __aenter__(self) -> "AsyncClient":
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        self.close()
+        await self.close()
 
-    async def _read(self, path: str, body: dict[str, Any] | None = None) -> Any:
+    async def _log_pages(self, first: int) -> AsyncGenerator[list[Any], None]:
+        while True:
+            page = await self._read(f"/v1/log?from={first:d}")
+            yield page["entries"]
+            if int(page["next"]) == first:
+                return
+            first = int(page["next"])
+
+    async def _read(self, path: str, query: dict[str, Any] | None = None) -> Any:
+        request = Request(path) if query is None else Request(path, json.dumps(query).encode(), is_quick=True)
         try:
-            return await self._gateways.call(Request(path, None if body is None else json.dumps(body).encode()))
+            return await self._gateways.call(request, time.monotonic() + self._gateways.timeout)
         except OutcomeUnknown as failure:
             # A read changes nothing, so there is nothing to be in doubt about.
             raise Refused("unavailable", failure.message) from failure
 
-    def _note(self, seq: int) -> None:
-        with self._lock:
-            self._seen = max(self._seen, seq)
+
+async def _entries(pages: AsyncGenerator[list[Any], None]) -> AsyncGenerator[Entry, None]:
+    async with aclosing(pages):
+        async for page in pages:
+            for entry in page:
+                yield answers.entry(entry)

@@ -2,56 +2,78 @@
 
 from typing import Any
 
+from .answers import Result
+
+# The venue, or this broker's share of it, is full.
+OVERLOAD = frozenset({"overloaded", "settlement_backlog", "storage_full"})
 # Refusals that end by themselves.
-PASSING = frozenset({"overloaded", "settlement_backlog", "unavailable"})
-LASTING = frozenset(
-    "malformed too_large unauthenticated forbidden not_found pruned out_of_order stream_conflict halted".split()
-)
+PASSING = OVERLOAD | {"unavailable"}
+# Refusals that hold for every copy of a request, and not only for the one that was refused.
+FINAL = frozenset({"expired", "id_conflict", "stream_conflict"})
+LASTING = FINAL | set("malformed too_large unauthenticated forbidden not_found pruned out_of_order halted".split())
 
 
 class Error(Exception):
     """Any failure of a call. `code` is the API's, and `next` the number that the API gave with it.
 
     With `too_large`, `fits` says how many of the first transactions would be taken. If this broker alone is
-    refused, `share` names the share that it is over.
+    refused, `share` names the share that it is over. `retry_after` is the wait that the venue asked for, in seconds.
     """
 
+    next: int | None = None
     fits: int | None = None
     share: str | None = None
+    retry_after: float = 0.0
 
-    def __init__(self, code: str, message: str, next: int | None = None) -> None:
-        super().__init__(code, message, next)
-        self.code, self.message, self.next = code, message, next
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code, self.message = code, message
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
 
 
 class Refused(Error):
-    """The request added nothing to the sequence, and never will."""
+    """The call added nothing to the sequence, and never will."""
 
 
 class OutcomeUnknown(Error):
-    """The request may have been sequenced, or may yet be. `Stream.resend` finds out."""
+    """The request may have been sequenced, or may yet be. `resend` finds out.
+
+    `id` is the request's, unless it was sent on a stream.
+    """
+
+    id: str = ""
+
+
+class PartlyApplied(Error):
+    """The request had to go in pieces. `results` are those of its first transactions, and the rest were refused."""
+
+    results: list[Result]
 
 
 class AlreadyApplied(Error):
-    """The request's numbers were used for these transactions long ago, so its results are not returned.
+    """A stream's numbers were used for these transactions long ago, so their results are not returned.
 
     If the venue cannot read its store, the message says that it could not compare them.
     """
 
 
-def unknown(message: str) -> OutcomeUnknown:
-    return OutcomeUnknown("outcome_unknown", message)
+def unknown(message: str, id: str = "") -> OutcomeUnknown:
+    failure = OutcomeUnknown("outcome_unknown", message)
+    failure.id = id
+    return failure
 
 
-def from_body(error: dict[str, Any]) -> Error:
+def from_body(error: dict[str, Any], retry_after_header: str) -> Error:
     """A code that this version does not know promises nothing."""
     code = error["code"]
     kind: type[Error] = Refused if code in PASSING | LASTING else OutcomeUnknown
     if code == "already_applied":
         kind = AlreadyApplied
-    failure = kind(code, error["message"], int(error["next"]) if "next" in error else None)
+    failure = kind(code, error["message"])
+    failure.next = int(error["next"]) if "next" in error else None
     failure.fits, failure.share = error.get("fits"), error.get("share")
+    # The header is the same advice, rounded up to whole seconds.
+    failure.retry_after = error["retry_after_ms"] / 1000 if "retry_after_ms" in error else float(retry_after_header)
     return failure

@@ -1,159 +1,247 @@
-"""Getting one request answered, by whichever gateway can."""
+"""Getting one request answered, by whichever gateway can. clients/README.md gives the rules that it follows."""
 
+import asyncio
 import json
+import math
 import random
+import ssl
 import time
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass
 from typing import Any
 
-from . import errors
-from .errors import PASSING, Error, OutcomeUnknown, Refused
-from .transport import BROKEN, Connection, Transport
+import aiohttp
 
-# A gateway that is silent this long is left for the next. The time doubles, in case the request is just large,
-SILENCE_SECONDS_MIN = 0.5
-# until it is longer than the 5 s within which a gateway answers.
-SILENCE_SECONDS_MAX = 6.0
-# The pause after every gateway has failed. It doubles too.
-PAUSE_SECONDS_MIN = 0.02
-PAUSE_SECONDS_MAX = 0.5
-# A feed says something every second, so one that is silent this long is left.
-FEED_SILENCE_SECONDS = 2.5
+from . import answers, errors
+from .answers import Result
+from .errors import FINAL, OVERLOAD, PASSING, Error, OutcomeUnknown, Refused
+
+# All times are in seconds. A request is late after twice the usual wait, but within these bounds.
+LATE_MIN, LATE_MAX = 0.025, 1.0
+# The pause after a refusal, unless the venue asks for a longer one. It doubles.
+PAUSE_MIN, PAUSE_MAX = 0.02, 0.5
+# A gateway answers within 5 s, and its feed says something every second.
+COPY_TIMEOUT = aiohttp.ClientTimeout(total=6, connect=5)
+FEED_TIMEOUT = aiohttp.ClientTimeout(total=None, connect=2.5, sock_read=2.5)
+
+NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
+# The last three come from an answer that is not the API's, such as a proxy's page.
+BROKEN = (aiohttp.ClientError, asyncio.TimeoutError, ValueError, KeyError, TypeError)
+
+# Which gateway a copy went to, and its answer or its `Error`.
+Outcome = tuple[int, Any]
 
 
 @dataclass
 class Request:
-    """A call. It is *in doubt* from the moment that an attempt leaves until that same attempt is refused.
+    """A call, of which several copies may be sent.
 
-    An attempt that went unanswered may land at any time, and a refusal of a later one does not say otherwise.
-    So once in doubt after an attempt, a request stays so.
+    A copy that went unanswered may land at any time, and the refusal of another does not say otherwise. So
+    `unrefused` counts the copies that have left and have not themselves been refused.
     """
 
     path: str
     body: bytes | None = None
-    in_doubt: bool = False
+    is_submission: bool = False
+    # Whether the answer usually comes within milliseconds. Any other request is late only after `LATE_MAX`.
+    is_quick: bool = False
+    unrefused: int = 0
+
+    @classmethod
+    def submission(cls, body: dict[str, Any], *, was_sent: bool) -> "Request":
+        encoded = json.dumps(body, default=dict).encode()
+        return cls("/v1/transactions", encoded, is_submission=True, is_quick=True, unrefused=int(was_sent))
+
+    @property
+    def in_doubt(self) -> bool:
+        return self.is_submission and self.unrefused > 0
 
 
-async def _connect(gateway: Transport, timeout: float) -> Connection:
-    try:
-        return await gateway.connection(timeout)
-    except BROKEN as cause:
-        raise Refused("unavailable", f"cannot connect to {gateway.url}: {cause}") from cause
+class Backoff:
+    """Says `until` when a request must not be sent again."""
+
+    def __init__(self, gateways: int) -> None:
+        self.until = 0.0
+        self._gateways, self._faults, self._advised, self._pause = gateways, 0, 0.0, PAUSE_MIN
+
+    def after_fault(self, advised: float) -> None:
+        """The next gateway is tried at once, until all have failed."""
+        self._faults, self._advised = self._faults + 1, max(self._advised, advised)
+        if self._faults == self._gateways:
+            self.pause(self._advised)
+
+    def pause(self, advised: float) -> None:
+        wait = max(advised, self._pause) + random.uniform(0, self._pause)
+        self.until = max(self.until, time.monotonic() + wait)
+        self._faults, self._advised, self._pause = 0, 0.0, min(2 * self._pause, PAUSE_MAX)
 
 
-async def _read_json(connection: Connection) -> Any:
-    return json.loads(b"".join([piece async for piece in connection.pieces()]))
-
-
-async def _attempt(gateway: Transport, request: Request, key: str, timeout: float) -> Any:
-    """Sends a request once, and returns the answer."""
-    connection = await _connect(gateway, timeout)
-    was_in_doubt, request.in_doubt = request.in_doubt, True
-    try:
-        status = await connection.send(request.path, key, request.body)
-        answer = await _read_json(connection)
-        failure = None if status == 200 else errors.from_body(answer["error"])
-    except (*BROKEN, KeyError, TypeError) as cause:
-        connection.close()
-        raise errors.unknown(f"{gateway.url} did not answer: {cause!r}") from cause
-    except BaseException:
-        # The caller was interrupted or cancelled, and the answer may still come.
-        connection.close()
-        raise
-    gateway.keep(connection)
-    if isinstance(failure, Refused):
-        request.in_doubt = was_in_doubt
-    if failure:
-        raise failure
-    return answer
-
-
-async def _events(gateway: Transport, first: int, key: str) -> AsyncGenerator[tuple[int, Any], None]:
-    """One gateway's feed, until it fails. It gives where to go on from, with an entry or with None."""
-    connection = await _connect(gateway, FEED_SILENCE_SECONDS)
-    try:
-        if await connection.send(f"/v1/feed?from={first:d}", key, None) != 200:
-            raise errors.from_body((await _read_json(connection))["error"])
-        unfinished = b""
-        async with aclosing(connection.pieces()) as pieces:
-            async for piece in pieces:
-                *lines, unfinished = (unfinished + piece).split(b"\n")
-                for line in lines:
-                    if line.startswith(b"data: "):
-                        entry = json.loads(line.removeprefix(b"data: "))
-                        yield int(entry["seq"]) + 1, entry
-                    elif line.startswith(b": next "):
-                        yield int(line.removeprefix(b": next ")), None
-        raise EOFError("the feed ended")
-    except (*BROKEN, KeyError, TypeError) as cause:
-        raise Refused("unavailable", f"{gateway.url} does not give the feed: {cause!r}") from cause
-    finally:
-        connection.close()
+async def _failure(response: aiohttp.ClientResponse) -> Error:
+    return errors.from_body(json.loads(await response.read())["error"], response.headers.get("Retry-After", "0"))
 
 
 class Gateways:
-    """All the gateways. Calls go to the one that answered last."""
+    """All the gateways. A call begins at the one that answered last."""
 
-    def __init__(
-        self,
-        transport: type[Transport],
-        urls: Sequence[str],
-        key: str,
-        ca: str | None,
-        timeout: float,
-        retry_refusals: bool,
-    ) -> None:
-        if not urls:
-            raise ValueError("no gateway is named")
+    def __init__(self, urls: Sequence[str], key: str, ca: str | None, timeout: float, retry_refusals: bool) -> None:
+        if isinstance(urls, str) or not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+            raise ValueError("the gateways must be a list of URLs that begin with http:// or https://")
         if not key.isascii() or not key.isprintable():
             raise ValueError("the key is not printable ASCII")
-        self._all = [transport(url, ca) for url in urls]
-        self._sleep = transport.sleep
-        self._key, self._timeout, self._retry_refusals = key, timeout, retry_refusals
+        self.timeout, self._retry_refusals = timeout, retry_refusals
+        self._urls = [url.rstrip("/") for url in urls]
+        self._headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
+        self._tls = ssl.create_default_context(cadata=ca) if ca else None
+        # Connections belong to one event loop, and a forked process has a loop of its own.
+        self._sessions: dict[asyncio.AbstractEventLoop, aiohttp.ClientSession] = {}
+        self._copies: set[asyncio.Task[None]] = set()
         self._preferred = random.randrange(len(urls))
+        self._usual_wait = self._overloaded_until = 0.0
+        self.seen = 0
 
-    async def call(self, request: Request) -> Any:
-        """Repeats a request until it is answered, or fails for good, or the timeout ends. Raises the last failure."""
-        deadline = time.monotonic() + self._timeout
-        silence, pause = SILENCE_SECONDS_MIN, PAUSE_SECONDS_MIN
-        while True:
-            first = self._preferred
-            for place in range(first, first + len(self._all)):
-                try:
-                    answer = await _attempt(self._all[place % len(self._all)], request, self._key, silence)
-                except Error as failure:
-                    if not self._may_pass(failure, request) or time.monotonic() >= deadline:
-                        raise
-                else:
-                    self._preferred = place % len(self._all)
-                    return answer
-            await self._sleep(pause)
-            silence, pause = min(silence * 2, SILENCE_SECONDS_MAX), min(pause * 2, PAUSE_SECONDS_MAX)
+    def note(self, seq: int) -> None:
+        """Later queries will cover this sequence number."""
+        self.seen = max(self.seen, seq)
 
-    async def feed(self, first: int) -> AsyncGenerator[Any, None]:
-        """Entries without end, from one gateway after another. It fails if none gives any within the timeout."""
-        deadline, place = time.monotonic() + self._timeout, self._preferred
+    async def submit(self, request: Request, deadline: float) -> list[Result]:
+        results = answers.results(await self.call(request, deadline))
+        self.note(results[-1].seq if results else 0)
+        return results
+
+    async def call(self, request: Request, deadline: float) -> Any:
+        """Sends copies of a request until one is answered, it fails for good, or the deadline comes.
+
+        It raises the last failure, and leaves it to the caller to ask whether the request is in doubt.
+        """
+        outcomes: asyncio.Queue[Outcome | None] = asyncio.Queue()
+        sent_at: dict[int, float] = {}
+        place, backoff = self._preferred, Backoff(len(self._urls))
+        last: Error = errors.unknown("no gateway answered in time")
+        while (now := time.monotonic()) < deadline:
+            send_at = max(backoff.until, self._late_at(request, sent_at))
+            if send_at <= now:
+                while place in sent_at:
+                    place = (place + 1) % len(self._urls)
+                self._send_copy(place, request, outcomes)
+                sent_at[place], place = now, (place + 1) % len(self._urls)
+                continue
+            if send_at >= deadline and not sent_at:
+                break
+            alarm = asyncio.get_running_loop().call_later(min(send_at, deadline) - now, outcomes.put_nowait, None)
+            outcome = await outcomes.get()
+            alarm.cancel()
+            if outcome is None:
+                continue
+            gateway, answer = outcome
+            began = sent_at.pop(gateway)
+            if not isinstance(answer, Error):
+                self._preferred = gateway
+                if request.is_submission:
+                    self._usual_wait += (time.monotonic() - began - self._usual_wait) / 8
+                return answer
+            last = answer if backoff.until < math.inf else last
+            if isinstance(answer, OutcomeUnknown) or answer.code == "unavailable":
+                backoff.after_fault(answer.retry_after)
+                continue
+            self._preferred = gateway
+            if answer.code in OVERLOAD and (self._retry_refusals or request.in_doubt):
+                backoff.pause(answer.retry_after)
+            elif request.in_doubt and isinstance(answer, Refused) and answer.code not in FINAL and not answer.fits:
+                # Sending more is useless, but a copy that is still under way may bring results.
+                backoff.until = math.inf
+            else:
+                raise answer
+        raise last
+
+    async def feed(self, first: int) -> AsyncGenerator[list[Any], None]:
+        """Batches of entries without end, from one gateway after another. It fails if all fail for the timeout."""
+        deadline, place = time.monotonic() + self.timeout, self._preferred
         while True:
             try:
-                async with aclosing(_events(self._all[place % len(self._all)], first, self._key)) as events:
-                    async for position, entry in events:
+                async with aclosing(self._events(self._urls[place % len(self._urls)], first)) as events:
+                    async for entries, position in events:
                         first = position
-                        if entry:
-                            yield entry
-                        deadline = time.monotonic() + self._timeout
+                        yield entries
+                        deadline = time.monotonic() + self.timeout
             except Error as failure:
                 if failure.code not in PASSING or time.monotonic() >= deadline:
                     raise
+                await asyncio.sleep(max(failure.retry_after, PAUSE_MIN))
             place += 1
-            await self._sleep(PAUSE_SECONDS_MIN)
 
-    def close(self) -> None:
-        for gateway in self._all:
-            gateway.close()
+    async def close(self) -> None:
+        loop = asyncio.get_running_loop()
+        copies = [copy for copy in list(self._copies) if copy.get_loop() is loop]
+        for copy in copies:
+            copy.cancel()
+        await asyncio.gather(*copies, return_exceptions=True)
+        if session := self._sessions.pop(loop, None):
+            await session.close()
 
-    def _may_pass(self, failure: Error, request: Request) -> bool:
-        if isinstance(failure, OutcomeUnknown) or failure.code == "unavailable":
-            return True
-        return failure.code in PASSING and (self._retry_refusals or request.in_doubt)
+    def _late_at(self, request: Request, sent_at: dict[int, float]) -> float:
+        """When to send another copy, if those under way stay silent. Each wait is twice the one before."""
+        if len(sent_at) in (0, len(self._urls)):
+            return math.inf if sent_at else 0.0
+        may_hedge = request.is_quick and time.monotonic() >= self._overloaded_until
+        patience = min(max(2 * self._usual_wait, LATE_MIN), LATE_MAX) if may_hedge else LATE_MAX
+        return min(sent_at.values()) + patience * ((1 << len(sent_at)) - 1)
+
+    def _session(self) -> aiohttp.ClientSession:
+        loop = asyncio.get_running_loop()
+        if loop not in self._sessions:
+            connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0)
+            self._sessions[loop] = aiohttp.ClientSession(connector=connector, headers=self._headers)
+        return self._sessions[loop]
+
+    def _send_copy(self, place: int, request: Request, outcomes: asyncio.Queue[Outcome | None]) -> None:
+        """A copy that loses is left to finish, since cancelling it would close its connection."""
+        session = self._session()
+
+        async def send() -> None:
+            outcomes.put_nowait((place, await self._exchange(session, self._urls[place], request)))
+
+        request.unrefused += 1
+        copy = asyncio.create_task(send())
+        self._copies.add(copy)
+        copy.add_done_callback(self._copies.discard)
+
+    async def _exchange(self, session: aiohttp.ClientSession, url: str, request: Request) -> Any:
+        """Sends a request once, and returns the answer or the `Error`."""
+        method = "GET" if request.body is None else "POST"
+        try:
+            async with session.request(
+                method, url + request.path, data=request.body, timeout=COPY_TIMEOUT, allow_redirects=False
+            ) as response:
+                answer = json.loads(await response.read()) if response.status == 200 else await _failure(response)
+        except NOT_SENT as cause:
+            answer = Refused("unavailable", f"cannot connect to {url}: {cause}")
+        except BROKEN as cause:
+            answer = errors.unknown(f"{url} did not answer: {cause!r}")
+        if isinstance(answer, Refused):
+            request.unrefused -= 1
+            if answer.code in OVERLOAD:
+                self._overloaded_until = time.monotonic() + answer.retry_after + LATE_MAX
+        return answer
+
+    async def _events(self, url: str, first: int) -> AsyncGenerator[tuple[list[Any], int], None]:
+        """One gateway's feed, until it fails. It gives entries, perhaps none, and where to go on from."""
+        try:
+            async with self._session().get(f"{url}/v1/feed?from={first:d}", timeout=FEED_TIMEOUT) as response:
+                if response.status != 200:
+                    raise await _failure(response)
+                unfinished = b""
+                async for piece in response.content.iter_any():
+                    *lines, unfinished = (unfinished + piece).split(b"\n")
+                    entries = []
+                    for line in lines:
+                        if line.startswith(b"data: "):
+                            entries.append(json.loads(line.removeprefix(b"data: ")))
+                            first = int(entries[-1]["seq"]) + 1
+                        elif line.startswith(b": next "):
+                            first = int(line.removeprefix(b": next "))
+                    if any(line.startswith((b"data: ", b": next ")) for line in lines):
+                        yield entries, first
+        except BROKEN as cause:
+            raise Refused("unavailable", f"{url} does not give the feed: {cause!r}") from cause
+        raise Refused("unavailable", f"{url} ended the feed")

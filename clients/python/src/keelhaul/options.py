@@ -21,14 +21,13 @@ class BaseClient(ABC):
         ca: str | None = None,
         timeout: float = TIMEOUT_SECONDS,
         retry_refusals: bool = True,
-        patience: float | None = None,
     ) -> None:
         """`ca` is the certificate, in PEM, of the authority to trust for `https` URLs.
 
-        A call makes no new attempt after `timeout` seconds, which version 0.1 called `patience`. With
-        `retry_refusals` off, `overloaded` and `settlement_backlog` are raised at once instead of being waited out.
+        A call gives up after `timeout` seconds. With `retry_refusals` off, a refusal such as `overloaded` is
+        raised at once instead of being waited out.
         """
-        self._open(gateways, key, ca, timeout if patience is None else patience, retry_refusals)
+        self._open(gateways, key, ca, timeout, retry_refusals)
 
     @abstractmethod
     def _open(self, gateways: Sequence[str], key: str, ca: str | None, timeout: float, retry: bool) -> None: ...

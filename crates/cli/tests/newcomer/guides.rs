@@ -1,10 +1,11 @@
 //! The README and the guides, followed to the letter.
 //!
 //! In a `console` block, each line after `$ ` is run, and must print the lines below it, where `...` stands
-//! for anything. It must succeed, unless what it prints is an error. A `python` block is run too. Any other
-//! command is too long to run, or has blanks to fill in, so only its flags are checked.
+//! for anything. It must succeed, unless what it prints is an error. A `python` block is run too, and a `go`
+//! or a `java` block is saved for the commands that follow. Any other command is too long to run, or has blanks
+//! to fill in, so only its flags are checked.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, path::Path, process::Command, thread};
 
 use crate::{
     PROGRAM, find_or_skip, repository,
@@ -43,6 +44,9 @@ fn follow(guide: &str, clone: &Path) {
     for (language, block) in blocks(&text) {
         if language == "python" {
             terminal.succeed(&format!("python - <<'END'\n{block}\nEND"));
+        } else if language == "go" || language == "java" {
+            let file = if language == "go" { "main.go" } else { "Pay.java" };
+            terminal.succeed(&format!("cat > {file} <<'END'\n{block}\nEND"));
         } else if language == "console" {
             for step in format!("\n{block}").split("\n$ ").skip(1) {
                 let (command, expected) = step.split_once('\n').unwrap_or((step, ""));
@@ -63,9 +67,14 @@ fn the_readme_and_the_guides_that_use_its_demo_work_as_written() {
     let _demo = Demo::start(clone.path(), &server_command("README.md"));
     follow("README.md", clone.path());
     follow("docs/settlement.md", clone.path());
-    if find_or_skip(&["python3"], "the Python client's guide").is_some() {
-        follow("clients/python/README.md", clone.path());
-    }
+    thread::scope(|scope| {
+        for (language, program) in [("python", "python3"), ("java", "mvn"), ("go", "go")] {
+            let (guide, clone) = (format!("clients/{language}/README.md"), clone.path());
+            if find_or_skip(&[program], &guide).is_some() {
+                scope.spawn(move || follow(&guide, clone));
+            }
+        }
+    });
 }
 
 #[test]

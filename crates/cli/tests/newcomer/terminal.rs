@@ -18,7 +18,7 @@ use tempfile::TempDir;
 use crate::{PROGRAM, TIMEOUT, repository};
 
 /// What the guides use of the repository.
-const CLONED: [&str; 7] = ["Cargo.toml", "clients", "deploy", "examples", "rules", "run", "tools"];
+const CLONED: [&str; 8] = ["Cargo.toml", "clients", "crates", "deploy", "examples", "rules", "run", "tools"];
 /// The shell prints this, and the exit code, after every command.
 const END_MARK: &str = "\u{4}ended with ";
 

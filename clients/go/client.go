@@ -1,0 +1,129 @@
+// Package keelhaul is a broker's way into a Keelhaul cluster: submissions that are applied exactly once, from any
+// goroutine or process, and reads that include them.
+package keelhaul
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	grpcbackoff "google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+
+	"keelhaul.example/keelhaul/pb"
+)
+
+// A page of the log or of a statement is larger than gRPC takes by default.
+const replyBytesMax = 64 << 20
+
+// Options says how to reach a cluster.
+type Options struct {
+	// Gateways are URLs, such as "https://gateway-1:7400".
+	Gateways []string
+	// Key is the broker's API key.
+	Key string
+	// CA is the certificate, in PEM, of the authority to trust for https. Without it, the system's are trusted.
+	CA string
+	// Timeout ends a call, unless its context ends sooner. It is 10 s unless given.
+	Timeout time.Duration
+	// ReportOverload makes a refusal such as "overloaded" fail a call at once, instead of being waited out.
+	ReportOverload bool
+}
+
+// ReadClusterFile takes the gateways, the authority and a broker's key from cluster.json. Broker 0 is the venue.
+func ReadClusterFile(path string, broker int) (Options, error) {
+	var cluster struct {
+		Gateways []string
+		Keys     map[int]string
+		CA       string
+	}
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &cluster)
+	}
+	if err == nil && cluster.Keys[broker] == "" {
+		err = fmt.Errorf("%s has no key of broker %d", path, broker)
+	}
+	return Options{Gateways: cluster.Gateways, Key: cluster.Keys[broker], CA: cluster.CA}, err
+}
+
+// Client keeps one connection to each gateway. Any number of goroutines may share it.
+type Client struct {
+	// Reads has the API's other reading calls, each of which goes to whichever gateway answers.
+	Reads
+	gateways *gateways
+	// The highest sequence number that was acknowledged or queried at.
+	seen atomic.Uint64
+}
+
+// New starts to connect, and does not wait for that.
+func New(options Options) (*Client, error) {
+	if len(options.Gateways) == 0 {
+		return nil, errors.New("keelhaul: no gateway is named")
+	}
+	options.Timeout = cmp.Or(options.Timeout, 10*time.Second)
+	all := &gateways{options: options, preferred: rand.N(len(options.Gateways))}
+	client := &Client{Reads: pb.NewKeelhaulClient(reader{all}), gateways: all}
+	for _, gateway := range options.Gateways {
+		conn, err := dial(gateway, options.CA)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("keelhaul: gateway %s: %w", gateway, err), client.Close())
+		}
+		// A late request should not have to wait for a handshake with the second gateway.
+		conn.Connect()
+		all.conns = append(all.conns, conn)
+	}
+	return client, nil
+}
+
+func dial(gateway, ca string) (*grpc.ClientConn, error) {
+	address, err := url.Parse(gateway)
+	if err != nil || address.Scheme != "http" && address.Scheme != "https" {
+		return nil, errors.New("it must be a URL that begins with http:// or https://")
+	}
+	security := insecure.NewCredentials()
+	if address.Scheme == "https" {
+		config := &tls.Config{}
+		if ca != "" {
+			if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM([]byte(ca)) {
+				return nil, errors.New("the authority's certificate is not in PEM")
+			}
+		}
+		security = credentials.NewTLS(config)
+	}
+	// By default, a gateway that has been away for a while would be tried only every two minutes.
+	reconnect := grpc.ConnectParams{Backoff: grpcbackoff.DefaultConfig, MinConnectTimeout: copyTimeout}
+	reconnect.Backoff.BaseDelay, reconnect.Backoff.MaxDelay = pauseMin, pauseMax
+	return grpc.NewClient(address.Host,
+		grpc.WithTransportCredentials(security),
+		grpc.WithConnectParams(reconnect),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 2 * copyTimeout, Timeout: copyTimeout}),
+		grpc.WithDisableServiceConfig(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(replyBytesMax)))
+}
+
+// Close ends the connections.
+func (c *Client) Close() (err error) {
+	for _, conn := range c.gateways.conns {
+		err = errors.Join(err, conn.Close())
+	}
+	return err
+}
+
+// note makes later queries cover a sequence number.
+func (c *Client) note(seq uint64) {
+	for seen := c.seen.Load(); seen < seq && !c.seen.CompareAndSwap(seen, seq); {
+		seen = c.seen.Load()
+	}
+}

@@ -1,0 +1,196 @@
+package keelhaul
+
+// Getting one request answered, by whichever gateway can. clients/README.md gives the rules that this follows.
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
+
+	"keelhaul.example/keelhaul/pb"
+)
+
+const (
+	// A request is late after twice the usual wait, but within these bounds.
+	lateMin, lateMax = 25 * time.Millisecond, time.Second
+	// The pause after a refusal, unless the venue asks for a longer one. It doubles.
+	pauseMin, pauseMax = 20 * time.Millisecond, 500 * time.Millisecond
+	// A gateway answers within 5 s, and its feed says something every second.
+	copyTimeout, feedSilence = 6 * time.Second, 2500 * time.Millisecond
+)
+
+// gateways is all the gateways. A call begins at the one that answered last.
+type gateways struct {
+	conns   []*grpc.ClientConn
+	options Options
+
+	mu              sync.Mutex
+	preferred       int
+	usualWait       time.Duration
+	overloadedUntil time.Time
+}
+
+// call is a request, of which several copies may be sent.
+type call struct {
+	method         string
+	request, reply proto.Message
+	// A copy that went unanswered may land at any time, and the refusal of another does not say otherwise.
+	// So this counts the copies that have left and have not themselves been refused.
+	unrefused int
+}
+
+func (c *call) isSubmission() bool { return c.method == pb.Keelhaul_Submit_FullMethodName }
+func (c *call) inDoubt() bool      { return c.isSubmission() && c.unrefused > 0 }
+
+type outcome struct {
+	gateway int
+	reply   proto.Message
+	failure *Error
+}
+
+// do sends copies of a request until one is answered, it fails for good, or ctx ends. It returns the last failure,
+// and leaves it to the caller to ask whether the call is in doubt.
+func (g *gateways) do(ctx context.Context, c *call) *Error {
+	// The copies that lose are cancelled, and have let go of the caller's request before this returns.
+	var copies sync.WaitGroup
+	defer copies.Wait()
+	ctx, cancel := context.WithTimeout(ctx, g.options.Timeout)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	outcomes, sentAt := make(chan outcome, len(g.conns)), map[int]time.Time{}
+	place, wait, last := g.first(), backoff{gateways: len(g.conns)}, unknown("no gateway answered in time")
+	for isHopeless := false; ctx.Err() == nil; {
+		var due <-chan time.Time
+		if !isHopeless && len(sentAt) < len(g.conns) && wait.until.Before(deadline) {
+			due = time.After(max(time.Until(wait.until), time.Until(g.lateAt(c, sentAt))))
+		} else if len(sentAt) == 0 {
+			break
+		}
+		select {
+		case <-ctx.Done():
+		case <-due:
+			if time.Until(g.lateAt(c, sentAt)) > 0 {
+				continue // Another call has met an overload meanwhile.
+			}
+			for !sentAt[place].IsZero() {
+				place = (place + 1) % len(g.conns)
+			}
+			gateway, reply := place, c.reply.ProtoReflect().New().Interface()
+			copies.Go(func() { outcomes <- outcome{gateway, reply, g.exchange(ctx, gateway, c, reply)} })
+			sentAt[place], place = time.Now(), (place+1)%len(g.conns)
+			c.unrefused++
+		case got := <-outcomes:
+			g.learn(c, got, time.Since(sentAt[got.gateway]))
+			delete(sentAt, got.gateway)
+			failure := got.failure
+			if failure == nil {
+				proto.Merge(c.reply, got.reply)
+				return nil
+			}
+			if failure.kind == ErrRefused {
+				c.unrefused--
+			}
+			if !isHopeless {
+				last = failure
+			}
+			switch {
+			case failure.isFault():
+				wait.afterFault(failure.RetryAfter)
+			case failure.isOverload() && (!g.options.ReportOverload || c.inDoubt()):
+				wait.pause(failure.RetryAfter)
+			case c.inDoubt() && !failure.isFinal() && failure.fits == 0:
+				// Sending more is useless, but a copy that is still under way may bring results.
+				isHopeless = true
+			default:
+				return failure
+			}
+		}
+	}
+	return last
+}
+
+// exchange sends a request once.
+func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply proto.Message) *Error {
+	ctx, cancel := context.WithTimeout(g.signed(ctx), copyTimeout)
+	defer cancel()
+	var trailer metadata.MD
+	var reached peer.Peer
+	err := g.conns[gateway].Invoke(ctx, c.method, c.request, reply, grpc.Trailer(&trailer), grpc.Peer(&reached))
+	switch {
+	case err == nil:
+		return nil
+	case reached.Addr == nil:
+		return unavailable("cannot connect to " + g.options.Gateways[gateway] + ": " + err.Error())
+	default:
+		return failureOf(err, trailer)
+	}
+}
+
+func (g *gateways) signed(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+g.options.Key)
+}
+
+func (g *gateways) first() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.preferred
+}
+
+// lateAt says when to send another copy, if those under way stay silent. Each wait is twice the one before.
+func (g *gateways) lateAt(c *call, sentAt map[int]time.Time) time.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	oldest, patience := time.Now(), lateMax
+	if (c.isSubmission() || c.method == pb.Keelhaul_Query_FullMethodName) && oldest.After(g.overloadedUntil) {
+		patience = min(max(2*g.usualWait, lateMin), lateMax)
+	}
+	for _, sent := range sentAt {
+		if sent.Before(oldest) {
+			oldest = sent
+		}
+	}
+	return oldest.Add(patience * (1<<len(sentAt) - 1))
+}
+
+func (g *gateways) learn(c *call, got outcome, waited time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case got.failure == nil && c.isSubmission():
+		g.usualWait += (waited - g.usualWait) / 8
+	case got.failure == nil:
+	case got.failure.isFault():
+		return
+	case got.failure.isOverload():
+		g.overloadedUntil = time.Now().Add(got.failure.RetryAfter + lateMax)
+	}
+	g.preferred = got.gateway
+}
+
+// backoff says until when a request must not be sent again.
+type backoff struct {
+	until            time.Time
+	gateways, faults int
+	advised, last    time.Duration
+}
+
+// afterFault lets the next gateway be tried at once, until all have failed.
+func (b *backoff) afterFault(advised time.Duration) {
+	b.faults, b.advised = b.faults+1, max(b.advised, advised)
+	if b.faults == b.gateways {
+		b.pause(b.advised)
+	}
+}
+
+func (b *backoff) pause(advised time.Duration) {
+	b.faults, b.advised, b.last = 0, 0, min(max(2*b.last, pauseMin), pauseMax)
+	if until := time.Now().Add(max(advised, b.last) + rand.N(b.last)); until.After(b.until) {
+		b.until = until
+	}
+}

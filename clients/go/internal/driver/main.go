@@ -1,0 +1,96 @@
+// Driver lets the conformance suite work the client. crates/cli/tests/clients/driver.rs describes the commands.
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"keelhaul.example/keelhaul"
+	"keelhaul.example/keelhaul/pb"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
+
+func number(word string) uint64 { return must(strconv.ParseUint(word, 10, 64)) }
+
+func main() {
+	options := must(keelhaul.ReadClusterFile(os.Args[1], 1))
+	options.Timeout, options.ReportOverload = time.Duration(number(os.Args[2]))*time.Second, os.Args[3] == "report"
+	client := must(keelhaul.New(options))
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		words := strings.Fields(lines.Text())
+		say := func(answer ...any) { fmt.Println(append([]any{words[0]}, answer...)...) }
+		go func() {
+			var failure *keelhaul.Error
+			switch err := obey(client, words[1], words[2:], say); {
+			case !errors.As(err, &failure):
+				must(0, err)
+			case errors.Is(err, keelhaul.ErrRefused):
+				say("refused", failure.Code)
+			case errors.Is(err, keelhaul.ErrOutcomeUnknown):
+				say("unknown", failure.ID)
+			case errors.Is(err, keelhaul.ErrPartlyApplied):
+				say("partly", failure.Code, len(failure.Applied))
+			}
+		}()
+	}
+}
+
+func obey(client *keelhaul.Client, command string, words []string, say func(...any)) error {
+	ctx := context.Background()
+	switch command {
+	case "balance":
+		reply, err := client.Balances(ctx, uint32(number(words[0])))
+		if err != nil {
+			return err
+		}
+		say(reply.Accounts[0].Balances[1])
+	case "statement":
+		pages, lines, closing := 0, 0, uint64(0)
+		for page, err := range client.Statement(ctx, &pb.StatementRequest{Account: uint32(number(words[0]))}) {
+			if err != nil {
+				return err
+			}
+			pages, lines, closing = pages+1, lines+len(page.Lines), page.Closing[1]
+		}
+		say(pages, lines, closing)
+	case "feed":
+		for entry, err := range client.Feed(ctx, number(words[0])) {
+			if err != nil {
+				return err
+			}
+			say(entry.Seq)
+		}
+	default:
+		request, send := keelhaul.Request{ID: strings.TrimPrefix(words[0], "-")}, client.Submit
+		for _, amount := range words[3:] {
+			transfer := keelhaul.Transfer(uint32(number(words[1])), uint32(number(words[2])), 1, number(amount))
+			request.Txs = append(request.Txs, transfer)
+		}
+		if command == "resend" {
+			send = client.Resend
+		}
+		reply, err := send(ctx, request)
+		if err != nil {
+			return err
+		}
+		answer := []any{map[bool]string{false: "ok", true: "replayed"}[reply.Replayed]}
+		for _, result := range reply.Results {
+			answer = append(answer, result.Seq)
+		}
+		say(answer...)
+	}
+	return nil
+}

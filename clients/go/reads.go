@@ -1,0 +1,140 @@
+package keelhaul
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"keelhaul.example/keelhaul/pb"
+)
+
+// Reads is the part of the API that changes nothing. Any error is an [*Error], and call options are ignored.
+type Reads interface {
+	// Query covers everybody's acknowledged writes, unless given a MinSeq.
+	Query(context.Context, *pb.QueryRequest, ...grpc.CallOption) (*pb.QueryReply, error)
+	GetRequest(context.Context, *pb.RequestLookup, ...grpc.CallOption) (*pb.RequestEntries, error)
+	GetTransaction(context.Context, *pb.TransactionRequest, ...grpc.CallOption) (*pb.TransactionReply, error)
+	GetLog(context.Context, *pb.LogRequest, ...grpc.CallOption) (*pb.LogReply, error)
+	GetStatement(context.Context, *pb.StatementRequest, ...grpc.CallOption) (*pb.Statement, error)
+	GetAccount(context.Context, *pb.AccountRequest, ...grpc.CallOption) (*pb.AccountRecord, error)
+	GetAsset(context.Context, *pb.AssetRequest, ...grpc.CallOption) (*pb.AssetRecord, error)
+	ListAssets(context.Context, *pb.AssetsRequest, ...grpc.CallOption) (*pb.AssetsReply, error)
+	GetBatch(context.Context, *pb.BatchRequest, ...grpc.CallOption) (*pb.Batch, error)
+	GetProof(context.Context, *pb.ProofRequest, ...grpc.CallOption) (*pb.ProofReply, error)
+	GetStatus(context.Context, *pb.StatusRequest, ...grpc.CallOption) (*pb.StatusReply, error)
+}
+
+// reader looks to the generated code like one connection.
+type reader struct{ *gateways }
+
+func (r reader) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
+	if method == pb.Keelhaul_Submit_FullMethodName || method == pb.Keelhaul_AddKey_FullMethodName {
+		return errors.ErrUnsupported // A second copy would do it twice.
+	}
+	switch failure := r.do(ctx, &call{method: method, request: request.(proto.Message), reply: reply.(proto.Message)}); {
+	case failure == nil:
+		return nil
+	case failure.kind == ErrOutcomeUnknown:
+		// A read changes nothing, so there is nothing to be in doubt about.
+		return unavailable(failure.Message)
+	default:
+		return failure
+	}
+}
+
+func (reader) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// Balances gives accounts at a point that includes all that this client has written or seen here. It needs no majority.
+func (c *Client) Balances(ctx context.Context, accounts ...uint32) (*pb.QueryReply, error) {
+	reply, err := c.Query(ctx, &pb.QueryRequest{Accounts: accounts, MinSeq: proto.Uint64(c.seen.Load())})
+	c.note(reply.GetSeq())
+	return reply, err
+}
+
+// Statement gives all the pages of a statement. Each opens with the balances that the one before closed with.
+func (c *Client) Statement(ctx context.Context, request *pb.StatementRequest) iter.Seq2[*pb.Statement, error] {
+	return func(yield func(*pb.Statement, error) bool) {
+		request := proto.CloneOf(request)
+		if request.To == nil {
+			// The end is fixed first, or the statement of a busy account would never reach it.
+			latest, err := c.Query(ctx, &pb.QueryRequest{})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			request.To = &latest.Seq
+		}
+		for {
+			page, err := c.GetStatement(ctx, request)
+			if !yield(page, err) || err != nil || page.Next == nil {
+				return
+			}
+			request.From = page.Next
+		}
+	}
+}
+
+// Feed gives this broker's entries from a sequence number on, as they happen, with no gap or repeat whatever gateway
+// fails. It ends with an error when ctx does, when the key is refused, or when all gateways fail for the timeout.
+func (c *Client) Feed(ctx context.Context, from uint64) iter.Seq2[*pb.LogEntry, error] {
+	g := c.gateways
+	return func(yield func(*pb.LogEntry, error) bool) {
+		next, heard := from, time.Now()
+		for place := g.first(); ; place++ {
+			failure := g.listen(ctx, g.conns[place%len(g.conns)], next, func(batch *pb.LogReply) bool {
+				for _, entry := range batch.Entries {
+					if !yield(entry, nil) {
+						return false
+					}
+				}
+				next, heard = batch.Next, time.Now()
+				return true
+			})
+			if failure == nil {
+				return
+			}
+			if failure.kind == ErrOutcomeUnknown {
+				failure = unavailable(failure.Message)
+			}
+			if !failure.isFault() && !failure.isOverload() || time.Since(heard) > g.options.Timeout {
+				yield(nil, failure)
+				return
+			}
+			select {
+			case <-time.After(max(failure.RetryAfter, pauseMin)):
+			case <-ctx.Done():
+				yield(nil, ctx.Err())
+				return
+			}
+		}
+	}
+}
+
+// listen follows one gateway's feed until that fails or falls silent, or take has had enough.
+func (g *gateways) listen(ctx context.Context, conn *grpc.ClientConn, from uint64, take func(*pb.LogReply) bool) *Error {
+	ctx, cancel := context.WithCancel(g.signed(ctx))
+	defer cancel()
+	silence := time.AfterFunc(feedSilence, cancel)
+	defer silence.Stop()
+	feed, err := pb.NewKeelhaulClient(conn).Feed(ctx, &pb.FeedRequest{From: from})
+	if err != nil {
+		return failureOf(err, metadata.MD{})
+	}
+	for {
+		batch, err := feed.Recv()
+		if silence.Stop(); err != nil {
+			return failureOf(err, feed.Trailer())
+		}
+		if !take(batch) {
+			return nil
+		}
+		silence.Reset(feedSilence)
+	}
+}

@@ -1,0 +1,107 @@
+package keelhaul
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/google/uuid"
+
+	"keelhaul.example/keelhaul/pb"
+)
+
+// Request is up to 8,000 transactions, which are sequenced in their order.
+type Request struct {
+	// ID makes it safe to send the request again. Submit makes one if it is empty. To survive a crash, make it with
+	// [NewID], save it first, and afterwards call [Client.Resend].
+	ID  string
+	Txs []*pb.Transaction
+	// Legs asks that each result also say what moved.
+	Legs bool
+}
+
+// NewID makes a UUID of version 7. It holds the time, and the venue takes it for a minute, so make it just before sending.
+func NewID() string { return uuid.Must(uuid.NewV7()).String() }
+
+// Transfer moves an amount of any asset. The other operations are in package pb.
+func Transfer(from, to, asset uint32, amount uint64) *pb.Transaction {
+	transfer := &pb.Transfer{From: from, To: to, Asset: asset, Amount: amount}
+	return &pb.Transaction{Operation: &pb.Transaction_Transfer{Transfer: transfer}}
+}
+
+// Submit applies a request once, and returns its results, which are durable. Any error is an [*Error].
+//
+// If the venue finds the request too costly to take whole, it goes in pieces, in order.
+func (c *Client) Submit(ctx context.Context, request Request) (*pb.SubmitReply, error) {
+	if request.ID == "" {
+		request.ID = NewID()
+	}
+	return c.submit(ctx, request, false)
+}
+
+// Resend is Submit for a request that may have been sent before. It is applied only once, and the error is
+// [ErrRefused] only if no earlier copy can have been applied either.
+func (c *Client) Resend(ctx context.Context, request Request) (*pb.SubmitReply, error) {
+	return c.submit(ctx, request, true)
+}
+
+func (c *Client) submit(ctx context.Context, request Request, wasSent bool) (*pb.SubmitReply, error) {
+	whole, err := uuid.Parse(request.ID)
+	if err != nil {
+		return nil, &Error{kind: ErrRefused, Code: "malformed", Message: "the id is not a UUID", ID: request.ID}
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.gateways.options.Timeout)
+	defer cancel()
+	all := &pb.SubmitReply{Replayed: true}
+	for size, inDoubt := len(request.Txs), wasSent; ; {
+		rest := request.Txs[len(all.Results):]
+		piece, id, reply := rest[:min(size, len(rest))], pieceID(whole, len(all.Results)), &pb.SubmitReply{}
+		message := &pb.SubmitRequest{Id: &id, Txs: piece, Legs: &request.Legs}
+		attempt := &call{method: pb.Keelhaul_Submit_FullMethodName, request: message, reply: reply}
+		if inDoubt {
+			attempt.unrefused = 1
+		}
+		failure := c.gateways.do(ctx, attempt)
+		if failure == nil {
+			all.Results, all.Replayed = append(all.Results, reply.Results...), all.Replayed && reply.Replayed
+			for _, result := range reply.Results {
+				c.note(result.Seq)
+			}
+			if all.Timing, inDoubt = reply.Timing, wasSent; len(all.Results) >= len(request.Txs) {
+				return all, nil
+			}
+			continue
+		}
+		size, inDoubt = failure.fits, attempt.inDoubt()
+		if failure.Code == "id_conflict" {
+			// Another copy may have been cut differently, and then its cut stands.
+			applied, err := c.GetRequest(ctx, &pb.RequestLookup{Id: id})
+			if size, inDoubt = len(applied.GetEntries()), true; err != nil {
+				failure = unknown("its id was used, and the venue cannot say for what: " + err.Error())
+			}
+		}
+		if size == 0 || size == len(piece) || size > len(rest) {
+			return nil, verdict(failure, inDoubt, request.ID, all.Results)
+		}
+	}
+}
+
+// pieceID leaves the first piece the request's id, so that it and a late copy of the whole cannot both be applied.
+func pieceID(whole uuid.UUID, offset int) string {
+	if offset > 0 {
+		noise := sha256.Sum256(binary.BigEndian.AppendUint32(whole[:], uint32(offset)))
+		copy(whole[6:], noise[:])
+		whole[6], whole[8] = 0x70|whole[6]&0x0f, 0x80|whole[8]&0x3f
+	}
+	return whole.String()
+}
+
+func verdict(failure *Error, inDoubt bool, id string, applied []*pb.TransactionResult) *Error {
+	if failure.kind == ErrRefused && inDoubt && !failure.isFinal() {
+		failure = unknown("a copy may have been sequenced, though another got " + failure.Code + ": " + failure.Message)
+	} else if failure.kind == ErrRefused && len(applied) > 0 {
+		failure.kind, failure.Applied = ErrPartlyApplied, applied
+	}
+	failure.ID = id
+	return failure
+}

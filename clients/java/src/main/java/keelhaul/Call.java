@@ -1,0 +1,132 @@
+package keelhaul;
+
+import io.grpc.ClientCall;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import keelhaul.Gateways.Event;
+import keelhaul.v1.KeelhaulGrpc;
+
+/** Gets one request answered, by whichever gateway can. clients/README.md gives the rules. Times are in nanoseconds. */
+final class Call<Q, A> {
+    /** The pause after a refusal, unless the venue asks for a longer one. It doubles. */
+    static final long PAUSE_MIN = Duration.ofMillis(20).toNanos(), PAUSE_MAX = Duration.ofMillis(500).toNanos();
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private record Copy(ClientCall<?, ?> call, long sentAt) {}
+
+    private final Gateways gateways;
+    private final MethodDescriptor<Q, A> method;
+    private final Q request;
+    private final boolean isSubmission;
+    private final BlockingQueue<Event<A>> events = new LinkedBlockingQueue<>();
+    private final Map<Integer, Copy> underWay = new HashMap<>();
+    /**
+     * A copy that went unanswered may land at any time, and the refusal of another does not say otherwise. So this
+     * counts the copies that have left and have not themselves been refused.
+     */
+    private int unrefused;
+    private int faults;
+    private long heldUntil, advised, pause = PAUSE_MIN;
+    private Failure failure = Failure.unknown("no gateway answered in time");
+
+    Call(Gateways gateways, MethodDescriptor<Q, A> method, Q request, boolean wasSent) {
+        this.gateways = gateways;
+        this.method = method;
+        this.request = request;
+        isSubmission = method == KeelhaulGrpc.getSubmitMethod();
+        unrefused = wasSent ? 1 : 0;
+    }
+
+    boolean isInDoubt() {
+        return isSubmission && unrefused > 0;
+    }
+
+    /** Why {@link #run} gave no answer. */
+    Failure failure() {
+        return failure;
+    }
+
+    /** Sends copies until one is answered. Returns null if the request fails for good, or the deadline comes. */
+    A run(long deadline) {
+        try {
+            return race(deadline);
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+            failure = Failure.unknown("the thread was interrupted");
+            return null;
+        } finally {
+            underWay.values().forEach(copy -> copy.call().cancel("another copy was answered, or time ran out", null));
+        }
+    }
+
+    private A race(long deadline) throws InterruptedException {
+        int place = gateways.preferred();
+        for (long now; (now = gateways.now()) < deadline; ) {
+            long sendAt = Math.max(heldUntil, lateAt());
+            if (sendAt <= now && events.isEmpty()) {
+                while (underWay.containsKey(place)) {
+                    place = (place + 1) % gateways.count();
+                }
+                unrefused++;
+                underWay.put(place, new Copy(gateways.send(place, method, request, events::add), now));
+                place = (place + 1) % gateways.count();
+                continue;
+            }
+            if (sendAt >= deadline && underWay.isEmpty()) {
+                break;
+            }
+            Event<A> event = events.poll(Math.min(sendAt, deadline) - now, TimeUnit.NANOSECONDS);
+            if (event != null) {
+                gateways.learn(event, isSubmission, gateways.now() - underWay.remove(event.gateway()).sentAt());
+                if (event.failure() == null || !goesOnAfter(event.failure())) {
+                    return event.reply();
+                }
+            }
+        }
+        return null;
+    }
+
+    /** When to send another copy, if those under way stay silent. Each wait is twice the one before. */
+    private long lateAt() {
+        if (underWay.size() == gateways.count()) {
+            return NEVER;
+        }
+        long patience = gateways.patience(isSubmission || method == KeelhaulGrpc.getQueryMethod());
+        long oldest = underWay.values().stream().mapToLong(Copy::sentAt).min().orElse(0);
+        return oldest + patience * ((1L << underWay.size()) - 1);
+    }
+
+    private boolean goesOnAfter(Failure next) {
+        unrefused -= next.isRefusal() ? 1 : 0;
+        failure = heldUntil == NEVER ? failure : next;
+        advised = Math.max(advised, next.retryAfter().toNanos());
+        if (next.isFault()) {
+            // The next gateway is tried at once, until all have failed.
+            if (++faults == gateways.count()) {
+                hold();
+            }
+        } else if (next.isOverload() && (!gateways.options.reportsOverload() || isInDoubt())) {
+            hold();
+        } else if (isInDoubt() && !next.isFinal() && next.fits() == 0) {
+            // Sending more is useless, but a copy that is still under way may bring results.
+            heldUntil = NEVER;
+        } else {
+            failure = next;
+            return false;
+        }
+        return true;
+    }
+
+    private void hold() {
+        long wait = Math.max(advised, pause) + ThreadLocalRandom.current().nextLong(pause);
+        heldUntil = Math.max(heldUntil, gateways.now() + wait);
+        pause = Math.min(2 * pause, PAUSE_MAX);
+        advised = faults = 0;
+    }
+}

@@ -1,0 +1,145 @@
+package keelhaul;
+
+import io.grpc.MethodDescriptor;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import keelhaul.KeelhaulException.OutcomeUnknown;
+import keelhaul.KeelhaulException.PartlyApplied;
+import keelhaul.KeelhaulException.Refused;
+import keelhaul.v1.KeelhaulGrpc;
+import keelhaul.v1.QueryReply;
+import keelhaul.v1.QueryRequest;
+import keelhaul.v1.RequestLookup;
+import keelhaul.v1.Statement;
+import keelhaul.v1.StatementRequest;
+import keelhaul.v1.SubmitReply;
+import keelhaul.v1.SubmitRequest;
+
+/**
+ * A broker's way into a cluster: submissions that are applied exactly once, and reads that include them. It keeps one
+ * connection to each gateway. Any number of threads may share it.
+ */
+public final class Client implements AutoCloseable {
+    private final Gateways gateways;
+    /** The highest sequence number that was acknowledged or queried at. */
+    private final AtomicLong seen = new AtomicLong();
+
+    /** Starts to connect, and does not wait for that. */
+    public Client(Options options) {
+        gateways = new Gateways(options);
+    }
+
+    /**
+     * Applies a request once, and returns its results, which are durable. If the venue finds it too costly to take
+     * whole, it goes in pieces, in order. An interruption leaves its outcome unknown.
+     */
+    public SubmitReply submit(Request request) throws Refused, OutcomeUnknown, PartlyApplied {
+        return send(request, false);
+    }
+
+    /**
+     * As {@link #submit}, for a request that may have been sent before. It is applied only once, and is
+     * {@link Refused} only if no earlier copy can have been applied either.
+     */
+    public SubmitReply resend(Request request) throws Refused, OutcomeUnknown, PartlyApplied {
+        return send(request, true);
+    }
+
+    private SubmitReply send(Request request, boolean wasSent) throws Refused, OutcomeUnknown, PartlyApplied {
+        long deadline = deadline();
+        SubmitReply.Builder all = SubmitReply.newBuilder().setReplayed(true);
+        boolean isInDoubt = wasSent;
+        for (int size = request.txs().size(); ; ) {
+            int offset = all.getResultsCount(), left = request.txs().size() - offset, count = Math.min(size, left);
+            String id = request.pieceId(offset).toString();
+            var piece = SubmitRequest.newBuilder().setId(id).setLegs(request.legs());
+            piece.addAllTxs(request.txs().subList(offset, offset + count));
+            var call = new Call<>(gateways, KeelhaulGrpc.getSubmitMethod(), piece.build(), isInDoubt);
+            SubmitReply reply = call.run(deadline);
+            if (reply != null) {
+                reply.getResultsList().forEach(result -> seen.accumulateAndGet(result.getSeq(), Math::max));
+                boolean isReplayed = all.getReplayed() && reply.getReplayed();
+                if (all.mergeFrom(reply).setReplayed(isReplayed).getResultsCount() >= request.txs().size()) {
+                    return all.build();
+                }
+                isInDoubt = wasSent;
+                continue;
+            }
+            Failure failure = call.failure();
+            // Another copy may have been cut differently, and then its cut stands.
+            boolean isConflict = failure.code().equals("id_conflict");
+            size = isConflict ? appliedSize(id, request) : failure.fits();
+            isInDoubt = isConflict || call.isInDoubt();
+            if (size > 0 && size != count && size <= left) {
+                continue;
+            }
+            if (!failure.isRefusal() || isInDoubt && !failure.isFinal()) {
+                throw new OutcomeUnknown(failure, request);
+            }
+            if (offset > 0) {
+                throw new PartlyApplied(failure, all.getResultsList());
+            }
+            throw new Refused(failure);
+        }
+    }
+
+    private int appliedSize(String id, Request request) throws OutcomeUnknown {
+        try {
+            return read(KeelhaulGrpc.getGetRequestMethod(), RequestLookup.newBuilder().setId(id).build()).getEntriesCount();
+        } catch (Refused refusal) {
+            String why = "its id was used, and the venue cannot say for what: " + refusal.getMessage();
+            throw new OutcomeUnknown(Failure.unknown(why), request);
+        }
+    }
+
+    /** Accounts at a point that includes all that this client has written or seen here. It needs no majority. */
+    public QueryReply balances(Integer... accounts) throws Refused {
+        var query = QueryRequest.newBuilder().addAllAccounts(List.of(accounts)).setMinSeq(seen.get());
+        QueryReply reply = read(KeelhaulGrpc.getQueryMethod(), query.build());
+        seen.accumulateAndGet(reply.getSeq(), Math::max);
+        return reply;
+    }
+
+    /** Gives all the pages of a statement. Each opens with the balances that the one before closed with. */
+    public void statement(StatementRequest request, Consumer<Statement> pages) throws Refused {
+        StatementRequest.Builder rest = request.toBuilder();
+        if (!rest.hasTo()) {
+            // The end is fixed first, or the statement of a busy account would never reach it.
+            rest.setTo(read(KeelhaulGrpc.getQueryMethod(), QueryRequest.getDefaultInstance()).getSeq());
+        }
+        Statement page;
+        do {
+            page = read(KeelhaulGrpc.getGetStatementMethod(), rest.build());
+            pages.accept(page);
+            rest.setFrom(page.getNext());
+        } while (page.hasNext());
+    }
+
+    /** This broker's entries from a sequence number on. */
+    public Feed feed(long from) {
+        return new Feed(gateways, from);
+    }
+
+    /** Makes any of the API's reading calls, such as {@link KeelhaulGrpc#getGetAccountMethod}, at whichever gateway answers. */
+    public <Q, A> A read(MethodDescriptor<Q, A> method, Q request) throws Refused {
+        if (!String.valueOf(method.getBareMethodName()).matches("Query|(Get|List).*")) {
+            throw new IllegalArgumentException(method.getFullMethodName() + " is not a read");
+        }
+        var call = new Call<>(gateways, method, request, false);
+        A reply = call.run(deadline());
+        if (reply == null) {
+            throw new Refused(call.failure());
+        }
+        return reply;
+    }
+
+    private long deadline() {
+        return gateways.now() + gateways.options.timeout().toNanos();
+    }
+
+    @Override
+    public void close() {
+        gateways.close();
+    }
+}

@@ -1,0 +1,81 @@
+package keelhaul;
+
+import io.grpc.ClientCall;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import keelhaul.Gateways.Event;
+import keelhaul.KeelhaulException.Refused;
+import keelhaul.v1.FeedRequest;
+import keelhaul.v1.KeelhaulGrpc;
+import keelhaul.v1.LogEntry;
+import keelhaul.v1.LogReply;
+
+/** A broker's entries as they happen, with no gap or repeat whatever gateway fails. It is for one thread. */
+public final class Feed implements AutoCloseable {
+    /** A gateway's feed says something every second. */
+    private static final long SILENCE_MILLIS = 2500;
+
+    private final Gateways gateways;
+    private int place;
+    private long next;
+    private Iterator<LogEntry> batch = Collections.emptyIterator();
+    private ClientCall<?, ?> call;
+    private BlockingQueue<Event<LogReply>> events;
+
+    Feed(Gateways gateways, long from) {
+        this.gateways = gateways;
+        place = gateways.preferred();
+        next = from;
+    }
+
+    /**
+     * Waits for the next entry, however long that takes.
+     *
+     * @throws Refused if the key is refused, or all gateways fail for the timeout. A later call tries again.
+     */
+    public LogEntry next() throws Refused, InterruptedException {
+        for (long heard = gateways.now(); !batch.hasNext(); ) {
+            Failure failure = receive();
+            if (failure == null) {
+                heard = gateways.now();
+                continue;
+            }
+            close();
+            place = (place + 1) % gateways.count();
+            boolean mayPass = failure.isFault() || failure.isOverload();
+            if (!mayPass || gateways.now() - heard > gateways.options.timeout().toNanos()) {
+                throw new Refused(failure);
+            }
+            TimeUnit.NANOSECONDS.sleep(Math.max(failure.retryAfter().toNanos(), Call.PAUSE_MIN));
+        }
+        return batch.next();
+    }
+
+    /** Takes one batch, or says why none came. */
+    private Failure receive() throws InterruptedException {
+        if (call == null) {
+            events = new LinkedBlockingQueue<>();
+            FeedRequest request = FeedRequest.newBuilder().setFrom(next).build();
+            call = gateways.send(place, KeelhaulGrpc.getFeedMethod(), request, events::add);
+        }
+        Event<LogReply> event = events.poll(SILENCE_MILLIS, TimeUnit.MILLISECONDS);
+        if (event == null || event.failure() != null) {
+            return event == null ? Failure.unavailable("the feed fell silent") : event.failure();
+        }
+        batch = event.reply().getEntriesList().iterator();
+        next = event.reply().getNext();
+        call.request(1);
+        return null;
+    }
+
+    @Override
+    public void close() {
+        if (call != null) {
+            call.cancel("the feed was closed", null);
+            call = null;
+        }
+    }
+}

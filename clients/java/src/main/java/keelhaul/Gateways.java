@@ -1,0 +1,165 @@
+package keelhaul;
+
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
+import io.grpc.Context;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A connection to each gateway, and what all calls learn of them together. Times are in nanoseconds. */
+final class Gateways {
+    /** A request is late after twice the usual wait, but within these bounds. */
+    private static final long LATE_MIN = Duration.ofMillis(25).toNanos(), LATE_MAX = Duration.ofSeconds(1).toNanos();
+    /** A gateway answers within 5 s. */
+    private static final long COPY_TIMEOUT_SECONDS = 6;
+    /** A page of the log or of a statement is larger than gRPC takes by default. */
+    private static final int REPLY_BYTES_MAX = 64 << 20;
+
+    /** A message, or the failure that ended the call. */
+    record Event<T>(int gateway, T reply, Failure failure) {}
+
+    final Options options;
+    private final List<ManagedChannel> channels;
+    private final long origin = System.nanoTime();
+    private int preferred;
+    private long usualWait, overloadedUntil;
+
+    Gateways(Options options) {
+        this.options = options;
+        channels = options.gateways().stream().map(url -> dial(URI.create(url))).toList();
+        preferred = ThreadLocalRandom.current().nextInt(channels.size());
+    }
+
+    private ManagedChannel dial(URI url) {
+        ManagedChannel channel = Grpc.newChannelBuilder(url.getAuthority(), credentials(url))
+                .maxInboundMessageSize(REPLY_BYTES_MAX)
+                .keepAliveTime(2 * COPY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTimeout(COPY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .disableRetry()
+                .directExecutor()
+                .build();
+        // A late request should not have to wait for a handshake with the second gateway.
+        channel.getState(true);
+        return channel;
+    }
+
+    private ChannelCredentials credentials(URI url) {
+        if (url.getScheme().equals("http")) {
+            return InsecureChannelCredentials.create();
+        }
+        TlsChannelCredentials.Builder tls = TlsChannelCredentials.newBuilder();
+        try {
+            byte[] pem = options.ca() == null ? null : options.ca().getBytes(StandardCharsets.US_ASCII);
+            return (pem == null ? tls : tls.trustManager(new ByteArrayInputStream(pem))).build();
+        } catch (IOException impossible) {
+            throw new AssertionError("reading from memory cannot fail", impossible);
+        }
+    }
+
+    /** Sends a request once. The listener gets the first message, and one more for each that is asked of the call. */
+    <Q, A> ClientCall<Q, A> send(int gateway, MethodDescriptor<Q, A> method, Q request, Consumer<Event<A>> listener) {
+        var departure = new Departure();
+        CallOptions callOptions = CallOptions.DEFAULT.withStreamTracerFactory(departure);
+        if (method.getType() == MethodDescriptor.MethodType.UNARY) {
+            callOptions = callOptions.withDeadlineAfter(COPY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+        ManagedChannel channel = channels.get(gateway);
+        // A caller that is itself serving a gRPC call would otherwise lend its own deadline and cancellation.
+        Context previous = Context.ROOT.attach();
+        ClientCall<Q, A> call = channel.newCall(method, callOptions);
+        Context.ROOT.detach(previous);
+        var headers = new Metadata();
+        headers.put(Failure.key("authorization"), "Bearer " + options.key());
+        call.start(new ClientCall.Listener<>() {
+            private boolean isAnswered;
+
+            @Override
+            public void onMessage(A reply) {
+                isAnswered = method.getType() == MethodDescriptor.MethodType.UNARY;
+                listener.accept(new Event<>(gateway, reply, null));
+            }
+
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+                if (!departure.hasLeft && status.getCode() == Status.Code.UNAVAILABLE) {
+                    // By default, a gateway that has been away for a while would be tried only every two minutes.
+                    channel.resetConnectBackoff();
+                    String why = "cannot connect to " + options.gateways().get(gateway) + ": " + status.getCause();
+                    listener.accept(new Event<>(gateway, null, Failure.unavailable(why)));
+                } else if (!isAnswered) {
+                    listener.accept(new Event<>(gateway, null, Failure.of(status, trailers)));
+                }
+            }
+        }, headers);
+        call.request(1);
+        call.sendMessage(request);
+        call.halfClose();
+        return call;
+    }
+
+    /** Notes whether a call was ever given to a connection. If not, it cannot have reached a gateway. */
+    private static final class Departure extends ClientStreamTracer.Factory {
+        volatile boolean hasLeft;
+
+        @Override
+        public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+            return new ClientStreamTracer() {
+                @Override
+                public void outboundMessage(int number) {
+                    hasLeft = true;
+                }
+            };
+        }
+    }
+
+    int count() {
+        return channels.size();
+    }
+
+    /** A clock that begins at 0, so that its readings can be compared directly. */
+    long now() {
+        return System.nanoTime() - origin;
+    }
+
+    /** The gateway that answered last. */
+    synchronized int preferred() {
+        return preferred;
+    }
+
+    /** How long a copy may be silent before another is sent. Second copies would only add to an overload. */
+    synchronized long patience(boolean isQuick) {
+        return isQuick && now() >= overloadedUntil ? Math.min(Math.max(2 * usualWait, LATE_MIN), LATE_MAX) : LATE_MAX;
+    }
+
+    synchronized void learn(Event<?> event, boolean isSubmission, long waited) {
+        Failure failure = event.failure();
+        if (failure == null && isSubmission) {
+            usualWait += (waited - usualWait) / 8;
+        } else if (failure != null && failure.isOverload()) {
+            overloadedUntil = now() + failure.retryAfter().toNanos() + LATE_MAX;
+        }
+        if (failure == null || !failure.isFault()) {
+            preferred = event.gateway();
+        }
+    }
+
+    void close() {
+        channels.forEach(ManagedChannel::shutdownNow);
+    }
+}

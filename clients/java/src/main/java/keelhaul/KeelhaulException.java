@@ -1,0 +1,65 @@
+package keelhaul;
+
+import java.time.Duration;
+import java.util.List;
+import keelhaul.v1.TransactionResult;
+
+/** The failure of a call. Its class says what it proves about the request. */
+public abstract sealed class KeelhaulException extends Exception {
+    private final String code;
+
+    private KeelhaulException(String code, String message) {
+        super(code + ": " + message);
+        this.code = code;
+    }
+
+    /** The API's code, such as {@code overloaded}. */
+    public String code() {
+        return code;
+    }
+
+    /** The call added nothing to the sequence, and never will. It is the only way for a read to fail. */
+    public static final class Refused extends KeelhaulException {
+        private final Duration retryAfter;
+
+        Refused(Failure failure) {
+            super(failure.isRefusal() ? failure.code() : "unavailable", failure.message());
+            retryAfter = failure.retryAfter();
+        }
+
+        /** The wait that the venue asked for, or zero. */
+        public Duration retryAfter() {
+            return retryAfter;
+        }
+    }
+
+    /** The request may have been sequenced, or may yet be. {@link Client#resend} finds out. */
+    public static final class OutcomeUnknown extends KeelhaulException {
+        private final transient Request request;
+
+        OutcomeUnknown(Failure failure, Request request) {
+            super("outcome_unknown", "it may have been sequenced (" + failure.code() + ": " + failure.message() + ")");
+            this.request = request;
+        }
+
+        /** The request, with its id. */
+        public Request request() {
+            return request;
+        }
+    }
+
+    /** The request had to go in pieces, and one after the first was refused. */
+    public static final class PartlyApplied extends KeelhaulException {
+        private final transient List<TransactionResult> applied;
+
+        PartlyApplied(Failure failure, List<TransactionResult> applied) {
+            super(failure.code(), failure.message() + "; the first " + applied.size() + " transactions were applied");
+            this.applied = List.copyOf(applied);
+        }
+
+        /** The results of the first transactions. The rest were not applied. */
+        public List<TransactionResult> applied() {
+            return applied;
+        }
+    }
+}

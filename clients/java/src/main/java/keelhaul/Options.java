@@ -1,0 +1,61 @@
+package keelhaul;
+
+import com.google.gson.Gson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How to reach a cluster.
+ *
+ * @param gateways URLs, such as {@code https://gateway-1:7400}
+ * @param key the broker's API key
+ * @param ca the certificate, in PEM, of the authority to trust for https; or null, to trust the system's
+ * @param timeout how long a call may take in all
+ * @param reportsOverload whether a refusal such as {@code overloaded} fails a call at once, instead of being waited out
+ */
+public record Options(List<String> gateways, String key, String ca, Duration timeout, boolean reportsOverload) {
+    private record ClusterFile(List<String> gateways, Map<Integer, String> keys, String ca) {}
+
+    public Options {
+        gateways = List.copyOf(gateways);
+        if (gateways.isEmpty() || !gateways.stream().allMatch(url -> url.matches("https?://.+"))) {
+            throw new IllegalArgumentException("the gateways must be URLs that begin with http:// or https://");
+        }
+    }
+
+    /** The usual options: the timeout is 10 s, and overload is waited out. */
+    public static Options of(List<String> gateways, String key) {
+        return new Options(gateways, key, null, Duration.ofSeconds(10), false);
+    }
+
+    /** Takes the gateways, the authority and a broker's key from {@code cluster.json}. Broker 0 is the venue. */
+    public static Options fromClusterFile(Path path, int broker) throws IOException {
+        ClusterFile cluster = new Gson().fromJson(Files.readString(path), ClusterFile.class);
+        if (cluster == null || cluster.keys == null || !cluster.keys.containsKey(broker)) {
+            throw new IOException(path + " has no key of broker " + broker);
+        }
+        return of(cluster.gateways, cluster.keys.get(broker)).withCa(cluster.ca);
+    }
+
+    public Options withCa(String pem) {
+        return new Options(gateways, key, pem, timeout, reportsOverload);
+    }
+
+    public Options withTimeout(Duration limit) {
+        return new Options(gateways, key, ca, limit, reportsOverload);
+    }
+
+    public Options reportingOverload() {
+        return new Options(gateways, key, ca, timeout, true);
+    }
+
+    /** It leaves the key out, so that it cannot slip into a log. */
+    @Override
+    public String toString() {
+        return "Options" + gateways;
+    }
+}

@@ -1,0 +1,69 @@
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import keelhaul.Client;
+import keelhaul.KeelhaulException;
+import keelhaul.Options;
+import keelhaul.Request;
+import keelhaul.v1.Statement;
+import keelhaul.v1.StatementRequest;
+
+/** Lets the conformance suite work the client. crates/cli/tests/clients/driver.rs describes the commands. */
+public class Driver {
+    public static void main(String[] arguments) throws Exception {
+        Options options = Options.fromClusterFile(Path.of(arguments[0]), 1)
+                .withTimeout(Duration.ofSeconds(Long.parseLong(arguments[1])));
+        Client client = new Client(arguments[2].equals("report") ? options.reportingOverload() : options);
+        var threads = Executors.newCachedThreadPool();
+        new BufferedReader(new InputStreamReader(System.in)).lines().forEach(line -> threads.execute(() -> {
+            String[] words = line.split(" ");
+            Consumer<Object> say = answer -> System.out.println(words[0] + " " + answer);
+            try {
+                obey(client, words, say);
+            } catch (KeelhaulException.OutcomeUnknown doubt) {
+                say.accept("unknown " + doubt.request().id());
+            } catch (KeelhaulException.PartlyApplied partly) {
+                say.accept("partly " + partly.code() + " " + partly.applied().size());
+            } catch (KeelhaulException refusal) {
+                say.accept("refused " + refusal.code());
+            } catch (InterruptedException impossible) {
+                throw new AssertionError(impossible);
+            }
+        }));
+        System.exit(0);
+    }
+
+    static void obey(Client client, String[] words, Consumer<Object> say) throws KeelhaulException, InterruptedException {
+        switch (words[1]) {
+            case "balance" -> say.accept(client.balances(Integer.valueOf(words[2])).getAccounts(0).getBalancesOrThrow(1));
+            case "statement" -> {
+                var pages = new ArrayList<Statement>();
+                client.statement(StatementRequest.newBuilder().setAccount(Integer.parseInt(words[2])).build(), pages::add);
+                int lines = pages.stream().mapToInt(Statement::getLinesCount).sum();
+                say.accept(pages.size() + " " + lines + " " + pages.get(pages.size() - 1).getClosingOrThrow(1));
+            }
+            case "feed" -> {
+                try (var feed = client.feed(Long.parseLong(words[2]))) {
+                    while (true) {
+                        say.accept(feed.next().getSeq());
+                    }
+                }
+            }
+            default -> {
+                int from = Integer.parseInt(words[3]), to = Integer.parseInt(words[4]);
+                var txs = Arrays.stream(words).skip(5).map(it -> Request.transfer(from, to, 1, Long.parseLong(it))).toList();
+                var request = words[2].equals("-") ? Request.of(txs) : new Request(UUID.fromString(words[2]), txs, false);
+                var reply = words[1].equals("resend") ? client.resend(request) : client.submit(request);
+                var seqs = reply.getResultsList().stream().map(result -> " " + result.getSeq());
+                say.accept((reply.getReplayed() ? "replayed" : "ok") + seqs.collect(Collectors.joining()));
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+"""Lets the conformance suite work the client. crates/cli/tests/clients/driver.rs describes the commands."""
+
+import sys
+import threading
+from collections.abc import Iterator
+
+from keelhaul import Client, OutcomeUnknown, PartlyApplied, Refused, tx
+
+path, seconds, on_overload = sys.argv[1:]
+client = Client.from_cluster_file(path, broker=1, timeout=float(seconds), retry_refusals=on_overload == "wait")
+printing = threading.Lock()
+
+
+def obey(command: str, *words: str) -> Iterator[str]:
+    if command == "balance":
+        yield str(client.query([int(words[0])])[int(words[0]), 1])
+    elif command == "statement":
+        pages = list(client.statement(int(words[0])))
+        yield f"{len(pages)} {sum(len(page.lines) for page in pages)} {pages[-1].closing[1]}"
+    elif command == "feed":
+        yield from (str(entry.seq) for entry in client.feed(int(words[0])))
+    else:
+        id, (giver, taker, *amounts) = words[0], map(int, words[1:])
+        txs = [tx.transfer(giver, taker, asset=1, amount=amount) for amount in amounts]
+        results = client.resend(id, txs) if command == "resend" else client.submit(txs, id=None if id == "-" else id)
+        word = "replayed" if all(result.replayed for result in results) else "ok"
+        yield " ".join([word, *(str(result.seq) for result in results)])
+
+
+def say(tag: str, answer: str) -> None:
+    with printing:
+        print(tag, answer, flush=True)
+
+
+def serve(tag: str, *words: str) -> None:
+    try:
+        for answer in obey(*words):
+            say(tag, answer)
+    except Refused as refusal:
+        say(tag, f"refused {refusal.code}")
+    except OutcomeUnknown as doubt:
+        say(tag, f"unknown {doubt.id}")
+    except PartlyApplied as partly:
+        say(tag, f"partly {partly.code} {len(partly.results)}")
+
+
+for line in sys.stdin:
+    threading.Thread(target=serve, args=line.split(), daemon=True).start()

@@ -1,0 +1,164 @@
+//! Working a client in any language through the same commands, as broker 1 and with asset 1.
+//!
+//! A driver is a program that takes the path of a `cluster.json`, a timeout in seconds, and `wait` or `report` for what
+//! to do about overload. Each line of its input is a tag and a command, and each line of its output is that tag and an
+//! answer. Commands run side by side.
+//!
+//! | command | answers |
+//! |---|---|
+//! | `submit ID FROM TO AMOUNT...`, where `-` lets the client make the id; `resend` likewise | `ok SEQ...`, `replayed SEQ...`, `unknown ID`, `partly CODE COUNT` |
+//! | `balance ACCOUNT` | the amount |
+//! | `statement ACCOUNT` | the number of pages, the number of lines, and the closing balance |
+//! | `feed SEQ` | each entry's sequence number, without end |
+//!
+//! Any command may also answer `refused CODE`.
+
+use std::{
+    collections::HashMap,
+    path::Path,
+    process::Stdio,
+    sync::{Mutex, OnceLock},
+    time::Duration,
+};
+
+use keelhaul_manifest::Manifest;
+use tempfile::NamedTempFile;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    process::Command,
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+};
+
+use crate::{programs::find_or_skip, rust_driver, venue::TIMEOUT};
+
+pub const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients");
+const GO_DRIVER: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/go-driver");
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Language {
+    Rust,
+    Python,
+    Java,
+    Go,
+}
+
+impl Language {
+    /// Those whose tools are installed. Their drivers are built when this is first called.
+    pub fn all() -> &'static [Self] {
+        static BUILT: OnceLock<Vec<Language>> = OnceLock::new();
+        BUILT.get_or_init(|| {
+            let builds = [
+                (Self::Python, "python", ["python3", "-c", "import aiohttp"].as_slice()),
+                (Self::Java, "java", &["mvn", "--quiet", "--batch-mode", "clean", "package"]),
+                (Self::Go, "go", &["go", "build", "-o", GO_DRIVER, "./internal/driver"]),
+            ];
+            let started = builds.map(|(language, folder, command)| {
+                let program = find_or_skip(&command[..1], &format!("the {language:?} client"))?;
+                let mut build = std::process::Command::new(program);
+                Some((
+                    language,
+                    build.args(&command[1..]).current_dir(Path::new(CLIENTS).join(folder)).spawn(),
+                ))
+            });
+            let built = started.into_iter().flatten().map(|(language, build)| {
+                let is_built = build.unwrap().wait().unwrap().success();
+                assert!(is_built, "the {language:?} client cannot be built; ./test installs what it needs");
+                language
+            });
+            [Self::Rust].into_iter().chain(built).collect()
+        })
+    }
+
+    fn command(self) -> Command {
+        let words = match self {
+            Self::Rust => unreachable!("the Rust client runs in this process"),
+            Self::Python => ["python3", "-B", "python/tests/driver.py"].as_slice(),
+            Self::Java => &["java", "--class-path", "java/target/*:java/target/test-classes", "Driver"],
+            Self::Go => &[GO_DRIVER],
+        };
+        let mut command = Command::new(words[0]);
+        command.args(&words[1..]).current_dir(CLIENTS).env("PYTHONPATH", "python/src");
+        command
+    }
+}
+
+/// A command, and where its answers go.
+pub type Order = (String, UnboundedSender<String>);
+
+/// One client. It ends when the last clone is dropped.
+#[derive(Clone)]
+pub struct Driver {
+    pub language: Language,
+    orders: UnboundedSender<Order>,
+}
+
+/// The answers to one command.
+pub struct Answers(UnboundedReceiver<String>, String);
+
+impl Answers {
+    pub async fn next(&mut self) -> String {
+        let answer = tokio::time::timeout(2 * TIMEOUT, self.0.recv()).await.ok().flatten();
+        answer.unwrap_or_else(|| panic!("no answer to {}", self.1))
+    }
+}
+
+impl Driver {
+    /// A client that waits out overload, and does not give up.
+    pub fn patient(language: Language, manifest: &Manifest) -> Self {
+        Self::start(language, manifest, TIMEOUT, true)
+    }
+
+    pub fn start(
+        language: Language,
+        manifest: &Manifest,
+        timeout: Duration,
+        waits_out_overload: bool,
+    ) -> Self {
+        let (orders, received) = unbounded_channel();
+        if language == Language::Rust {
+            tokio::spawn(rust_driver::serve(manifest.clone(), timeout, waits_out_overload, received));
+        } else {
+            let file = NamedTempFile::new().unwrap();
+            serde_json::to_writer(&file, manifest).unwrap();
+            let mut command = language.command();
+            command.arg(file.path()).arg(timeout.as_secs().to_string());
+            command.arg(if waits_out_overload { "wait" } else { "report" });
+            tokio::spawn(converse(command, file, received));
+        }
+        Self { language, orders }
+    }
+
+    pub fn send(&self, command: impl ToString) -> Answers {
+        let (answers, received) = unbounded_channel();
+        let about = format!("`{:.100}` from {:?}", command.to_string(), self.language);
+        self.orders
+            .send((command.to_string(), answers))
+            .unwrap_or_else(|_| panic!("the driver has ended: {about}"));
+        Answers(received, about)
+    }
+
+    pub async fn ask(&self, command: impl ToString) -> String {
+        self.send(command).next().await
+    }
+}
+
+async fn converse(mut command: Command, _cluster_file: NamedTempFile, mut orders: UnboundedReceiver<Order>) {
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let (mut input, mut lines) =
+        (child.stdin.take().unwrap(), BufReader::new(child.stdout.take().unwrap()).lines());
+    let askers = Mutex::new(HashMap::<String, UnboundedSender<String>>::new());
+    let tell = async {
+        for tag in 0.. {
+            let Some((command, answers)) = orders.recv().await else { break };
+            askers.lock().unwrap().insert(tag.to_string(), answers);
+            input.write_all(format!("{tag} {command}\n").as_bytes()).await.unwrap();
+        }
+    };
+    let listen = async {
+        while let Some(line) = lines.next_line().await.unwrap() {
+            let (tag, answer) = line.split_once(' ').unwrap();
+            _ = askers.lock().unwrap()[tag].send(answer.to_owned());
+        }
+    };
+    tokio::select! { () = tell => {}, () = listen => {} }
+}

@@ -1,0 +1,150 @@
+//! Stand-ins for gateways, which hand each copy of a submission to the test, and pass all else on to a real gateway.
+
+use std::{future::poll_fn, io};
+
+use axum::{
+    Json, Router,
+    body::{Body, Bytes, to_bytes},
+    extract::Request,
+    http::{StatusCode, header, request::Parts},
+    response::{IntoResponse, Response},
+};
+use keelhaul_client::{Code, Failure, rpc};
+use keelhaul_manifest::Manifest;
+use serde_json::json;
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, oneshot},
+};
+use tonic::{client::GrpcService, transport::Endpoint};
+
+use crate::venue::TIMEOUT;
+
+pub struct Relay {
+    /// The cluster, with the stand-ins as its gateways.
+    pub manifest: Manifest,
+    copies: mpsc::UnboundedReceiver<HeldCopy>,
+}
+
+/// A call that can be made to the real gateway at any time.
+#[derive(Clone)]
+pub struct Call {
+    gateway: String,
+    head: Parts,
+    body: Bytes,
+}
+
+/// A copy of a submission, whose sender waits for the test to decide its fate.
+pub struct HeldCopy {
+    call: Call,
+    answer: oneshot::Sender<Response>,
+}
+
+impl Relay {
+    pub async fn start(real: &Manifest, count: usize) -> Self {
+        let (held, copies) = mpsc::unbounded_channel();
+        let gateway = real.gateways[0].clone();
+        let router = Router::new().fallback(async move |request: Request| {
+            let (head, body) = request.into_parts();
+            let Ok(body) = to_bytes(body, usize::MAX).await else {
+                return StatusCode::BAD_REQUEST.into_response();
+            };
+            let call = Call { gateway, head, body };
+            if !["/v1/transactions", "/keelhaul.v1.Keelhaul/Submit"].contains(&call.head.uri.path()) {
+                return call.deliver().await;
+            }
+            let (answer, answered) = oneshot::channel();
+            _ = held.send(HeldCopy { call, answer });
+            answered.await.unwrap_or_else(|_| broken())
+        });
+        let mut gateways = Vec::new();
+        for _ in 0..count {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            gateways.push(format!("http://{}", listener.local_addr().unwrap()));
+            tokio::spawn(axum::serve(listener, router.clone()).into_future());
+        }
+        Self { manifest: Manifest { gateways, ..real.clone() }, copies }
+    }
+
+    pub async fn next(&mut self) -> HeldCopy {
+        tokio::time::timeout(TIMEOUT, self.copies.recv()).await.expect("another copy comes").unwrap()
+    }
+
+    /// Lets every copy through, for ever.
+    pub async fn pass_all(&mut self) -> String {
+        loop {
+            self.next().await.pass().await;
+        }
+    }
+}
+
+/// An answer that breaks off, as when a gateway dies.
+fn broken() -> Response {
+    Body::from_stream(futures_util::stream::iter([Err::<Bytes, _>(io::Error::other("cut"))])).into_response()
+}
+
+impl Call {
+    fn is_grpc(&self) -> bool {
+        self.head.uri.path().starts_with("/keelhaul.")
+    }
+
+    /// Repeats it for as long as the cluster is too busy for it.
+    pub async fn deliver(&self) -> Response {
+        loop {
+            let response = self.deliver_once().await;
+            let code = response.headers().get("keelhaul-code").map_or("", |code| code.to_str().unwrap());
+            let status = Code::from_name(code).map_or(response.status().as_u16(), Code::http_status);
+            if ![429, 503, 504].contains(&status) {
+                return response;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    }
+
+    async fn deliver_once(&self) -> Response {
+        if self.is_grpc() {
+            let mut channel = Endpoint::new(self.gateway.clone()).unwrap().connect().await.unwrap();
+            poll_fn(|context| GrpcService::poll_ready(&mut channel, context)).await.unwrap();
+            let body = tonic::body::Body::new(Body::from(self.body.clone()));
+            return channel.call(Request::from_parts(self.head.clone(), body)).await.unwrap().map(Body::new);
+        }
+        let request = reqwest::Client::new()
+            .request(self.head.method.clone(), format!("{}{}", self.gateway, self.head.uri));
+        let response =
+            request.headers(self.head.headers.clone()).body(self.body.clone()).send().await.unwrap();
+        Response::<reqwest::Body>::from(response).map(Body::new)
+    }
+}
+
+impl HeldCopy {
+    pub async fn pass(self) {
+        _ = self.answer.send(self.call.deliver().await);
+    }
+
+    /// Breaks off the answer. The copy may still be delivered, as if it had been held up on its way.
+    pub fn cut(self) -> Call {
+        self.call
+    }
+
+    pub fn refuse(self, failure: Failure) {
+        self.refuse_as(failure.code.name(), failure);
+    }
+
+    /// Over HTTP a wait of whole seconds is given only in the header, and any other only in the body.
+    pub fn refuse_as(self, code: &'static str, failure: Failure) {
+        let response = if self.call.is_grpc() {
+            let mut status = rpc::status_of(failure);
+            status.metadata_mut().insert("keelhaul-code", code.parse().unwrap());
+            status.into_http::<Body>()
+        } else {
+            let status = StatusCode::from_u16(failure.code.http_status()).unwrap();
+            let seconds =
+                failure.retry_after.filter(|wait| wait.subsec_nanos() == 0).map(|wait| wait.as_secs());
+            let mut error = rpc::Error { code: code.to_owned(), ..failure.into() };
+            error.retry_after_ms.take_if(|_| seconds.is_some());
+            let advice = seconds.map(|seconds| [(header::RETRY_AFTER, seconds)]);
+            (status, advice, Json(json!({"error": error}))).into_response()
+        };
+        _ = self.answer.send(response);
+    }
+}

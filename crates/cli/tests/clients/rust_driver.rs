@@ -1,0 +1,74 @@
+//! The driver of the Rust client, which runs in this process.
+
+use std::time::Duration;
+
+use keelhaul_clearing::{AccountId, Seq, Transaction, json::Draft};
+use keelhaul_client::{Client, Code, Failure, OnRefusal, Options, rpc};
+use keelhaul_manifest::Manifest;
+use serde_json::json;
+use tokio::{sync::mpsc::UnboundedReceiver, task::JoinSet};
+
+use crate::driver::Order;
+
+pub async fn serve(manifest: Manifest, timeout: Duration, waits: bool, mut orders: UnboundedReceiver<Order>) {
+    let on_refusal = if waits { OnRefusal::Retry } else { OnRefusal::Report };
+    let options = Options { key: manifest.keys[&1].clone(), timeout, on_refusal, ..Options::of(&manifest) };
+    let (client, mut running) = (Client::new(options).unwrap(), JoinSet::new());
+    while let Some((command, answers)) = orders.recv().await {
+        while running.try_join_next().is_some() {}
+        let client = client.clone();
+        running.spawn(async move {
+            let say = |answer: String| _ = answers.send(answer);
+            match obey(&client, &command.split(' ').collect::<Vec<_>>(), say).await {
+                Ok(()) => {}
+                Err(failure) if failure.code == Code::OutcomeUnknown => say(format!("unknown {failure}")),
+                Err(failure) => say(format!("refused {}", failure.code.name())),
+            }
+        });
+    }
+}
+
+async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(), Failure> {
+    match *words {
+        ["balance", account] => {
+            let reply = client.query(&[AccountId(account.parse().unwrap())]).await?;
+            say(reply.accounts[0].balances[&1].to_string());
+        }
+        ["statement", account] => {
+            let mut request =
+                rpc::StatementRequest { account: account.parse().unwrap(), ..Default::default() };
+            let mut lines = 0;
+            for pages in 1.. {
+                let page = client.statement(request.clone()).await?;
+                (request.from, lines) = (page.next, lines + page.lines.len());
+                if page.next.is_none() {
+                    say(format!("{pages} {lines} {}", page.closing[&1]));
+                    break;
+                }
+            }
+        }
+        ["feed", from] => {
+            let mut feed = client.feed(Seq(from.parse().unwrap()));
+            loop {
+                feed.next_entries().await?.iter().for_each(|entry| say(entry.seq.to_string()));
+            }
+        }
+        [_, id, from, to, ref amounts @ ..] => {
+            let transactions: Vec<_> = amounts.iter().map(|amount| transfer(from, to, amount)).collect();
+            let transactions = transactions.iter().collect();
+            let results = match id {
+                "-" => client.submit(transactions).await?,
+                _ => client.submit_with_id(id.parse().unwrap(), transactions).await?,
+            };
+            let seqs = results.iter().map(|(seq, _)| seq.0.to_string()).collect::<Vec<_>>().join(" ");
+            say(format!("{} {seqs}", if results.replayed { "replayed" } else { "ok" }));
+        }
+        _ => panic!("there is no command {words:?}"),
+    }
+    Ok(())
+}
+
+fn transfer(from: &str, to: &str, amount: &str) -> Transaction {
+    let fields = json!({"op": "transfer", "by": 1, "from": from, "to": to, "asset": 1, "amount": amount});
+    serde_json::from_str::<Draft>(&fields.to_string()).unwrap().unchecked(None).unwrap()
+}

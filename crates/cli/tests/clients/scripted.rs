@@ -1,0 +1,204 @@
+//! The rare turns that a request can take, each brought about on purpose.
+//!
+//! The Rust client sends all its requests on one `Session`, so its own tests script these turns for it.
+
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use keelhaul_client::{Code, Failure};
+
+use crate::{
+    driver::{Driver, Language},
+    relay::Relay,
+    venue::{FUNDS, TIMEOUT, Venue, id_aged},
+};
+
+/// A client whose gateways are stand-ins, and an account that only it pays.
+struct Scene {
+    client: Driver,
+    relay: Relay,
+    taker: u32,
+}
+
+impl Scene {
+    fn pay(&self, verb: &str, id: &str, amounts: &str) -> crate::driver::Answers {
+        self.client.send(format!("{verb} {id} 1 {} {amounts}", self.taker))
+    }
+
+    async fn assert_paid(&self, amount: u64) {
+        let balance = self.client.ask(format!("balance {}", self.taker)).await;
+        assert_eq!(balance, (FUNDS + amount).to_string(), "{:?}", self.client.language);
+    }
+
+    #[track_caller]
+    fn assert_begins(&self, answer: &str, beginning: &str) {
+        assert!(
+            answer.starts_with(beginning),
+            "{:?} says `{answer}`, not `{beginning}`",
+            self.client.language
+        );
+    }
+}
+
+fn refusal(code: Code) -> Failure {
+    code.because("scripted")
+}
+
+fn overloaded(retry_after: Duration) -> Failure {
+    Failure { retry_after: Some(retry_after), ..refusal(Code::Overloaded) }
+}
+
+fn two_fit() -> Failure {
+    Failure { fits: Some(2), ..refusal(Code::TooLarge) }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_client_tells_the_truth_whatever_becomes_of_its_copies() {
+    let (languages, venue) = (&Language::all()[1..], Venue::start(1, false));
+    join_all((1..).zip(languages).map(async |(number, &language)| {
+        let scene = async |taker: u32, language, gateways, waits_out_overload| {
+            let relay = Relay::start(&venue.manifest, gateways).await;
+            let client = Driver::start(language, &relay.manifest, TIMEOUT, waits_out_overload);
+            // Nothing that follows is then hurried by the program's start.
+            client.ask("balance 1").await;
+            Scene { client, relay, taker: 100 * number + taker }
+        };
+        let mut one = scene(0, language, 1, false).await;
+        lost_answers_are_asked_for_again(&mut one).await;
+        one.taker += 1;
+        a_refusal_says_nothing_of_an_earlier_copy(&mut one).await;
+        one.taker += 1;
+        pieces_yield_to_a_whole_that_lands_late(&mut one).await;
+        one.taker += 1;
+        let mut other = scene(3, languages[number as usize % languages.len()], 1, true).await;
+        any_client_finishes_what_another_split(&mut one, &mut other).await;
+        other.taker += 1;
+        the_venues_advice_is_waited_out(&mut other).await;
+        let mut two = scene(5, language, 2, false).await;
+        a_late_request_goes_to_a_second_gateway(&mut two).await;
+        two.taker += 1;
+        overload_stops_the_hedging(&mut two).await;
+    }))
+    .await;
+}
+
+async fn lost_answers_are_asked_for_again(scene: &mut Scene) {
+    let mut answer = scene.pay("submit", "-", "5");
+    scene.relay.next().await.cut().deliver().await;
+    // This client reports overload, but may not while a copy is in doubt.
+    scene.relay.next().await.refuse(refusal(Code::Overloaded));
+    scene.relay.next().await.pass().await;
+    scene.assert_begins(&answer.next().await, "replayed ");
+
+    let mut answer = scene.pay("submit", "-", "7");
+    scene.relay.next().await.refuse_as("a_code_of_a_later_release", refusal(Code::Halted));
+    scene.relay.next().await.refuse(refusal(Code::Unavailable));
+    scene.relay.next().await.pass().await;
+    scene.assert_begins(&answer.next().await, "ok ");
+
+    let mut answer = scene.pay("submit", "-", "100");
+    scene.relay.next().await.refuse(refusal(Code::Overloaded));
+    scene.assert_begins(&answer.next().await, "refused overloaded");
+    scene.assert_paid(12).await;
+}
+
+async fn a_refusal_says_nothing_of_an_earlier_copy(scene: &mut Scene) {
+    let mut answer = scene.pay("submit", "-", "5");
+    let late = scene.relay.next().await.cut();
+    scene.relay.next().await.refuse(refusal(Code::Unauthenticated));
+    let doubt = answer.next().await;
+    scene.assert_begins(&doubt, "unknown ");
+    let id = doubt.trim_start_matches("unknown ");
+
+    let mut answer = scene.pay("resend", id, "5");
+    scene.relay.next().await.refuse(refusal(Code::Halted));
+    scene.assert_begins(&answer.next().await, &doubt);
+    late.deliver().await;
+    let mut answer = scene.pay("resend", id, "5");
+    scene.relay.next().await.pass().await;
+    scene.assert_begins(&answer.next().await, "replayed ");
+    scene.assert_paid(5).await;
+}
+
+async fn pieces_yield_to_a_whole_that_lands_late(scene: &mut Scene) {
+    let mut answer = scene.pay("submit", "-", "1 2 3 4 5");
+    let whole = scene.relay.next().await.cut();
+    scene.relay.next().await.refuse(two_fit());
+    whole.deliver().await;
+    let answer = tokio::select! { answer = answer.next() => answer, never = scene.relay.pass_all() => never };
+    scene.assert_begins(&answer, "replayed ");
+    assert_eq!(answer.split(' ').count(), 6, "{answer}");
+    scene.assert_paid(15).await;
+}
+
+/// The second client is in another language, and is not told that the request is too large.
+async fn any_client_finishes_what_another_split(first: &mut Scene, second: &mut Scene) {
+    let id = id_aged(Duration::ZERO);
+    let mut answer = first.pay("submit", &id, "1 2 4 8 16");
+    first.relay.next().await.refuse(two_fit());
+    first.relay.next().await.pass().await;
+    first.relay.next().await.pass().await;
+    first.relay.next().await.refuse(refusal(Code::Halted));
+    first.assert_begins(&answer.next().await, "partly halted 4");
+    first.assert_paid(15).await;
+
+    let mut answer = second.pay("resend", &id, "1 2 4 8 16");
+    let answer =
+        tokio::select! { answer = answer.next() => answer, never = second.relay.pass_all() => never };
+    second.assert_begins(&answer, "ok ");
+    assert_eq!(answer.split(' ').count(), 6, "{answer}");
+    second.assert_paid(31).await;
+}
+
+/// A slow machine can only lengthen the waits that this and `overload_stops_the_hedging` require.
+async fn the_venues_advice_is_waited_out(scene: &mut Scene) {
+    let mut answer = scene.pay("submit", "-", "5");
+    let mut copy = scene.relay.next().await;
+    for advice in [Duration::from_millis(300), Duration::from_secs(1)] {
+        let refused_at = Instant::now();
+        copy.refuse(overloaded(advice));
+        copy = scene.relay.next().await;
+        assert!(refused_at.elapsed() >= advice, "{:?} came back too soon", scene.client.language);
+    }
+    copy.pass().await;
+    scene.assert_begins(&answer.next().await, "ok ");
+    scene.assert_paid(5).await;
+}
+
+async fn a_late_request_goes_to_a_second_gateway(scene: &mut Scene) {
+    let mut answer = scene.pay("submit", "-", "5");
+    let (silent, second) = (scene.relay.next().await, scene.relay.next().await);
+    second.pass().await;
+    scene.assert_begins(&answer.next().await, "ok ");
+    silent.pass().await;
+
+    // A refusal of the second copy leaves the first to bring the results.
+    let mut answer = scene.pay("submit", "-", "7");
+    let (slow, second) = (scene.relay.next().await, scene.relay.next().await);
+    second.refuse(refusal(Code::Unauthenticated));
+    slow.pass().await;
+    scene.assert_begins(&answer.next().await, "ok ");
+
+    let mut answer = scene.pay("submit", "-", "100");
+    for copy in [scene.relay.next().await, scene.relay.next().await] {
+        copy.refuse(refusal(Code::Halted));
+    }
+    scene.assert_begins(&answer.next().await, "refused halted");
+    scene.assert_paid(12).await;
+}
+
+async fn overload_stops_the_hedging(scene: &mut Scene) {
+    let mut answer = scene.pay("submit", "-", "100");
+    for copy in [scene.relay.next().await, scene.relay.next().await] {
+        copy.refuse(overloaded(TIMEOUT));
+    }
+    scene.assert_begins(&answer.next().await, "refused overloaded");
+
+    // A gateway that is silent for a whole second is left all the same.
+    let (sent_at, mut answer) = (Instant::now(), scene.pay("submit", "-", "5"));
+    let (_silent, second) = (scene.relay.next().await, scene.relay.next().await);
+    assert!(sent_at.elapsed() >= Duration::from_secs(1), "{:?} hedged", scene.client.language);
+    second.pass().await;
+    scene.assert_begins(&answer.next().await, "ok ");
+    scene.assert_paid(5).await;
+}

@@ -1,0 +1,40 @@
+# Four clients that behave alike
+
+**The problem.** Brokers write Java and Go, and had no client. The Python client's own README made two replicas pay once while both were told `ok`, because both continued one stream.
+It also took 505 ms to leave a paused gateway, against a target of 60, since it tried one gateway at a time.
+
+[clients/README.md](../clients/README.md) says what the clients do now. This entry says why.
+
+## One call for each request
+
+The Rust client multiplexes a `Session`, and is some thousands of lines. For Java and Go we chose the plain `Submit` call on one HTTP/2 connection to each gateway. A request can hold
+8,000 transactions, so volume does not need a session, and the whole of failing over is then one loop of about 50 lines that reads alike in all three languages.
+
+gRPC has hedging of its own, in a service config. We did not use it: grpc-go does not implement it, its delay is fixed, and it cannot say afterwards whether a copy is in doubt. That last is the point of the client.
+A status alone cannot say it either, since `UNAVAILABLE` is both a refusal and a broken connection. The clients read the trailer `keelhaul-code`, and ask the library whether the copy was ever given to a connection.
+Without that question, one dead gateway in the list would turn every plain refusal into "outcome unknown".
+
+Python uses aiohttp. httpx has both a blocking and an asynchronous face, but had made no release for two years, and a blocking call cannot wait for two sockets anyway. So the blocking client hands each call to one
+background event loop. That loop is kept by process id, because a fork inherits the loop without its thread.
+
+## When is a request late?
+
+A fixed delay is wrong for somebody: 25 ms would double every request of a broker 20 ms away, and 100 ms misses the target. So it is twice a moving average of the client's own waits, between 25 ms and a second.
+Only submissions feed the average, as queries would pull it down. After a 429 it is a second. Not hedging at all would be simpler, but a gateway that is paused during an overload would then cost six seconds.
+
+## Splitting a request that has an id
+
+On a stream the pieces of a `too_large` request keep their numbers, so they and a late copy of the whole exclude each other. Ids have no such thing. We considered three designs.
+
+| the pieces get | what goes wrong |
+|---|---|
+| new random ids | A late copy of the whole, or a resend after a crash, pays twice. It is safe only if the client made the id and no copy is in doubt, which is the rule of the Rust client. |
+| ids derived from the request's id and the cut | `fits` comes from measurements, so two gateways cut differently, and their pieces overlap. |
+| **the request's own id for the first, and then an id derived from where each begins** | Nothing is paid twice: at each place only one cut can be applied, and the loser gets `id_conflict`, looks up the winner's length, and follows it. |
+
+The price is that a request which extends an earlier one under the same id is taken as its continuation, and not as a conflict. We derive with SHA-256 and not by adding the offset, because some libraries make
+consecutive ids within a millisecond.
+
+## What the tests showed
+
+gRPC's stock retry policy, with 64 senders and a gateway killed halfway, paid 1, 19 and 5 times too often in three runs of 1,280 payments without ids, and never with them in 24 runs.
