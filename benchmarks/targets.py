@@ -43,10 +43,12 @@ class Bench:
     def venue(self, program, load, *up_flags):
         """A cluster that is set up for a load, and idle."""
         accounts = 300_000 if self.flags.quick else 3_000_000
-        seed = [] if "--seed" in load else ["--seed", self.flags.seed]
-        bench_flags = ["--workload", *load.split(), *seed, "--accounts", accounts]
+        name, *flags = load.split()
+        seed = flags[1] if name == "random" else self.flags.seed
+        workload = [name, "--seed", seed, "--accounts", accounts]
+        bench_flags = ["--workload", *workload, *([] if name == "random" else flags)]
         with Venue(program, self.new, [*shlex.split(self.flags.up), *up_flags], bench_flags) as venue:
-            venue.bench("--rate", 1, "--seconds", 1, "--reads", 0)
+            venue.set_up(workload)
             yield venue
 
     def capacity(self, load):
@@ -172,7 +174,7 @@ def trials(flags):
             is_quick = (protocol, factor) in (("session", 10), ("http", 2))
             yield f"T8:{protocol}:{factor}", is_quick, overload, f"market-heavy --protocol {protocol}", factor
     yield "T11a", True, cost, "market"
-    for attack in ("flood", "last-leg", "small-bodies", "crowd"):
+    for attack in "flood last-leg small-bodies empty-parts empty-submissions replay unread-answers crowd".split():
         yield f"T12:{attack}", False, attacked, "market", attack
 
 

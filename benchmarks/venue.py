@@ -3,6 +3,7 @@
 import io
 import json
 import os
+import re
 import signal
 import subprocess
 import tarfile
@@ -34,7 +35,7 @@ class Venue:
     """A cluster of `program` in a temporary folder. The load always comes from `driver`, so that it is the same."""
 
     def __init__(self, program, driver, up_flags, bench_flags):
-        self.driver, self.bench_flags = driver, bench_flags
+        self.program, self.driver, self.bench_flags = program, driver, bench_flags
         self.folder = tempfile.TemporaryDirectory()
         self.manifest = f"{self.folder.name}/cluster.json"
         command = [program, "up", "--dir", self.folder.name, *up_flags]
@@ -54,6 +55,17 @@ class Venue:
         self.up.terminate()
         self.up.communicate()
         self.folder.cleanup()
+
+    def set_up(self, workload_flags):
+        """Version 0.1 lacks some fields of the set-up, so it gets a file without them, and no rule changes later."""
+        if subprocess.check_output([self.program, "--version"], text=True).split()[1].startswith("0.1."):
+            path = Path(self.folder.name, "setup.jsonl")
+            lines = subprocess.check_output([self.driver, "workload", *map(str, workload_flags), "--txs", "0"], text=True)
+            lines = re.sub(r',"(cost_max|charge_max|end_of_month|day_count)":[^,}]*', "", lines)
+            path.write_text(re.sub(r'("allowed":true),"band_bps":10000', r"\1", lines))
+            subprocess.run([self.program, "submit", "--cluster", self.manifest, path], check=True, capture_output=True)
+            self.bench_flags = [*self.bench_flags, "--skip-setup", "--rule-change-percent", 0]
+        self.bench("--rate", 1, "--seconds", 1, "--reads", 0)
 
     def command(self, name, *flags):
         return [self.driver, name, "--cluster", self.manifest, "--json", *map(str, flags)]
@@ -75,7 +87,7 @@ class Venue:
 
     def leader(self):
         """The process of the sequencer that leads."""
-        status = json.loads(subprocess.check_output(self.command("status")))
+        status = json.loads(subprocess.check_output([self.program, *self.command("status")[1:]]))
         name = next(node["name"] for node in status["nodes"] if node["role"] == "sequencer" and node["leader"])
         return next(node["pid"] for node in self.nodes if node["name"] == name)
 

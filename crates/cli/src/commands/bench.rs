@@ -14,7 +14,6 @@ use keelhaul_bench::{Prepared, Protocol, Record, Report, Schedule, Source, Trial
 use keelhaul_clearing::files;
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
 use keelhaul_workload::{Lane, Name, Params, Workload};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// What one thread offers with time to spare.
 const LANE_RATE: u32 = 400_000;
@@ -74,6 +73,9 @@ struct Load {
     /// Send a refused request again at once, up to this many times
     #[arg(long, default_value_t = 0)]
     retries: u32,
+    /// Take the set-up to be done already
+    #[arg(long)]
+    skip_setup: bool,
     /// Reads a second, alongside
     #[arg(long, default_value_t = 2000)]
     reads: u32,
@@ -86,7 +88,7 @@ struct Load {
     /// Threads that make traffic [default: one for every 400,000 a second]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     lanes: Option<u32>,
-    /// Threads that run the connections [default: one for every 20,000 a second, and half the cores at most]
+    /// Threads that run the connections [default: one for every 20,000 a second or 10,000 plain calls, and half the cores at most]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     workers: Option<u32>,
     /// How often a thread sends what has come due [default: 1, rising to 16 at 1,600,000 a second]
@@ -131,12 +133,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// The record of the trial that counts, and with `--max` a summary of every trial.
 fn offer(args: &Args, seconds: u32) -> anyhow::Result<(Record, Vec<keelhaul_bench::Summary>)> {
-    // Each connection is an open file. If the limit cannot be raised, the calls that it fails are counted as misses.
-    let files = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    // If the limit cannot be raised, the calls that it fails are counted as misses.
+    _ = keelhaul_node::allow_many_open_files();
     let (source, manifest) = (source(args)?, Manifest::read(&args.cluster)?);
-    let Prepared { executed_before, failed } =
-        keelhaul_bench::prepare(&manifest, &source, &bar("setting up"))?;
+    let Prepared { executed_before, failed } = match args.load.skip_setup {
+        true => Prepared::default(),
+        false => keelhaul_bench::prepare(&manifest, &source, &bar("setting up"))?,
+    };
     if failed > 0 && args.workload.is_some() {
         remark!(
             "warning: {failed} transactions of the set-up failed, as this cluster already holds another venue"
@@ -184,9 +187,16 @@ fn trial<'a>(
     let tick_ms = load.tick_ms.unwrap_or(rate.div_ceil(RATE_PER_TICK_MS).clamp(1, 16).into());
     let lanes = load.lanes.unwrap_or(rate.div_ceil(LANE_RATE * part.count));
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    let attempts = rate.saturating_mul(load.retries.saturating_add(1));
     let workers = match load.protocol {
         Protocol::Session | Protocol::Streams if load.shared_connections => lanes,
-        _ => rate.div_ceil(WORKER_RATE * part.count).min(cores.div_ceil(2)),
+        Protocol::Session | Protocol::Streams => {
+            attempts.div_ceil(WORKER_RATE * part.count).min(cores.div_ceil(2))
+        }
+        // A plain call costs twice as much as a message.
+        Protocol::Grpc | Protocol::Http => {
+            attempts.div_ceil(WORKER_RATE / 2 * part.count).min(cores.div_ceil(2))
+        }
     };
     Trial {
         manifest,

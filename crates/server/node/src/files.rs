@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// How long a process that was just killed may take to let go of its locks and ports.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -58,4 +59,17 @@ pub fn retry_until_released<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> 
             result => return result,
         }
     }
+}
+
+/// Lets this process have as many connections as the system allows. It should be called before any thread is started.
+pub fn allow_many_open_files() -> std::io::Result<()> {
+    /// A gateway's budgets allow nearly this many.
+    const EXPECTED_FILES: u64 = 19_000;
+
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    // Each time that Linux doubles the table of a process with threads, no file can be opened for 10 ms or more. That
+    // would be just when clients are opening connections because their calls are slow, so the table is grown now.
+    let last = limit.maximum.map_or(EXPECTED_FILES, |maximum| maximum.min(EXPECTED_FILES)) - 1;
+    Ok(rustix::io::fcntl_dupfd_cloexec(File::open("/")?, last as i32).map(drop)?)
 }

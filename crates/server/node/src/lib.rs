@@ -14,6 +14,7 @@ mod recovery;
 mod starting;
 
 pub use config::{Certificates, Config, PublicCertificate, SiteMembers};
+pub use files::allow_many_open_files;
 pub use keelhaul_runtime::{Cut, Faults};
 pub use local::{LocalCluster, Options, hold_lock, interrupt_flag, reap};
 pub use plan::{Plan, RotationStep, Tuning, init, rotate};

@@ -18,7 +18,7 @@ const REQUEST_TRANSACTIONS: usize = 80;
 const REQUESTS_IN_FLIGHT_MAX: usize = 12;
 
 /// What [`prepare`] found and did.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Prepared {
     /// How much the cluster had executed before.
     pub executed_before: Seq,

@@ -65,7 +65,7 @@ pub struct Trial<'a> {
 impl Trial<'_> {
     /// Offers the load, and returns once all of it has been answered or given up on.
     pub fn run(&self, progress: &ProgressBar) -> anyhow::Result<Record> {
-        let before = self.status()?;
+        let before = self.status();
         let start = self.start()?;
         let log = |_| {
             let (record, writes_awaited, reads_awaited) = Default::default();
@@ -74,13 +74,14 @@ impl Trial<'_> {
         let logs: Vec<_> = (0..self.lanes).map(log).collect();
         self.run_lanes(&logs, progress)?;
 
-        // The figures are worth having even if the load has brought the cluster down.
-        let after = self.status().ok();
+        let after = self.status();
         let mut record = Record {
             schedule: self.schedule.clone(),
             traffic_seed: self.traffic_seed,
-            executed_before: Seq(before.executed),
-            executions_per_transaction: after.and_then(|after| executions_per_transaction(&before, &after)),
+            executed_before: Seq(before.as_ref().map_or(0, |before| before.executed)),
+            executions_per_transaction: before
+                .zip(after)
+                .and_then(|(before, after)| executions_per_transaction(&before, &after)),
             ..Record::default()
         };
         logs.iter().for_each(|log| record.merge(std::mem::take(&mut log.record())));
@@ -101,9 +102,10 @@ impl Trial<'_> {
         }
     }
 
-    fn status(&self) -> anyhow::Result<StatusReply> {
+    /// The other figures are worth having even if the load has brought the cluster down, or its status cannot be read.
+    fn status(&self) -> Option<StatusReply> {
         thread::sleep(REPORT_DELAY);
-        crate::status(self.manifest)
+        crate::status(self.manifest).ok()
     }
 
     fn run_lanes(&self, logs: &[Arc<Log>], progress: &ProgressBar) -> anyhow::Result<()> {
