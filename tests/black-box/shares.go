@@ -55,7 +55,7 @@ func (r *run) crowd(claim string, count int, key string) int {
 }
 
 func (r *run) connectionCount() {
-	const claim, extra = "a gateway keeps 2,048 connections of strangers and 4,096 of brokers, and a newcomer pushes out an idle one", 200
+	const claim, extra = "a gateway keeps 2,048 connections of strangers and 4,096 of brokers, and closes idle ones beyond that", 200
 	for key, kept := range map[string]int{"": 2048, r.Keys[80]: 4096} {
 		r.client.CloseIdleConnections()
 		closed := r.crowd(claim, kept+extra, key)

@@ -1,15 +1,19 @@
 //! Who holds how much of a port, and whose connection is closed when that is too much.
 //!
-//! An idle connection is never timed out, as brokers keep theirs open all day.
+//! An idle connection is never timed out, as brokers keep theirs open all day. And a connection that is in use is closed
+//! only as a last resort: an ordinary client opens one for each call that finds none idle, so any short delay makes its
+//! pool grow for a moment.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
-    net::{IpAddr, SocketAddr},
+    hash::Hash,
+    net::SocketAddr,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock, Weak,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use keelhaul_timing::LogLimiter;
@@ -17,9 +21,14 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use crate::{
-    groups::Groups,
-    pace::{Pace, Paces},
+    Share,
+    scheduler::{Task, current_task},
 };
+
+/// A connection is idle once it has had no request for one such period.
+pub(crate) const IDLE_PERIOD: Duration = Duration::from_millis(400);
+/// Connections that are in use may pass their budget by this factor.
+const SURGE_FACTOR: usize = 3;
 
 /// Whose key a connection has shown: a broker's number, which is 0 for the venue.
 pub type Owner = u16;
@@ -51,41 +60,33 @@ impl Default for Budgets {
 
 /// One client's connection. Every request carries its own as an extension.
 #[derive(Clone)]
-pub struct Connection(Arc<Record>);
+pub struct Connection(pub(crate) Arc<Record>);
 
-struct Record {
+pub(crate) struct Record {
     number: u64,
     address: SocketAddr,
     owner: OnceLock<Owner>,
-    strangers_pace: Arc<Pace>,
-    owners_paces: OnceLock<OwnersPaces>,
+    pub task: Arc<Task>,
+    pub open_requests: AtomicUsize,
+    /// Whether it was opened, or finished a request, in this [`IDLE_PERIOD`].
+    pub was_used: AtomicBool,
     held_bytes: AtomicUsize,
     is_evicted: AtomicBool,
     evicted: Notify,
     table: Weak<Connections>,
 }
 
-struct OwnersPaces {
-    requests: Arc<Pace>,
-    downloads: Arc<Pace>,
-}
-
 impl Connection {
-    /// Notes that a valid key was shown. The first owner counts, as a proxy may carry the requests of several.
-    pub fn identify(&self, owner: Owner) {
+    /// Notes that the running request has shown a valid key, and moves it to one of that owner's shares. For the
+    /// connection the first owner counts, as a proxy may carry the requests of several.
+    pub fn identify(&self, owner: Owner, share: fn(Owner) -> Share) {
         if self.0.owner.set(owner).is_ok()
             && let Some(table) = self.0.table.upgrade()
         {
-            table.promote(self, owner);
+            self.0.task.place().share = Share::Calls(owner);
+            table.promote(self);
         }
-    }
-
-    /// Sets the paces that apply once it is identified: one for what the client sends, and one for every answer
-    /// that is not a [`PromptAnswer`](crate::PromptAnswer). Only the first call has any effect.
-    pub fn set_paces(&self, requests: &Arc<Pace>, downloads: &Arc<Pace>) {
-        self.0
-            .owners_paces
-            .get_or_init(|| OwnersPaces { requests: requests.clone(), downloads: downloads.clone() });
+        current_task().inspect(|task| task.place().share = share(owner));
     }
 
     /// Closes it, whatever is still to be sent on it.
@@ -95,22 +96,8 @@ impl Connection {
         }
     }
 
-    /// The pace of reading from the socket.
-    pub(crate) fn read_pace(&self) -> Option<&Pace> {
-        self.strangers_pace().or_else(|| Some(&self.0.owners_paces.get()?.requests))
-    }
-
-    /// A stranger's whole socket is paced. An owner's is always written to, since its answers are paced one by one.
-    pub(crate) fn strangers_pace(&self) -> Option<&Pace> {
-        self.is_strangers().then_some(&self.0.strangers_pace)
-    }
-
-    pub(crate) fn download_pace(&self) -> Option<&Pace> {
-        Some(&self.0.owners_paces.get()?.downloads)
-    }
-
-    pub(crate) fn is_strangers(&self) -> bool {
-        self.0.owner.get().is_none()
+    pub(crate) fn owner(&self) -> Option<Owner> {
+        self.0.owner.get().copied()
     }
 
     /// Counts memory that the client makes this node hold, until it is released.
@@ -134,6 +121,11 @@ impl Connection {
     pub(crate) async fn evicted(&self) {
         self.0.evicted.notified().await;
     }
+
+    /// 0 if it is idle, and 2 if it has a request open.
+    fn activity(&self) -> u8 {
+        if self.0.open_requests.load(Relaxed) > 0 { 2 } else { self.0.was_used.load(Relaxed).into() }
+    }
 }
 
 /// All the connections of one port.
@@ -141,47 +133,34 @@ pub(crate) struct Connections {
     budgets: Budgets,
     /// How much has been held since the budgets of memory were last enforced, whether released since or not.
     growth_bytes: AtomicUsize,
-    strangers_paces: Arc<Paces>,
     open: Mutex<Open>,
 }
 
+/// By number, and so from the oldest.
+type Table = BTreeMap<u64, Connection>;
+
 struct Open {
     next_number: u64,
-    /// By number, and so from the oldest.
-    strangers: BTreeMap<u64, Connection>,
-    owned: BTreeMap<u64, (Owner, Connection)>,
-    strangers_by_address: Groups<IpAddr>,
-    owned_by_owner: Groups<Owner>,
+    strangers: Table,
+    owned: Table,
     started: Instant,
     eviction_log: LogLimiter,
 }
 
 impl Connections {
     pub fn new(budgets: Budgets) -> Arc<Self> {
-        let open = Open {
-            next_number: 0,
-            strangers: BTreeMap::new(),
-            owned: BTreeMap::new(),
-            strangers_by_address: Groups::new(),
-            owned_by_owner: Groups::new(),
-            started: Instant::now(),
-            eviction_log: LogLimiter::default(),
-        };
-        Arc::new(Self {
-            budgets,
-            growth_bytes: AtomicUsize::new(0),
-            strangers_paces: Paces::strict(),
-            open: Mutex::new(open),
-        })
+        let (strangers, owned, eviction_log) = Default::default();
+        let open = Open { next_number: 0, strangers, owned, started: Instant::now(), eviction_log };
+        Arc::new(Self { budgets, growth_bytes: AtomicUsize::new(0), open: Mutex::new(open) })
     }
 
-    /// Takes in a newcomer, who pushes out another stranger if there are too many.
-    pub fn admit(self: &Arc<Self>, address: SocketAddr) -> Connection {
+    /// Takes in a newcomer, which `task` will serve.
+    pub fn admit(self: &Arc<Self>, address: SocketAddr, task: Arc<Task>) -> Connection {
         let mut open = self.lock();
-        if open.strangers.len() >= self.budgets.stranger_connections
-            && let Some(number) = open.least_deserving_stranger()
-        {
-            open.evict(number, "too many connections have shown no key");
+        let budget = self.budgets.stranger_connections;
+        if open.strangers.len() >= SURGE_FACTOR * budget {
+            let excess = open.excess_strangers((SURGE_FACTOR - 1) * budget);
+            excess.iter().for_each(|it| open.evict(it.0.number, "too many connections have shown no key"));
         }
         let number = open.next_number;
         open.next_number += 1;
@@ -189,15 +168,15 @@ impl Connections {
             number,
             address,
             owner: OnceLock::new(),
-            strangers_pace: self.strangers_paces.add(false),
-            owners_paces: OnceLock::new(),
+            task,
+            open_requests: AtomicUsize::new(0),
+            was_used: AtomicBool::new(true),
             held_bytes: AtomicUsize::new(0),
             is_evicted: AtomicBool::new(false),
             evicted: Notify::new(),
             table: Arc::downgrade(self),
         }));
         open.strangers.insert(number, connection.clone());
-        open.strangers_by_address.insert(address.ip(), number);
         connection
     }
 
@@ -206,15 +185,27 @@ impl Connections {
         self.lock().remove(connection.0.number);
     }
 
-    fn promote(&self, connection: &Connection, owner: Owner) {
+    /// Closes the idle connections that are beyond the budgets. It is called once in each [`IDLE_PERIOD`].
+    pub fn close_idle_excess(&self) {
         let mut open = self.lock();
+        let strangers = open.excess_strangers(self.budgets.stranger_connections);
+        let owned = open.excess_owned(self.budgets.owned_connections);
+        for connection in strangers.iter().chain(&owned).filter(|connection| connection.activity() == 0) {
+            open.evict(connection.0.number, "it is idle, and the port has too many connections");
+        }
+        open.all().for_each(|connection| connection.0.was_used.store(false, Relaxed));
+    }
+
+    fn promote(&self, connection: &Connection) {
+        let (mut open, budget) = (self.lock(), self.budgets.owned_connections);
         // It may have been evicted while its request was on the way.
         let Some(connection) = open.remove(connection.0.number) else { return };
-        open.owned_by_owner.insert(owner, connection.0.number);
-        open.owned.insert(connection.0.number, (owner, connection));
-        if open.owned.len() > self.budgets.owned_connections {
-            let (_, number) = open.owned_by_owner.largest().expect("there are too many");
-            open.evict(number, "the port is full, and its broker has the most connections");
+        open.owned.insert(connection.0.number, connection);
+        if open.owned.len() > SURGE_FACTOR * budget {
+            // Some room is made at once, as finding whom to close takes milliseconds.
+            for connection in open.excess_owned(SURGE_FACTOR * budget - budget / 8) {
+                open.evict(connection.0.number, "the port is full, and its broker has the most connections");
+            }
         }
     }
 
@@ -230,12 +221,14 @@ impl Connections {
     fn enforce_memory_budgets(&self) {
         let mut open = self.lock();
         let held_bytes = |connection: &Connection| connection.0.held_bytes.load(Relaxed);
-        for (owner, mut total_bytes) in open.totals_by_owner(held_bytes) {
+        let mut totals = FxHashMap::<_, usize>::default();
+        open.all().for_each(|it| *totals.entry(it.owner()).or_default() += held_bytes(it));
+        for (owner, mut total_bytes) in totals {
             let budget = if owner.is_some() { self.budgets.owner_bytes } else { self.budgets.stranger_bytes };
             if total_bytes <= budget {
                 continue;
             }
-            let theirs = open.all().filter(|it| it.0.owner.get().copied() == owner);
+            let theirs = open.all().filter(|it| it.owner() == owner);
             let mut theirs: Vec<_> = theirs.map(|it| (held_bytes(it), it.0.number)).collect();
             theirs.sort_unstable();
             while total_bytes > budget
@@ -254,36 +247,21 @@ impl Connections {
 
 impl Open {
     fn all(&self) -> impl Iterator<Item = &Connection> {
-        self.strangers.values().chain(self.owned.values().map(|(_, connection)| connection))
-    }
-
-    fn totals_by_owner(&self, measure: impl Fn(&Connection) -> usize) -> FxHashMap<Option<Owner>, usize> {
-        let mut totals = FxHashMap::default();
-        for connection in self.strangers.values() {
-            *totals.entry(None).or_default() += measure(connection);
-        }
-        for (owner, connection) in self.owned.values() {
-            *totals.entry(Some(*owner)).or_default() += measure(connection);
-        }
-        totals
+        self.strangers.values().chain(self.owned.values())
     }
 
     /// The oldest, as a broker's connection is a stranger's only until its first request. But an address that has
     /// more than an eighth of them goes first, so that one machine cannot turn them all over.
-    fn least_deserving_stranger(&self) -> Option<u64> {
-        let (count, its_oldest) = self.strangers_by_address.largest()?;
-        let is_crowding = count > self.strangers.len() / 8 && count > 1;
-        if is_crowding { Some(its_oldest) } else { self.strangers.keys().next().copied() }
+    fn excess_strangers(&self, kept: usize) -> Vec<Connection> {
+        excess(&self.strangers, kept, kept / 8, |connection| connection.0.address.ip())
+    }
+
+    fn excess_owned(&self, kept: usize) -> Vec<Connection> {
+        excess(&self.owned, kept, 0, Connection::owner)
     }
 
     fn remove(&mut self, number: u64) -> Option<Connection> {
-        if let Some(connection) = self.strangers.remove(&number) {
-            self.strangers_by_address.remove(connection.0.address.ip(), number);
-            return Some(connection);
-        }
-        let (owner, connection) = self.owned.remove(&number)?;
-        self.owned_by_owner.remove(owner, number);
-        Some(connection)
+        self.strangers.remove(&number).or_else(|| self.owned.remove(&number))
     }
 
     fn evict(&mut self, number: u64, cause: &str) {
@@ -297,65 +275,28 @@ impl Open {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn table() -> Arc<Connections> {
-        Connections::new(Budgets {
-            stranger_connections: 32,
-            owned_connections: 8,
-            stranger_bytes: 800,
-            owner_bytes: 2000,
-        })
+/// The connections that must go for `kept` to be left. The groups with the most lose theirs, down to `spared` each.
+/// Otherwise the least active go first, and of those the oldest.
+fn excess<Group: Hash + Eq>(
+    table: &Table,
+    kept: usize,
+    spared: usize,
+    group: impl Fn(&Connection) -> Group,
+) -> Vec<Connection> {
+    if table.len() <= kept {
+        return Vec::new();
     }
-
-    fn connect(table: &Arc<Connections>, host: u8, owner: Option<Owner>) -> Connection {
-        let connection = table.admit(([10, 0, 0, host], 1).into());
-        owner.inspect(|&owner| connection.identify(owner));
-        connection
+    let mut ranked: Vec<_> = table.values().rev().map(|connection| (0, connection)).collect();
+    ranked.sort_by_cached_key(|(_, connection)| Reverse(connection.activity()));
+    let mut sizes = FxHashMap::<_, usize>::default();
+    for (rank, connection) in &mut ranked {
+        let size = sizes.entry(group(connection)).or_default();
+        *size += 1;
+        *rank = size.saturating_sub(spared);
     }
-
-    fn is_open(table: &Connections, connection: &Connection) -> bool {
-        table.lock().all().any(|it| it.0.number == connection.0.number)
-    }
-
-    #[test]
-    fn strangers_from_many_addresses_push_out_only_strangers() {
-        let table = table();
-        let brokers: Vec<_> = (0..8).map(|_| connect(&table, 1, Some(7))).collect();
-        (2..200).for_each(|host| drop(connect(&table, host, None)));
-        assert!(brokers.iter().all(|it| is_open(&table, it)));
-        assert_eq!(table.lock().strangers.len(), 32);
-    }
-
-    #[test]
-    fn one_address_cannot_push_out_a_newcomer_from_another() {
-        let table = table();
-        let newcomer = connect(&table, 1, None);
-        (0..200).for_each(|_| drop(connect(&table, 2, None)));
-        assert!(is_open(&table, &newcomer));
-    }
-
-    #[test]
-    fn a_broker_with_too_many_connections_pushes_out_only_its_own() {
-        let table = table();
-        let modest = [1, 2].map(|_| connect(&table, 1, Some(1)));
-        (0..50).for_each(|host| drop(connect(&table, host, Some(2))));
-        assert!(modest.iter().all(|it| is_open(&table, it)));
-        assert_eq!(table.lock().owned.len(), 8);
-    }
-
-    #[test]
-    fn over_a_budget_of_memory_the_connection_that_holds_the_most_of_it_goes() {
-        let table = table();
-        let holdings =
-            [(Some(1), 1900), (Some(2), 1900), (None, 600), (None, 150), (None, 150), (Some(2), 150)];
-        let connections = holdings.map(|(owner, bytes)| {
-            let connection = connect(&table, 1, owner);
-            connection.hold(bytes);
-            connection
-        });
-        assert_eq!(connections.map(|it| is_open(&table, &it)), [true, false, false, true, true, true]);
-    }
+    ranked.sort_by_key(|&(rank, _)| rank);
+    ranked[kept..].iter().map(|&(_, connection)| connection.clone()).collect()
 }
+
+#[cfg(test)]
+mod tests;

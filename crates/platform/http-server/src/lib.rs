@@ -5,20 +5,20 @@
 //! Whoever passes a budget loses a connection, so nobody can be pushed out by what another does, and a request is never
 //! refused for want of room that a stranger holds.
 //!
-//! Processor time and bandwidth are shared by a [`Pace`]. Each stranger's connection has its own, and an owner's has
-//! whichever the route gives it.
+//! Processor time and bandwidth are divided fairly among [`Share`]s, of which each owner has its own. Requests wait for
+//! their turn in one queue, which knows [since when](waiting_since) each has waited, and under overload marks those to be [shed](is_shed).
 //!
 //! A page that needs no key must cost little however often it is asked for. [`Coalesced`] makes it so.
 
 mod coalesced;
 mod connections;
-mod groups;
+mod fair_queue;
 mod listener;
 mod metered;
-mod pace;
+mod scheduler;
 
 pub use coalesced::Coalesced;
 pub use connections::{Budgets, Connection, Owner};
+pub use fair_queue::Share;
 pub use listener::serve;
-pub use metered::PromptAnswer;
-pub use pace::{Pace, Paces};
+pub use scheduler::{is_shed, spawn, waiting_since};

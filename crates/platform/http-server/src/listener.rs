@@ -1,18 +1,19 @@
 //! The HTTP listener: HTTP/1.1 and HTTP/2 on one port, with or without TLS.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{BoxError, Router};
 use hyper::{
-    Request,
+    Request, Version,
     body::Incoming,
+    rt::Executor,
     service::{Service, service_fn},
 };
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto::Builder,
-    service::TowerToHyperService,
-};
+use hyper_util::{rt::TokioIo, server::conn::auto::Builder, service::TowerToHyperService};
 use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -22,8 +23,10 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    connections::{Budgets, Connection, Connections},
+    Share,
+    connections::{Budgets, Connection, Connections, IDLE_PERIOD},
     metered::{Meter, MeteredSocket, OpenRequest},
+    scheduler::{Scheduler, spawn_child},
 };
 
 const STREAMS_PER_CONNECTION_MAX: u32 = 1024;
@@ -37,8 +40,6 @@ const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
 const UNSENT_IN_KERNEL_BYTES_MAX: u32 = 128 << 10;
 /// Finds connections whose client is gone.
 const KEEPALIVE: Duration = Duration::from_secs(30);
-/// About what a request takes that needs no key, or shows a wrong one.
-const STRANGERS_REQUEST_TIME: Duration = Duration::from_micros(100);
 /// When accepting fails the process is probably out of files, and trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -51,15 +52,23 @@ pub async fn serve(
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
-    let connections = Connections::new(budgets);
+    let (connections, scheduler) = (Connections::new(budgets), Scheduler::start()?);
+    let watched = connections.clone();
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(IDLE_PERIOD).await;
+            watched.close_idle_excess();
+        }
+    });
     loop {
         let Ok((socket, address)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_PAUSE).await;
             continue;
         };
         let (connections, tls, routes) = (connections.clone(), tls(), routes.clone());
-        let connection = connections.admit(address);
-        tokio::spawn(async move {
+        let task = scheduler.task(Share::Newcomers, true);
+        let connection = connections.admit(address, task.clone());
+        task.start(Instant::now(), async move {
             tokio::select! {
                 biased;
                 () = connection.evicted() => {}
@@ -97,25 +106,22 @@ async fn serve_requests(
     connection: Connection,
 ) -> Result<(), BoxError> {
     let (routes, meter) = (TowerToHyperService::new(routes), Meter::new(connection.clone()));
-    let socket = MeteredSocket::new(socket, meter.clone());
+    let socket = MeteredSocket { socket, meter: meter.clone() };
     let service = service_fn(move |mut request: Request<Incoming>| {
-        let open_request = OpenRequest::new(&meter);
+        let open_request = OpenRequest::new(&meter, request.version() == Version::HTTP_2);
         request.extensions_mut().insert(connection.clone());
-        let (response, connection) = (routes.call(request), connection.clone());
+        let response = routes.call(request);
         async move {
             // Each stream of HTTP/2 has a task of its own, and a thousand may be queued when the connection is closed.
-            if connection.is_evicted() {
+            if open_request.meter.connection.is_evicted() {
                 return Err(io::Error::from(io::ErrorKind::ConnectionAborted));
             }
-            let Ok(mut response) = response.await;
-            if let Some(pace) = connection.strangers_pace() {
-                pace.charge_request(STRANGERS_REQUEST_TIME);
-            }
-            let prompt = response.extensions_mut().remove();
-            Ok(response.map(|body| open_request.answer(body, prompt)))
+            open_request.begin();
+            let Ok(response) = response.await;
+            Ok(response.map(|body| open_request.answer(body)))
         }
     });
-    let mut server = Builder::new(TokioExecutor::new());
+    let mut server = Builder::new(StreamTasks);
     server.http1().max_buf_size(HTTP1_BUFFER_BYTES);
     server
         .http2()
@@ -125,4 +131,14 @@ async fn serve_requests(
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     server.serve_connection(TokioIo::new(socket), service).await
+}
+
+/// Gives the streams of HTTP/2 to the scheduler.
+#[derive(Clone)]
+struct StreamTasks;
+
+impl<Stream: Future<Output = ()> + Send + 'static> Executor<Stream> for StreamTasks {
+    fn execute(&self, stream: Stream) {
+        spawn_child(true, stream);
+    }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use axum::{Extension, Router, body::Bytes, routing::get};
-use keelhaul_http_server::{Budgets, Connection, serve};
+use keelhaul_http_server::{Budgets, Connection, Share, serve};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -46,7 +46,7 @@ fn start() -> (SocketAddr, &'static Census) {
         census.peak.fetch_max(census.alive.fetch_add(1, SeqCst) + 1, SeqCst);
         Bytes::from_owner(Page(vec![0; PAGE_BYTES], census))
     };
-    let key = async |Extension(connection): Extension<Connection>| connection.identify(7);
+    let key = async |Extension(connection): Extension<Connection>| connection.identify(7, Share::Calls);
     let routes = Router::new().route("/", get(page)).route("/key", get(key));
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();

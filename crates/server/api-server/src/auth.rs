@@ -1,10 +1,9 @@
-//! What every call passes before its body is read: whose key it shows, whether that broker has too many calls open,
-//! and the timeout that ends it within 5 s.
+//! What every call passes before its body is read: whose key it shows, whether it has waited too long already,
+//! whether that broker has too many calls open, and the timeout that ends it within 5 s.
 
 use std::sync::atomic::Ordering;
 
 use axum::{
-    Extension,
     body::HttpBody,
     extract::{Request, State},
     http::{Method, header::AUTHORIZATION},
@@ -12,7 +11,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use keelhaul_api_types::{MESSAGE_BYTES_MAX, status_of};
-use keelhaul_http_server::{Connection, PromptAnswer};
+use keelhaul_http_server::{Connection, Share, is_shed};
 use keelhaul_protocol::{
     api::{Code, Failure},
     keys::KeyProof,
@@ -34,7 +33,7 @@ const CALL_BYTES: usize = 8 << 10;
 /// A session counts as at least this much, which its client may send before any of it is read.
 const SESSION_BYTES: usize = 2 << 20;
 
-/// How a call is paced.
+/// Which of its broker's shares a call takes, and whether it is a stream.
 #[derive(Clone, Copy, PartialEq)]
 enum CallKind {
     Session,
@@ -46,10 +45,11 @@ enum CallKind {
 
 impl CallKind {
     fn of(path: &str) -> Self {
-        match path.split('/').collect::<Vec<_>>()[..] {
-            ["", _, "Session"] => Self::Session,
-            ["", _, "feed" | "Feed"] => Self::Feed,
-            ["", _, "log" | "GetLog" | "GetStatement"] | ["", _, "accounts", _, "statement"] => Self::History,
+        let mut parts = path.split('/').skip(2);
+        match [(); 3].map(|()| parts.next().unwrap_or_default()) {
+            ["Session", ..] => Self::Session,
+            ["feed" | "Feed", ..] => Self::Feed,
+            ["log" | "GetLog" | "GetStatement", ..] | ["accounts", _, "statement"] => Self::History,
             _ => Self::Other,
         }
     }
@@ -61,16 +61,24 @@ async fn identify(
     key: Option<KeyProof>,
     body_bytes: usize,
     form: Form,
+    kind: CallKind,
 ) -> Result<Caller, Failure> {
     let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
     service.await_keys().await;
     let grant = service.authenticate(&key)?;
     let broker = grant.broker;
-    let quota = service.quota(broker);
     if let Some(connection) = &connection {
-        connection.set_paces(&quota.turns.pace, &quota.history_turns.pace);
-        connection.identify(broker.0);
+        let share = match kind {
+            CallKind::Feed => Share::Feeds,
+            CallKind::History => Share::History,
+            CallKind::Session | CallKind::Other => Share::Calls,
+        };
+        connection.identify(broker.0, share);
     }
+    if is_shed() {
+        return Err(Code::Overloaded.because("this broker sends more than this gateway can read in time"));
+    }
+    let quota = service.quota(broker);
     if body_bytes > MESSAGE_BYTES_MAX {
         return Err(body_too_large());
     }
@@ -93,23 +101,15 @@ async fn serve(
     kind: CallKind,
 ) -> Result<Response, Failure> {
     request.extensions_mut().insert(caller.clone());
-    let quota = &caller.quota;
-    let turns =
-        if matches!(kind, CallKind::Feed | CallKind::History) { &quota.history_turns } else { &quota.turns };
-    let prompt = (kind != CallKind::Feed).then(|| Extension(PromptAnswer(turns.pace.clone())));
     let request = request.map(|body| metered_body::request(body, caller.call.clone()));
-    let respond = async {
-        let (head, body) = next.run(request).await.into_parts();
-        let is_stream = matches!(kind, CallKind::Session | CallKind::Feed);
-        let body = if is_stream { body } else { metered_body::encode_now(body, &caller.call).await };
-        (prompt, Response::from_parts(head, metered_body::answer(body, caller.call.clone()))).into_response()
-    };
-    let response = turns.run(respond).await;
+    let (head, body) = next.run(request).await.into_parts();
+    let is_stream = matches!(kind, CallKind::Session | CallKind::Feed);
+    let body = if is_stream { body } else { metered_body::encode_now(body, &caller.call).await };
     // A session says so itself, after the answers that it owes.
     if kind != CallKind::Session && caller.call.was_cut.load(Ordering::Relaxed) {
         return Err(out_of_memory());
     }
-    Ok(response)
+    Ok(Response::from_parts(head, metered_body::answer(body, caller.call.clone())))
 }
 
 pub async fn authenticate(State(service): State<Service>, request: Request, next: Next) -> Response {
@@ -126,8 +126,15 @@ pub async fn authenticate(State(service): State<Service>, request: Request, next
     let key = bearer(&request).map(KeyProof::of);
     let connection = request.extensions().get().cloned();
     let answer = async {
-        match identify(connection, &service, key, body_bytes, if is_grpc { Form::Typed } else { Form::Json })
-            .await
+        match identify(
+            connection,
+            &service,
+            key,
+            body_bytes,
+            if is_grpc { Form::Typed } else { Form::Json },
+            kind,
+        )
+        .await
         {
             Ok(caller) => serve(caller, request, next, kind).await,
             Err(failure) if is_grpc => Err(failure),
@@ -158,7 +165,7 @@ mod tests {
     use super::CallKind;
 
     #[test]
-    fn only_feeds_statements_and_pages_of_the_log_are_paced_as_history() {
+    fn only_feeds_statements_and_pages_of_the_log_take_other_shares() {
         let grpc = |method| format!("/keelhaul.v1.Keelhaul/{method}");
         for (kind, paths, methods) in [
             (CallKind::Session, &[][..], &["Session"][..]),

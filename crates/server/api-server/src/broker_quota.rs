@@ -1,28 +1,24 @@
 //! Each broker's quota at a gateway: what it may hold of the memory, and have under way of costly work.
 //!
-//! The queues of tokio, of a resolver and of an archive are first come, first served, so a flood in any of
+//! The queues of a resolver and of an archive are first come, first served, so a flood in either of
 //! them would make everybody wait. A broker's costly work therefore queues here, behind only its own, and
 //! goes on a little at a time. The venue is trusted with more.
 
 use std::{
-    collections::BTreeMap,
     sync::{Arc, Mutex},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::api::{Code, Failure};
+use rustc_hash::FxHashMap;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     task::spawn_blocking,
     time::timeout,
 };
 
-use crate::{
-    memory::Memory,
-    open_call::OpenCalls,
-    turns::{SharedThreads, Turns},
-};
+use crate::{memory::Memory, open_call::OpenCalls};
 
 /// Accounts that one broker may be reading at once with `min_seq`, and as many again without. A larger query goes alone.
 const ACCOUNTS_MAX: u32 = 1_024;
@@ -55,14 +51,14 @@ pub enum Work {
 /// The permission to do some work. It ends with its last copy.
 pub type Permit = Arc<OwnedSemaphorePermit>;
 
-#[derive(Clone, Default)]
-pub struct BrokerQuotas(Arc<Mutex<BTreeMap<BrokerId, Arc<BrokerQuota>>>>, Arc<SharedThreads>);
+#[derive(Default)]
+pub struct BrokerQuotas(Mutex<FxHashMap<BrokerId, Arc<BrokerQuota>>>);
 
 impl BrokerQuotas {
     pub fn of(&self, broker: BrokerId) -> Arc<BrokerQuota> {
         let factor = if broker == BrokerId::VENUE { VENUE_FACTOR } else { 1 };
         let mut quotas = self.0.lock().expect("nothing panics under this lock");
-        quotas.entry(broker).or_insert_with(|| BrokerQuota::with_turns(factor, &self.1, broker)).clone()
+        quotas.entry(broker).or_insert_with(|| BrokerQuota::new(factor)).clone()
     }
 }
 
@@ -74,19 +70,11 @@ pub struct BrokerQuota {
     lookups: Arc<Semaphore>,
     threads: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
-    pub turns: Turns,
-    /// Feeds, statements and pages of the log queue apart, so that a broker's back office cannot delay its trading.
-    pub history_turns: Turns,
     queued_calls: Arc<Semaphore>,
 }
 
 impl BrokerQuota {
-    #[cfg(test)]
-    pub fn new(factor: u32) -> Arc<Self> {
-        Self::with_turns(factor, &SharedThreads::default(), BrokerId(1))
-    }
-
-    fn with_turns(factor: u32, threads: &SharedThreads, broker: BrokerId) -> Arc<Self> {
+    fn new(factor: u32) -> Arc<Self> {
         let permits = |count: u32| Arc::new(Semaphore::new((count * factor) as usize));
         Arc::new(Self {
             memory: Memory::default(),
@@ -97,8 +85,6 @@ impl BrokerQuota {
             threads: permits(1),
             feeds: permits(FEEDS_MAX),
             queued_calls: permits(QUEUED_CALLS_MAX),
-            turns: threads.turns_of(broker),
-            history_turns: threads.turns_of(broker),
         })
     }
 
@@ -130,14 +116,11 @@ impl BrokerQuota {
         work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
         let permit = self.permit(Work::Computing).await?;
-        let pace = self.turns.pace.clone();
-        let timed = move || {
-            let (began, result) = (Instant::now(), work());
-            pace.charge(began.elapsed());
-            drop(permit);
-            result
+        let with_permit = move || {
+            let _permit = permit;
+            work()
         };
-        spawn_blocking(timed).await.expect("bad input never panics")
+        spawn_blocking(with_permit).await.expect("bad input never panics")
     }
 }
 

@@ -1,6 +1,6 @@
 //! The gateway on its own thread, and the way back from there to those who wait.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use keelhaul_gateway::{Call, Gateway, Reply};
 use keelhaul_protocol::{
@@ -48,8 +48,8 @@ impl GatewayNode {
         (Self { gateway, keys }, watch)
     }
 
-    pub(crate) fn call(&mut self, ticket: Ticket, call: Call, io: &mut dyn Io) {
-        self.gateway.call(ticket, call, io);
+    pub(crate) fn call(&mut self, ticket: Ticket, call: Call, waited: Duration, io: &mut dyn Io) {
+        self.gateway.call_late(ticket, call, waited, io);
     }
 
     /// A session gets all its replies together, so that they share a packet.

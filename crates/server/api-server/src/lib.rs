@@ -1,9 +1,9 @@
 //! A gateway's API: HTTP and gRPC on one port.
 //!
 //! A request passes `auth`, which finds its `caller`; a transport (`http` or `grpc`), which only translates; and one
-//! of the `handlers`, which decides what that broker may do. All this runs on tokio's threads. Only a checked and
+//! of the `handlers`, which decides what that broker may do. All this runs on the port's threads. Only a checked and
 //! packed call crosses to the gateway's own thread, in [`GatewayNode`]. Costly work first waits for a permit from the
-//! `broker_quota`, and a broker's calls take `turns` on those threads. All that they hold counts against its `memory`.
+//! `broker_quota`. All that a broker's calls hold counts against its `memory`.
 //!
 //! The past comes from the archives. `fetch` gets it, and `entries` says who sees what of it, with the help of the
 //! `directory`. A `follower` reads it as it grows, and all followers share the `live_log`.
@@ -30,7 +30,6 @@ mod open_call;
 mod service;
 mod session;
 mod skipper;
-mod turns;
 
 use axum::{Router, middleware};
 pub use gateway_node::{GatewayNode, KeyWatch};

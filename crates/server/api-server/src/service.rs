@@ -7,6 +7,7 @@ use std::{
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
+use keelhaul_http_server::waiting_since;
 use keelhaul_protocol::{
     Timestamp,
     api::{Code, Failure},
@@ -35,43 +36,40 @@ const KEYS_WAIT_MAX: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone)]
 pub struct Service {
-    gateway: Handle<GatewayNode>,
-    keys: KeyWatch,
-    quotas: BrokerQuotas,
+    shared: Arc<Shared>,
     permit: Option<Permit>,
     /// Whom the resolvers charge for reads: the holder of the permit, or else the venue, on whose behalf a gateway runs.
     reader: BrokerId,
-    bad_keys: Arc<Mutex<LogLimiter>>,
+}
+
+/// The router clones the service many times for each request, so all this is behind one pointer.
+struct Shared {
+    gateway: Handle<GatewayNode>,
+    keys: KeyWatch,
+    quotas: BrokerQuotas,
+    bad_keys: Mutex<LogLimiter>,
     started: Instant,
-    directory: Arc<Directory>,
-    live_log: Arc<LiveLog>,
+    directory: Directory,
+    live_log: LiveLog,
 }
 
 impl Service {
     pub fn new(gateway: Handle<GatewayNode>, keys: KeyWatch) -> Self {
-        Self {
-            gateway,
-            keys,
-            quotas: BrokerQuotas::default(),
-            permit: None,
-            reader: BrokerId::VENUE,
-            bad_keys: Arc::default(),
-            started: Instant::now(),
-            directory: Arc::default(),
-            live_log: Arc::default(),
-        }
+        let (quotas, bad_keys, directory, live_log) = Default::default();
+        let shared = Shared { gateway, keys, quotas, bad_keys, started: Instant::now(), directory, live_log };
+        Self { shared: Arc::new(shared), permit: None, reader: BrokerId::VENUE }
     }
 
     pub fn directory(&self) -> &Directory {
-        &self.directory
+        &self.shared.directory
     }
 
     pub fn live_log(&self) -> &LiveLog {
-        &self.live_log
+        &self.shared.live_log
     }
 
     pub fn quota(&self, broker: BrokerId) -> Arc<BrokerQuota> {
-        self.quotas.of(broker)
+        self.shared.quotas.of(broker)
     }
 
     /// This service, once the broker has a permit for some work. The permit covers all calls made through it.
@@ -80,18 +78,18 @@ impl Service {
     }
 
     pub async fn await_keys(&self) {
-        if self.keys.borrow().is_none() {
-            _ = timeout(KEYS_WAIT_MAX, self.keys.clone().wait_for(Option::is_some)).await;
+        if self.shared.keys.borrow().is_none() {
+            _ = timeout(KEYS_WAIT_MAX, self.shared.keys.clone().wait_for(Option::is_some)).await;
         }
     }
 
     pub fn authenticate(&self, key: &KeyProof) -> Result<KeyGrant, Failure> {
-        let keys = self.keys.borrow();
+        let keys = self.shared.keys.borrow();
         let keys =
             keys.as_ref().ok_or_else(|| Code::Unavailable.because("this gateway reaches no resolver"))?;
         let grant = keys.get(&key.key_id()).copied().ok_or_else(|| {
-            let mut bad_keys = self.bad_keys.lock().expect("nothing panics under this lock");
-            if let Some(suppressed) = bad_keys.admit(self.started.elapsed()) {
+            let mut bad_keys = self.shared.bad_keys.lock().expect("nothing panics under this lock");
+            if let Some(suppressed) = bad_keys.admit(self.shared.started.elapsed()) {
                 warn!(suppressed, "refused a request whose API key is unknown or revoked");
             }
             Code::Unauthenticated.because("this key is unknown or revoked")
@@ -106,18 +104,22 @@ impl Service {
 
     /// The keys in force, as far as this gateway knows.
     pub fn keyring(&self) -> Arc<Keyring> {
-        self.keys.borrow().clone().unwrap_or_default()
+        self.shared.keys.borrow().clone().unwrap_or_default()
     }
 
-    /// Hands calls to the gateway, in order: all of them, or none. `places` is held until it has taken them in.
+    /// Hands calls to the gateway, in order: all of them, or none. What they have waited here counts towards their
+    /// deadline there. `places` is held until it has taken them in.
     pub fn send_calls(
         &self,
-        calls: Vec<(Ticket, Call)>,
+        calls: impl IntoIterator<Item = (Ticket, Call)> + Send + 'static,
         places: Option<OwnedSemaphorePermit>,
     ) -> Result<(), Failure> {
-        self.gateway
-            .cast(|gateway, io| {
-                calls.into_iter().for_each(|(ticket, call)| gateway.call(ticket, call, io));
+        let since = waiting_since();
+        self.shared
+            .gateway
+            .cast(move |gateway, io| {
+                let waited = since.elapsed();
+                calls.into_iter().for_each(|(ticket, call)| gateway.call(ticket, call, waited, io));
                 drop(places);
             })
             .map_err(|_| Code::Overloaded.because("this gateway is too far behind"))
@@ -125,7 +127,7 @@ impl Service {
 
     pub async fn call(&self, call: Call) -> Result<Reply, Failure> {
         let (sender, reply) = oneshot::channel();
-        self.send_calls(vec![(Ticket::Call(sender, self.permit.clone()), call)], None)?;
+        self.send_calls([(Ticket::Call(sender, self.permit.clone()), call)], None)?;
         reply.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because("the gateway has stopped")))
     }
 

@@ -8,6 +8,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use futures_util::{Stream, StreamExt, stream};
 use keelhaul_api_types::{Answer, Answers, Submission, Submissions, answer, status_of};
 use keelhaul_gateway::{Call, Reply};
+use keelhaul_http_server::spawn;
 use keelhaul_protocol::api::{Code, Failure};
 use keelhaul_protocol::keys::KeyProof;
 use tokio::{
@@ -50,11 +51,12 @@ pub fn open(
     let (sender, replies) = mpsc::unbounded_channel();
     let (late_sender, mut late) = mpsc::unbounded_channel();
     let session = Session { service, caller, sender: Arc::new(sender), late_sender };
-    let taking = tokio::spawn(async move {
-        tokio::select! {
-            end = session.caller.quota.turns.run(session.take_all(messages)) => end,
+    let (ended, taking) = oneshot::channel();
+    spawn(async move {
+        drop(ended.send(tokio::select! {
+            end = session.take_all(messages) => end,
             end = session.key_end() => end,
-        }
+        }));
     });
     let cause = stream::once(taking).filter_map(async |end| Some(Err(status_of(end.ok()?.err()?))));
     let prompt = stream::unfold(replies, |mut replies| async move {
@@ -132,7 +134,7 @@ impl Session {
         let (legs, late_sender) =
             (LegsWanted::new(&self.service, submission.broker), self.late_sender.clone());
         let (sender, reply) = oneshot::channel();
-        tokio::spawn(async move {
+        spawn(async move {
             let reply = match reply.await {
                 Ok(Ok(Reply::Results(results, provenance))) => {
                     legs.add_to(submit::acknowledge(&results, provenance, false), &ticket.memory).await

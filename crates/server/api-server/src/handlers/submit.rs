@@ -1,6 +1,6 @@
 //! From a request in any of its three forms to a checked, packed submission; and from results back.
 
-use std::time::Duration;
+use std::{fmt::Write, time::Duration};
 
 use axum::http::HeaderMap;
 use keelhaul_api_types::{
@@ -180,8 +180,12 @@ fn timing_message(timing: Timing) -> RequestTiming {
 
 /// The same for HTTP, as the headers `X-Request-Id` and `Server-Timing`.
 pub fn timing_headers(timing: Timing) -> [(&'static str, String); 2] {
-    let stages = timing.stages().map(|(stage, time)| format!("{stage};dur={:.3}", time.as_secs_f64() * 1e3));
-    [("x-request-id", timing.id.to_string()), ("server-timing", stages.collect::<Vec<_>>().join(", "))]
+    let mut stages = String::with_capacity(128);
+    for (stage, time) in timing.stages() {
+        let (separator, micros) = (if stages.is_empty() { "" } else { ", " }, time.as_micros() as u64);
+        _ = write!(stages, "{separator}{stage};dur={}.{:03}", micros / 1000, micros % 1000);
+    }
+    [("x-request-id", timing.id.to_string()), ("server-timing", stages)]
 }
 
 /// Checks what [`pack`] left over.

@@ -39,6 +39,7 @@ impl<T: DeserializeOwned + Send + 'static, State: Send + Sync> FromRequest<State
     type Rejection = ErrorResponse;
 
     async fn from_request(request: Request, _: &State) -> Result<Self, ErrorResponse> {
+        super::parameters::check(&[], request.uri())?;
         let caller: &Caller =
             request.extensions().get().expect("every call with a body has been authenticated");
         let quota = caller.quota.clone();

@@ -44,9 +44,7 @@ use parameters::KnownParameters;
 /// The routes that need a key.
 pub fn routes() -> Router<Service> {
     Router::new()
-        .route("/v1/transactions", post(submit))
         .route("/v1/transactions/{seq}", get(transaction))
-        .route("/v1/query", post(query))
         .route("/v1/streams/{name}", get(stream))
         .route("/v1/streams/{name}/{number}", get(books::stream_entry))
         .route("/v1/requests/{id}", get(books::request))
@@ -66,6 +64,9 @@ pub fn routes() -> Router<Service> {
             KnownParameters::of(Description::openapi()),
             parameters::refuse_unknown,
         ))
+        // The busiest two are spared that layer. They take no parameter, and reading a body checks that.
+        .route("/v1/transactions", post(submit))
+        .route("/v1/query", post(query))
         .method_not_allowed_fallback(async || {
             let failure = Code::NotFound.because("this path takes another method; /openapi.json says which");
             (StatusCode::METHOD_NOT_ALLOWED, ErrorResponse(failure))

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{
     extract::{MatchedPath, Query, Request, State},
+    http::Uri,
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -38,9 +39,16 @@ pub async fn refuse_unknown(
     next: Next,
 ) -> Response {
     let known = known.0.get(path.as_str()).map_or(&[][..], Vec::as_slice);
-    let given = Query::<Vec<(String, String)>>::try_from_uri(request.uri()).map(|query| query.0);
+    match check(known, request.uri()) {
+        Ok(()) => next.run(request).await,
+        Err(refusal) => refusal.into_response(),
+    }
+}
+
+pub fn check(known: &[String], uri: &Uri) -> Result<(), ErrorResponse> {
+    let given = Query::<Vec<(String, String)>>::try_from_uri(uri).map(|query| query.0);
     let problem = match given.map(|given| given.into_iter().find(|(name, _)| !known.contains(name))) {
-        Ok(None) => return next.run(request).await,
+        Ok(None) => return Ok(()),
         Ok(Some((name, _))) if known.is_empty() => {
             format!("unknown query parameter `{name}`: this call takes none")
         }
@@ -49,5 +57,5 @@ pub async fn refuse_unknown(
         }
         Err(fault) => fault.body_text(),
     };
-    ErrorResponse(Code::Malformed.because(problem)).into_response()
+    Err(ErrorResponse(Code::Malformed.because(problem)))
 }

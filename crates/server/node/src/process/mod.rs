@@ -23,7 +23,6 @@ use axum::Router;
 use keelhaul_protocol::{Fatal, Node, Role};
 use keelhaul_recovery::Leaseholder;
 use keelhaul_runtime::{Handle, Runtime, Sockets};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::{Config, files::retry_until_released};
@@ -44,8 +43,7 @@ pub fn run(config_path: &Path, data_dir: &Path) -> anyhow::Result<()> {
     let config = Config::read(config_path)?;
     #[cfg(target_os = "linux")]
     kernel::tune_for(config.name.role);
-    let files = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {
+    if let Err(error) = crate::files::allow_many_open_files() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let data = DataDir::claim(data_dir, &config)?;
@@ -87,7 +85,7 @@ impl Process {
         tracing::info!(node = %id, port, http_port = self.config.http_port, tls = tls().is_some(), "started");
 
         http_threads(id.role)?.block_on(async {
-            let routes = monitor::routes(id, handle.clone()).fallback_service(api(handle.clone()));
+            let routes = monitor::routes(id, handle.clone()).merge(api(handle.clone()));
             tokio::select! {
                 failure = stop => failure.context("the role panicked")?.with_context(|| format!("{id} stopped")),
                 failure = keelhaul_http_server::serve(clients, tls, routes, Default::default()) => failure.context("cannot serve HTTP"),

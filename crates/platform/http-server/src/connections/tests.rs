@@ -1,0 +1,83 @@
+use super::*;
+use crate::scheduler::Scheduler;
+
+struct Port(Arc<Connections>, Arc<Scheduler>);
+
+impl Port {
+    fn new() -> Self {
+        let budgets = Budgets {
+            stranger_connections: 32,
+            owned_connections: 8,
+            stranger_bytes: 800,
+            owner_bytes: 2000,
+        };
+        Self(Connections::new(budgets), Scheduler::start().unwrap())
+    }
+
+    fn connect(&self, host: u8, owner: Option<Owner>) -> Connection {
+        let connection = self.0.admit(([10, 0, 0, host], 1).into(), self.1.task(Share::Newcomers, true));
+        owner.inspect(|&owner| connection.identify(owner, Share::Calls));
+        connection
+    }
+
+    fn let_all_fall_idle(&self) {
+        (0..2).for_each(|_| self.0.close_idle_excess());
+    }
+}
+
+#[tokio::test]
+async fn strangers_from_many_addresses_push_out_only_strangers() {
+    let port = Port::new();
+    let brokers: Vec<_> = (0..8).map(|_| port.connect(1, Some(7))).collect();
+    (2..200).for_each(|host| drop(port.connect(host, None)));
+    assert!(port.0.lock().strangers.len() <= 3 * 32);
+    port.let_all_fall_idle();
+    assert!(!brokers.iter().any(Connection::is_evicted));
+    assert_eq!(port.0.lock().strangers.len(), 32);
+}
+
+#[tokio::test]
+async fn one_address_cannot_push_out_a_newcomer_from_another() {
+    let port = Port::new();
+    let newcomer = port.connect(1, None);
+    (0..200).for_each(|_| drop(port.connect(2, None)));
+    port.let_all_fall_idle();
+    assert!(!newcomer.is_evicted());
+}
+
+#[tokio::test]
+async fn a_broker_with_too_many_connections_pushes_out_only_its_own() {
+    let port = Port::new();
+    let modest = [1, 2].map(|_| port.connect(1, Some(1)));
+    (0..50).for_each(|host| _ = port.connect(host, Some(2)).0.open_requests.fetch_add(1, Relaxed));
+    port.let_all_fall_idle();
+    assert!(port.0.lock().owned.len() <= 3 * 8);
+    port.0.lock().all().for_each(|connection| connection.0.open_requests.store(0, Relaxed));
+    port.let_all_fall_idle();
+    assert!(!modest.iter().any(Connection::is_evicted));
+    assert_eq!(port.0.lock().owned.len(), 8);
+}
+
+#[tokio::test]
+async fn a_pool_that_has_grown_past_the_budget_loses_only_what_has_fallen_idle() {
+    let port = Port::new();
+    let pool: Vec<_> = (0..20).map(|_| port.connect(1, Some(1))).collect();
+    pool[..10].iter().for_each(|connection| connection.0.open_requests.store(1, Relaxed));
+    port.0.close_idle_excess();
+    assert!(!pool.iter().any(Connection::is_evicted));
+    pool[10].0.was_used.store(true, Relaxed);
+    port.0.close_idle_excess();
+    assert!(pool.iter().map(Connection::is_evicted).eq((0..20).map(|place| place > 10)));
+}
+
+#[tokio::test]
+async fn over_a_budget_of_memory_the_connection_that_holds_the_most_of_it_goes() {
+    let port = Port::new();
+    let holdings = [(Some(1), 1900), (Some(2), 1900), (None, 600), (None, 150), (None, 150), (Some(2), 150)];
+    let connections = holdings.map(|(owner, bytes)| {
+        let connection = port.connect(1, owner);
+        connection.hold(bytes);
+        connection
+    });
+    assert_eq!(connections.map(|it| !it.is_evicted()), [true, false, false, true, true, true]);
+}

@@ -1,0 +1,193 @@
+//! Decides whose step runs next on a port's threads.
+//!
+//! A *step* is one poll of a task. This is start-time fair queueing: of the [`Share`]s that have a step waiting, the one
+//! that has had the least time goes first. So no client can delay another by asking for more, and no time goes unused.
+//!
+//! Within a share, work that is under way goes before new requests, so a backlog stands in one place, where its age is
+//! known. New requests that have missed the deadline are marked to be shed.
+//!
+//! Two things cannot be shared by taking turns: the network, and a thread during one long step. Those are counted in a
+//! token bucket for each share, and a share that has emptied its bucket is held back.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::{Duration, Instant},
+};
+
+use keelhaul_timing::QUEUE_DEADLINE;
+use rustc_hash::FxHashMap;
+
+use crate::Owner;
+
+/// A bucket holds this much time. A share that has used half of it is *heavy*.
+const BURST: Duration = Duration::from_millis(100);
+/// No share is held back for longer than this at once, so that its calls can still be answered in time.
+const HOLD_MAX: Duration = Duration::from_secs(1);
+/// A shorter backlog is old only because the process was stalled, and is served about as soon as it could be refused.
+const SHED_BACKLOG_MIN: usize = 64;
+/// However many requests are late, a share gets to serve one step after shedding this many.
+const SHED_IN_A_ROW_MAX: u32 = 4;
+
+/// Whose work a step is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Share {
+    /// Connections that have made no request yet.
+    Newcomers,
+    /// Those that have shown no key.
+    Strangers,
+    /// Strangers who send or fetch much. They queue apart, so that a check of health does not wait behind them.
+    BulkStrangers,
+    /// An owner's submissions and reads.
+    Calls(Owner),
+    /// Its statements and pages of the log, which must not delay its trading.
+    History(Owner),
+    /// Its feeds, which must not delay either.
+    Feeds(Owner),
+}
+
+/// A step that may run now. It must be given back to [`FairQueue::finish`].
+pub(crate) struct Turn<Step> {
+    pub step: Step,
+    pub since: Instant,
+    pub is_shed: bool,
+    pub claim: Claim,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Claim {
+    pub share: Share,
+    /// Whether its share is heavy, and so may keep the thread for long.
+    pub is_heavy: bool,
+    is_limited: bool,
+}
+
+struct Account<Step> {
+    /// Each step with the time since which it has waited.
+    under_way: VecDeque<(Instant, Step)>,
+    new: VecDeque<(Instant, Step)>,
+    /// The time that it has had, on the queue's virtual clock.
+    served: Duration,
+    /// When its bucket will be full again.
+    paid_up_at: Instant,
+    running: usize,
+    shed_in_a_row: u32,
+}
+
+pub(crate) struct FairQueue<Step> {
+    accounts: FxHashMap<Share, Account<Step>>,
+    /// The shares that have a step waiting, each after the time that it has had.
+    waiting: BTreeSet<(Duration, Share)>,
+    /// A share that was idle goes on from here, and so saves nothing up.
+    virtual_clock: Duration,
+    /// Half of the threads are kept for shares that are not heavy and have no step running. This is what is free of the
+    /// other half.
+    limited_threads: usize,
+}
+
+impl<Step> FairQueue<Step> {
+    pub fn new(threads: usize) -> Self {
+        let (accounts, waiting, virtual_clock) = Default::default();
+        Self { accounts, waiting, virtual_clock, limited_threads: threads.div_ceil(2) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn push(&mut self, share: Share, is_new: bool, since: Instant, step: Step) {
+        let account = self.accounts.entry(share).or_insert_with(|| Account::new(since));
+        if account.is_empty() {
+            account.served = account.served.max(self.virtual_clock);
+            self.waiting.insert((account.served, share));
+        }
+        (if is_new { &mut account.new } else { &mut account.under_way }).push_back((since, step));
+    }
+
+    /// The next step. If none may run, the error says when the first share that is held back may go on.
+    pub fn next(&mut self, now: Instant) -> Result<Turn<Step>, Option<Instant>> {
+        let mut released_at = None::<Instant>;
+        let found = self.waiting.iter().find_map(|&(served, share)| {
+            let account = &self.accounts[&share];
+            if account.debt(now) > BURST {
+                released_at = released_at.into_iter().chain([account.paid_up_at - BURST]).min();
+                return None;
+            }
+            let is_heavy = account.debt(now) > BURST / 2;
+            let is_limited = is_heavy || account.running > 0;
+            (!is_limited || self.limited_threads > 0)
+                .then_some((served, Claim { share, is_heavy, is_limited }))
+        });
+        let (served, claim) = found.ok_or(released_at)?;
+        let account = self.accounts.get_mut(&claim.share).expect("it was just found");
+        let ((since, step), is_shed) = account.pop(now);
+        account.running += 1;
+        if account.is_empty() {
+            self.waiting.remove(&(served, claim.share));
+        }
+        self.limited_threads -= usize::from(claim.is_limited);
+        self.virtual_clock = self.virtual_clock.max(served);
+        Ok(Turn { step, since, is_shed, claim })
+    }
+
+    /// Charges a step the time that it took.
+    pub fn finish(&mut self, Claim { share, is_limited, .. }: Claim, time: Duration) {
+        let account = self.accounts.get_mut(&share).expect("a share with a step has an account");
+        let served = account.served.max(self.virtual_clock) + time;
+        if self.waiting.remove(&(account.served, share)) {
+            self.waiting.insert((served, share));
+        } else if self.waiting.is_empty() {
+            self.virtual_clock = served;
+        }
+        account.served = served;
+        account.running -= 1;
+        self.limited_threads += usize::from(is_limited);
+    }
+
+    /// Takes from a share's bucket. The shares that are held back divide one bucket's refill among them.
+    pub fn spend(&mut self, share: Share, time: Duration, now: Instant) {
+        // The venue must be able to stop an abuse, and a newcomer may be any broker.
+        if matches!(share, Share::Calls(0) | Share::Newcomers) {
+            return;
+        }
+        let debt = self.accounts.get(&share).map_or(Duration::ZERO, |account| account.debt(now));
+        let is_held = |&&(_, other): &&(_, Share)| other != share && self.accounts[&other].debt(now) > BURST;
+        let sharers = if debt > BURST / 2 { self.waiting.iter().filter(is_held).count() + 1 } else { 1 };
+        let account = self.accounts.entry(share).or_insert_with(|| Account::new(now));
+        account.paid_up_at = now + (debt + time * sharers as u32).min(BURST + HOLD_MAX);
+    }
+}
+
+impl<Step> Account<Step> {
+    fn new(now: Instant) -> Self {
+        let (under_way, new, served) = Default::default();
+        Self { under_way, new, served, paid_up_at: now, running: 0, shed_in_a_row: 0 }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.under_way.is_empty() && self.new.is_empty()
+    }
+
+    fn debt(&self, now: Instant) -> Duration {
+        self.paid_up_at.saturating_duration_since(now)
+    }
+
+    /// A step, and whether its request is to be shed.
+    ///
+    /// If requests come faster than they can be refused, then first in, first out would serve none in time. So while
+    /// the oldest is late it is the newest that is served.
+    fn pop(&mut self, now: Instant) -> ((Instant, Step), bool) {
+        let oldest = self.new.front().filter(|_| self.new.len() >= SHED_BACKLOG_MIN);
+        let waited = oldest.map_or(Duration::ZERO, |&(since, _)| now.saturating_duration_since(since));
+        let is_shed = waited > QUEUE_DEADLINE && self.shed_in_a_row < SHED_IN_A_ROW_MAX;
+        self.shed_in_a_row = if is_shed { self.shed_in_a_row + 1 } else { 0 };
+        let step = match is_shed {
+            true => self.new.pop_front(),
+            false if waited > QUEUE_DEADLINE => self.under_way.pop_front().or_else(|| self.new.pop_back()),
+            false => self.under_way.pop_front().or_else(|| self.new.pop_front()),
+        };
+        (step.expect("a waiting share has a step"), is_shed)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,139 @@
+use super::*;
+
+const STEP: Duration = Duration::from_micros(50);
+
+/// A queue on one clock, whose steps are numbers.
+struct Port {
+    queue: FairQueue<u32>,
+    now: Instant,
+}
+
+impl Port {
+    fn new(threads: usize) -> Self {
+        Self { queue: FairQueue::new(threads), now: Instant::now() }
+    }
+
+    fn ask(&mut self, share: Share, count: u32) {
+        (0..count).for_each(|number| self.queue.push(share, true, self.now, number));
+    }
+
+    /// Runs the next step, which takes `time`.
+    fn run(&mut self, time: Duration) -> Turn<u32> {
+        let turn = self.queue.next(self.now).expect("a step may run");
+        self.now += time;
+        self.queue.finish(turn.claim, time);
+        turn
+    }
+
+    /// How many MB each of these gets through in ten seconds, if it always has another 256 KB to send.
+    fn megabytes(&mut self, shares: &[Share]) -> Vec<u32> {
+        let (end, mut steps) = (self.now + Duration::from_secs(10), vec![0; shares.len()]);
+        shares.iter().for_each(|&share| self.ask(share, 1));
+        while self.now < end {
+            match self.queue.next(self.now) {
+                Ok(Turn { claim, .. }) => {
+                    self.now += STEP;
+                    self.queue.push(claim.share, false, self.now, 0);
+                    self.queue.finish(claim, STEP);
+                    self.queue.spend(claim.share, Duration::from_millis(4), self.now);
+                    steps[shares.iter().position(|&share| share == claim.share).unwrap()] += 1;
+                }
+                Err(released_at) => self.now = released_at.expect("a share is held back"),
+            }
+        }
+        steps.into_iter().map(|steps| steps / 4).collect()
+    }
+}
+
+#[test]
+fn a_flood_delays_another_share_by_one_step_however_long_either_was_idle() {
+    let mut port = Port::new(1);
+    port.ask(Share::Calls(2), 1);
+    port.run(STEP);
+    port.ask(Share::Calls(1), 2000);
+    (0..1000).for_each(|_| _ = port.run(STEP));
+    port.ask(Share::Calls(2), 100);
+    let served: Vec<_> = (0..200).map(|_| port.run(STEP).claim.share).collect();
+    assert!(served.windows(3).all(|three| three[0] != three[1] || three[1] != three[2]), "{served:?}");
+}
+
+#[test]
+fn shares_get_equal_time_and_not_equal_steps() {
+    let (mut port, mut long_steps) = (Port::new(1), 0);
+    port.ask(Share::Feeds(1), 60);
+    port.ask(Share::Calls(1), 1000);
+    for _ in 0..1010 {
+        let claim = port.queue.next(port.now).unwrap().claim;
+        long_steps += u32::from(claim.share == Share::Feeds(1));
+        port.queue.finish(claim, if claim.share == Share::Feeds(1) { 100 * STEP } else { STEP });
+    }
+    assert_eq!(long_steps, 10);
+}
+
+#[test]
+fn work_under_way_goes_before_new_requests() {
+    let mut port = Port::new(1);
+    port.ask(Share::Calls(1), 2);
+    port.queue.push(Share::Calls(1), false, port.now, 9);
+    assert_eq!([(); 3].map(|()| port.run(STEP).step), [9, 0, 1]);
+}
+
+#[test]
+fn half_of_the_threads_are_kept_for_light_shares_with_nothing_running() {
+    let mut port = Port::new(8);
+    for owner in 1..=5 {
+        port.queue.spend(Share::Calls(owner), BURST, port.now);
+        port.ask(Share::Calls(owner), 10);
+    }
+    let mut running = || std::iter::from_fn(|| port.queue.next(port.now).ok()).count();
+    assert_eq!(running(), 4);
+    port.ask(Share::Calls(6), 10);
+    assert_eq!(port.queue.next(port.now).unwrap().claim.share, Share::Calls(6));
+    assert!(port.queue.next(port.now).is_err());
+}
+
+#[test]
+fn heavy_shares_divide_one_buckets_refill_and_the_venue_is_never_held_back() {
+    assert!((620..640).contains(&Port::new(1).megabytes(&[Share::Calls(1)])[0]));
+    let five = Port::new(1).megabytes(&[1, 2, 3, 4, 5].map(Share::Calls));
+    assert!(five.iter().all(|megabytes| (110..150).contains(megabytes)), "{five:?}");
+    assert!(Port::new(1).megabytes(&[Share::Calls(0), Share::BulkStrangers])[0] > 10_000);
+}
+
+#[test]
+fn a_stall_sheds_nothing_from_a_short_backlog() {
+    let mut port = Port::new(1);
+    port.ask(Share::Calls(1), 50);
+    port.now += Duration::from_secs(1);
+    assert!(
+        (0..50).all(|number| matches!(port.run(STEP), Turn { step, is_shed: false, .. } if step == number))
+    );
+}
+
+/// Offers requests for two seconds, so many times as fast as they can be served, when refusing one takes a fifth as long
+/// as serving it. Returns the percentage of the capacity that was served in time, and the longest wait for a refusal.
+fn overload(factor: u32) -> (u32, Duration) {
+    let mut port = Port::new(1);
+    let (start, mut arrival, mut in_time, mut slowest) = (port.now, port.now, 0, Duration::ZERO);
+    while port.now < start + Duration::from_secs(2) {
+        while arrival <= port.now {
+            port.queue.push(Share::Calls(1), true, arrival, 0);
+            arrival += STEP / factor;
+        }
+        let turn = port.queue.next(port.now).unwrap();
+        let (waited, time) = (port.now - turn.since, if turn.is_shed { STEP / 5 } else { STEP });
+        in_time += u32::from(!turn.is_shed && waited <= QUEUE_DEADLINE);
+        slowest = slowest.max(if turn.is_shed { waited } else { Duration::ZERO });
+        port.now += time;
+        port.queue.finish(turn.claim, time);
+    }
+    (in_time / 400, slowest)
+}
+
+#[test]
+fn an_overload_is_shed_at_the_deadline_and_even_a_hopeless_one_leaves_much_served_in_time() {
+    assert_eq!(overload(1), (100, Duration::ZERO));
+    let (percent, slowest_refusal) = overload(2);
+    assert!(percent >= 75 && slowest_refusal < Duration::from_millis(200), "{percent} {slowest_refusal:?}");
+    assert!(overload(10).0 >= 40, "{:?}", overload(10));
+}

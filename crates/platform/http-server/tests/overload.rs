@@ -1,0 +1,63 @@
+//! More requests at once than a port expects are all answered, and those that have waited too long can be shed.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use axum::{Extension, Router, http::StatusCode, routing::get};
+use keelhaul_http_server::{Budgets, Connection, Share, is_shed, serve};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    sync::Barrier,
+};
+
+fn start(routes: Router, budgets: Budgets) -> SocketAddr {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve(listener, || None, routes, budgets));
+    address
+}
+
+/// Sends one request on each of so many connections, and returns the answers' statuses.
+async fn ask_at_once(address: SocketAddr, count: usize) -> Vec<String> {
+    let (mut pool, mut statuses) = (Vec::new(), Vec::new());
+    for _ in 0..count {
+        pool.push(TcpStream::connect(address).await.unwrap());
+    }
+    for socket in &mut pool {
+        socket.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
+    }
+    for socket in &mut pool {
+        let mut start = [0; "HTTP/1.1 200".len()];
+        socket.read_exact(&mut start).await.expect("the connection is not closed");
+        statuses.push(String::from_utf8_lossy(&start[9..]).into_owned());
+    }
+    statuses
+}
+
+#[tokio::test]
+async fn a_pool_that_grows_past_the_budget_during_a_delay_loses_no_request() {
+    let all_there = Arc::new(Barrier::new(40));
+    let delayed = async move |Extension(connection): Extension<Connection>| {
+        connection.identify(7, Share::Calls);
+        all_there.wait().await;
+    };
+    let address = start(
+        Router::new().route("/", get(delayed)),
+        Budgets { owned_connections: 16, ..Budgets::default() },
+    );
+    assert_eq!(ask_at_once(address, 40).await, ["200"; 40]);
+}
+
+#[tokio::test]
+async fn requests_that_wait_in_their_sockets_past_the_deadline_are_marked_to_be_shed() {
+    let slow = async || {
+        if is_shed() {
+            return StatusCode::TOO_MANY_REQUESTS;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+        StatusCode::OK
+    };
+    let statuses = ask_at_once(start(Router::new().route("/", get(slow)), Budgets::default()), 400).await;
+    let shed = statuses.iter().filter(|status| *status == "429").count();
+    assert!((100..400).contains(&shed), "{shed}");
+}
