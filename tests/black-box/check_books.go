@@ -164,7 +164,11 @@ func (b *books) showToViews(s step, entry *Entry) {
 	for len(b.waiting) > 0 && b.waiting[0].from <= s.seq {
 		b.open, b.waiting = append(b.open, b.waiting[0]), b.waiting[1:]
 	}
-	audience := 1 | 1<<s.tx.By | audienceOf(s.tx, s.state)
+	audience, ok := uint64(1|1<<s.tx.By), entry.Status.String() == "ok"
+	if ok || s.tx.By == 0 {
+		audience |= audienceOf(s.tx, s.state)
+	}
+	public := ok && slices.Contains([]string{"set_date", "list_asset", "set_rule"}, s.tx.Op)
 	for _, leg := range s.state.Legs() {
 		audience |= touched(leg, s.state)
 	}
@@ -173,7 +177,7 @@ func (b *books) showToViews(s step, entry *Entry) {
 			b.closeView(v)
 			return true
 		}
-		shown, due := len(v.rest) > 0 && uint64(v.rest[0].Seq) == s.seq, audience>>v.broker&1 == 1
+		shown, due := len(v.rest) > 0 && uint64(v.rest[0].Seq) == s.seq, public || audience>>v.broker&1 == 1
 		if shown != due && (due || audience&maybeAnyone == 0) {
 			b.hold(v.claim, false, "%d to broker %d: shown is %t %s", s.seq, v.broker, shown, v.source)
 			return true

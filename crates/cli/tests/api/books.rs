@@ -214,21 +214,38 @@ async fn grpc_gives_typed_entries_and_legs_in_a_session(buyer: &Caller) {
 
 /// The gateway has never heard of account 70, and nobody has of the others.
 #[tokio::test]
-async fn a_failed_transaction_is_seen_by_the_brokers_of_those_of_its_accounts_that_are_open() {
+async fn a_broker_sees_the_markets_changes_and_of_failures_only_its_own_and_the_venues() {
     let venue = Venue::funded().await;
+    let set_date = |date| json!({"op": "set_date", "date": date});
+    let strays = (1..2_000).map(|step| transfer(step * 1_000, step * 1_000 + 500, 1));
+    let txs: Vec<_> =
+        [json!({"op": "open_accounts", "first": 70, "broker": 3})].into_iter().chain(strays).collect();
+    venue.broker(0, 0).submit("set-up", 5, json!(txs)).await.unwrap();
+    let txs = json!([
+        transfer(71, 70, 1),
+        set_date("2030-01-02"),
+        set_date("2030-01-01"),
+        {"op": "list_asset", "asset": 2, "symbol": "F", "kind": "fund", "cash": 1, "issuer": 10, "price": 100},
+        {"op": "set_rule", "asset": 2, "rule": 0},
+        {"op": "set_rule", "asset": 2, "rule": 5},
+        {"op": "set_price", "asset": 2, "price": 101},
+    ]);
+    venue.broker(0, 0).submit("set-up", 2_005, txs).await.unwrap();
     venue
-        .broker(0, 0)
-        .submit("set-up", 5, json!([{"op": "open_accounts", "first": 70, "broker": 3}]))
+        .broker(1, 0)
+        .submit("desk", 1, json!([transfer(10, 70, 1_001), transfer(10, 70, 1)]))
         .await
         .unwrap();
-    let strays = (1..2_000).map(|step| transfer(step * 1_000, step * 1_000 + 500, 1));
-    let txs: Vec<_> = strays.chain([transfer(71, 70, 1)]).collect();
-    venue.broker(1, 0).submit("desk", 1, json!(txs)).await.unwrap();
-    let log = venue.broker(3, 0).get("/v1/log?from=6").await.unwrap();
-    assert_eq!(
-        log["entries"].as_array().unwrap().iter().map(|entry| &entry["seq"]).collect::<Vec<_>>(),
-        ["2005"]
-    );
+    for (broker, due) in [
+        (3, &[2005, 2006, 2008, 2009, 2013][..]),
+        (1, &[2006, 2008, 2009, 2012, 2013]),
+        (99, &[2006, 2008, 2009]),
+    ] {
+        let log = venue.broker(broker, 0).get("/v1/log?from=6").await.unwrap();
+        let seen = log["entries"].as_array().unwrap().iter().map(|entry| entry["seq"].as_str().unwrap());
+        assert_eq!(seen.map(|seq| seq.parse().unwrap()).collect::<Vec<u64>>(), due, "broker {broker}");
+    }
+    crate::assert_refused(venue.broker(3, 0).get("/v1/transactions/2012").await, 404, "not_found");
 }
 
 /// A feed, read as a browser would read it.
@@ -269,7 +286,7 @@ impl Events {
 async fn a_broker_with_few_entries_gets_them_all_without_the_log_being_read_in_between() {
     let venue = Venue::funded().await;
     let (operator, broker) = (venue.broker(0, 0), venue.broker(2, 0));
-    let mut expected = vec![2, 4];
+    let mut expected = vec![2, 3, 4];
     for request in 0..10 {
         let mut txs = vec![transfer(10, 11, 1); 8_000];
         let first = 5 + 8_000 * request;

@@ -71,35 +71,6 @@ fn an_attack_is_run_under_honest_load_and_then_stopped_by_the_venue() {
     assert!(report["remedies"].as_object().unwrap().values().all(serde_json::Value::is_number), "{report}");
 }
 
-/// A gateway skips the accounts that cannot be open. It must still find the one account among them that is.
-#[tokio::test]
-async fn among_failed_groups_of_stray_accounts_a_broker_sees_the_one_that_names_its_own() {
-    const GROUPS: u32 = 8_000;
-    let venue = Venue::funded().await;
-    let mut strays = (1..).map(|number| number * 4_096);
-    let mut stray = || strays.next().unwrap();
-    for request in 0..GROUPS / 1_000 {
-        let mut groups = Vec::new();
-        for place in 0..1_000 {
-            let mut members: Vec<_> = (0..16).map(|_| transfer(stray(), stray(), 1)).collect();
-            if (request, place) == (7, 999) {
-                members[15] = transfer(stray(), 29, 1);
-            }
-            groups.push(json!({"op": "atomic", "txs": members}));
-        }
-        venue.broker(1, 0).submit("strays", u64::from(request) * 1_000 + 1, groups.into()).await.unwrap();
-    }
-    // Only the last group names an account of the other broker's.
-    let (other, last) = (venue.broker(2, 1), 4 + GROUPS);
-    let (mut next, mut seen) = (5, Vec::new());
-    while next <= last {
-        let page = other.get(&format!("/v1/log?from={next}&limit=10000")).await.unwrap();
-        seen.extend(page["entries"].as_array().unwrap().iter().map(|entry| entry["seq"].clone()));
-        next = page["next"].as_str().unwrap().parse().unwrap();
-    }
-    assert_eq!(seen, [last.to_string()]);
-}
-
 #[tokio::test]
 async fn a_message_of_more_submissions_than_may_queue_is_sequenced_whole_and_in_order() {
     const COUNT: u64 = 5_000;

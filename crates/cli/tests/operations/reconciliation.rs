@@ -280,7 +280,7 @@ fn reconcile(dir: &TempDir, store: &mut dyn Store) {
 
     until("all is stored", || threads.block_on(venue.status()).unwrap().stored == legs.len() as u64);
     let mut expected = Vec::new();
-    for (seq, (_, legs)) in (1..).map(Seq).zip(&legs) {
+    for (seq, (_, _, legs)) in (1..).map(Seq).zip(&legs) {
         legs.iter().for_each(|&leg| files::write_leg(&mut expected, seq, leg).unwrap());
     }
     keelhaul(dir, "export legs legs --cluster cluster.json");
@@ -293,8 +293,11 @@ fn reconcile(dir: &TempDir, store: &mut dyn Store) {
     check_with_duckdb(dir, &store.folder());
 }
 
-/// Executes what was acknowledged, and gives each transaction with its legs.
-fn replay(setup: &[Transaction], offices: &[BackOffice]) -> (Serial, Vec<(Transaction, Vec<SettledLeg>)>) {
+/// A transaction, whether it succeeded, and its legs.
+type Settled = (Transaction, bool, Vec<SettledLeg>);
+
+/// Executes what was acknowledged.
+fn replay(setup: &[Transaction], offices: &[BackOffice]) -> (Serial, Vec<Settled>) {
     let mut sent: Vec<_> = offices.iter().flat_map(|office| &office.sent).collect();
     sent.sort_by_key(|(seq, ..)| seq);
     let (mut serial, mut all) = (Serial::new(), Vec::new());
@@ -305,7 +308,7 @@ fn replay(setup: &[Transaction], offices: &[BackOffice]) -> (Serial, Vec<(Transa
         let mut legs = Vec::new();
         let outcome = serial.execute_with_legs(transaction, |leg| legs.push(leg));
         assert!(acknowledged.is_none_or(|acknowledged| acknowledged == outcome));
-        all.push((transaction.clone(), legs));
+        all.push((transaction.clone(), outcome.status == keelhaul_clearing::Status::Ok, legs));
     }
     (serial, all)
 }
@@ -314,16 +317,19 @@ fn replay(setup: &[Transaction], offices: &[BackOffice]) -> (Serial, Vec<(Transa
 fn check_what_it_sees(
     broker: BrokerId,
     office: &BackOffice,
-    log: &[(Transaction, Vec<SettledLeg>)],
+    log: &[Settled],
     carrier: impl Fn(AccountId) -> Option<BrokerId>,
 ) {
     let is_own = |account| carrier(account) == Some(broker);
     let mut feed = office.feed.iter();
-    for (seq, (transaction, legs)) in (1..).zip(log) {
+    for (seq, (transaction, is_ok, legs)) in (1..).zip(log) {
         let sees_all = broker == BrokerId::VENUE || transaction.by == broker;
         let legs: Vec<_> = legs.iter().filter(|leg| sees_all || leg.accounts().any(is_own)).collect();
         let mut named = transaction.named_accounts().flat_map(|(first, count)| first.range(count));
-        if sees_all || !legs.is_empty() || named.any(is_own) {
+        let is_public =
+            *is_ok && ["set_date", "list_asset", "set_rule"].contains(&transaction.operation.name());
+        let is_party = (*is_ok || transaction.by == BrokerId::VENUE) && named.any(is_own);
+        if sees_all || is_public || is_party || !legs.is_empty() {
             let entry = feed.next().unwrap();
             let seen =
                 entry.legs.iter().map(|leg| (leg.kind.as_str(), leg.from, leg.to, leg.asset, leg.amount));

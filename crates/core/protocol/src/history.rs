@@ -1,8 +1,8 @@
 //! The past, as brokers see it: executed transactions with their time and their references, and statements.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, Date, Detail, LegKind, Operation, Outcome, Packed, Seq, SettledLeg, Status,
-    Terms, Transaction, for_each_leg,
+    AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Operation, Outcome, Packed, Seq, SettledLeg,
+    Status, Terms, Transaction, for_each_leg,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +55,32 @@ pub struct Entry<'a> {
     pub reference: Option<Reference<&'a str>>,
 }
 
+/// Who sees an entry, besides its submitter and the venue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    /// Nobody, or any broker could fill the others' feeds with transactions that fail.
+    Nobody,
+    /// The brokers of the accounts that it names, or that its legs touch.
+    Parties,
+    /// Every broker, as it changes the market.
+    Everyone,
+}
+
 impl Entry<'_> {
+    /// Who sees it.
+    pub fn audience(&self) -> Audience {
+        match (self.outcome.status, &self.transaction.operation) {
+            (
+                Status::Ok,
+                Operation::SetDate { .. } | Operation::ListAsset { .. } | Operation::SetRule { .. },
+            ) => Audience::Everyone,
+            (status, _) if status == Status::Ok || self.transaction.by == BrokerId::VENUE => {
+                Audience::Parties
+            }
+            _ => Audience::Nobody,
+        }
+    }
+
     /// Gives `visit` each of its legs. `terms` must know the assets that it moved.
     pub fn for_each_leg(&self, terms: impl Fn(AssetId) -> Option<Terms>, visit: impl FnMut(SettledLeg)) {
         for_each_leg(&self.transaction, self.outcome, self.detail.as_ref(), terms, visit);

@@ -143,8 +143,6 @@ pub enum Read {
         /// The most.
         limit: u32,
     },
-    /// Where accounts are open.
-    OpenRanges,
 }
 
 impl Read {
@@ -161,7 +159,7 @@ impl Read {
             Self::Stream(stream) | Self::Precedent(Reference::Stream(stream, _)) => {
                 (stream.name.len(), STREAM_NAME_BYTES_MAX)
             }
-            Self::Keys | Self::Rules | Self::Account(_) | Self::OpenRanges => (1, 1),
+            Self::Keys | Self::Rules | Self::Account(_) => (1, 1),
         };
         (size <= most).then_some(size)
     }
@@ -210,8 +208,6 @@ pub enum ReadResult {
     NotCarried(AccountId),
     /// The accounts that were asked for hold more balances than one answer may.
     TooLarge,
-    /// The first and the last account of each range, in order. No account outside of them is open.
-    OpenRanges(Vec<(AccountId, AccountId)>),
 }
 
 /// How far a resolver has come.

@@ -4,8 +4,6 @@
 //! accounts, and a directory has one page of each partition, so a shard allocates only its own. There is no
 //! hash to flood and no table to rebuild, and the upper levels are small enough to stay in the cache.
 
-use std::ops::RangeInclusive;
-
 use keelhaul_clearing::{AccountId, AssetId, PARTITIONS};
 
 use crate::{prefetch::prefetch, slot::Slot};
@@ -108,27 +106,6 @@ impl PageTable {
         let region = self.regions[path.region].get_or_insert_with(|| Box::new([const { None }; _]));
         let directory = region[path.directory].get_or_insert_with(|| Box::new([const { None }; _]));
         &mut directory[path.page].get_or_insert_default()[path.slot]
-    }
-
-    /// The accounts that have a slot, as ranges in order. It touches no slot.
-    pub fn allocated_ranges(&self) -> Vec<RangeInclusive<AccountId>> {
-        const DIRECTORY_SLOTS: usize = DIRECTORY_PAGES * PAGE_SLOTS;
-        let regions = (0..self.regions.len()).filter(|&region| self.regions[region].is_some());
-        let mut ranges: Vec<RangeInclusive<AccountId>> = Vec::new();
-        for number in
-            regions.flat_map(|region| region * REGION_DIRECTORIES..(region + 1) * REGION_DIRECTORIES)
-        {
-            let Some(directory) = self.directory(AccountId((number * DIRECTORY_SLOTS) as u32)) else {
-                continue;
-            };
-            for page in (0..DIRECTORY_PAGES).filter(|&page| directory[page].is_some()) {
-                let first = (number * DIRECTORY_SLOTS + page * PAGE_SLOTS) as u32;
-                let joined = ranges.pop_if(|before| before.end().0 + 1 == first);
-                let start = joined.map_or(AccountId(first), |before| *before.start());
-                ranges.push(start..=AccountId(first + (PAGE_SLOTS as u32 - 1)));
-            }
-        }
-        ranges
     }
 
     /// The open accounts of some partitions from `first` on, in order of id.

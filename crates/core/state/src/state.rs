@@ -1,6 +1,6 @@
 //! One shard of the state, at one point in the sequence.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, PARTITIONS,
@@ -123,11 +123,6 @@ impl State {
     pub fn authorities(&self, account: AccountId) -> impl Iterator<Item = (BrokerId, Authority)> {
         let given = self.authorities.range((account, BrokerId(0))..=(account, BrokerId(u16::MAX)));
         given.map(|(&(_, broker), &authority)| (broker, authority))
-    }
-
-    /// Ranges, in order, outside of which no account is open. Each may reach up to 15 accounts further, both ways.
-    pub fn open_ranges(&self) -> Vec<RangeInclusive<AccountId>> {
-        self.accounts.allocated_ranges()
     }
 
     /// Every balance above 0, in order of account and then of asset.

@@ -146,10 +146,6 @@ fn time_taken(read: &Read, found: &ReadResult) -> Duration {
         ReadResult::Account(Some(found)) => (found.authorities.len(), found.holdings.balances.len()),
         // Neighbouring accounts share their cache lines.
         ReadResult::Brokers(found) => (found.len() / 8, 0),
-        // Looking through a thousand accounts' pages takes about as long as looking up one account.
-        ReadResult::OpenRanges(found) => {
-            (found.iter().map(|(first, last)| 1 + (last.0 - first.0) as usize / 1_000).sum(), 0)
-        }
         ReadResult::Assets(found) => (2 * found.len(), 0),
         ReadResult::Keys(_, found) => (found.len(), 0),
         _ => (0, 0),
@@ -196,9 +192,6 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline) -> ReadResult {
             let accounts = ranges.iter().flat_map(|&(first, count)| first.range(count));
             ReadResult::Brokers(accounts.map(|id| pipeline.state.account(id).map(|it| it.broker)).collect())
         }
-        Read::OpenRanges => ReadResult::OpenRanges(
-            pipeline.state.open_ranges().into_iter().map(|it| it.into_inner()).collect(),
-        ),
         &Read::Account(account) => {
             ReadResult::Account(pipeline.state.holdings(account).map(|(record, balances)| {
                 let (authorities, date) =

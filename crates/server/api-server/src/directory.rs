@@ -5,7 +5,7 @@
 use std::sync::{RwLock, RwLockReadGuard};
 
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, Status, Terms};
-use keelhaul_protocol::history::Entry;
+use keelhaul_protocol::history::{Audience, Entry};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Accounts are opened in ranges, so their neighbours are asked for along with them.
@@ -17,7 +17,7 @@ type Page = [Option<BrokerId>; PAGE_ACCOUNTS as usize];
 /// What is known so far.
 #[derive(Default)]
 pub struct Known {
-    /// A page in which no account is open is not kept, as anybody can name any number of those.
+    /// A page in which no account is open is not kept.
     pages: FxHashMap<u32, Box<Page>>,
     /// Cash has no terms.
     terms: FxHashMap<AssetId, Option<Terms>>,
@@ -84,8 +84,11 @@ impl Directory {
     }
 }
 
-/// Gives `visit` each account that an entry names, or that one of its legs touches, perhaps more than once.
+/// Gives `visit` each account whose broker sees an entry as a party to it, perhaps more than once.
 pub fn for_each_account(entry: &Entry, known: &Known, mut visit: impl FnMut(AccountId)) {
+    if entry.audience() != Audience::Parties {
+        return;
+    }
     entry.transaction.named_accounts().flat_map(|(first, count)| first.range(count)).for_each(&mut visit);
     // An issue's legs touch only the accounts that it names, and there may be a thousand.
     if !matches!(entry.transaction.operation, Operation::Issue { .. }) {

@@ -1,13 +1,12 @@
 //! Entries of the log, shown to each broker as far as it may see them.
 //!
-//! This is the one place that decides who sees what. A broker sees an entry if it submitted it, or carries an
-//! account that the entry names or that one of its legs touches. If it did not submit it, it sees only the legs that
-//! touch its accounts. The venue sees everything.
+//! A broker sees an entry if it submitted it, or is among the entry's [`Audience`]. If it did not submit it, it sees
+//! only the legs that touch its accounts. The venue sees everything.
 
 use keelhaul_api_types::{self as rpc, typed};
 use keelhaul_clearing::{BrokerId, Seq, SettledLeg, json};
 use keelhaul_protocol::{
-    history::{Entry, ExecutedBundle},
+    history::{Audience, Entry, ExecutedBundle},
     log::Reference,
 };
 use rustc_hash::FxHashMap;
@@ -27,6 +26,8 @@ pub struct Stretch {
     entries: Vec<(Entry<'static>, Option<Reference>)>,
     /// For each broker but the venue, the places of the entries that it sees.
     visible: FxHashMap<BrokerId, Vec<u32>>,
+    /// The places of those that every broker sees.
+    public: Vec<u32>,
 }
 
 /// The entries of these bundles from one on.
@@ -37,8 +38,12 @@ pub fn entries_from(bundles: &[ExecutedBundle], from: Seq) -> impl Iterator<Item
 impl Stretch {
     /// Sorts out the entries from `first` on. All that they need must be `known`.
     pub fn new(entries: Vec<Entry<'_>>, first: Seq, known: &Known) -> Self {
-        let mut stretch =
-            Self { first, entries: Vec::with_capacity(entries.len()), visible: FxHashMap::default() };
+        let mut stretch = Self {
+            first,
+            entries: Vec::with_capacity(entries.len()),
+            visible: FxHashMap::default(),
+            public: Vec::new(),
+        };
         for (place, entry) in (0..).zip(entries) {
             assert_eq!(entry.seq, stretch.end(), "an archive gives consecutive entries");
             let mut admit = |broker| {
@@ -51,6 +56,7 @@ impl Stretch {
             };
             admit(entry.transaction.by);
             for_each_account(&entry, known, |account| known.broker(account).into_iter().for_each(&mut admit));
+            stretch.public.extend((entry.audience() == Audience::Everyone).then_some(place));
             let Entry { seq, time, date, transaction, outcome, detail, reference } = entry;
             let entry = Entry { seq, time, date, transaction, outcome, detail, reference: None };
             stretch.entries.push((entry, reference.as_ref().map(Reference::owned)));
@@ -77,8 +83,10 @@ impl Stretch {
         if broker == BrokerId::VENUE {
             return Some(Seq(self.first.0 + place)).filter(|&seq| seq < self.end());
         }
-        let places = self.visible.get(&broker)?;
-        let next = places.get(places.partition_point(|&visible| u64::from(visible) < place))?;
+        let lists = self.visible.get(&broker).into_iter().chain([&self.public]);
+        let next = lists
+            .filter_map(|places| places.get(places.partition_point(|&visible| u64::from(visible) < place)))
+            .min()?;
         Some(Seq(self.first.0 + u64::from(*next)))
     }
 

@@ -60,10 +60,8 @@ async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<(), 
             found.into_iter().map(|(asset, record)| (asset, record.listing.security.map(|it| it.terms())));
         directory.add_terms(terms);
     }
-    // A transaction that failed may name any accounts at all. Asking for a page around each would let one broker
-    // hold up every feed, so it is first found out which of them are open.
+    // One of the venue's that failed may name any accounts at all, so it is first found out which of them are open.
     let [mut open, doubtful] = directory.unknown_accounts(entries);
-    let doubtful = possibly_open(service, doubtful, last).await?;
     let found = brokers(service, &doubtful, 1, last).await?;
     open.extend(doubtful.into_iter().zip(found).filter_map(|(account, broker)| broker.and(Some(account))));
 
@@ -74,28 +72,6 @@ async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<(), 
         directory.add_page(first, brokers);
     }
     Ok(())
-}
-
-/// Thins out a list of accounts that is too long for one read. None that is open after that transaction is lost.
-///
-/// One broker's failing groups can name millions a second, which is more than could be asked about even singly.
-async fn possibly_open(
-    service: &Service,
-    mut accounts: Vec<AccountId>,
-    after: Seq,
-) -> Result<Vec<AccountId>, Failure> {
-    if accounts.len() > READ_ACCOUNTS_MAX {
-        let (_, ReadResult::OpenRanges(ranges)) = service.read(Read::OpenRanges, Some(after)).await? else {
-            wrong_reply_kind()
-        };
-        accounts.retain(|account| {
-            let place = ranges.partition_point(|(_, last)| last < account);
-            ranges.get(place).is_some_and(|(first, _)| first <= account)
-        });
-        accounts.sort_unstable();
-        accounts.dedup();
-    }
-    Ok(accounts)
 }
 
 /// The brokers of `count` accounts from each of these on, after some transaction or later.

@@ -127,16 +127,6 @@ fn imports_give_0_for_what_does_not_exist_or_lacks_the_field() {
 }
 
 #[test]
-fn the_open_ranges_cover_every_open_account_and_little_else() {
-    let mut state = State::genesis(Shard::WHOLE);
-    for (first, count) in [(4_090, 1_000), (70_000_003, 1), (u32::MAX - 1, 2)] {
-        state.apply(&Write::Accounts { first: AccountId(first), count, record: Account::default() });
-    }
-    let ranges: Vec<_> = state.open_ranges().iter().map(|range| (range.start().0, range.end().0)).collect();
-    assert_eq!(ranges, [(0, 15), (4_080, 5_103), (70_000_000, 70_000_015), (u32::MAX - 15, u32::MAX)]);
-}
-
-#[test]
 fn an_account_keeps_its_own_authorities_in_order_however_many_it_gives() {
     let mut state = State::genesis(Shard::WHOLE);
     state.apply(&Write::Accounts { first: AccountId(1), count: 3, record: Account::default() });

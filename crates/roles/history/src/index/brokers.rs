@@ -1,12 +1,13 @@
 //! The table of brokers, which lets a feed or a page of the log skip the history in which its broker has no entry.
 //!
 //! The sequence is cut into *blocks* of equal length. The table has a row for each broker and each block in which
-//! that broker submitted a transaction, or carried an account that one named or touched.
+//! that broker submitted a transaction, or was a party to one. The venue sees everything and needs no rows, so those
+//! under its number stand for the entries that every broker sees.
 
 use std::{collections::BTreeMap, io};
 
 use keelhaul_clearing::{AccountId, BrokerId, Operation, Seq, SettledLeg, Status};
-use keelhaul_protocol::history::Entry;
+use keelhaul_protocol::history::{Audience, Entry};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,8 @@ use crate::parquet_file::{Column, Files, Key, Kind};
 
 /// With 200 busy brokers the table then has a twentieth of a row for each transaction, where the lines have four.
 pub(crate) const BLOCK_LENGTH: u64 = 4_096;
+
+const EVERYONE: BrokerId = BrokerId::VENUE;
 
 pub(crate) const WIDTH: usize = 2;
 pub(crate) type Row = [i64; WIDTH];
@@ -88,8 +91,18 @@ impl<'a> Gatherer<'a> {
     pub fn note_entry(&mut self, entry: &Entry) {
         self.carriers.1.extend(Opening::of(entry));
         self.note(entry.transaction.by, entry.seq);
-        for account in entry.transaction.named_accounts().flat_map(|(first, count)| first.range(count)) {
-            self.note_account(account, entry.seq);
+        match entry.audience() {
+            Audience::Nobody => {}
+            Audience::Parties => {
+                for account in
+                    entry.transaction.named_accounts().flat_map(|(first, count)| first.range(count))
+                {
+                    self.note_account(account, entry.seq);
+                }
+            }
+            Audience::Everyone => {
+                _ = self.rows.insert((EVERYONE, entry.seq.0.next_multiple_of(BLOCK_LENGTH)))
+            }
         }
     }
 
@@ -110,7 +123,9 @@ impl<'a> Gatherer<'a> {
     }
 
     fn note(&mut self, broker: BrokerId, seq: Seq) {
-        self.rows.insert((broker, seq.0.next_multiple_of(BLOCK_LENGTH)));
+        if broker != BrokerId::VENUE {
+            self.rows.insert((broker, seq.0.next_multiple_of(BLOCK_LENGTH)));
+        }
     }
 
     /// The sorted rows, and the accounts that were opened.
@@ -129,6 +144,11 @@ pub(crate) fn next_block(
     broker: BrokerId,
     from: Seq,
 ) -> io::Result<Option<Seq>> {
+    let (own, common) = (next_row(files, run, broker, from)?, next_row(files, run, EVERYONE, from)?);
+    Ok(own.into_iter().chain(common).min())
+}
+
+fn next_row(files: &Files, run: &Manifest, broker: BrokerId, from: Seq) -> io::Result<Option<Seq>> {
     let key = (broker.0.into(), from.0.cast_signed());
     let mut cursor = Cursor::<WIDTH>::seek::<Brokers>(files, run, key)?;
     while let Some(group) = cursor.next_group((key.0, i64::MAX))? {

@@ -175,10 +175,12 @@ fn a_broker_skips_every_block_in_which_it_has_nothing_and_never_an_entry() {
         ),
         (4, r#"{"op":"issue","asset":1,"first":12,"amount":50}"#),
         (5, r#"{"op":"issue","asset":2,"first":11,"amount":50}"#),
-        // Broker 1 is concerned by a leg alone, by a name alone, and as the submitter alone.
+        // Broker 1 is concerned by a leg alone, by a name alone, as the submitter alone, and as one of all.
         (2 * BLOCK - 1, r#"{"op":"subscribe","by":2,"account":12,"asset":2,"cash_amount":5}"#),
-        (3 * BLOCK, r#"{"op":"transfer","by":2,"from":12,"to":10,"asset":1,"amount":999}"#),
+        (3 * BLOCK, r#"{"op":"transfer","from":12,"to":10,"asset":1,"amount":999}"#),
+        (4 * BLOCK, r#"{"op":"transfer","by":2,"from":12,"to":10,"asset":1,"amount":999}"#),
         (5 * BLOCK + 9, r#"{"op":"transfer","by":1,"from":77,"to":78,"asset":1,"amount":1}"#),
+        (6 * BLOCK + 9, r#"{"op":"set_date","date":"1970-01-02"}"#),
     ];
     script.into_iter().for_each(|(place, text)| transactions[place] = parse(text));
     let mut rig = Rig::new(Book::new(transactions, &mut ChaCha8Rng::seed_from_u64(1)), 1);
@@ -190,9 +192,11 @@ fn a_broker_skips_every_block_in_which_it_has_nothing_and_never_an_entry() {
     }
     assert!(rig.historians[0].stored() == rig.book.end() && rig.metric(0, "history_merges_total") > 0);
 
-    let (first, second) =
-        ([0, 3, 5, 2 * BLOCK - 1, 3 * BLOCK, 5 * BLOCK + 9], [1, 4, 2 * BLOCK - 1, 3 * BLOCK]);
-    for (broker, places) in [(1, &first[..]), (2, &second), (3, &[])] {
+    let (first, second) = (
+        [0, 2, 3, 5, 2 * BLOCK - 1, 3 * BLOCK, 5 * BLOCK + 9, 6 * BLOCK + 9],
+        [1, 2, 3, 4, 2 * BLOCK - 1, 3 * BLOCK, 4 * BLOCK, 6 * BLOCK + 9],
+    );
+    for (broker, places) in [(1, &first[..]), (2, &second), (3, &[2, 3, 6 * BLOCK + 9])] {
         for place in (0..7).flat_map(|block| [block * BLOCK, block * BLOCK + 7, (block + 1) * BLOCK - 1]) {
             let first_from = |from| places.iter().copied().find(|&it| it >= from).unwrap_or(7 * BLOCK);
             let (block, entry) = (first_from(place / BLOCK * BLOCK) / BLOCK, first_from(place));
