@@ -31,6 +31,7 @@ If you read only a few, read these, in this order:
 
 - [Running rules: a metered copy in native code, with an interpreter behind it](running-rules.md)
 - [The slowest rule for its cost, and a watchdog over native code](slowest-rule.md)
+- [Why a rule said no, and trying a transaction](reasons-and-dry-runs.md)
 - [Running each rule twice](running-rules-twice.md)
 - [Misleading the executors](misleading-the-executors.md)
 

@@ -5,7 +5,7 @@ use std::{env, error::Error, fs, path::PathBuf};
 use prost::Message;
 
 /// Sequence numbers and amounts in answers are strings, as a JSON number cannot hold them all.
-const DECIMALS: &str = "TransactionResult.seq TransactionResult.amount QueryReply.seq LogReply.next
+const DECIMALS: &str = "TransactionResult.amount QueryReply.seq LogReply.next
     LogEntry.seq LogEntry.amount StatusReply.sequenced StatusReply.executed StatusReply.anchored
     StatusReply.published StatusReply.final StatusReply.stored StatusReply.backed_up
     Batch.first Batch.last ProofReply.amount
@@ -29,9 +29,10 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     AssetRecord.cash AssetRecord.issuer AssetRecord.band_bps AssetRecord.fee_bps AssetRecord.rule
     AssetRecord.cost_max AssetRecord.coupon_bps AssetRecord.frequency AssetRecord.maturity
     AssetRecord.end_of_month AssetRecord.dated AssetRecord.day_count
+    TransactionResult.reason LogEntry.reason
     LogEntry.id Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
 
-const FIELDS: [(&str, &str); 9] = [
+const FIELDS: [(&str, &str); 10] = [
     (
         OPTIONAL_DECIMALS,
         r#"#[serde(serialize_with = "crate::json::optional_decimal", skip_serializing_if = "Option::is_none")]
@@ -46,6 +47,11 @@ const FIELDS: [(&str, &str); 9] = [
     (
         "SubmitReply.replayed",
         r#"#[serde(skip_serializing_if = "std::ops::Not::not")] #[schema(required = false)]"#,
+    ),
+    (
+        "TransactionResult.seq",
+        r#"#[serde(serialize_with = "crate::json::decimal", skip_serializing_if = "crate::json::is_zero")]
+           #[schema(value_type = String, required = false)]"#,
     ),
     (BINARY, "#[serde(skip)]"),
     (OPTIONAL, r#"#[serde(skip_serializing_if = "Option::is_none")]"#),

@@ -13,6 +13,7 @@ mod memory;
 #[path = "../common/programs.rs"]
 mod programs;
 mod refusals;
+mod rules;
 mod submit;
 
 use std::{

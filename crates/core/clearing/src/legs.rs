@@ -8,7 +8,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, AssetId, Leg, Movement, Operation, Outcome, Security, Status, Transaction, pricing,
+    AccountId, Amount, AssetId, Leg, Movement, Operation, Outcome, Reason, Security, Status, Transaction,
+    pricing,
 };
 
 /// Why a leg moved what it did.
@@ -101,6 +102,15 @@ pub enum Detail {
     Members(Vec<(Amount, Amount)>),
     /// A group failed at this member, counted from 0.
     FailedMember(u8),
+    /// A rule stopped it for this reason, and if it is a group, at this member.
+    Stopped(Reason, Option<u8>),
+}
+
+impl Detail {
+    /// Why a rule stopped the transaction, if one did.
+    pub fn reason(&self) -> Option<Reason> {
+        if let Self::Stopped(reason, _) = *self { Some(reason) } else { None }
+    }
 }
 
 /// Gives `leg` each leg of a movement whose result is `amount`, in order, but for the rule's charge.

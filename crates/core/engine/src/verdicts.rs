@@ -3,7 +3,7 @@
 use keelhaul_clearing::{AssetId, RuleId, Rules, Seq, View, answer};
 use keelhaul_protocol::speculation::Trace;
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, Verdict};
+use keelhaul_rules::{Arguments, Run, Verdict};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -159,7 +159,7 @@ impl<V: TraceView> Rules<V> for Verdicts<'_> {
             }
             None => {
                 self.is_deferred = true;
-                return Verdict::Denied;
+                return Run::ABANDONED.verdict;
             }
         };
         let (asset, op) = (AssetId(arguments.asset as u32), arguments.op as u8);

@@ -1,8 +1,8 @@
 //! The past, as brokers see it: executed transactions with their time and their references, and statements.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Operation, Outcome, Packed, Seq, SettledLeg,
-    Status, Terms, Transaction, for_each_leg,
+    AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Operation, Outcome, Packed, Reason, Seq,
+    SettledLeg, Status, Terms, Transaction, for_each_leg,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,7 +88,15 @@ impl Entry<'_> {
 
     /// For a group that failed, which of its members did.
     pub fn failed_member(&self) -> Option<u8> {
-        if let Some(Detail::FailedMember(member)) = self.detail { Some(member) } else { None }
+        match self.detail {
+            Some(Detail::FailedMember(member) | Detail::Stopped(_, Some(member))) => Some(member),
+            _ => None,
+        }
+    }
+
+    /// Why a rule stopped it, if one did.
+    pub fn reason(&self) -> Option<Reason> {
+        self.detail.as_ref()?.reason()
     }
 
     /// The bond or fund that it listed, if any.

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Outcome, Packed,
-    RuleId, Seq,
+    Reason, RuleId, Seq, SettledLeg, Transaction,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash,
+    api::REQUEST_BYTES_MAX,
     keys::KeyGrant,
     log::{Channel, LogIndex, Reference, STREAM_NAME_BYTES_MAX, StreamId},
     settlement::BatchNumber,
@@ -63,11 +64,21 @@ pub enum Precedent {
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
 pub enum Original {
     /// It had the same transactions, with these results from `first` on.
-    Same { first: Seq, outcomes: Packed<Outcome> },
+    Same { first: Seq, outcomes: Packed<Outcome>, reasons: Reasons },
     /// It had other transactions.
     Different,
     /// An archive must be asked.
     NotKept,
+}
+
+/// Why rules stopped some transactions, in order of sequence number.
+pub type Reasons = Vec<(Seq, Reason)>;
+
+/// Those of the reasons that are of `count` transactions from `first` on.
+pub fn reasons_of(reasons: &[(Seq, Reason)], first: Seq, count: usize) -> &[(Seq, Reason)] {
+    let [start, end] =
+        [first.0, first.0 + count as u64].map(|bound| reasons.partition_point(|(seq, _)| seq.0 < bound));
+    &reasons[start..end]
 }
 
 /// What became of a bundle. It never changes.
@@ -85,6 +96,8 @@ pub struct BundleResult {
     pub dispositions: Vec<Disposition>,
     /// One for each transaction that was sequenced.
     pub outcomes: Packed<Outcome>,
+    /// Those that go with the outcomes.
+    pub reasons: Reasons,
     /// One for each request that is a repeat. Two resolvers may remember different ones.
     pub originals: Vec<Original>,
     /// What each request took, or nothing if none took anything.
@@ -134,6 +147,8 @@ pub enum Read {
     Brokers(Vec<(AccountId, u32)>),
     /// All about one account.
     Account(AccountId),
+    /// What these transactions would come to if they were next, with their legs if asked for. Nothing changes.
+    DryRun(Packed<Transaction>, bool),
     /// These assets.
     Assets(Vec<AssetId>),
     /// The assets from one on, in order. The answer is [`ReadResult::Assets`].
@@ -153,6 +168,7 @@ impl Read {
             Self::Brokers(ranges) => {
                 (ranges.iter().map(|range| range.1.max(1) as usize).sum(), READ_RECORDS_MAX)
             }
+            Self::DryRun(transactions, _) => (transactions.bytes().len() / 4, REQUEST_BYTES_MAX / 4),
             Self::Assets(assets) => (assets.len(), READ_RECORDS_MAX),
             Self::AssetsFrom { limit, .. } => (*limit as usize, READ_RECORDS_MAX + 1),
             Self::Precedent(Reference::Id(..)) => (1, 1),
@@ -185,6 +201,17 @@ pub struct AccountDetails {
     pub date: Date,
 }
 
+/// What a transaction would come to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rehearsed {
+    /// Its result.
+    pub outcome: Outcome,
+    /// Why a rule would stop it.
+    pub reason: Option<Reason>,
+    /// What it would move, if that was asked for.
+    pub legs: Vec<SettledLeg>,
+}
+
 /// The answer to the [`Read`] of the same name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReadResult {
@@ -200,6 +227,8 @@ pub enum ReadResult {
     Brokers(Vec<Option<BrokerId>>),
     /// `None` if there is no such account.
     Account(Option<Box<AccountDetails>>),
+    /// One for each transaction, or fewer if there was too much work.
+    DryRun(Vec<Rehearsed>),
     /// Those that are listed.
     Assets(Vec<(AssetId, Asset)>),
     /// Their digest, and each asset with its rule and its `cost_max`.

@@ -82,9 +82,29 @@ fn run(
     arguments: &Arguments,
     fuel: u64,
 ) -> Result<(i64, u64), Failure> {
+    let mut machine = Machine { values, height: 0, base: 0, next_step: 0, frames: 0, fuel };
+    run_steps(&mut machine, instance, arguments).map_err(|failure| {
+        // Native code pays for a basic block on entry, and so may run out just before a trap. Both must give one cause.
+        let rest = instance.program.steps[machine.next_step..].iter();
+        let is_straight = |step: &&Step| {
+            !matches!(
+                step,
+                Step::End { .. } | Step::Else { .. } | Step::Br(_) | Step::BrIf(_) | Step::BrTable { .. }
+            )
+        };
+        let would_run_out = || machine.fuel <= rest.take_while(is_straight).count() as u64;
+        if matches!(failure, Failure::Trap(_)) && would_run_out() { Failure::Cost } else { failure }
+    })
+}
+
+#[inline(always)]
+fn run_steps(
+    machine: &mut Machine<'_>,
+    instance: &mut Instance<'_>,
+    arguments: &Arguments,
+) -> Result<(i64, u64), Failure> {
     let program = instance.program;
     let (steps, labels) = (&program.steps[..], &program.labels[..]);
-    let mut machine = Machine { values, height: 0, base: 0, next_step: 0, frames: 0, fuel };
     for argument in arguments.in_order() {
         machine.push(argument as u64);
     }
@@ -148,7 +168,9 @@ fn run(
             }
             Step::DataDrop(segment) => instance.memory.segments[segment as usize] = &[],
             Step::ElemDrop(segment) => instance.table.segments[segment as usize] = &[],
-            _ => step.compute((&mut machine, &mut instance.memory)).expect("all other steps only compute")?,
+            _ => {
+                step.compute((&mut *machine, &mut instance.memory)).expect("all other steps only compute")?
+            }
         }
     }
 }

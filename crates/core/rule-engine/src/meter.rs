@@ -1,7 +1,7 @@
 //! Rewrites a rule so that it enforces its own cost and frame limits, exactly, on any engine.
 //!
 //! Code is cut into *basic blocks*, which end at every branch, call and label. Once a basic block begins, all of it
-//! runs or it traps, and a trap is the same verdict as running out. So a basic block pays its whole cost on entry.
+//! runs or it traps, and a trap fails the call as running out does. So a basic block pays its whole cost on entry.
 //!
 //! What is left to spend, the *fuel*, lives in a local, where the compiler can keep it in a register. It may run
 //! below 0 for a while, as it is looked at only where that matters: at the top of a loop, and before a call or a
@@ -26,6 +26,9 @@ use crate::{
 
 /// The name under which the rewritten module exports its memory.
 pub(crate) const MEMORY: &str = "memory";
+
+/// How metered code stops when its fuel has run out. A rule has no floating point, so it cannot trap in this way itself.
+pub(crate) const OUT_OF_FUEL: wasmtime::Trap = wasmtime::Trap::BadConversionToInteger;
 
 /// The metered form of `wasm`, which `program` was parsed from.
 pub(crate) fn rewrite(wasm: &[u8], program: &Program) -> wasmparser::Result<Vec<u8>> {
@@ -306,5 +309,6 @@ impl Meter {
 }
 
 fn trap_if_spent(code: &mut InstructionSink<'_>, fuel_local: u32) {
-    code.local_get(fuel_local).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
+    code.local_get(fuel_local).i64_const(0).i64_lt_s().if_(BlockType::Empty);
+    code.f32_const(f32::NAN.into()).i32_trunc_f32_s().unreachable().end();
 }

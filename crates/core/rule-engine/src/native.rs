@@ -8,7 +8,7 @@
 use std::sync::LazyLock;
 
 use keelhaul_rules::{
-    Arguments, Host, Returned, Run,
+    Arguments, Failure, Host, Returned, Run,
     imports::{self, IMPORTS, Import},
     limits::{HOST_CALLS_MAX, MEMORY_PAGES_MAX},
     validation::ENTRY,
@@ -100,10 +100,12 @@ impl Code {
     }
 }
 
-/// Native code could not finish the call, which the interpreter must make again.
+/// Native code could not finish the call, or cannot say why it failed. The interpreter must make it again.
 pub(crate) struct Unfinished {
     /// What the host has answered so far.
     pub answers: Vec<i64>,
+    /// Whether it failed by its own doing.
+    pub has_trapped: bool,
 }
 
 /// The most that a module's instructions can change, besides globals.
@@ -167,13 +169,13 @@ impl Native {
 
     pub fn call(&mut self, arguments: &Arguments, host: &mut dyn Host) -> Result<Run, Unfinished> {
         if self.start_cost > arguments.cost_max.into() {
-            return Ok(Run::failed(arguments));
+            return Ok(Run::failed(Failure::Cost, arguments));
         }
         let mut stopwatch = self.time_budget.begin_call(arguments.cost_max, &TICKER);
         let run = stacker::maybe_grow(STACK_BYTES, 2 * STACK_BYTES, || {
             let instance = self.instance.take().map_or_else(|| Instance::new(&self.code, self.changes), Ok);
             // The interpreter can tell a segment that does not fit from a machine short of memory.
-            let mut instance = instance.or(Err(Unfinished { answers: Vec::new() }))?;
+            let mut instance = instance.or(Err(Unfinished { answers: Vec::new(), has_trapped: false }))?;
             instance.store.data_mut().stopwatch = stopwatch;
             let run = instance.call(arguments, self.start_cost, host);
             stopwatch = instance.store.data().stopwatch;
@@ -182,8 +184,13 @@ impl Native {
             }
             run
         });
-        // The interpreter will take its own time over an unfinished call, so that one earns native code nothing.
-        let cost = run.as_ref().map_or(0, |run| run.cost as u32);
+        let cost = match &run {
+            Ok(run) => run.cost as u32,
+            // Otherwise whoever can make a rule trap could have it taken for too slow.
+            Err(Unfinished { has_trapped: true, .. }) => arguments.cost_max,
+            // The interpreter will take its own time over the call, so it earns native code nothing.
+            Err(_) => 0,
+        };
         self.time_budget.end_call(stopwatch, cost, &TICKER);
         run
     }
@@ -226,17 +233,18 @@ impl Instance {
             self.check.call(&mut self.store, (op, from, to, asset, quantity, price, param, fuel))
         }) {
             // The fuel is not looked at on the way out, so a call can return after it has run out.
-            Ok((_, spent)) if spent > fuel => Ok(Run::failed(arguments)),
+            Ok((_, spent)) if spent > fuel => Ok(Run::failed(Failure::Cost, arguments)),
             Ok((result, spent)) => {
                 Ok(Run::of(Ok(Returned { result, cost: start_cost + spent.cast_unsigned() }), arguments))
             }
             Err(_) if self.store.data().abandoned => Ok(Run::ABANDONED),
             Err(error) => match error.downcast_ref::<Trap>() {
-                // It ran out of time, memory or native stack, none of which is a limit of the contract.
-                None | Some(Trap::StackOverflow) => {
-                    Err(Unfinished { answers: self.store.data().answers.clone() })
-                }
-                Some(_) => Ok(Run::failed(arguments)),
+                Some(&meter::OUT_OF_FUEL) => Ok(Run::failed(Failure::Cost, arguments)),
+                trap => Err(Unfinished {
+                    answers: self.store.data().answers.clone(),
+                    // Time, memory and native stack are no limits of the contract.
+                    has_trapped: !matches!(trap, None | Some(Trap::StackOverflow)),
+                }),
             },
         }
     }

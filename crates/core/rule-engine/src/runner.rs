@@ -134,7 +134,7 @@ impl Rule {
             );
             self.tier = Tier::Interpreted;
         }
-        ending.unwrap_or_else(|Unfinished { answers }| {
+        ending.unwrap_or_else(|Unfinished { answers, .. }| {
             // The rule will ask the same again, and the host must hear each host call only once.
             let mut answers = answers.into_iter();
             let mut replay = |host_call| answers.next().or_else(|| host.answer(host_call));

@@ -70,10 +70,10 @@ impl<F: FnMut(HostCall) -> Option<i64>> Host for F {
 pub enum Verdict {
     /// The operation may go ahead at this charge.
     Charge(u64),
-    /// The rule returned a negative number.
-    Denied,
+    /// The rule returned this negative number.
+    Denied(i64),
     /// The rule trapped or passed a limit.
-    Failed,
+    Failed(Failure),
 }
 
 /// A verdict, and the work that went into it.
@@ -88,21 +88,21 @@ pub struct Run {
 
 impl Run {
     /// A call that the host gave up on.
-    pub const ABANDONED: Self = Self { verdict: Verdict::Failed, cost: 0 };
+    pub const ABANDONED: Self = Self { verdict: Verdict::Failed(Failure::Abandoned), cost: 0 };
 
     /// A call that trapped or passed a limit.
-    pub fn failed(arguments: &Arguments) -> Self {
-        Self { verdict: Verdict::Failed, cost: arguments.cost_max.into() }
+    pub fn failed(failure: Failure, arguments: &Arguments) -> Self {
+        Self { verdict: Verdict::Failed(failure), cost: arguments.cost_max.into() }
     }
 
     /// What the ending of a call with these arguments comes to.
     pub fn of(ending: Result<Returned, Failure>, arguments: &Arguments) -> Self {
         match ending {
             Ok(Returned { result, cost }) => {
-                Self { verdict: u64::try_from(result).map_or(Verdict::Denied, Verdict::Charge), cost }
+                Self { verdict: u64::try_from(result).map_or(Verdict::Denied(result), Verdict::Charge), cost }
             }
             Err(Failure::Abandoned) => Self::ABANDONED,
-            Err(_) => Self::failed(arguments),
+            Err(failure) => Self::failed(failure, arguments),
         }
     }
 }
@@ -116,8 +116,8 @@ pub struct Returned {
     pub cost: u64,
 }
 
-/// Why a call did not return.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+/// Why a call did not return. It is the same however the rule was run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum Failure {
     #[error("it cost more than its `cost_max`")]
@@ -133,7 +133,7 @@ pub enum Failure {
 }
 
 /// What WebAssembly itself forbids.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum Trap {
     #[error("`unreachable` was reached")]

@@ -165,7 +165,7 @@ impl<V: View> Rules<V> for Tracer<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
         // The view is only a guess at the state, so it need not be consistent. Without a trace, the resolver
         // runs the rule itself.
-        let Some(module) = view.rule(rule) else { return Verdict::Failed };
+        let Some(module) = view.rule(rule) else { return keelhaul_rules::Run::ABANDONED.verdict };
         let mut witness = RecordingHost { view, read_set: ReadSet::new() };
         let run = self.runner.run(rule.0, module, arguments, &mut witness);
         let (seq, read_set) = (self.seq, witness.read_set);

@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     keys::{KeyGrant, KeyProof},
     log::{Reference, StreamId},
-    results::{Read, ReadResult},
+    results::{Read, ReadResult, Reasons},
     settlement::BatchNumber,
 };
 
@@ -51,8 +51,10 @@ impl Submission {
 }
 
 /// How a submission came by its results.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Provenance {
+    /// Why rules stopped those that they did.
+    pub reasons: Reasons,
     /// Whether any of them are those of an earlier request.
     pub is_replayed: bool,
     /// Where its time went, unless all of them are.

@@ -6,13 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_clearing::{BrokerId, Detail, Outcome, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure, REQUEST_TRANSACTIONS_MAX},
     archive::{Lookup, LookupResult},
     history::ExecutedBundle,
     log::Reference,
-    results::Precedent,
+    results::{Precedent, Reasons},
 };
 
 use crate::{
@@ -67,6 +67,20 @@ impl DuplicateLookups {
     }
 }
 
+/// The original results of a request's first transactions, as far as they are known.
+#[derive(Default)]
+pub(crate) struct Found {
+    pub results: Results,
+    pub reasons: Reasons,
+}
+
+impl Found {
+    fn push(&mut self, seq: Seq, outcome: Outcome, detail: Option<Detail>) {
+        self.results.push((seq, outcome));
+        self.reasons.extend(detail.and_then(|detail| Some((seq, detail.reason()?))));
+    }
+}
+
 /// The search for one request's original. Each transaction that is found leaves the front of the submission, and its
 /// result is kept. Any that remain at the end are new numbers of a stream.
 pub(crate) struct Search {
@@ -98,22 +112,25 @@ impl Search {
     pub fn step(
         &mut self,
         submission: &mut Submission,
-        results: &mut Results,
+        known: &mut Found,
         found: LookupResult,
     ) -> Result<Option<Lookup>, Failure> {
         match (found, self.precedent) {
             (LookupResult::Reference(Some(first)), _) => {
                 // A stream's numbers that did not lie together may be spread over many entries.
-                let count =
-                    if results.is_empty() { submission.transactions.len() } else { REQUEST_TRANSACTIONS_MAX };
+                let count = if known.results.is_empty() {
+                    submission.transactions.len()
+                } else {
+                    REQUEST_TRANSACTIONS_MAX
+                };
                 Ok(Some(self.read_from(first, count)))
             }
             (LookupResult::Reference(None), Precedent::OldId { may_be_lost: false }) => Err(Code::Expired
                 .because("this id is too old to be taken, and was never applied: make a new one")),
             (LookupResult::Entries(bundles), Precedent::Stream { next }) => {
-                self.compare_numbers(submission, results, &bundles, next)
+                self.compare_numbers(submission, known, &bundles, next)
             }
-            (LookupResult::Entries(bundles), _) => self.compare_whole(submission, results, &bundles),
+            (LookupResult::Entries(bundles), _) => self.compare_whole(submission, known, &bundles),
             _ => Err(self.beyond_comparison()),
         }
     }
@@ -132,7 +149,7 @@ impl Search {
     fn compare_whole(
         &mut self,
         submission: &mut Submission,
-        results: &mut Results,
+        known: &mut Found,
         bundles: &[ExecutedBundle],
     ) -> Result<Option<Lookup>, Failure> {
         let (from, mut has_ended) = (self.from, false);
@@ -144,10 +161,10 @@ impl Search {
             if submission.transactions.pop_front() != Some(entry.transaction) {
                 return Err(conflict(self.precedent));
             }
-            results.push((entry.seq, entry.outcome));
+            known.push(entry.seq, entry.outcome, entry.detail);
             self.from.0 += 1;
         }
-        if results.is_empty() || (self.from == from && !has_ended) {
+        if known.results.is_empty() || (self.from == from && !has_ended) {
             Err(self.beyond_comparison())
         } else if !has_ended && self.from <= self.through {
             Ok(Some(self.read_from(self.from, submission.transactions.len())))
@@ -162,11 +179,11 @@ impl Search {
     fn compare_numbers(
         &self,
         submission: &mut Submission,
-        results: &mut Results,
+        known: &mut Found,
         bundles: &[ExecutedBundle],
         next: u64,
     ) -> Result<Option<Lookup>, Failure> {
-        let found_before = results.len();
+        let found_before = known.results.len();
         for entry in bundles.iter().flat_map(ExecutedBundle::entries) {
             if entry.reference != Some(reference(submission).borrowed()) {
                 continue;
@@ -174,7 +191,7 @@ impl Search {
             if submission.transactions.pop_front() != Some(entry.transaction) {
                 return Err(conflict(self.precedent));
             }
-            results.push((entry.seq, entry.outcome));
+            known.push(entry.seq, entry.outcome, entry.detail);
             submission.reference = submission.reference.take().map(|reference| reference.advanced(1));
             if submission.transactions.is_empty()
                 || submission.stream().is_some_and(|(_, number)| number == next)
@@ -182,7 +199,7 @@ impl Search {
                 return Ok(None);
             }
         }
-        if results.len() == found_before {
+        if known.results.len() == found_before {
             Err(self.beyond_comparison())
         } else {
             Ok(Some(self.locate(submission)))

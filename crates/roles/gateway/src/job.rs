@@ -11,10 +11,7 @@ use keelhaul_protocol::{
     results::Read,
 };
 
-use crate::{
-    admission::Reservation,
-    call::{Results, Submission},
-};
+use crate::{admission::Reservation, call::Submission, duplicates::Found};
 
 /// A call that must pass through the log.
 pub(crate) struct Job<Ticket> {
@@ -63,7 +60,7 @@ pub(crate) enum Task {
     /// `original_results` holds the results of the request's first transactions, if those were applied before.
     Submit {
         submission: Submission,
-        original_results: Results,
+        original_results: Found,
     },
     SetKey(KeyChange, KeyProof),
     /// It adds no request to its bundle. The read, if any, follows the bundle's answer.

@@ -39,7 +39,10 @@ fn size(result: &BundleResult) -> usize {
         _ => size_of::<Original>(),
     };
     let originals: usize = result.originals.iter().map(replayed).sum();
-    256 + result.outcomes.bytes().len() + size_of_val(&result.dispositions[..]) + originals
+    256 + result.outcomes.bytes().len()
+        + size_of_val(&result.dispositions[..])
+        + size_of_val(&result.reasons[..])
+        + originals
 }
 
 impl GatewayService {

@@ -258,15 +258,25 @@ impl Pipeline {
         let answer = match (&command, admitted) {
             (Command::Bundle(bundle), Admitted::Bundle(dispositions)) => {
                 let (channel, number, outcomes) = (bundle.channel, bundle.number, outcomes.clone());
+                let seq = |place| Seq(last.0 - outcomes.len() as u64 + 1 + u64::from(place));
+                let details = particulars.details.iter();
+                let reasons: Vec<_> =
+                    details.filter_map(|(place, detail)| Some((seq(place), detail.reason()?))).collect();
                 Some(BundleResult {
                     usage: validator.usage.take(&dispositions, &new_entries, executors),
-                    originals: self.recent_requests.finish(&bundle.requests, &dispositions, &outcomes),
+                    originals: self.recent_requests.finish(
+                        &bundle.requests,
+                        &dispositions,
+                        &outcomes,
+                        &reasons,
+                    ),
                     channel,
                     number,
                     index,
                     seq: last,
                     dispositions,
                     outcomes,
+                    reasons,
                     timing: Default::default(),
                 })
             }

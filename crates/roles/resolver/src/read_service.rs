@@ -18,8 +18,9 @@ use keelhaul_protocol::{
     results::{AccountDetails, Holdings, Read, ReadResult, ResultMessage},
     timing,
 };
+use keelhaul_rule_engine::Runner;
 
-use super::pipeline::Pipeline;
+use super::{dry_run::rehearse, pipeline::Pipeline};
 
 /// A broker's reads take at most one part in so many of the time, and the venue's one in so many.
 const BROKER_TIME_DIVISOR: u32 = 16;
@@ -72,6 +73,8 @@ struct Reader {
 pub(crate) struct ReadService {
     readers: BTreeMap<BrokerId, Reader>,
     gateways: BTreeMap<NodeId, GatewayLoad>,
+    /// For dry runs.
+    runner: Runner,
 }
 
 impl ReadService {
@@ -91,7 +94,7 @@ impl ReadService {
     pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
         let (now, mut wake) = (io.now(), Time::MAX);
         self.readers.retain(|&broker, reader| {
-            wake = wake.min(reader.serve(broker, pipeline, &mut self.gateways, now, io));
+            wake = wake.min(reader.serve(broker, pipeline, &mut self.gateways, &mut self.runner, now, io));
             !reader.pending.is_empty() || reader.paid_up_at > now
         });
         wake
@@ -104,6 +107,7 @@ impl Reader {
         broker: BrokerId,
         pipeline: &Pipeline,
         gateways: &mut BTreeMap<NodeId, GatewayLoad>,
+        runner: &mut Runner,
         now: Time,
         io: &mut dyn Io,
     ) -> Time {
@@ -123,8 +127,10 @@ impl Reader {
             let load = gateways.get_mut(&gateway).expect("it was noted when it asked");
             load.pending_size -= pending.size();
             if !is_expired(&pending) && load.paid_up_at <= now + GATEWAY_BURST {
-                let found = find(broker, &pending.read, pipeline);
-                let time = time_taken(&pending.read, &found);
+                // What rules take cannot be estimated.
+                let began = matches!(pending.read, Read::DryRun(..)).then(|| io.now());
+                let found = find(broker, &pending.read, pipeline, runner);
+                let time = began.map_or_else(|| time_taken(&pending.read, &found), |began| io.now() - began);
                 self.paid_up_at = self.paid_up_at.max(now) + time * divisor;
                 load.paid_up_at = load.paid_up_at.max(now) + time * 3 / 2;
                 io.send(gateway, ResultMessage::ReadResult { id, seq, found }.into());
@@ -174,8 +180,11 @@ fn find_accounts(reader: BrokerId, accounts: &[AccountId], pipeline: &Pipeline) 
     ReadResult::Accounts(found)
 }
 
-fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline) -> ReadResult {
+fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, runner: &mut Runner) -> ReadResult {
     match read {
+        Read::DryRun(transactions, wants_legs) => {
+            ReadResult::DryRun(rehearse(reader, transactions, *wants_legs, &pipeline.state, runner))
+        }
         Read::Accounts(accounts) => find_accounts(reader, accounts, pipeline),
         Read::Stream(stream) => ReadResult::Stream(pipeline.registry.stream_next(stream)),
         Read::Rules => {

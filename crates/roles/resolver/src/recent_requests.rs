@@ -8,10 +8,10 @@ use std::{
     sync::OnceLock,
 };
 
-use keelhaul_clearing::{Outcome, Packed, Seq, Transaction};
+use keelhaul_clearing::{Outcome, Packed, Reason, Seq, Transaction};
 use keelhaul_protocol::{
     log::{Reference, Request, StreamId},
-    results::{Disposition, Original, Precedent},
+    results::{Disposition, Original, Precedent, Reasons, reasons_of},
 };
 
 /// The requests of one entry that were sequenced.
@@ -21,6 +21,7 @@ struct Kept {
     bounds: Vec<(u32, u32)>,
     transactions: Vec<u8>,
     outcomes: Packed<Outcome>,
+    reasons: Reasons,
     /// One entry may have thousands of requests, and all may be repeated.
     decoded_outcomes: OnceLock<Vec<Outcome>>,
     /// The most memory that it takes, with its part of the streams.
@@ -42,6 +43,7 @@ impl RecentRequests {
         requests: &[Request],
         dispositions: &[Disposition],
         outcomes: &Packed<Outcome>,
+        reasons: &[(Seq, Reason)],
     ) -> Vec<Original> {
         let submissions =
             requests.iter().zip(dispositions).filter_map(|(request, &disposition)| match request {
@@ -51,7 +53,7 @@ impl RecentRequests {
                 _ => None,
             });
         // Two copies of a request may be in one bundle.
-        self.keep(submissions.clone(), outcomes);
+        self.keep(submissions.clone(), outcomes, reasons);
         submissions
             .filter_map(|submission| match submission {
                 (Some(reference), transactions, Disposition::Repeat(precedent)) => {
@@ -66,6 +68,7 @@ impl RecentRequests {
         &mut self,
         submissions: impl Iterator<Item = (Option<&'a Reference>, &'a Packed<Transaction>, Disposition)> + Clone,
         outcomes: &Packed<Outcome>,
+        reasons: &[(Seq, Reason)],
     ) {
         let sequenced = submissions.filter_map(|(reference, transactions, disposition)| match disposition {
             Disposition::Sequenced { first, .. } => Some((reference, transactions, first)),
@@ -91,7 +94,7 @@ impl RecentRequests {
         }
         bounds.push((outcomes.len() as u32, bytes.len() as u32));
         size_bytes += size_of_val(&bounds[..]) + bytes.len();
-        size_bytes += outcomes.bytes().len() + outcomes.len() * size_of::<Outcome>();
+        size_bytes += outcomes.bytes().len() + outcomes.len() * size_of::<Outcome>() + size_of_val(reasons);
         self.size_bytes += size_bytes;
         let (outcomes, decoded_outcomes) = (outcomes.clone(), OnceLock::new());
         self.entries.push_back(Kept {
@@ -99,6 +102,7 @@ impl RecentRequests {
             bounds,
             transactions: bytes,
             outcomes,
+            reasons: reasons.to_vec(),
             decoded_outcomes,
             size_bytes,
         });
@@ -129,6 +133,7 @@ impl RecentRequests {
             return Some(Original::Same {
                 first,
                 outcomes: outcomes[start as usize..end as usize].iter().collect(),
+                reasons: reasons_of(&entry.reasons, first, repeat.len()).to_vec(),
             });
         }
         // A stream's transactions may be sent again in other portions, and that is no conflict.
@@ -177,7 +182,11 @@ mod tests {
         let stream =
             |number| Reference::Stream(StreamId { broker: BrokerId(1), name: "desk".into() }, number);
         let sequenced = |first, count| Disposition::Sequenced { first: Seq(first), count };
-        let same = |first, marks| Original::Same { first: Seq(first), outcomes: outcomes(marks) };
+        let same = |first, marks| Original::Same {
+            first: Seq(first),
+            outcomes: outcomes(marks),
+            reasons: Vec::new(),
+        };
         let [of_id, of_stream] =
             [Precedent::Id { first: Seq(3) }, Precedent::Stream { next: 3 }].map(Disposition::Repeat);
         let mut recent = RecentRequests::default();
@@ -186,6 +195,7 @@ mod tests {
             &requests,
             &[sequenced(1, 2), sequenced(3, 2), of_id],
             &outcomes(&[10, 11, 12, 300]),
+            &[],
         );
         assert_eq!(originals, [same(3, &[12, 300])], "the copy is in the original's own bundle");
 
@@ -198,17 +208,17 @@ mod tests {
             (request(&id, &[12, 300, 5]), of_id, Original::Different),
         ];
         for (request, disposition, expected) in repeats.clone() {
-            assert_eq!(recent.finish(&[request], &[disposition], &outcomes(&[])), [expected]);
+            assert_eq!(recent.finish(&[request], &[disposition], &outcomes(&[]), &[]), [expected]);
         }
         let (large, results) =
             (request(&Reference::Id(BrokerId(2), RequestId::new(0, 0)), &[1; 8_000]), outcomes(&[1; 8_000]));
         for first in (5..).step_by(8_000).take(10) {
-            recent.finish(std::slice::from_ref(&large), &[sequenced(first, 8_000)], &results);
+            recent.finish(std::slice::from_ref(&large), &[sequenced(first, 8_000)], &results, &[]);
         }
         recent.trim(1 << 20);
         assert!(recent.size_bytes <= 1 << 20 && recent.streams.is_empty());
         for (request, disposition, _) in repeats {
-            assert_eq!(recent.finish(&[request], &[disposition], &outcomes(&[])), [Original::NotKept]);
+            assert_eq!(recent.finish(&[request], &[disposition], &outcomes(&[]), &[]), [Original::NotKept]);
         }
     }
 }

@@ -30,3 +30,7 @@ pub fn base64<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Er
 pub fn raw<S: Serializer>(text: &str, serializer: S) -> Result<S::Ok, S::Error> {
     serde_json::from_str::<&RawValue>(text).map_err(S::Error::custom)?.serialize(serializer)
 }
+
+pub fn is_zero(number: &u64) -> bool {
+    *number == 0
+}

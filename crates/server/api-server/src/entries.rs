@@ -97,13 +97,7 @@ impl Stretch {
         let mut legs = Vec::new();
         let take = |leg: SettledLeg| {
             if sees_all || leg.accounts().any(|account| known.broker(account) == Some(broker)) {
-                legs.push(rpc::Leg {
-                    kind: leg.kind.name().to_owned(),
-                    from: leg.from.map(|account| account.0),
-                    to: leg.to.map(|account| account.0),
-                    asset: leg.asset.0,
-                    amount: leg.amount.0,
-                });
+                legs.push(shown_leg(leg));
             }
         };
         entry.for_each_leg(|asset| known.terms(asset), take);
@@ -134,11 +128,27 @@ impl Stretch {
     }
 }
 
+pub fn shown_leg(leg: SettledLeg) -> rpc::Leg {
+    rpc::Leg {
+        kind: leg.kind.name().to_owned(),
+        from: leg.from.map(|account| account.0),
+        to: leg.to.map(|account| account.0),
+        asset: leg.asset.0,
+        amount: leg.amount.0,
+    }
+}
+
 /// An entry's transaction and its result.
 pub fn brief(entry: &Entry, form: Form) -> rpc::LogEntry {
     let status = entry.outcome.status.name().to_owned();
-    let mut shown =
-        rpc::LogEntry { seq: entry.seq.0, status, amount: entry.outcome.amount.0, ..Default::default() };
+    let reason = entry.reason().map(|reason| reason.to_string());
+    let mut shown = rpc::LogEntry {
+        seq: entry.seq.0,
+        status,
+        reason,
+        amount: entry.outcome.amount.0,
+        ..Default::default()
+    };
     if form == Form::Packed {
         shown.packed =
             postcard::to_stdvec(&entry.transaction).expect("encoding into memory cannot fail").into();
@@ -160,5 +170,11 @@ pub fn size_bytes(entry: &rpc::LogEntry) -> usize {
     // Each character of a stream's name may be escaped.
     let stream_bytes = 2 * entry.stream.as_ref().map_or(0, String::len);
     let particulars = if entry.time.is_empty() { 0 } else { PARTICULARS_BYTES + stream_bytes };
-    ENVELOPE_BYTES + text_bytes + entry.packed.len() + particulars + LEG_BYTES * entry.legs.len()
+    let reason_bytes = entry.reason.as_ref().map_or(0, |reason| 16 + reason.len());
+    ENVELOPE_BYTES
+        + reason_bytes
+        + text_bytes
+        + entry.packed.len()
+        + particulars
+        + LEG_BYTES * entry.legs.len()
 }

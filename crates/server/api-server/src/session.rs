@@ -6,7 +6,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures_util::{Stream, StreamExt, stream};
-use keelhaul_api_types::{Answer, Answers, Submission, Submissions, answer, status_of};
+use keelhaul_api_types::{Answer, Answers, Submission, Submissions, SubmitReply, answer, status_of};
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_http_server::spawn;
 use keelhaul_protocol::api::{Code, Failure};
@@ -21,7 +21,7 @@ use crate::{
     broker_quota::QUEUED_CALLS_MAX,
     caller::{Caller, Writer},
     gateway_node::{Replies, SessionSender, SessionTicket, Ticket},
-    handlers::{legs::LegsWanted, submit},
+    handlers::{dry_run::dry_run, legs::LegsWanted, submit},
     memory::out_of_memory,
     open_call::KEY_CHECK_PERIOD,
     service::{Service, wrong_reply_kind},
@@ -38,8 +38,8 @@ struct Session {
     service: Service,
     caller: Caller,
     sender: SessionSender,
-    /// For the answers that come later, with their legs.
-    late_sender: mpsc::UnboundedSender<(Answer, SessionTicket)>,
+    /// For the answers that come later: those with legs, and those of dry runs.
+    late_sender: mpsc::UnboundedSender<(Result<SubmitReply, Failure>, SessionTicket)>,
 }
 
 /// Serves a session, until the client has stopped sending and has all its answers.
@@ -67,7 +67,14 @@ pub fn open(
     let late = stream::poll_fn(move |context| late.poll_recv(context));
     stream::select(
         prompt,
-        late.map(|(answer, _ticket)| Ok(Answers { answers: vec![answer], ..Answers::default() })),
+        late.map(|(reply, ticket)| {
+            let result =
+                reply.map_or_else(|failure| answer::Result::Error(failure.into()), answer::Result::Reply);
+            Ok(Answers {
+                answers: vec![Answer { id: ticket.id, result: Some(result) }],
+                ..Answers::default()
+            })
+        }),
     )
     .chain(cause)
 }
@@ -100,7 +107,7 @@ impl Session {
         }
         for Submission { id, key, request } in message.submissions {
             let request = request.unwrap_or_default();
-            let (packed, legs) = (!request.packed.is_empty(), request.legs());
+            let (packed, legs, is_dry_run) = (!request.packed.is_empty(), request.legs(), request.dry_run());
             // The key is checked every time, as it may be revoked while the session lasts.
             let key = if key.is_empty() { self.caller.key } else { KeyProof::of(&key) };
             let checked = async {
@@ -108,10 +115,12 @@ impl Session {
                 submit::check_message(&self.service, writer, request).await
             };
             let checked = checked.await;
-            let bytes =
-                checked.as_ref().map_or(0, |submission| submit::held_bytes(submission, packed && !legs));
+            let bytes = checked
+                .as_ref()
+                .map_or(0, |submission| submit::held_bytes(submission, packed && !legs && !is_dry_run));
             let ticket = self.ticket(id, packed, bytes)?;
             match checked {
+                Ok(submission) if is_dry_run => self.start_dry_run(ticket, submission),
                 Ok(submission) if legs => calls.push(self.submit_with_legs(ticket, submission)),
                 Ok(submission) => {
                     calls.push((Ticket::Session(self.sender.clone(), ticket), Call::Submit(submission)))
@@ -137,17 +146,22 @@ impl Session {
         spawn(async move {
             let reply = match reply.await {
                 Ok(Ok(Reply::Results(results, provenance))) => {
-                    legs.add_to(submit::acknowledge(&results, provenance, false), &ticket.memory).await
+                    legs.add_to(submit::acknowledge(&results, &provenance, false), &ticket.memory).await
                 }
                 Ok(Ok(_)) => wrong_reply_kind(),
                 Ok(Err(failure)) => Err(failure),
                 Err(_) => Err(Code::OutcomeUnknown.because("the gateway has stopped, or is too far behind")),
             };
-            let result =
-                reply.map_or_else(|failure| answer::Result::Error(failure.into()), answer::Result::Reply);
-            drop(late_sender.send((Answer { id: ticket.id, result: Some(result) }, ticket)));
+            drop(late_sender.send((reply, ticket)));
         });
         (Ticket::Call(sender, None), Call::Submit(submission))
+    }
+
+    fn start_dry_run(&self, ticket: SessionTicket, submission: keelhaul_gateway::Submission) {
+        let (service, late_sender) = (self.service.clone(), self.late_sender.clone());
+        tokio::spawn(async move {
+            late_sender.send((dry_run(&service, submission, &ticket.memory).await, ticket)).ok()
+        });
     }
 
     fn ticket(&self, id: u64, packed: bool, bytes: usize) -> Result<SessionTicket, Failure> {
@@ -174,7 +188,7 @@ fn gather(bursts: Vec<Replies>) -> Answers {
     for (ticket, reply) in bursts.into_iter().flatten() {
         let result = match reply {
             Ok(Reply::Results(results, provenance)) => {
-                answer::Result::Reply(submit::acknowledge(&results, provenance, ticket.packed))
+                answer::Result::Reply(submit::acknowledge(&results, &provenance, ticket.packed))
             }
             Ok(pong) => {
                 let Reply::Pong { is_connected, log_round_trip } = pong else {

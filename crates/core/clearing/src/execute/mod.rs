@@ -11,9 +11,26 @@ mod movement;
 
 pub use imports::answer;
 
-use crate::{Amount, BrokerId, Detail, Leg, Movement, Operation, Outcome, Rules, Status, Transaction, View};
+use crate::{
+    Amount, BrokerId, Detail, Leg, Movement, Operation, Outcome, Reason, Rules, Status, Transaction, View,
+};
 use authorities::count_against_limits;
 use movement::Plan;
+
+/// Why a movement did not settle.
+struct Stop(Status, Option<Reason>);
+
+impl From<Status> for Stop {
+    fn from(status: Status) -> Self {
+        Self(status, None)
+    }
+}
+
+impl From<Reason> for Stop {
+    fn from(reason: Reason) -> Self {
+        Self(reason.status(), Some(reason))
+    }
+}
 
 /// Runs one transaction, which must have passed [`Transaction::check`].
 #[inline]
@@ -38,11 +55,14 @@ pub fn execute_in_detail<V: View>(
                 }
                 (ok(plan.amount), (plan.charge.0 > 0).then_some(Detail::Charge(plan.charge)))
             }
-            Err(status) => (failed(status), None),
+            Err(Stop(status, reason)) => (failed(status), reason.map(|reason| Detail::Stopped(reason, None))),
         },
         Operation::Atomic(movements) => match settle_group(movements, by, view, rules) {
             Ok(members) => (ok(Amount(0)), Some(Detail::Members(members))),
-            Err((member, status)) => (failed(status), Some(Detail::FailedMember(member))),
+            Err((member, Stop(status, None))) => (failed(status), Some(Detail::FailedMember(member))),
+            Err((member, Stop(status, Some(reason)))) => {
+                (failed(status), Some(Detail::Stopped(reason, Some(member))))
+            }
         },
         operation => {
             (administration::administer(operation, by, view).map_or_else(failed, |()| ok(Amount(0))), None)
@@ -57,12 +77,12 @@ fn settle<V: View>(
     by: BrokerId,
     view: &mut V,
     rules: &mut impl Rules<V>,
-) -> Result<Plan, Status> {
+) -> Result<Plan, Stop> {
     let plan = movement::plan(movement, by, view, rules)?;
     for (applied, &leg) in plan.legs().iter().enumerate() {
         if !view.try_leg(leg) {
             undo(&plan.legs()[..applied], view);
-            return Err(Status::InsufficientFunds);
+            return Err(Status::InsufficientFunds.into());
         }
     }
     Ok(plan)
@@ -74,15 +94,15 @@ fn settle_group<V: View>(
     by: BrokerId,
     view: &mut V,
     rules: &mut impl Rules<V>,
-) -> Result<Vec<(Amount, Amount)>, (u8, Status)> {
+) -> Result<Vec<(Amount, Amount)>, (u8, Stop)> {
     let mut members = Vec::with_capacity(movements.len());
     let mut applied = Vec::with_capacity(movements.len() * Plan::LEGS_MAX);
     let mut earlier_authorities = Vec::new();
     for movement in movements {
-        let plan = settle(movement, by, view, rules).map_err(|status| {
+        let plan = settle(movement, by, view, rules).map_err(|stop| {
             undo(&applied, view);
             earlier_authorities.drain(..).rev().for_each(|write| view.write(write));
-            (members.len() as u8, status)
+            (members.len() as u8, stop)
         })?;
         members.push((plan.amount, plan.charge));
         applied.extend_from_slice(plan.legs());

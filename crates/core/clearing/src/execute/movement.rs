@@ -2,9 +2,10 @@
 
 use keelhaul_rules::{Arguments, Verdict};
 
-use super::authorities::Bounds;
+use super::{Stop, authorities::Bounds};
 use crate::{
-    AccountId, Amount, Asset, AssetId, BrokerId, Leg, Movement, Price, RuleId, Rules, Security, Status, View,
+    AccountId, Amount, Asset, AssetId, BrokerId, Leg, Movement, Price, Reason, RuleId, Rules, Security,
+    Status, View,
     legs::{charge_leg, lay_out},
     pricing,
     transaction::ensure,
@@ -50,7 +51,7 @@ pub(super) fn plan<V: View>(
     by: BrokerId,
     view: &V,
     rules: &mut impl Rules<V>,
-) -> Result<Plan, Status> {
+) -> Result<Plan, Stop> {
     let record = view.asset(movement.asset()).ok_or(Status::UnknownAsset)?;
     let security = record.listing.security.as_ref();
     let right_kind = match movement {
@@ -73,8 +74,9 @@ pub(super) fn plan<V: View>(
                     plan.push(charge_leg(movement, security.terms(), plan.charge));
                     Ok(plan)
                 }
-                Verdict::Denied => Err(Status::RuleDenied),
-                Verdict::Charge(_) | Verdict::Failed => Err(Status::RuleFailed),
+                Verdict::Charge(_) => Err(Reason::OverChargeMax.into()),
+                Verdict::Denied(number) => Err(Reason::Returned(number).into()),
+                Verdict::Failed(failure) => Err(Reason::Failed(failure).into()),
             }
         }
         _ => Ok(plan),

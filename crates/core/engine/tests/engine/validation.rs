@@ -16,7 +16,7 @@ struct FirstCall(Option<(RuleId, Arguments)>);
 impl<V: View> Rules<V> for FirstCall {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, _: &V) -> Verdict {
         self.0.get_or_insert((rule, *arguments));
-        Verdict::Denied
+        Verdict::Denied(-1)
     }
 }
 

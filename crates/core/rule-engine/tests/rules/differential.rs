@@ -5,7 +5,7 @@
 
 use arbitrary::Unstructured;
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Module, Verdict, validate};
+use keelhaul_rules::{Module, validate};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -69,7 +69,7 @@ fn generated_modules_run_alike() {
         println!("seed {seed}");
         let mut rule = Both::new(module);
         for quantity in [0, random.random()] {
-            *if rule.call(quantity).verdict == Verdict::Failed { &mut failed } else { &mut returned } += 1;
+            *if rule.call(quantity).verdict == crate::FAILED { &mut failed } else { &mut returned } += 1;
         }
     }
     println!("{returned} calls returned and {failed} failed");

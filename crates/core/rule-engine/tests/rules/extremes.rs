@@ -51,7 +51,7 @@ fn a_block_may_take_and_return_sixteen_values() {
 #[test]
 fn a_call_through_the_table_compares_every_value_of_a_wide_type() {
     let (rest, push) = (i64s(WIDTH - 1), count_up(WIDTH - 1));
-    for (first, verdict) in [("i64", Verdict::Charge(15)), ("i32", Verdict::Failed)] {
+    for (first, verdict) in [("i64", Verdict::Charge(15)), ("i32", crate::FAILED)] {
         let fields = format!(
             "(table funcref (elem $last)) (func $last (param i64 {rest}) (result i64) (local.get 15))"
         );
@@ -91,7 +91,7 @@ fn elements_may_be_written_as_expressions() {
     let body = "(table.init $later (i32.const 2) (i32.const 0) (i32.const 2))
         (call_indirect (result i64) (i32.wrap_i64 (local.get $n)))";
     let mut rule = Both::new(module(fields, body));
-    let (two, empty) = (Verdict::Charge(2), Verdict::Failed);
+    let (two, empty) = (Verdict::Charge(2), crate::FAILED);
     assert_eq!([0, 1, 2, 3].map(|element| rule.call(element).verdict), [two, empty, empty, two]);
 }
 
@@ -101,14 +101,14 @@ fn sizes_and_offsets_may_be_as_large_as_their_encoding() {
         (func $seven (result i64) (i64.const 7))";
     let address = "(i32.wrap_i64 (local.get $n))";
     let mut call = Both::new(module(fields, &format!("(call_indirect (result i64) {address})")));
-    assert_eq!([65_535, 65_536].map(|n| call.call(n).verdict), [Verdict::Charge(7), Verdict::Failed]);
+    assert_eq!([65_535, 65_536].map(|n| call.call(n).verdict), [Verdict::Charge(7), crate::FAILED]);
     for (memory, offset, last) in [
         (fields, 0xf_fff8, Verdict::Charge(0)),
-        (fields, u32::MAX, Verdict::Failed),
-        ("(memory 0 0)", 0, Verdict::Failed),
+        (fields, u32::MAX, crate::FAILED),
+        ("(memory 0 0)", 0, crate::FAILED),
     ] {
         let mut load = Both::new(module(memory, &format!("(i64.load offset={offset} {address})")));
-        assert_eq!([0, 1, -1].map(|n| load.call(n).verdict), [last, Verdict::Failed, Verdict::Failed]);
+        assert_eq!([0, 1, -1].map(|n| load.call(n).verdict), [last, crate::FAILED, crate::FAILED]);
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{Both, arguments, module};
 fn assert_forgotten(fields: &str, read: &str, change: &str) {
     let body = format!("(i64.extend_i32_u {read}) {change} (drop (i64.div_u (i64.const 1) (local.get $n)))");
     let mut rule = Both::new(module(fields, &body));
-    let (returned, trapped) = (Verdict::Charge(1), Verdict::Failed);
+    let (returned, trapped) = (Verdict::Charge(1), crate::FAILED);
     assert_eq!(
         [1, 1, 0, 1].map(|n| rule.call(n).verdict),
         [returned, returned, trapped, returned],

@@ -13,7 +13,7 @@ const AGAIN: &str = "(br_if 0 (i64.ne (local.tee $n (i64.sub (local.get $n) (i64
 fn the_sign_of_the_result_decides_between_a_charge_and_a_denial() {
     let mut rule = Both::new(module("", "(local.get $n)"));
     assert_eq!(rule.call(0), charge(0, 1));
-    assert_eq!(rule.call(-1), Run { verdict: Verdict::Denied, cost: 1 });
+    assert_eq!(rule.call(-1), Run { verdict: Verdict::Denied(-1), cost: 1 });
 }
 
 #[test]
@@ -21,8 +21,8 @@ fn a_call_may_cost_ten_million_and_no_more() {
     let mut rule = Both::new(module("", &format!("(loop (nop) {AGAIN}) (i64.const 5)")));
     let turns = (u64::from(COST_MAX) - rule.module.0.len() as u64 - 7 - 1) / 7;
     assert_eq!(rule.call(turns as i64), charge(5, 7 * turns + 1));
-    assert_eq!(rule.call(turns as i64 + 1).verdict, Verdict::Failed);
-    assert_eq!(Both::new(module("", "(loop (br 0)) (i64.const 0)")).call(0).verdict, Verdict::Failed);
+    assert_eq!(rule.call(turns as i64 + 1).verdict, crate::FAILED);
+    assert_eq!(Both::new(module("", "(loop (br 0)) (i64.const 0)")).call(0).verdict, crate::FAILED);
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn every_bulk_instruction_costs_its_length_on_top() {
             [charge(1, start + 6), charge(1, start + 14)],
             "{instruction}"
         );
-        assert_eq!(rule.call(-1).verdict, Verdict::Failed);
+        assert_eq!(rule.call(-1).verdict, crate::FAILED);
     }
 }
 
@@ -85,7 +85,7 @@ fn sixty_four_frames_fit_and_imports_are_not_frames() {
             Both::new(module(&fields, "(drop (call $down (local.get $n))) (call $down (local.get $n))"));
         assert_eq!(
             [63, 64, 63].map(|n| rule.call(n).verdict),
-            [Verdict::Charge(2), Verdict::Failed, Verdict::Charge(2)]
+            [Verdict::Charge(2), crate::FAILED, Verdict::Charge(2)]
         );
     }
 }
@@ -96,10 +96,10 @@ fn imports_may_be_called_256_times_directly_or_through_the_table() {
     let body = format!("(loop (drop (call_indirect (result i64) (i32.const 0))) {AGAIN}) (call $date)");
     let mut rule = Both::new(module(&fields, &body));
     assert_eq!(rule.call(255), charge(256, 4 + 2551));
-    assert_eq!(rule.call(256).verdict, Verdict::Failed);
+    assert_eq!(rule.call(256).verdict, crate::FAILED);
     assert_eq!(
         rule.call_answering(&arguments(255), 2),
-        (Run { verdict: Verdict::Failed, cost: 0 }, vec![HostCall::Date; 3])
+        (Run { verdict: crate::FAILED, cost: 0 }, vec![HostCall::Date; 3])
     );
 }
 
@@ -120,9 +120,9 @@ fn memory_grows_to_sixteen_pages_or_its_own_maximum() {
         let mut rule = Both::new(module(memory, body));
         assert_eq!([room, room].map(|n| rule.call(n)), [charge(1, (1 + room as u64) * 16_384 + 4); 2]);
         // The pages are paid for even if they are refused.
-        let refused = Run { verdict: Verdict::Denied, cost: (2 + room as u64) * 16_384 + 4 };
+        let refused = Run { verdict: Verdict::Denied(-1), cost: (2 + room as u64) * 16_384 + 4 };
         assert_eq!(rule.call(room + 1), refused);
-        assert_eq!(rule.call(-1).verdict, Verdict::Failed);
+        assert_eq!(rule.call(-1).verdict, crate::FAILED);
     }
 }
 
@@ -131,7 +131,7 @@ fn a_segment_that_does_not_fit_fails_every_call() {
     for fields in [r#"(memory 1) (data (i32.const 65535) "ab")"#, "(table 1 funcref) (elem (i32.const 1) 0)"]
     {
         let mut rule = Both::new(module(fields, "(i64.const 0)"));
-        assert_eq!([0, 1].map(|n| rule.call(n).verdict), [Verdict::Failed; 2]);
+        assert_eq!([0, 1].map(|n| rule.call(n).verdict), [crate::FAILED; 2]);
     }
 }
 
@@ -155,7 +155,7 @@ fn widest_frames() -> keelhaul_rules::Module {
 #[test]
 fn the_widest_frames_fit_whatever_the_thread() {
     let mut rule = Both::new(widest_frames());
-    let calls = move || [1, 62, 63].map(|n| rule.call(n).verdict == Verdict::Failed);
+    let calls = move || [1, 62, 63].map(|n| rule.call(n).verdict == crate::FAILED);
     let thread = std::thread::Builder::new().stack_size(64 << 10).spawn(calls).unwrap();
     assert_eq!(thread.join().unwrap(), [false, false, true]);
 }
@@ -182,4 +182,23 @@ fn a_rule_whose_native_code_outruns_its_cost_gives_the_same_result_and_goes_back
     let mut rule = Both::new(module(&fields, &format!("(drop (call $date)) {body}")));
     assert_eq!(rule.call(700_000), charge(2, 13 * 700_000 + 3));
     assert!(!rule.runner.compile(1, &rule.module), "it is still native code");
+}
+
+/// Native code pays for a basic block at once and the interpreter step by step, yet every resolver must give one reason.
+#[test]
+fn both_engines_name_the_same_cause_when_a_trap_is_close_to_the_last_of_the_fuel() {
+    let filler = "(drop (i64.const 1))".repeat(10);
+    let divide = "(drop (i64.div_u (i64.const 1) (i64.const 0)))";
+    for body in [
+        format!("(loop {filler} {divide} {filler} (br 0))"),
+        format!("{filler} (memory.fill (i32.const -1) (i32.const 0) (i32.const 9)) {filler}"),
+        format!("{divide} {filler} (call $idle)"),
+        format!("(loop {filler} (unreachable))"),
+    ] {
+        let mut rule = Both::new(module("(memory 0) (func $idle)", &format!("{body} (i64.const 0)")));
+        for cost_max in 0..rule.module.0.len() as u32 + 100 {
+            let arguments = keelhaul_rules::Arguments { cost_max, ..crate::arguments(0) };
+            assert_eq!(rule.call_answering(&arguments, 0).0.verdict, crate::FAILED);
+        }
+    }
 }

@@ -29,6 +29,9 @@ fn validity(fields: &str) -> Result<(), InvalidRule> {
     validate(&module(fields, "(i64.const 0)").0)
 }
 
+/// Stands for any failure, once both engines have been seen to give the same cause.
+const FAILED: Verdict = Run::ABANDONED.verdict;
+
 struct Both {
     module: Module,
     runner: Runner,
@@ -54,11 +57,11 @@ impl Both {
             both.call_answering(&Arguments { cost_max: cost_max as u32, ..arguments(quantity) }, usize::MAX).0
         };
         let run = call_within(self, COST_MAX.into());
-        if run.verdict == Verdict::Failed {
+        if run.verdict == FAILED {
             return run;
         }
         assert_eq!(call_within(self, run.cost), run);
-        assert_eq!(call_within(self, run.cost - 1), Run { verdict: Verdict::Failed, cost: run.cost - 1 });
+        assert_eq!(call_within(self, run.cost - 1), Run { verdict: FAILED, cost: run.cost - 1 });
         Run { cost: run.cost - self.module.0.len() as u64 - 7, ..run }
     }
 
@@ -73,6 +76,7 @@ impl Both {
             self.runner.run(1, &self.module, arguments, &mut |host_call| answer(&mut natively, host_call));
         let ending = explain(&self.module.0, arguments, &mut |host_call| answer(&mut interpreted, host_call));
         assert_eq!((run, &natively), (Run::of(ending.unwrap(), arguments), &interpreted));
-        (run, natively)
+        let verdict = if let Verdict::Failed(_) = run.verdict { FAILED } else { run.verdict };
+        (Run { verdict, ..run }, natively)
     }
 }

@@ -14,7 +14,7 @@ use keelhaul_protocol::{
 use super::{Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
     call::{Provenance, Reply, Submission, numbered},
-    duplicates::{self, Search},
+    duplicates::{self, Found, Search},
     hedged_requests::Query,
     job::{Job, Task},
 };
@@ -54,8 +54,9 @@ impl<Ticket> Gateway<Ticket> {
         io: &mut dyn Io,
     ) {
         match (original, &mut job.task) {
-            (Original::Same { first, outcomes }, Task::Submit { original_results, .. }) => {
-                original_results.extend(numbered(*first, outcomes.iter()));
+            (Original::Same { first, outcomes, reasons }, Task::Submit { original_results, .. }) => {
+                original_results.results.extend(numbered(*first, outcomes.iter()));
+                original_results.reasons.extend(reasons);
                 self.replay(job);
             }
             (Original::Different, _) => self.fail(job.ticket, duplicates::conflict(precedent)),
@@ -117,13 +118,13 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn replay(&mut self, job: Job<Ticket>) {
-        let Task::Submit { original_results, .. } = job.task else {
+        let Task::Submit { original_results: Found { results, reasons }, .. } = job.task else {
             panic!("only a submission can be a duplicate")
         };
         self.replayed += 1;
         self.reply(
             job.ticket,
-            Reply::Results(original_results, Provenance { is_replayed: true, timing: None }),
+            Reply::Results(results, Provenance { reasons, is_replayed: true, timing: None }),
         );
     }
 }

@@ -124,7 +124,7 @@ impl<Ticket> Gateway<Ticket> {
             Call::Submit(submission) if submission.transactions.is_empty() => {
                 return self.reply(ticket, Reply::Results(Results::new(), Provenance::default()));
             }
-            Call::Submit(submission) => Task::Submit { submission, original_results: Results::new() },
+            Call::Submit(submission) => Task::Submit { submission, original_results: Default::default() },
             Call::SetKey { key, grant, author } => {
                 let initial_venue_keys = self.keys.initial_venue_keys();
                 Task::SetKey(KeyChange { key, grant, author: author.key_id(), initial_venue_keys }, author)

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{Outcome, Seq};
+use keelhaul_clearing::Outcome;
 use keelhaul_protocol::{
     Io, Time,
     api::{Code, Failure},
-    results::{BundleResult, Disposition, RequestUsage},
+    results::{BundleResult, Disposition, RequestUsage, reasons_of},
     timing::GATEWAY_CALL_TIMEOUT,
 };
 
@@ -15,6 +15,7 @@ use crate::{
     admission::{QUEUE_TIMEOUT, is_urgent},
     call::{Provenance, Reply, numbered},
     disk_brake::Growth,
+    duplicates::Found,
     hedged_requests::Query,
     job::{Job, Task, outcome_unknown},
     stages::Timing,
@@ -175,7 +176,7 @@ impl<Ticket> Gateway<Ticket> {
                         continue;
                     }
                     let timing = self.stages.timing(answer, place, job.arrived_at, job.sent_at, now);
-                    self.finish_job(job, disposition, answer.seq, timing, &mut outcomes, io);
+                    self.finish_job(job, disposition, answer, timing, &mut outcomes, io);
                 }
             }
         }
@@ -185,7 +186,7 @@ impl<Ticket> Gateway<Ticket> {
         &mut self,
         job: Job<Ticket>,
         disposition: Disposition,
-        reached: Seq,
+        answer: &BundleResult,
         timing: Timing,
         outcomes: &mut impl Iterator<Item = Outcome>,
         io: &mut dyn Io,
@@ -197,16 +198,17 @@ impl<Ticket> Gateway<Ticket> {
                 outcome_unknown()
             }
             Disposition::Sequenced { first, count } => {
-                let Task::Submit { submission, mut original_results } = job.task else {
+                let Task::Submit { submission, original_results: Found { mut results, mut reasons } } = job.task else {
                     panic!("only submissions are sequenced")
                 };
                 self.waits.observe(count.into(), io.now() - job.arrived_at);
                 self.stages.record(timing, submission.broker, first, count);
-                let provenance = Provenance { is_replayed: !original_results.is_empty(), timing: Some(timing) };
-                original_results.extend(numbered(first, outcomes.take(count as usize)));
-                return self.reply(job.ticket, Reply::Results(original_results, provenance));
+                reasons.extend(reasons_of(&answer.reasons, first, count as usize));
+ let provenance = Provenance { reasons, is_replayed: !results.is_empty(), timing: Some(timing) };
+                results.extend(numbered(first, outcomes.take(count as usize)));
+                return self.reply(job.ticket, Reply::Results(results, provenance));
             }
-            Disposition::KeySet => return self.reply(job.ticket, Reply::Reached(reached)),
+            Disposition::KeySet => return self.reply(job.ticket, Reply::Reached(answer.seq)),
             Disposition::AuthorRevoked => Code::Unauthenticated.because("this key has just been revoked"),
             // An earlier copy of the request may have been sequenced while the key still worked.
             Disposition::Unauthorized => job.unless_in_doubt(

@@ -107,6 +107,7 @@ impl Model {
         self.queue.push_back((
             due,
             BundleResult {
+                reasons: Vec::new(),
                 channel,
                 number,
                 index,

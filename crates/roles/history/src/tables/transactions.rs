@@ -7,8 +7,8 @@ use std::{collections::HashMap, io};
 
 use bytes::Bytes;
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Date, Detail, Movement, Operation, Outcome, Packer, Price, Seq,
-    Status, Transaction, json,
+    AccountId, Amount, AssetId, BrokerId, Date, Detail, Movement, Operation, Outcome, Packer, Price, Reason,
+    Seq, Status, Transaction, json,
 };
 use keelhaul_protocol::{
     RequestId, Timestamp,
@@ -48,8 +48,10 @@ const COLUMNS: &[Column] = &[
     // For a group that settled, `[amount, charge]` for each member, as JSON.
     Column::nullable("members", Kind::Text),
     Column::nullable("id", Kind::UniqueText),
+    // Why a rule stopped it.
+    Column::nullable("reason", Kind::Text),
 ];
-type Table = Rows<14, 6>;
+type Table = Rows<14, 7>;
 
 /// Looking up one transaction decodes this many, in about 3 ms.
 const GROUP_ROWS: usize = 8192;
@@ -110,6 +112,7 @@ impl Writer {
         let (member, charge, members) = match &entry.detail {
             None => (NULL, NULL, None),
             Some(Detail::FailedMember(member)) => (i64::from(*member), NULL, None),
+            Some(Detail::Stopped(_, member)) => (member.map_or(NULL, i64::from), NULL, None),
             Some(Detail::Charge(charge)) => (NULL, charge.0.cast_signed(), None),
             Some(Detail::Members(members)) => (
                 NULL,
@@ -139,7 +142,8 @@ impl Writer {
             price,
         ];
         let (op, status) = (entry.transaction.operation.name(), entry.outcome.status.name());
-        self.rows.push(numbers, [word(op), word(status), stream, text, members, id]);
+        let reason = entry.reason().map(|reason| reason.to_string().into_bytes().into());
+        self.rows.push(numbers, [word(op), word(status), stream, text, members, id, reason]);
         if self.rows.len() == GROUP_ROWS {
             self.file.write_group(&mut self.rows);
             self.streams.clear();
@@ -186,7 +190,7 @@ fn movement_from(op: &str, [asset, from, to, quantity, price]: [i64; 5]) -> Opti
 fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
     let [seq, time, date, by, amount, stream_broker, number, member, charge, movement @ ..] =
         rows.numbers_at(row);
-    let [op, status, stream, text, members, id] =
+    let [op, status, stream, text, members, id, reason] =
         rows.texts.each_ref().map(|column| column[row].as_ref().and_then(|text| text.as_utf8().ok()));
     let transaction = match text {
         // It was checked when it was submitted, and a rule is slow to check again.
@@ -196,6 +200,9 @@ fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
         }
     };
     let detail = match (member, charge, members) {
+        _ if reason.is_some() => {
+            Some(Detail::Stopped(Reason::from_text(reason?)?, (member != NULL).then_some(member as u8)))
+        }
         (NULL, NULL, None) => None,
         (NULL, NULL, Some(members)) => Some(Detail::Members(serde_json::from_str(members).ok()?)),
         (NULL, charge, _) => Some(Detail::Charge(Amount(charge.cast_unsigned()))),

@@ -8,8 +8,6 @@
 //! read predictor keeps starting a new *pass* from the exact state, and notes whose predictions changed since they
 //! were sent. Those are sent again, as a *repair*.
 
-mod overlay;
-
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{Operation, RuleId, Rules, Seq, Transaction, View, execute};
@@ -18,8 +16,8 @@ use keelhaul_rules::{Arguments, Verdict};
 use keelhaul_state::State;
 use rustc_hash::FxHashMap;
 
-use self::overlay::{Expected, Overlay};
 use super::{pipeline::Pipeline, validator::Validator};
+use crate::overlay::{Expected, Overlay};
 
 /// What predicting one transaction costs, in a rule's instructions.
 pub(super) const PREDICTION_COST: u64 = 2_000;

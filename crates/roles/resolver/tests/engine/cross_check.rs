@@ -27,7 +27,7 @@ impl Io for LyingIo<'_> {
     fn send(&mut self, to: NodeId, mut message: Message) {
         if let Message::Speculation(SpeculationMessage::Traces(done)) = &mut message {
             done.traces =
-                done.traces.iter().map(|trace| Trace { verdict: Verdict::Denied, ..trace }).collect();
+                done.traces.iter().map(|trace| Trace { verdict: Verdict::Denied(-1), ..trace }).collect();
             self.0.send(to, message.clone());
         }
         self.0.send(to, message);

@@ -55,15 +55,3 @@ impl LegsWanted {
         }
     }
 }
-
-/// Adds the legs to results that are not packed, if they were asked for.
-pub async fn add_legs(
-    wanted: Option<LegsWanted>,
-    reply: rpc::SubmitReply,
-    memory: &Reservation,
-) -> Result<rpc::SubmitReply, Failure> {
-    match wanted {
-        Some(wanted) => wanted.add_to(reply, memory).await,
-        None => Ok(reply),
-    }
-}

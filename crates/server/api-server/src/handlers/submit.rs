@@ -14,9 +14,10 @@ use keelhaul_protocol::{
     RequestId,
     api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX},
     log::Reference,
+    results::reasons_of,
 };
 
-use super::legs::{LegsWanted, add_legs};
+use super::{dry_run::dry_run, legs::LegsWanted};
 use crate::{
     caller::{Caller, Writer},
     memory::ITEM_BYTES,
@@ -141,7 +142,10 @@ fn unpack(mut bytes: &[u8]) -> impl Iterator<Item = Result<Transaction, Malforme
 }
 
 /// The results of a submission, in the form that it came in.
-pub fn acknowledge(results: &Results, provenance: Provenance, packed: bool) -> SubmitReply {
+pub fn acknowledge(results: &Results, provenance: &Provenance, packed: bool) -> SubmitReply {
+    let reasons = |first, count| {
+        reasons_of(&provenance.reasons, first, count).iter().map(|(seq, reason)| (seq.0, reason.to_string()))
+    };
     let (timing, replayed) = (provenance.timing.map(timing_message), provenance.is_replayed);
     if packed {
         let runs = results.chunk_by(|before, after| before.0.0 + 1 == after.0.0).map(|run| {
@@ -150,6 +154,7 @@ pub fn acknowledge(results: &Results, provenance: Provenance, packed: bool) -> S
             PackedResults {
                 first: run[0].0.0,
                 count: run.len() as u32,
+                reasons: reasons(run[0].0, run.len()).collect(),
                 outcomes: outcomes.take().bytes().clone(),
             }
         });
@@ -160,6 +165,7 @@ pub fn acknowledge(results: &Results, provenance: Provenance, packed: bool) -> S
         status: outcome.status.name().to_owned(),
         amount: outcome.amount.0,
         legs: None,
+        reason: reasons(*seq, 1).next().map(|(_, reason)| reason),
     });
     SubmitReply { results: results.collect(), timing, replayed, ..SubmitReply::default() }
 }
@@ -237,11 +243,29 @@ pub fn held_bytes(submission: &Submission, packed: bool) -> usize {
     submission.transactions.bytes().len() + submission.transactions.len() * result_bytes
 }
 
-pub async fn submit(service: &Service, submission: Submission) -> Result<(Results, Provenance), Failure> {
+/// Sequences or only tries the submission of a plain call, and gives its answer.
+pub async fn answer(
+    service: &Service,
+    caller: &Caller,
+    submission: Submission,
+    is_dry_run: bool,
+    packed: bool,
+) -> Result<(SubmitReply, Option<Timing>), Failure> {
+    let (memory, packed) = (&caller.call.answer, packed && !submission.wants_legs && !is_dry_run);
+    memory.add(held_bytes(&submission, packed))?;
+    if is_dry_run {
+        return Ok((dry_run(service, submission, memory).await?, None));
+    }
+    let legs = submission.wants_legs.then(|| LegsWanted::new(service, caller.broker));
     let Reply::Results(results, provenance) = service.call(Call::Submit(submission)).await? else {
         wrong_reply_kind()
     };
-    Ok((results, provenance))
+    let reply = acknowledge(&results, &provenance, packed);
+    let reply = match legs {
+        Some(legs) => legs.add_to(reply, memory).await?,
+        None => reply,
+    };
+    Ok((reply, provenance.timing))
 }
 
 /// A submission that came as one gRPC call.
@@ -250,12 +274,9 @@ pub async fn submit_message(
     caller: &Caller,
     request: SubmitRequest,
 ) -> Result<SubmitReply, Failure> {
-    let legs = request.legs().then(|| LegsWanted::new(service, caller.broker));
-    let packed = !request.packed.is_empty() && legs.is_none();
+    let (is_dry_run, packed) = (request.dry_run(), !request.packed.is_empty());
     let decoded = caller.quota.memory.reserve(decoded_bytes(&request))?;
     let submission = check_message(service, caller.writer()?, request).await?;
     drop(decoded);
-    caller.call.answer.add(held_bytes(&submission, packed))?;
-    let (results, provenance) = submit(service, submission).await?;
-    add_legs(legs, acknowledge(&results, provenance, packed), &caller.call.answer).await
+    Ok(answer(service, caller, submission, is_dry_run, packed).await?.0)
 }

@@ -30,11 +30,7 @@ use utoipa::{
 use crate::{
     caller::Caller,
     error_response::{ErrorBody, ErrorResponse},
-    handlers::{
-        self,
-        legs::{LegsWanted, add_legs},
-        submit,
-    },
+    handlers::{self, submit},
     metrics::{PrometheusPage, prometheus_page},
     service::Service,
 };
@@ -99,6 +95,7 @@ struct SubmitBody {
     first: Option<Whole<u64>>,
     txs: Drafts,
     legs: Option<bool>,
+    dry_run: Option<bool>,
 }
 
 /// Sequences up to 8,000 transactions, all or none. The answer is durable, and never changes.
@@ -118,13 +115,9 @@ async fn submit(
         submit::pack(caller.writer().map_err(ErrorResponse)?, place, transactions).map_err(ErrorResponse)?;
     let mut submission = submit::check(&service, checked).await.map_err(ErrorResponse)?;
     submission.wants_legs = body.legs == Some(true);
-    let legs = submission.wants_legs.then(|| LegsWanted::new(&service, caller.broker));
-    caller.call.answer.add(submit::held_bytes(&submission, false)).map_err(ErrorResponse)?;
-    let (results, provenance) = submit::submit(&service, submission).await.map_err(ErrorResponse)?;
-    let reply = add_legs(legs, submit::acknowledge(&results, provenance, false), &caller.call.answer)
-        .await
-        .map_err(ErrorResponse)?;
-    Ok((provenance.timing.map(submit::timing_headers), Json(reply)))
+    let answered = submit::answer(&service, &caller, submission, body.dry_run == Some(true), false);
+    let (reply, timing) = answered.await.map_err(ErrorResponse)?;
+    Ok((timing.map(submit::timing_headers), Json(reply)))
 }
 
 /// One transaction, with its stage and batch.

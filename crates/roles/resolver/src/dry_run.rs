@@ -1,0 +1,89 @@
+//! Dry runs: transactions executed on an overlay of the exact state, which is then thrown away.
+//!
+//! They are reads, so execution stands still meanwhile. Their work is therefore counted, in units of a rule's cost,
+//! and one that takes too much is cut short.
+
+use keelhaul_clearing::{
+    BrokerId, Operation, Packed, RuleId, Rules, Transaction, View, answer, execute_in_detail, for_each_leg,
+};
+use keelhaul_protocol::{api::REQUEST_TRANSACTIONS_MAX, results::Rehearsed};
+use keelhaul_rule_engine::Runner;
+use keelhaul_rules::{Arguments, Run, Verdict, limits::COST_MAX};
+use keelhaul_state::State;
+
+use crate::overlay::{Expected, Overlay};
+
+/// Nothing is begun after this much work, which is about 20 ms.
+const WORK_MAX: u64 = 2 * COST_MAX as u64;
+/// For each account that a transaction names, and each byte of a rule that it installs.
+const ACCOUNT_WORK: u64 = 400;
+const MODULE_BYTE_WORK: u64 = 50;
+
+struct MeteredRules<'a> {
+    runner: &'a mut Runner,
+    /// For rules that only this dry run has installed. A runner takes an id to name one module for ever.
+    passing_runner: Runner,
+    work: u64,
+    is_cut_short: bool,
+}
+
+impl Rules<Overlay<'_>> for MeteredRules<'_> {
+    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &Overlay<'_>) -> Verdict {
+        self.is_cut_short |= self.work > WORK_MAX;
+        if self.is_cut_short {
+            return Run::ABANDONED.verdict;
+        }
+        let runner =
+            if view.exact.rule(rule).is_some() { &mut *self.runner } else { &mut self.passing_runner };
+        let module = view.rule(rule).expect("an asset's rule is installed");
+        let run = runner.run(rule.0, module, arguments, &mut |asked| Some(answer(view, asked)));
+        self.work += run.cost;
+        run.verdict
+    }
+}
+
+/// What a broker's first transactions would come to.
+pub(crate) fn rehearse(
+    broker: BrokerId,
+    transactions: &Packed<Transaction>,
+    wants_legs: bool,
+    exact: &State,
+    runner: &mut Runner,
+) -> Vec<Rehearsed> {
+    let mut view = Overlay { exact, changes: &mut Expected::default() };
+    let mut rules = MeteredRules { runner, passing_runner: Runner::new(), work: 0, is_cut_short: false };
+    let mut found = Vec::new();
+    transactions.decodes_all(|transaction| {
+        // An honest gateway has checked them already.
+        let is_allowed = transaction.by == broker || broker == BrokerId::VENUE;
+        if rules.work > WORK_MAX
+            || found.len() == REQUEST_TRANSACTIONS_MAX
+            || !is_allowed
+            || transaction.check().is_err()
+        {
+            return false;
+        }
+        rules.work += work_besides_rules(&transaction);
+        let (outcome, detail) = execute_in_detail(&transaction, &mut view, &mut rules);
+        if rules.is_cut_short {
+            return false;
+        }
+        let mut legs = Vec::new();
+        if wants_legs {
+            let terms = |asset| Some(view.asset(asset)?.listing.security?.terms());
+            for_each_leg(&transaction, outcome, detail.as_ref(), terms, |leg| legs.push(leg));
+        }
+        found.push(Rehearsed { outcome, reason: detail.and_then(|detail| detail.reason()), legs });
+        true
+    });
+    found
+}
+
+fn work_besides_rules(transaction: &Transaction) -> u64 {
+    match &transaction.operation {
+        Operation::InstallRule { module, .. } => MODULE_BYTE_WORK * module.0.len() as u64,
+        _ => {
+            ACCOUNT_WORK * transaction.named_accounts().map(|(_, count)| u64::from(count)).sum::<u64>().max(1)
+        }
+    }
+}
