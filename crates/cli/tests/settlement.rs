@@ -162,12 +162,33 @@ fn the_ledger_alone_proves_all_that_was_executed_through_kills_and_rewrites() {
     let mut claim: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     let balance = venue.serial.prove(AccountId(1), AssetId(1)).verify(&venue.serial.root()).unwrap();
     assert_eq!(claim["amount"], balance.to_string());
-    for (field, lie) in [("amount", json!("5")), ("account", json!(2)), ("batch", json!(1))] {
+    let lies = [
+        ("amount", json!("5"), 1),
+        ("account", json!(2), 1),
+        ("batch", json!(1), 1),
+        ("batch", json!(1 << 30), 2),
+    ];
+    for (field, lie, code) in lies {
         let truth = std::mem::replace(&mut claim[field], lie);
         std::fs::write(&path, claim.to_string()).unwrap();
-        assert!(!venue.run("verify proof.json").status.success(), "a false {field} passed");
+        assert_eq!(venue.run("verify proof.json").status.code(), Some(code), "a false {field}");
         claim[field] = truth;
     }
+
+    // The transactions up to a past batch, and a balance after it, from the ledger alone.
+    let batch = claim["batch"].as_u64().unwrap() - 1;
+    let summary = venue.json(&format!("audit --batch {batch} --transactions past.jsonl"), 0);
+    let listed = std::fs::read(venue.folder.path().join("past.jsonl")).unwrap();
+    let mut past = Serial::new();
+    keelhaul_clearing::files::read_transactions(&listed[..]).for_each(|it| _ = past.execute(&it.unwrap()));
+    assert_eq!(summary["root"], hex::encode(past.root()));
+    assert!(
+        venue.run(&format!("prove --account 1 --asset 1 --batch {batch} --out proof.json")).status.success()
+    );
+    assert!(venue.run("verify proof.json").status.success());
+    let old: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let held = past.prove(AccountId(1), AssetId(1)).verify(&past.root()).unwrap();
+    assert_eq!((&old["batch"], &old["amount"]), (&json!(batch), &json!(held.to_string())));
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! `keelhaul audit`: executes the batches on the base ledger again, and checks each one's results and state root.
 
 use std::{
+    fs::File,
+    io::{self, BufWriter, Seek},
     num::NonZeroUsize,
     path::PathBuf,
     process::ExitCode,
@@ -8,7 +10,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_audit::{Audit, Error, InvalidBatch, RemoteLedger, Summary, Withheld, audit_ranges};
+use anyhow::Context;
+use keelhaul_audit::{Audit, Error, Executed, InvalidBatch, RemoteLedger, Summary, Withheld, audit_ranges};
+use keelhaul_clearing::files;
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_snapshot::SnapshotSource;
 use serde_json::json;
@@ -44,6 +48,9 @@ pub struct Args {
     /// Resume from this file if it exists, and keep it up to date
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
+    /// Write the transactions of the batches that hold to this file, one a line, as `keelhaul replay` reads them
+    #[arg(long, value_name = "OUT", conflicts_with = "state")]
+    transactions: Option<PathBuf>,
     /// Print JSON: one line, or with --follow one for each advance
     #[arg(long)]
     json: bool,
@@ -61,6 +68,11 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
     let snapshots = args.snapshot.as_deref().map(|url| args.ledger.snapshots(url)).transpose()?;
     let mut audit = match (&snapshots, args.batch, &args.state) {
         (Some(snapshots), None, _) if args.follow => Audit::start_at_newest(&mut ledger, &**snapshots)?,
+        (Some(_), None, _) if args.transactions.is_some() => {
+            anyhow::bail!(
+                "with --snapshot, --transactions needs --batch or --follow, as ranges are checked out of order"
+            )
+        }
         (Some(snapshots), None, _) => return check_in_ranges(args, &**snapshots),
         (Some(snapshots), Some(batch), _) => {
             Audit::start_near(&mut ledger, &**snapshots, BatchNumber(batch))?
@@ -68,9 +80,13 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         (None, _, Some(path)) if path.exists() => Audit::resume(&mut ledger, path)?,
         _ => Audit::start(&mut ledger)?,
     };
+    let create =
+        |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
+    let out = args.transactions.as_ref().map(create).transpose()?;
+    let mut listing = out.map(|file| Listing { out: BufWriter::new(file), vouched_bytes: 0 });
     let (mut saved, mut shown) = (Instant::now(), None);
     loop {
-        let outcome = catch_up(&mut audit, args, &mut saved);
+        let outcome = catch_up(&mut audit, args, &mut saved, listing.as_mut());
         let summary = audit.summary();
         match outcome {
             Err(Error::Wrong(invalid)) => {
@@ -112,11 +128,43 @@ fn check_in_ranges(args: &Args, snapshots: &dyn SnapshotSource) -> anyhow::Resul
     Ok(if invalid.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
+/// The file of transactions. When the audit ends, it is cut back to the end of the last batch that holds.
+struct Listing {
+    out: BufWriter<File>,
+    vouched_bytes: u64,
+}
+
+impl Listing {
+    fn push(&mut self, executed: &Executed) -> io::Result<()> {
+        files::write_transaction(&mut self.out, &executed.transaction)?;
+        if executed.ends_batch {
+            self.vouched_bytes = self.out.stream_position()?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        _ = io::Write::flush(&mut self.out).and_then(|()| self.out.get_ref().set_len(self.vouched_bytes));
+    }
+}
+
 /// Executes up to the end of the final chain or the batch asked for, and saves on the way.
-fn catch_up(audit: &mut Audit, args: &Args, saved: &mut Instant) -> Result<(), Error> {
+fn catch_up(
+    audit: &mut Audit,
+    args: &Args,
+    saved: &mut Instant,
+    mut listing: Option<&mut Listing>,
+) -> Result<(), Error> {
     let has_reached = |audit: &Audit| args.batch.is_some_and(|batch| audit.summary().batches >= batch);
     let mut is_done = has_reached(audit);
     while !is_done && let Some(executed) = audit.step()? {
+        if let Some(listing) = &mut listing {
+            listing
+                .push(&executed)
+                .map_err(|error| Error::Unchecked(format!("cannot write the transactions: {error}")))?;
+        }
         if executed.ends_batch {
             is_done = has_reached(audit);
             let is_last = is_done || (audit.has_caught_up() && !args.follow);

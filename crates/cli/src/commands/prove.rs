@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_audit::RemoteLedger;
+use keelhaul_audit::{Audit, RemoteLedger};
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_client::{Client, Options, rpc::ProofReply};
 use keelhaul_manifest::Manifest;
@@ -19,6 +19,8 @@ const ROOT_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// Fetch a proof of a balance, wait for its batch to be anchored, and check it against the base ledger
+///
+/// With --batch, the proof is of a past batch, and is made from the base ledger alone.
 #[derive(clap::Args)]
 pub struct Args {
     /// The account
@@ -27,6 +29,12 @@ pub struct Args {
     /// The asset
     #[arg(long)]
     asset: u32,
+    /// Prove the balance after this final batch, by executing the chain up to it; it needs no key and no cluster
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    batch: Option<u64>,
+    /// Start from the last snapshot before that batch, in this store or from this gateway
+    #[arg(long, value_name = "URL", requires = "batch")]
+    snapshot: Option<String>,
     /// Keep the proof in this file, for anyone to check with `keelhaul verify`
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -41,21 +49,50 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (account, asset) = (AccountId(args.account), AssetId(args.asset));
-    let mut options = Options::of(&Manifest::read(&args.ledger.cluster)?);
-    options.key = args.key.unwrap_or(options.key);
-    let fetch = async { latest_proof(&Client::new(options)?, account, asset).await };
-    let reply = tokio::runtime::Runtime::new()?.block_on(fetch)?;
-    // The gateway's header is not used. The root comes from the ledger.
-    let batch = BatchNumber(reply.batch);
-    let claim = Claim { account, asset, amount: reply.amount.to_string(), batch, proof: reply.proof };
-    remark!("Waiting for batch {} on the base ledger.", batch.0);
-    claim.check(&mut RemoteLedger::new(args.ledger.client()?)?, args.until_final)?;
+    let mut ledger = RemoteLedger::new(args.ledger.client()?)?;
+    let claim = match args.batch {
+        Some(batch) => past_claim(&args, BatchNumber(batch), &mut ledger)?,
+        None => latest_claim(&args)?,
+    };
+    claim.check(&mut ledger, args.until_final)?;
     if let Some(path) = args.out {
         let text = serde_json::to_string_pretty(&claim)? + "\n";
         replace_file(&path, text.as_bytes())?;
     }
     Ok(())
+}
+
+fn past_claim(args: &Args, batch: BatchNumber, ledger: &mut RemoteLedger) -> anyhow::Result<Claim> {
+    let (account, asset) = (AccountId(args.account), AssetId(args.asset));
+    let mut audit = match &args.snapshot {
+        Some(url) => Audit::start_near(ledger, &*args.ledger.snapshots(url)?, batch)?,
+        None => Audit::start(ledger)?,
+    };
+    let (amount, proof) = audit.prove_at(batch, account, asset)?;
+    Ok(Claim {
+        account,
+        asset,
+        amount: amount.to_string(),
+        batch,
+        proof: hex::encode(postcard::to_stdvec(&proof)?),
+    })
+}
+
+fn latest_claim(args: &Args) -> anyhow::Result<Claim> {
+    let (account, asset) = (AccountId(args.account), AssetId(args.asset));
+    let mut options = Options::of(&Manifest::read(&args.ledger.cluster)?);
+    options.key = args.key.clone().unwrap_or(options.key);
+    let fetch = async { latest_proof(&Client::new(options)?, account, asset).await };
+    let reply = tokio::runtime::Runtime::new()?.block_on(fetch)?;
+    remark!("Waiting for batch {} on the base ledger.", reply.batch);
+    // The gateway's header is not used. The root comes from the ledger.
+    Ok(Claim {
+        account,
+        asset,
+        amount: reply.amount.to_string(),
+        batch: BatchNumber(reply.batch),
+        proof: reply.proof,
+    })
 }
 
 /// A proof is of the newest batch that has a root, and the caller's last transaction may not be in that yet.

@@ -1,9 +1,9 @@
 //! `keelhaul verify`.
 
-use std::{fs, path::PathBuf, thread};
+use std::{fs, path::PathBuf, process::ExitCode, thread};
 
 use anyhow::{Context, ensure};
-use keelhaul_audit::{Anchored, LedgerSource, RemoteLedger, confirm_published};
+use keelhaul_audit::{Anchored, Error, LedgerSource, RemoteLedger, confirm_published};
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_state::BalanceProof;
@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::{LedgerArgs, POLL};
 
 /// Check a proof from `keelhaul prove` against the state root on the base ledger
+///
+/// Exits with 0 if it holds, 1 if it is false, and 2 if it could not be checked, as when its batch is not anchored yet.
 #[derive(clap::Args)]
 pub struct Args {
     /// The proof's file
@@ -35,13 +37,28 @@ pub struct Claim {
     pub proof: String,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    match verify(&args) {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::Unchecked(_) | Error::TooOld(_))) => {
+            remark!("keelhaul: {error:#}");
+            Ok(ExitCode::from(2))
+        }
+        outcome => outcome.map(|()| ExitCode::SUCCESS),
+    }
+}
+
+fn verify(args: &Args) -> anyhow::Result<()> {
     let name = args.file.display();
-    let text = fs::read(&args.file).with_context(|| format!("cannot read {name}"))?;
+    let text =
+        fs::read(&args.file).map_err(|error| Error::Unchecked(format!("cannot read {name}: {error}")))?;
     let claim: Claim = serde_json::from_slice(&text).with_context(|| format!("{name} is not a proof"))?;
-    let mut ledger = RemoteLedger::new(args.ledger.client()?)?;
+    let client = args.ledger.client().map_err(|error| Error::Unchecked(format!("{error:#}")))?;
+    let mut ledger = RemoteLedger::new(client)?;
     let is_anchored = ledger.anchored_header(claim.batch)?.is_some();
-    ensure!(is_anchored, "batch {} is not anchored on this ledger", claim.batch.0);
+    ensure!(
+        is_anchored,
+        Error::Unchecked(format!("batch {} is not anchored on this ledger yet", claim.batch.0))
+    );
     claim.check(&mut ledger, args.until_final)
 }
 

@@ -4,12 +4,14 @@
 
 use std::{fs, io::Write as _, path::Path};
 
+use keelhaul_clearing::{AccountId, Amount, AssetId, View};
 use keelhaul_ledger_format::Watermarks;
 use keelhaul_protocol::{
     ledger::{self, Height},
     settlement::BatchNumber,
 };
 use keelhaul_snapshot::{Manifest, SnapshotSource};
+use keelhaul_state::BalanceProof;
 use serde::Serialize;
 
 use crate::{
@@ -194,6 +196,25 @@ impl<'a> Audit<'a> {
             .and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()))
             .and_then(|()| fs::rename(&draft, path))
             .map_err(|error| unchecked(format!("cannot write {}: {error}", path.display())))
+    }
+
+    /// Executes up to the end of a batch that has not been passed, and gives a balance with its proof under that batch's root.
+    pub fn prove_at(
+        &mut self,
+        batch: BatchNumber,
+        account: AccountId,
+        asset: AssetId,
+    ) -> Result<(Amount, BalanceProof), Error> {
+        assert!(self.auditor.verified.batch < batch, "an audit cannot go back");
+        while self.auditor.verified.batch < batch {
+            if self.step()?.is_none() {
+                return Err(unchecked(format!(
+                    "that batch is not final: only {} are",
+                    self.auditor.verified.batch.0
+                )));
+            }
+        }
+        Ok((self.auditor.serial.state().balance(account, asset), self.auditor.serial.prove(account, asset)))
     }
 
     /// Where the audit stands.
