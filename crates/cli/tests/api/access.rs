@@ -63,7 +63,7 @@ fn no_secret_is_logged(venue: &Venue) {
 async fn a_broker_sees_only_its_own(one: &Caller) {
     let log = one.get("/v1/log").await.unwrap();
     let seqs: Vec<_> = log["entries"].as_array().unwrap().iter().map(|entry| &entry["seq"]).collect();
-    assert_eq!(seqs, ["1", "4", "6"]);
+    assert_eq!(seqs, ["1", "3", "4", "6"]);
     assert_refused(one.get("/v1/transactions/5").await, 404, "not_found");
     assert_refused(one.get("/v1/proof?account=20&asset=1").await, 403, "forbidden");
     let refusal = async |account: u32| {

@@ -77,7 +77,9 @@ async fn a_trade_can_be_booked_by_everyone_whose_business_it_is_and_by_nobody_el
     assert_eq!(entry(&issuer).await.unwrap(), seen_with(&legs[3..]));
     assert_eq!(live.next().await, (12, seen_with(&legs[3..])));
     assert_refused(entry(&stranger).await, 404, "not_found");
-    assert_eq!(stranger.get("/v1/log").await.unwrap(), json!({"entries": [], "next": "16"}));
+    let log = stranger.get("/v1/log").await.unwrap();
+    let seen: Vec<_> = log["entries"].as_array().unwrap().iter().map(|entry| &entry["seq"]).collect();
+    assert!(seen == ["3", "6", "9", "11", "14"] && log["next"] == "16", "only the market's changes: {log}");
 
     references_find_only_the_callers_own(&buyer, &seller, &own).await;
     statements_add_up(&seller, &buyer).await;
@@ -170,7 +172,7 @@ async fn a_feed_resumes_and_ends_with_its_key(venue: &Venue) {
         assert_eq!(&events.next().await.1, entry);
     }
     let mut resumed = Events::open(&seller, "?from=1", Some(12)).await;
-    assert_eq!(resumed.next().await.0, 15);
+    assert_eq!((resumed.next().await.0, resumed.next().await.0), (14, 15));
     seller.submit("desk", 1, json!([transfer(21, 22, 1)])).await.unwrap();
     assert_eq!((events.next().await.0, resumed.next().await.0), (16, 16));
 

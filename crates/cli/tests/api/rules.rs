@@ -96,8 +96,9 @@ async fn a_dry_run_gives_what_the_submission_then_does_and_changes_nothing() {
 
     let with_stream = json!({"txs": [units(5)], "dry_run": true, "stream": "desk", "first": 1});
     assert_refused(broker.post("/v1/transactions", with_stream).await, 400, "malformed");
-    let endless = json!({"txs": vec![units(3); 50], "dry_run": true});
-    assert_eq!(assert_refused(broker.post("/v1/transactions", endless).await, 413, "too_large")["fits"], 2);
+    let endless = json!({"txs": vec![units(3); 1_000], "dry_run": true});
+    let refusal = assert_refused(broker.post("/v1/transactions", endless).await, 413, "too_large");
+    assert!((2..100).contains(&refusal["fits"].as_u64().unwrap()), "{refusal}");
 
     let operation = Some(Operation::Transfer(Transfer { from: 10, to: 11, asset: 2, amount: 1 }));
     let request = SubmitRequest {

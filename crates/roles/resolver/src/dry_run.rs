@@ -1,19 +1,22 @@
 //! Dry runs: transactions executed on an overlay of the exact state, which is then thrown away.
 //!
-//! They are reads, so execution stands still meanwhile. Their work is therefore counted, in units of a rule's cost,
-//! and one that takes too much is cut short.
+//! They are reads, so execution stands still meanwhile. One is therefore cut short once it has taken both much time and
+//! much work, in units of a rule's cost. Time alone would blame it for a pause of the machine, and work alone for a
+//! trap, which counts as the whole of `cost_max`.
+
+use std::time::Duration;
 
 use keelhaul_clearing::{
     BrokerId, Operation, Packed, RuleId, Rules, Transaction, View, answer, execute_in_detail, for_each_leg,
 };
-use keelhaul_protocol::{api::REQUEST_TRANSACTIONS_MAX, results::Rehearsed};
+use keelhaul_protocol::{Io, Time, api::REQUEST_TRANSACTIONS_MAX, results::Rehearsed};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Run, Verdict, limits::COST_MAX};
 use keelhaul_state::State;
 
 use crate::overlay::{Expected, Overlay};
 
-/// Nothing is begun after this much work, which is about 20 ms.
+const TIME_MAX: Duration = Duration::from_millis(20);
 const WORK_MAX: u64 = 2 * COST_MAX as u64;
 /// For each account that a transaction names, and each byte of a rule that it installs.
 const ACCOUNT_WORK: u64 = 400;
@@ -23,13 +26,21 @@ struct MeteredRules<'a> {
     runner: &'a mut Runner,
     /// For rules that only this dry run has installed. A runner takes an id to name one module for ever.
     passing_runner: Runner,
+    io: &'a dyn Io,
+    deadline: Time,
     work: u64,
     is_cut_short: bool,
 }
 
+impl MeteredRules<'_> {
+    fn is_spent(&self) -> bool {
+        self.work > WORK_MAX && self.io.now() > self.deadline
+    }
+}
+
 impl Rules<Overlay<'_>> for MeteredRules<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &Overlay<'_>) -> Verdict {
-        self.is_cut_short |= self.work > WORK_MAX;
+        self.is_cut_short |= self.is_spent();
         if self.is_cut_short {
             return Run::ABANDONED.verdict;
         }
@@ -49,14 +60,22 @@ pub(crate) fn rehearse(
     wants_legs: bool,
     exact: &State,
     runner: &mut Runner,
+    io: &dyn Io,
 ) -> Vec<Rehearsed> {
     let mut view = Overlay { exact, changes: &mut Expected::default() };
-    let mut rules = MeteredRules { runner, passing_runner: Runner::new(), work: 0, is_cut_short: false };
+    let mut rules = MeteredRules {
+        runner,
+        passing_runner: Runner::new(),
+        io,
+        deadline: io.now() + TIME_MAX,
+        work: 0,
+        is_cut_short: false,
+    };
     let mut found = Vec::new();
     transactions.decodes_all(|transaction| {
         // An honest gateway has checked them already.
         let is_allowed = transaction.by == broker || broker == BrokerId::VENUE;
-        if rules.work > WORK_MAX
+        if rules.is_spent()
             || found.len() == REQUEST_TRANSACTIONS_MAX
             || !is_allowed
             || transaction.check().is_err()

@@ -129,7 +129,7 @@ impl Reader {
             if !is_expired(&pending) && load.paid_up_at <= now + GATEWAY_BURST {
                 // What rules take cannot be estimated.
                 let began = matches!(pending.read, Read::DryRun(..)).then(|| io.now());
-                let found = find(broker, &pending.read, pipeline, runner);
+                let found = find(broker, &pending.read, pipeline, runner, io);
                 let time = began.map_or_else(|| time_taken(&pending.read, &found), |began| io.now() - began);
                 self.paid_up_at = self.paid_up_at.max(now) + time * divisor;
                 load.paid_up_at = load.paid_up_at.max(now) + time * 3 / 2;
@@ -180,10 +180,10 @@ fn find_accounts(reader: BrokerId, accounts: &[AccountId], pipeline: &Pipeline) 
     ReadResult::Accounts(found)
 }
 
-fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, runner: &mut Runner) -> ReadResult {
+fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, runner: &mut Runner, io: &dyn Io) -> ReadResult {
     match read {
         Read::DryRun(transactions, wants_legs) => {
-            ReadResult::DryRun(rehearse(reader, transactions, *wants_legs, &pipeline.state, runner))
+            ReadResult::DryRun(rehearse(reader, transactions, *wants_legs, &pipeline.state, runner, io))
         }
         Read::Accounts(accounts) => find_accounts(reader, accounts, pipeline),
         Read::Stream(stream) => ReadResult::Stream(pipeline.registry.stream_next(stream)),
