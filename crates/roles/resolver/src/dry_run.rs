@@ -1,8 +1,7 @@
 //! Dry runs: transactions executed on an overlay of the exact state, which is then thrown away.
 //!
 //! They are reads, so execution stands still meanwhile. One is therefore cut short once it has taken both much time and
-//! much work, in units of a rule's cost. Time alone would blame it for a pause of the machine, and work alone for a
-//! trap, which counts as the whole of `cost_max`.
+//! much work, in units of a rule's cost. Time alone would blame it for a pause of the machine.
 
 use std::time::Duration;
 
@@ -47,8 +46,13 @@ impl Rules<Overlay<'_>> for MeteredRules<'_> {
         let runner =
             if view.exact.rule(rule).is_some() { &mut *self.runner } else { &mut self.passing_runner };
         let module = view.rule(rule).expect("an asset's rule is installed");
+        let began = self.io.now();
         let run = runner.run(rule.0, module, arguments, &mut |asked| Some(answer(view, asked)));
-        self.work += run.cost;
+        self.work += match run.verdict {
+            // A failed call counts as all of its `cost_max`, however soon it trapped. A unit takes about a nanosecond.
+            Verdict::Failed(_) => run.cost.min((self.io.now() - began).as_nanos() as u64),
+            _ => run.cost,
+        };
         run.verdict
     }
 }
