@@ -9,7 +9,7 @@ use std::{
     process::{Command, Output},
 };
 
-use keelhaul_audit::{GatewaySnapshots, LedgerSource, RemoteLedger};
+use keelhaul_audit::{LedgerSource, RemoteLedger};
 use keelhaul_base_ledger::http;
 use keelhaul_clearing::{AccountId, AssetId, Packed, Transaction, files};
 use keelhaul_client::{Client, Code, Failure, Results};
@@ -18,9 +18,8 @@ use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{
     NodeId, Role,
     ledger::{Append, Reply, Request, Rewrite},
-    settlement::{BatchNumber, Header},
+    settlement::Header,
 };
-use keelhaul_snapshot::SnapshotSource;
 use keelhaul_state::Serial;
 use keelhaul_workload::{Params, Workload};
 use serde_json::{Value, json};
