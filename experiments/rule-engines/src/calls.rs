@@ -3,7 +3,7 @@
 use std::{hint::black_box, time::Instant};
 
 use keelhaul_rule_engine::{Runner, explain};
-use keelhaul_rules::{Arguments, Module, HostCall};
+use keelhaul_rules::{Arguments, HostCall, Module};
 use wasmtime::{Config, Engine, Linker, Store};
 
 use crate::{assemble, module};
@@ -32,8 +32,16 @@ pub fn run() {
     ];
     println!("microseconds a call     cost   unmetered  own fuel  new instance  Keelhaul  interpreted");
     for (name, module, param) in cases {
-        let arguments =
-            Arguments { op: 2, from: 1, to: 3, asset: 2, quantity: 600_000, price: 1_000_000, param, cost_max: 10_000_000 };
+        let arguments = Arguments {
+            op: 2,
+            from: 1,
+            to: 3,
+            asset: 2,
+            quantity: 600_000,
+            price: 1_000_000,
+            param,
+            cost_max: 10_000_000,
+        };
         let mut host = |question: HostCall| Some(answer(question.import()));
         let mut runner = Runner::new();
         assert!(runner.compile(1, &module));

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use keelhaul_rule_engine::{Runner};
+use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Module, validate};
 use wasmtime::Engine;
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, hint::black_box, time::Duration};
 
 use keelhaul_clearing::{AccountId, Shard, Transaction, Write, execute};
 use keelhaul_rule_engine::Runner;
-use keelhaul_state::{WriteCoalescer, Commitment, Recording, State};
+use keelhaul_state::{Commitment, Recording, State, WriteCoalescer};
 
 use crate::{resident, timed};
 

@@ -14,7 +14,7 @@ use std::{
 use clap::{Parser, ValueEnum};
 use keelhaul_clearing::{Account, AccountId, Shard, Transaction, View, Write, execute, json};
 use keelhaul_rule_engine::Runner;
-use keelhaul_state::{WriteCoalescer, PREFETCH_BATCH, Recording, State};
+use keelhaul_state::{PREFETCH_BATCH, Recording, State, WriteCoalescer};
 use keelhaul_workload::{Params, Workload};
 
 #[global_allocator]

@@ -12,7 +12,7 @@ use std::{
 };
 
 use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology};
-use keelhaul_runtime::{Faults, Identity, Runtime, Sockets, ClusterView};
+use keelhaul_runtime::{ClusterView, Faults, Identity, Runtime, Sockets};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::tcp::{OwnedReadHalf, OwnedWriteHalf},
@@ -64,7 +64,12 @@ fn inline(in_flight: usize) -> io::Result<Duration> {
     let listeners = [TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?];
     let addresses = [listeners[0].local_addr()?.to_string(), listeners[1].local_addr()?.to_string()];
     let cluster_view = ClusterView {
-        topology: Topology { nodes: NODES.into(), shards: 1, slot: Duration::from_secs(1), ..Topology::default() },
+        topology: Topology {
+            nodes: NODES.into(),
+            shards: 1,
+            slot: Duration::from_secs(1),
+            ..Topology::default()
+        },
         addresses: NODES.into_iter().zip(addresses).collect(),
         faults: Faults::default(),
     };

@@ -1,0 +1,131 @@
+//! What it costs to remember the ids of the close: 80,000 requests a second from 200 brokers, for 150 s.
+//!
+//!     cargo run --release -p id-tables -- sorted-pages|hash-buckets|one-hash-table [scattered]
+//!
+//! `sorted-pages` is the real registry, so its time includes the rest of the fold. With `scattered`, one broker chooses
+//! ids from all over the time in which they are taken. A copy is taken every 4 s and held until the next, as an archive
+//! does for a checkpoint. Times are the thread's processor time, so that a busy machine matters little.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use keelhaul_clearing::{BrokerId, Packed};
+use keelhaul_protocol::{
+    NodeId, RequestId, Role, Timestamp,
+    log::{Bundle, Channel, Command, LogIndex, Reference, Request},
+};
+use keelhaul_sequencing::Registry;
+use rand::Rng;
+use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const START_MS: u64 = 1_800_000_000_000;
+const RUN_MS: u64 = 150_000;
+const IDS_PER_MS: usize = 80;
+const AGE_MS: u64 = 65_000;
+const PERIOD_MS: u64 = 4_096;
+
+type Key = (BrokerId, RequestId);
+
+trait Table: Clone + Default {
+    fn admit(&mut self, command: &Command);
+}
+
+fn contents(command: &Command) -> (u64, impl Iterator<Item = Key>) {
+    let Command::Bundle(bundle) = command else { unreachable!() };
+    let key = |request: &Request| match *request {
+        Request::Submit { reference: Some(Reference::Id(broker, id)), .. } => (broker, id),
+        _ => unreachable!(),
+    };
+    (bundle.time.0, bundle.requests.iter().map(key))
+}
+
+impl Table for Registry {
+    fn admit(&mut self, command: &Command) {
+        Registry::admit(self, self.position().index.next(), Default::default(), command).unwrap();
+    }
+}
+
+/// A keyed hash table for each few seconds of the ids' own time, which copies share until it changes.
+#[derive(Clone, Default)]
+struct HashBuckets(BTreeMap<u64, Arc<HashMap<Key, u32>>>);
+
+impl Table for HashBuckets {
+    fn admit(&mut self, command: &Command) {
+        let (now, keys) = contents(command);
+        self.0.retain(|period, _| (period + 1) * PERIOD_MS + AGE_MS > now);
+        for key in keys {
+            Arc::make_mut(self.0.entry(key.1.made_at_ms() / PERIOD_MS).or_default()).entry(key).or_insert(0);
+        }
+    }
+}
+
+/// The obvious design: one keyed hash table, and a queue that says what to forget.
+#[derive(Clone, Default)]
+struct OneHashTable(HashMap<Key, u64>, VecDeque<Key>);
+
+impl Table for OneHashTable {
+    fn admit(&mut self, command: &Command) {
+        let (now, keys) = contents(command);
+        while let Some(old) = self.1.pop_front_if(|(_, id)| id.made_at_ms() + AGE_MS < now) {
+            self.0.remove(&old);
+        }
+        for key in keys {
+            self.0.entry(key).or_insert(0);
+            self.1.push_back(key);
+        }
+    }
+}
+
+fn timed(work: impl FnOnce()) -> Duration {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let began = now();
+    work();
+    now() - began
+}
+
+fn measure<T: Table>(is_scattered: bool) {
+    let (mut table, mut copy, mut rng) = (T::default(), T::default(), rand::rng());
+    let channel =
+        Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
+    let (mut total, mut longest, mut longest_copy) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
+    for number in 0..RUN_MS {
+        let now = START_MS + number;
+        let request = |_| {
+            let (broker, age) = match is_scattered {
+                true => (1, rng.random_range(0..60_000)),
+                false => (rng.random_range(1..=200), rng.random_range(0..10)),
+            };
+            let reference = Some(Reference::Id(BrokerId(broker), RequestId::new(now - age, rng.random())));
+            Request::Submit { reference, transactions: Packed::from_parts(1, Default::default()) }
+        };
+        let requests = (0..IDS_PER_MS).map(request).collect();
+        let bundle = Bundle { channel, number, requests, time: Timestamp(now), key_proofs: Vec::new() };
+        let command = Command::Bundle(bundle);
+        let time = timed(|| table.admit(&command));
+        (total, longest) = (total + time, longest.max(time));
+        if number % 4_000 == 0 {
+            longest_copy = longest_copy.max(timed(|| copy = table.clone()));
+        }
+    }
+    drop(copy);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let peak = status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default();
+    let each = total / (RUN_MS as u32 * IDS_PER_MS as u32);
+    println!("{each:?} an id; longest bundle {longest:.1?}; longest copy {longest_copy:.1?}; {peak}");
+}
+
+fn main() {
+    let is_scattered = std::env::args().nth(2).is_some();
+    match std::env::args().nth(1).as_deref() {
+        Some("sorted-pages") => measure::<Registry>(is_scattered),
+        Some("hash-buckets") => measure::<HashBuckets>(is_scattered),
+        Some("one-hash-table") => measure::<OneHashTable>(is_scattered),
+        _ => eprintln!("say sorted-pages, hash-buckets or one-hash-table"),
+    }
+}
