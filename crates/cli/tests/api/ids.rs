@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use keelhaul_clearing::{Packed, Transaction, json::Draft};
 use keelhaul_client::rpc::{self, failure_of, keelhaul_client::KeelhaulClient};
 use keelhaul_client::{Client, OnRefusal, Options};
-use keelhaul_protocol::{RequestId, Timestamp, api::Code};
+use keelhaul_protocol::{RequestId, Role, Timestamp, api::Code};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -213,4 +213,65 @@ async fn one_id_from_a_fast_clock_shuts_out_no_other() {
     assert!(results.iter().all(Result::is_ok));
     assert_eq!(client.request_entries(ids[0]).await.unwrap()[0].seq, results[0].as_ref().unwrap()[0].0.0);
     assert_eq!(client.seen().0, 20_005);
+}
+
+#[tokio::test]
+async fn an_old_id_is_answered_from_the_store_after_a_restart_and_after_a_recovery() {
+    let mut venue = Venue::funded().await;
+    let (broker, txs) = (venue.broker(1, 0), json!([transfer(10, 20, 500), transfer(10, 20, 501)]));
+    let (id, unused) = (id_at(-55), id_at(-55));
+    let results = broker.submit_with_id(&id, txs.clone()).await.unwrap()["results"].clone();
+    crate::until(async || {
+        // A read moves the log's time on.
+        broker.balance(10).await;
+        let status = venue.broker(0, 0).get("/v1/status").await.unwrap();
+        let mut resolvers = status["nodes"].as_array()?.iter().filter(|node| node["role"] == "resolver");
+        let is_old = Timestamp::now().0 > id.parse::<RequestId>().unwrap().made_at_ms() + 66_000;
+        (is_old && status["stored"] == "6" && resolvers.all(|node| node["metrics"]["live_ids"] == 0.0))
+            .then_some(())
+    })
+    .await;
+    for is_disaster in [false, true] {
+        let recover = |program: &std::path::Path, dir: &std::path::Path| {
+            if is_disaster {
+                for node in venue
+                    .manifest
+                    .nodes
+                    .iter()
+                    .filter(|node| [Role::Archive, Role::Sequencer].contains(&node.role))
+                {
+                    std::fs::remove_dir_all(&node.data_dir)?;
+                }
+                let mut command = std::process::Command::new(program);
+                let output =
+                    command.args(["recover", "--confirm", "--take-over", "--dir"]).arg(dir).output()?;
+                assert!(output.status.success(), "{output:?}");
+            }
+            Ok(())
+        };
+        venue.cluster.stop_for(recover).unwrap();
+        venue.cluster.wait_until_ready(&venue.cluster.nodes()).unwrap();
+        assert_eq!(
+            broker.submit_with_id(&id, txs.clone()).await.unwrap(),
+            replayed(json!({"results": results}))
+        );
+        assert_refused(broker.submit_with_id(&id, json!([txs[0]])).await, 409, "id_conflict");
+        assert_refused(broker.submit_with_id(&unused, txs.clone()).await, 410, "expired");
+        assert_eq!(broker.get(&format!("/v1/requests/{id}")).await.unwrap()["entries"][1]["seq"], "6");
+    }
+}
+
+#[tokio::test]
+async fn a_recent_repeat_needs_no_archive_and_an_old_id_is_then_unavailable() {
+    let mut venue = Venue::funded().await;
+    let (id, txs) = (id_at(0), json!([transfer(10, 20, 500)]));
+    let results = venue.broker(1, 0).submit_with_id(&id, txs.clone()).await.unwrap();
+    let on_a_stream = venue.broker(1, 0).submit("desk", 1, txs.clone()).await.unwrap();
+    let archives = venue.cluster.nodes().into_iter().filter(|node| node.role == Role::Archive);
+    archives.for_each(|archive| venue.cluster.kill(archive).unwrap());
+    let there = venue.broker(1, 1);
+    assert_eq!(there.submit_with_id(&id, txs.clone()).await.unwrap(), replayed(results));
+    assert_eq!(there.submit("desk", 1, txs.clone()).await.unwrap(), replayed(on_a_stream));
+    let old = json!({"id": id_at(-600), "txs": txs}).to_string();
+    assert_refused(there.call_once(Method::POST, "/v1/transactions", old).await, 503, "unavailable");
 }

@@ -14,6 +14,7 @@ mod memory;
 mod programs;
 mod refusals;
 mod rules;
+mod stopping;
 mod submit;
 
 use std::{

@@ -16,9 +16,11 @@ mod fair_queue;
 mod listener;
 mod metered;
 mod scheduler;
+mod stopping;
 
 pub use coalesced::Coalesced;
 pub use connections::{Budgets, Connection, Owner};
 pub use fair_queue::Share;
 pub use listener::serve;
 pub use scheduler::{is_shed, spawn, waiting_since};
+pub use stopping::Stopping;

@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -19,11 +20,12 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
+    sync::mpsc,
 };
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    Share,
+    Share, Stopping,
     connections::{Budgets, Connection, Connections, IDLE_PERIOD},
     metered::{Meter, MeteredSocket, OpenRequest},
     scheduler::{Scheduler, spawn_child},
@@ -40,15 +42,18 @@ const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
 const UNSENT_IN_KERNEL_BYTES_MAX: u32 = 128 << 10;
 /// Finds connections whose client is gone.
 const KEEPALIVE: Duration = Duration::from_secs(30);
+/// Every call is answered in a quarter of this. The rest is for clients that read slowly.
+const STOPPING_TIME_MAX: Duration = Duration::from_secs(20);
 /// When accepting fails the process is probably out of files, and trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Serves for ever, unless the listener cannot be used at all. `tls` is asked anew for each connection.
+/// Serves until it is `stopping`, and has answered what it took before that. `tls` is asked anew for each connection.
 pub async fn serve(
     listener: std::net::TcpListener,
     tls: impl Fn() -> Option<Arc<ServerConfig>>,
     routes: Router,
     budgets: Budgets,
+    stopping: Stopping,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
@@ -60,27 +65,44 @@ pub async fn serve(
             watched.close_idle_excess();
         }
     });
+    // Each connection holds a sender, so the channel closes with the last of them.
+    let (open, mut all_closed) = mpsc::channel::<()>(1);
     loop {
-        let Ok((socket, address)) = listener.accept().await else {
+        let accepted = tokio::select! {
+            biased;
+            () = stopping.begun() => break,
+            accepted = listener.accept() => accepted,
+        };
+        let Ok((socket, address)) = accepted else {
             tokio::time::sleep(ACCEPT_PAUSE).await;
             continue;
         };
         let (connections, tls, routes) = (connections.clone(), tls(), routes.clone());
+        let (stopping, open) = (stopping.clone(), open.clone());
         let task = scheduler.task(Share::Newcomers, true);
         let connection = connections.admit(address, task.clone());
         task.start(Instant::now(), async move {
             tokio::select! {
                 biased;
                 () = connection.evicted() => {}
-                ending = serve_socket(socket, tls, routes, connection.clone()) => {
+                ending = serve_socket(socket, tls, routes, connection.clone(), stopping) => {
                     if let Err(error) = ending {
                         tracing::debug!(%address, %error, "an HTTP connection failed");
                     }
                 }
             }
             connections.remove(&connection);
+            drop(open);
         });
     }
+    drop((listener, open));
+    match tokio::time::timeout(STOPPING_TIME_MAX, all_closed.recv()).await {
+        Ok(_) => tracing::info!("has answered all that it took"),
+        Err(_) => tracing::warn!(
+            "closes connections whose clients have not read their answers, or have not hung up"
+        ),
+    }
+    Ok(())
 }
 
 async fn serve_socket(
@@ -88,6 +110,7 @@ async fn serve_socket(
     tls: Option<Arc<ServerConfig>>,
     routes: Router,
     connection: Connection,
+    stopping: Stopping,
 ) -> Result<(), BoxError> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
@@ -95,8 +118,10 @@ async fn serve_socket(
     #[cfg(target_os = "linux")]
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_IN_KERNEL_BYTES_MAX);
     match tls {
-        Some(tls) => serve_requests(TlsAcceptor::from(tls).accept(socket).await?, routes, connection).await,
-        None => serve_requests(socket, routes, connection).await,
+        Some(tls) => {
+            serve_requests(TlsAcceptor::from(tls).accept(socket).await?, routes, connection, stopping).await
+        }
+        None => serve_requests(socket, routes, connection, stopping).await,
     }
 }
 
@@ -104,6 +129,7 @@ async fn serve_requests(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     routes: Router,
     connection: Connection,
+    stopping: Stopping,
 ) -> Result<(), BoxError> {
     let (routes, meter) = (TowerToHyperService::new(routes), Meter::new(connection.clone()));
     let socket = MeteredSocket { socket, meter: meter.clone() };
@@ -130,7 +156,12 @@ async fn serve_requests(
         .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION_MAX as usize)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-    server.serve_connection(TokioIo::new(socket), service).await
+    let mut serving = pin!(server.serve_connection(TokioIo::new(socket), service));
+    tokio::select! {
+        ending = &mut serving => return ending,
+        () = stopping.begun() => serving.as_mut().graceful_shutdown(),
+    }
+    serving.await
 }
 
 /// Gives the streams of HTTP/2 to the scheduler.

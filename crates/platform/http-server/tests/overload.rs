@@ -13,7 +13,7 @@ use tokio::{
 fn start(routes: Router, budgets: Budgets) -> SocketAddr {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(serve(listener, || None, routes, budgets));
+    tokio::spawn(serve(listener, || None, routes, budgets, Default::default()));
     address
 }
 

@@ -51,7 +51,7 @@ fn start() -> (SocketAddr, &'static Census) {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let budgets = Budgets { stranger_connections: 16, stranger_bytes: BUDGET_BYTES, ..Budgets::default() };
-    tokio::spawn(serve(listener, || None, routes, budgets));
+    tokio::spawn(serve(listener, || None, routes, budgets, Default::default()));
     (address, census)
 }
 

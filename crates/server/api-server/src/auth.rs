@@ -65,6 +65,7 @@ async fn identify(
 ) -> Result<Caller, Failure> {
     let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
     service.await_keys().await;
+    service.ensure_running()?;
     let grant = service.authenticate(&key)?;
     let broker = grant.broker;
     if let Some(connection) = &connection {

@@ -33,6 +33,7 @@ mod skipper;
 
 use axum::{Router, middleware};
 pub use gateway_node::{GatewayNode, KeyWatch};
+use keelhaul_http_server::Stopping;
 use keelhaul_runtime::Handle;
 use keelhaul_store::SharedStore;
 pub use metrics::{PrometheusPage, prometheus_page};
@@ -40,8 +41,13 @@ pub use metrics::{PrometheusPage, prometheus_page};
 use crate::service::Service;
 
 /// Every route of a gateway.
-pub fn router(gateway: Handle<GatewayNode>, keys: KeyWatch, store: Option<SharedStore>) -> Router {
-    let service = Service::new(gateway, keys);
+pub fn router(
+    gateway: Handle<GatewayNode>,
+    keys: KeyWatch,
+    store: Option<SharedStore>,
+    stopping: Stopping,
+) -> Router {
+    let service = Service::new(gateway, keys, stopping);
     let auth = middleware::from_fn_with_state(service.clone(), auth::authenticate);
     let guarded = http::routes().with_state(service.clone()).merge(grpc::routes(service.clone()));
     let snapshots = http::snapshots::routes(service.clone(), store);

@@ -7,6 +7,7 @@ use std::{
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
+use keelhaul_http_server::Stopping;
 use keelhaul_http_server::waiting_since;
 use keelhaul_protocol::{
     Timestamp,
@@ -46,6 +47,7 @@ pub struct Service {
 struct Shared {
     gateway: Handle<GatewayNode>,
     keys: KeyWatch,
+    stopping: Stopping,
     quotas: BrokerQuotas,
     bad_keys: Mutex<LogLimiter>,
     started: Instant,
@@ -54,10 +56,33 @@ struct Shared {
 }
 
 impl Service {
-    pub fn new(gateway: Handle<GatewayNode>, keys: KeyWatch) -> Self {
+    pub fn new(gateway: Handle<GatewayNode>, keys: KeyWatch, stopping: Stopping) -> Self {
         let (quotas, bad_keys, directory, live_log) = Default::default();
-        let shared = Shared { gateway, keys, quotas, bad_keys, started: Instant::now(), directory, live_log };
+        let shared = Shared {
+            gateway,
+            keys,
+            stopping,
+            quotas,
+            bad_keys,
+            started: Instant::now(),
+            directory,
+            live_log,
+        };
         Self { shared: Arc::new(shared), permit: None, reader: BrokerId::VENUE }
+    }
+
+    /// Fails once this gateway has been told to stop.
+    pub fn ensure_running(&self) -> Result<(), Failure> {
+        if self.shared.stopping.has_begun() {
+            return Err(Code::Unavailable.because("this gateway is stopping: use another"));
+        }
+        Ok(())
+    }
+
+    /// Waits for that.
+    pub async fn run_until_stopped(&self) -> Result<(), Failure> {
+        self.shared.stopping.begun().await;
+        self.ensure_running()
     }
 
     pub fn directory(&self) -> &Directory {

@@ -1,7 +1,8 @@
 //! A gRPC session: many submissions in each message, admitted in order and answered as they finish.
 //!
 //! Each submission holds some of its broker's memory until its answer is taken by the transport. A session takes no
-//! more once that memory is spent or its key has ended. It then answers what it has taken, and ends with the cause.
+//! more once that memory is spent, its key has ended or the gateway is stopping.
+//! It then answers what it has taken, and ends with the cause.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -56,6 +57,7 @@ pub fn open(
         drop(ended.send(tokio::select! {
             end = session.take_all(messages) => end,
             end = session.key_end() => end,
+            end = session.service.run_until_stopped() => end,
         }));
     });
     let cause = stream::once(taking).filter_map(async |end| Some(Err(status_of(end.ok()?.err()?))));

@@ -64,7 +64,7 @@ pub async fn open(
             }
         };
         feed.heartbeat_due = Instant::now() + HEARTBEAT_PERIOD;
-        let batch = feed.service.authenticate(&feed.caller.key).and(batch);
+        let batch = feed.service.ensure_running().and(feed.service.authenticate(&feed.caller.key)).and(batch);
         let rest = batch.is_ok().then_some((feed, fetching));
         Some((batch, rest))
     }))

@@ -1,5 +1,6 @@
 //! One node's process. The role has a thread to itself; the main thread serves HTTP and watches the
-//! configuration file. There is no orderly shutdown, as every role must survive a crash anyway.
+//! configuration file. Every role must survive a crash, so a signal simply ends it. Only a gateway, whose
+//! clients would be left in doubt, stops in good order on SIGTERM.
 
 mod config_watcher;
 pub(crate) mod data_dir;
@@ -14,16 +15,21 @@ use std::{
     net::{SocketAddr, TcpListener},
     num::NonZero,
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
 };
 
 use anyhow::Context;
 use axum::Router;
+use keelhaul_http_server::Stopping;
 use keelhaul_protocol::{Fatal, Node, Role};
 use keelhaul_recovery::Leaseholder;
 use keelhaul_runtime::{Handle, Runtime, Sockets};
 use signal_hook::consts::{SIGINT, SIGTERM};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{Config, files::retry_until_released};
 use config_watcher::ConfigWatcher;
@@ -36,9 +42,9 @@ const ROLE_STACK_BYTES: usize = 256 << 20;
 /// A gateway parses and prints on up to this many threads. Every other role needs only one.
 const GATEWAY_THREADS_MAX: usize = 8;
 
-/// Runs the node that a configuration file describes. It returns only if the node fails.
+/// Runs the node that a configuration file describes. It returns if the node fails, or has stopped in good order.
 pub fn run(config_path: &Path, data_dir: &Path) -> anyhow::Result<()> {
-    exit_on_signals()?;
+    let exits_on_sigterm = exit_on_signals()?;
     crate::files::keep_new_files_private();
     let config = Config::read(config_path)?;
     #[cfg(target_os = "linux")]
@@ -48,15 +54,17 @@ pub fn run(config_path: &Path, data_dir: &Path) -> anyhow::Result<()> {
     }
     let data = DataDir::claim(data_dir, &config)?;
     let watcher = ConfigWatcher::new(config_path, config.clone())?;
-    roles::start(&Process { config, data, watcher })
+    roles::start(&Process { config, data, watcher, exits_on_sigterm, stopping: Stopping::default() })
 }
 
 /// Process 1, which a node is in a container, ignores every signal that it has no handler for.
-fn exit_on_signals() -> std::io::Result<()> {
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, Arc::new(true.into()))?;
+/// The flag that this returns can be cleared, to leave SIGTERM to another handler.
+fn exit_on_signals() -> std::io::Result<Arc<AtomicBool>> {
+    let exits_on_sigterm = Arc::new(AtomicBool::new(true));
+    for (signal, exits) in [(SIGINT, Arc::new(true.into())), (SIGTERM, exits_on_sigterm.clone())] {
+        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, exits)?;
     }
-    Ok(())
+    Ok(exits_on_sigterm)
 }
 
 /// All that a role needs from its process.
@@ -64,6 +72,8 @@ struct Process {
     watcher: ConfigWatcher,
     config: Config,
     data: DataDir,
+    exits_on_sigterm: Arc<AtomicBool>,
+    stopping: Stopping,
 }
 
 impl Process {
@@ -85,13 +95,27 @@ impl Process {
         tracing::info!(node = %id, port, http_port = self.config.http_port, tls = tls().is_some(), "started");
 
         http_threads(id.role)?.block_on(async {
+            if id.role == Role::Gateway {
+                self.stop_in_order_on_sigterm()?;
+            }
             let routes = monitor::routes(id, handle.clone()).merge(api(handle.clone()));
             tokio::select! {
                 failure = stop => failure.context("the role panicked")?.with_context(|| format!("{id} stopped")),
-                failure = keelhaul_http_server::serve(clients, tls, routes, Default::default()) => failure.context("cannot serve HTTP"),
+                failure = keelhaul_http_server::serve(clients, tls, routes, Default::default(), self.stopping.clone()) => failure.context("cannot serve HTTP"),
                 () = self.watcher.follow(&handle) => Ok(()),
             }
         })
+    }
+
+    fn stop_in_order_on_sigterm(&self) -> std::io::Result<()> {
+        let (mut sigterm, stopping) = (signal(SignalKind::terminate())?, self.stopping.clone());
+        self.exits_on_sigterm.store(false, Ordering::SeqCst);
+        tokio::spawn(async move {
+            sigterm.recv().await;
+            tracing::info!("stopping on SIGTERM: taking nothing new");
+            stopping.begin();
+        });
+        Ok(())
     }
 
     /// As [`Self::host`], for an archive or a sequencer, which hold the venue's lease.

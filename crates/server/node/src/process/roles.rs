@@ -23,7 +23,10 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let shared_store = Some(config.open_public_store()?);
             let (host, keys) =
                 GatewayNode::new(Gateway::new(id, &topology, config.settings()?, config.keys()?));
-            process.host(move || Ok(host), |handle| keelhaul_api_server::router(handle, keys, shared_store))
+            process.host(
+                move || Ok(host),
+                |handle| keelhaul_api_server::router(handle, keys, shared_store, process.stopping.clone()),
+            )
         }
         Role::Sequencer => {
             let (settings, disk) = (config.settings()?, data.patient_disk()?);
