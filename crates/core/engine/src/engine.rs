@@ -240,6 +240,11 @@ impl Engine {
         packing.finish()
     }
 
+    /// Has newly installed rules compiled before they are called. It should be called several times a second.
+    pub fn prepare_rules(&mut self, state: &State) {
+        self.worker_states.iter_mut().for_each(|worker| worker.runner.prepare(state.catalog().rules()));
+    }
+
     /// Finishes a run by applying the writes that another node has packed for it. All that the engine has executed
     /// and not packed must be the beginning of that run.
     pub fn apply(&mut self, state: &mut State, writes: &Packed<Write>) {

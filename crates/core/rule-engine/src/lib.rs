@@ -7,7 +7,8 @@
 //!   and needs time and memory only in proportion to the module.
 //! - *Native code* comes from a copy of the module that has been rewritten to count for itself.
 //!
-//! A [`Runner`] interprets a rule until it has proved busy, and has it compiled in the background. A module
+//! A [`Runner`] interprets a rule until it has been compiled in the background, which begins when it is
+//! [prepared](Runner::prepare) or has proved busy. A module
 //! that would cost the compiler too much, or that it refuses, is interpreted for ever. So is one whose native code
 //! turns out to take longer than its cost allows.
 

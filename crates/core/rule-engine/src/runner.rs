@@ -18,6 +18,8 @@ const CACHE_BYTES_MAX: usize = 64 << 20;
 /// A rule is compiled once it has been interpreted for this much cost for each unit of its weight. By then it
 /// has taken about as long as compiling will, so rules that are seldom called cannot keep the compiler busy.
 const COST_PER_WEIGHT: u64 = 500;
+/// Each takes up to 2 ms of its caller's time.
+const PREPARED_AT_ONCE: usize = 2;
 
 /// Runs rules. Every call starts from the module's initial state.
 #[derive(Default)]
@@ -54,6 +56,22 @@ impl Runner {
     /// If the module has not passed [`validate`](keelhaul_rules::validate).
     pub fn run(&mut self, id: u32, module: &Module, arguments: &Arguments, host: &mut dyn Host) -> Run {
         self.rule(id, module).run(id, module, arguments, host)
+    }
+
+    /// Has the first few of these rules compiled that it does not know yet, so that their first calls are quick. An
+    /// interpreted call takes ten times as long, which a busy cluster cannot afford even for a moment.
+    pub fn prepare<'a>(&mut self, installed: impl Iterator<Item = (RuleId, &'a Module)>) {
+        let mut prepared = 0;
+        for (RuleId(id), module) in installed {
+            // A rule that may never be called must not push one out of the cache.
+            if prepared == PREPARED_AT_ONCE || self.cached_bytes > CACHE_BYTES_MAX / 4 {
+                return;
+            }
+            if !self.rules.contains_key(&id) {
+                self.rule(id, module).promote(module, u64::MAX);
+                prepared += 1;
+            }
+        }
     }
 
     /// Waits until a rule is compiled, and says whether it could be. Only measurements and tests need this.
@@ -121,6 +139,9 @@ impl Rule {
     }
 
     fn run(&mut self, id: u32, module: &Module, arguments: &Arguments, host: &mut dyn Host) -> Run {
+        if let Tier::Compiling(_) = self.tier {
+            self.promote(module, 0);
+        }
         let Tier::Native(native) = &mut self.tier else {
             let run = Run::of(interpreter::call(&self.program, arguments, host), arguments);
             self.promote(module, run.cost);

@@ -235,6 +235,9 @@ impl Node for Executor {
                 is_stalled,
             });
             self.resolvers.iter().for_each(|&resolver| io.send(resolver, status.clone().into()));
+            if let Some(held) = self.shard_follower.loaded() {
+                self.context.runner.prepare(held.catalog().rules());
+            }
         }
         if self.rebalance.due(now) {
             self.shard_follower.return_to_preferred();

@@ -139,6 +139,7 @@ impl Resolver {
         );
         self.pipeline.discard(trimmed, &self.validator.engine);
         self.pipeline.recent_requests.trim(self.settings.block_buffer_bytes);
+        self.validator.engine.prepare_rules(&self.pipeline.state);
         self.review_readiness(now);
         for other in self.topology.of(Role::Resolver).filter(|&other| other != self.id) {
             let heartbeat = Heartbeat {

@@ -16,6 +16,10 @@ const DUSTED_ACCOUNTS: u32 = 10_000;
 const DUST_ASSETS: u32 = 200;
 /// Each attacker has this many accounts of its own.
 const OWN_ACCOUNTS: u32 = 1_000;
+/// A patient attacker behaves with so many of them, from this one on, and then strikes with so many calls at once.
+const PAYERS: u32 = 990;
+const FIRST_PAYER: u32 = 10;
+const STRIKE_CALLS: usize = 2_000;
 /// The largest body that a gateway parses on the spot, and the most parts that it takes in a gRPC message.
 const QUICK_BODY_BYTES: usize = 256 << 10;
 const MESSAGE_PARTS_MAX: usize = 160_000;
@@ -43,8 +47,12 @@ pub enum Attack {
     CostlyGroups,
     /// As two-faced, with the slowest loop known for its cost: chasing pointers through its memory.
     SlowestRule,
-    /// The slowest rule again, set off by a balance that the attacker changes in the same request. No trial sees that.
+    /// After two seconds of calls that overlap, calls that cannot, to an ordinary rule whose charge follows a balance.
+    Chain,
+    /// After two seconds of cheap calls, the slowest loop, set off by a balance that changes in the same request.
     Sleeper,
+    /// As sleeper, with a rule that always has the same cost, and is slow only while that balance is set.
+    ConstantCost,
     /// A rule that does nothing, but starts with 16 pages and a full table.
     LargeInstance,
     /// Modules of 64 KiB, which a broker may not install, to fill the backlog.
@@ -143,8 +151,8 @@ fn issue(asset: u32, first: u32, count: u32, amount: u64) -> Value {
 }
 
 fn rule(fields: &str, body: &str) -> String {
-    let check = r#"(export "check") (param i64) (param $from i64) (param i64) (param $asset i64) (param $quantity i64)
-        (param i64 i64) (result i64) (local $i i32)"#;
+    let check = r#"(export "check") (param i64) (param $from i64) (param $to i64) (param $asset i64) (param $quantity i64)
+        (param i64 i64) (result i64) (local $i i32) (local $turns i32)"#;
     let wasm = wat::parse_str(format!("(module {fields} (func {check} {body}))"));
     STANDARD.encode(wasm.expect("the attacks' rules assemble"))
 }
@@ -170,11 +178,18 @@ impl Attack {
                     "{work} (i64.rem_u (call $balance (local.get $from) (i64.sub (local.get $asset) (i64.const 1))) (i64.const 7))"
                 ),
             ),
+            Self::Chain => rule(
+                BALANCE_IMPORT,
+                &format!(
+                    "{work} (i64.add (i64.const 1) (i64.rem_u (i64.div_u
+                        (call $balance (local.get $from) (i64.sub (local.get $asset) (i64.const 1))) (i64.const 3)) (i64.const 7)))"
+                ),
+            ),
             Self::TwoFaced | Self::Turncoat => rule(
                 "",
                 &when_triggered("(loop (local.set $i (i32.add (local.get $i) (i32.const 1))) (br 0))"),
             ),
-            Self::SlowestRule | Self::Sleeper => {
+            Self::SlowestRule | Self::Sleeper | Self::ConstantCost => {
                 // It links every cache line into one cycle, in an order that cannot be prefetched, and follows that.
                 let link = "(loop (i32.store (local.get $i) (local.tee $i (i32.and (i32.const 0xfffc0)
                     (i32.add (i32.mul (local.get $i) (i32.const 1664525)) (i32.const 64))))) (br_if 0 (local.get $i)))";
@@ -183,8 +198,20 @@ impl Attack {
                 if self == Self::SlowestRule {
                     return Some(rule("(memory 16)", &when_triggered(&format!("{link} {chase}"))));
                 }
-                let alarm = "(call $balance (i64.add (local.get $from) (i64.const 2)) (i64.sub (local.get $asset) (i64.const 1)))";
-                let body = format!("(if (i64.ne {alarm} (i64.const 0)) (then {link} {chase})) (i64.const 0)");
+                let alarm = "(call $balance (i64.add (local.get $to) (i64.const 1)) (i64.sub (local.get $asset) (i64.const 1)))";
+                let is_alarmed = format!("(i64.ne {alarm} (i64.const 0))");
+                let body = if self == Self::Sleeper {
+                    format!("(if {is_alarmed} (then {link} {chase})) (i64.const 0)")
+                } else {
+                    // The chase begins at address 4, which points to itself until the alarm is set.
+                    format!(
+                        "{link} (i32.store (i32.const 4) (select (i32.const 0) (i32.const 4) {is_alarmed}))
+                        (local.set $i (i32.const 4)) (loop (local.set $i (local.get $i) {})
+                            (br_if 0 (i32.lt_u (local.tee $turns (i32.add (local.get $turns) (i32.const 1))) (i32.const 15000))))
+                        (i64.extend_i32_u (i32.eq (local.get $i) (i32.const 1)))",
+                        "(i32.load)".repeat(200)
+                    )
+                };
                 rule(&format!("{BALANCE_IMPORT} (memory 16)"), &body)
             }
             Self::LargeInstance => {
@@ -211,6 +238,12 @@ impl Attack {
         for first in own.clone().chain([arena.base]) {
             txs.extend([cash, fund].map(|asset| issue(asset, first, 2, 1 << 50)));
         }
+        if self.is_patient() {
+            let payers = own.clone().map(|first| first + FIRST_PAYER);
+            txs.extend(
+                payers.flat_map(|first| [cash, fund].map(|asset| issue(asset, first, PAYERS, 1 << 40))),
+            );
+        }
         if self.has_back_office() {
             let (broker, first) = arena.back_office();
             txs.extend([open(first, broker), issue(cash, first, 2, 1 << 50)]);
@@ -236,10 +269,14 @@ impl Attack {
     }
 
     /// What the attacker sends while it still behaves, if it begins so.
-    pub(crate) fn overture(self, arena: &Arena, attacker: u16) -> Option<Request> {
+    pub(crate) fn overture(self, arena: &Arena, attacker: u16, number: u32) -> Option<Request> {
         let cheap = |asset| transfer(arena.account(attacker, 0), arena.account(attacker, 1), asset, 1);
         match self {
             Self::Turncoat => Some(Request::Submit(vec![cheap(arena.fund())])),
+            _ if self.is_patient() => {
+                let payer = arena.account(attacker, FIRST_PAYER + number % PAYERS);
+                Some(Request::Submit(vec![transfer(payer, arena.account(attacker, 1), arena.fund(), 1)]))
+            }
             Self::Replay => {
                 let group = json!({"op": "atomic", "txs": vec![cheap(arena.cash()); GROUP_MAX]});
                 Some(Request::Submit(vec![group; 100]))
@@ -274,13 +311,13 @@ impl Attack {
             Self::TwoFaced | Self::SlowestRule => full(transfer(one, other, arena.fund(), TRIGGER)),
             // A single call is never too large, so these fill the window at once.
             Self::Turncoat => Request::Submit(vec![transfer(one, other, arena.fund(), TRIGGER)]),
-            Self::Sleeper => {
-                let (alarm, call) = (arena.account(attacker, 2), transfer(one, other, arena.fund(), 1));
-                Request::Submit(vec![
-                    transfer(one, alarm, arena.cash(), 1),
-                    call,
-                    transfer(alarm, one, arena.cash(), 1),
-                ])
+            Self::Chain => Request::Submit(vec![transfer(one, other, arena.fund(), 1); STRIKE_CALLS]),
+            Self::Sleeper | Self::ConstantCost => {
+                let alarm = arena.account(attacker, 2);
+                let mut txs = vec![transfer(one, alarm, arena.cash(), 1)];
+                txs.extend(vec![transfer(one, other, arena.fund(), 1); STRIKE_CALLS]);
+                txs.push(transfer(alarm, one, arena.cash(), 1));
+                Request::Submit(txs)
             }
             Self::LargeInstance => full(transfer(one, other, arena.fund(), 1)),
             Self::Modules => {
@@ -354,6 +391,11 @@ impl Attack {
             }
             Self::LargeReads => Request::Query((one..).take(450).collect()),
         })
+    }
+
+    /// Whether it first earns a low price for its calls.
+    fn is_patient(self) -> bool {
+        matches!(self, Self::Chain | Self::Sleeper | Self::ConstantCost)
     }
 
     /// Whether each request must differ from the last. The others are made once, to spare the attacker's machine.

@@ -26,7 +26,7 @@ use crate::{
 
 /// An attacker tries again this soon after a refusal, whatever it was told.
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// A turncoat behaves for this long.
+/// A patient attacker behaves for this long.
 const OVERTURE: Duration = Duration::from_secs(2);
 /// One transaction of the set-up can open a thousand accounts.
 const SET_UP_REQUEST_MAX: usize = 50;
@@ -227,11 +227,11 @@ impl Sender {
             }
             answer.err()
         };
-        if let Some(overture) = attack.overture(&arena, self.attacker).map(Encoded::from) {
-            let began = Instant::now();
-            while began.elapsed() < OVERTURE {
-                send(&overture).await;
-            }
+        let began = Instant::now();
+        while began.elapsed() < OVERTURE
+            && let Some(overture) = attack.overture(&arena, self.attacker, rand::random())
+        {
+            send(&overture.into()).await;
         }
         let mut is_taken = true;
         loop {
@@ -245,7 +245,7 @@ impl Sender {
             if let (Some(fits), Request::Submit(txs)) =
                 (error.and_then(|error| error["fits"].as_u64()), &encoded.request)
             {
-                encoded = Arc::new(Request::Submit(txs[..fits as usize].to_vec()).into());
+                encoded = Arc::new(Request::Submit(txs[..fits.max(1) as usize].to_vec()).into());
             }
         }
     }

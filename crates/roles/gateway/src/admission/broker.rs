@@ -73,6 +73,8 @@ pub(super) struct Turn {
 
 pub(super) struct Broker<Ticket> {
     pub queue: VecDeque<(Job<Ticket>, Reservation)>,
+    /// The calls to rules that those make.
+    pub waiting_calls: u32,
     /// Its entry in the fair queue, which it has while any request waits.
     pub turn: Option<Turn>,
     /// The price of what was sent on and has no result yet.
@@ -89,36 +91,42 @@ pub(super) struct Broker<Ticket> {
     pub execution: f64,
 }
 
-impl<Ticket> Default for Broker<Ticket> {
-    fn default() -> Self {
+impl<Ticket> Broker<Ticket> {
+    pub fn new(call_times: CallTimes) -> Self {
         Self {
             queue: VecDeque::new(),
+            waiting_calls: 0,
             turn: None,
             in_flight: Duration::ZERO,
             memory_bytes: 0,
             restrained_until: Time::ZERO,
             gaps: BTreeMap::new(),
-            call_times: CallTimes::default(),
+            call_times,
             holding: Holding::default(),
             refusals: 0.0,
             execution: 0.0,
         }
     }
-}
 
-impl<Ticket> Broker<Ticket> {
     pub fn is_restrained(&self, now: Time) -> bool {
         now < self.restrained_until
     }
 
     /// Adds a request at the back. An urgent one goes to the front, unless it would pass another of its stream.
     pub fn enqueue(&mut self, job: Job<Ticket>, reservation: Reservation) {
+        self.waiting_calls += reservation.size.calls;
         self.memory_bytes += reservation.memory_bytes();
         if reservation.is_urgent && !self.queue.iter().any(|(other, _)| job.shares_stream_with(other)) {
             self.queue.push_front((job, reservation));
         } else {
             self.queue.push_back((job, reservation));
         }
+    }
+
+    /// The least that the calls in its queue are thought to take.
+    pub fn waiting_time(&self) -> Duration {
+        let size = Size { calls: self.waiting_calls, ..Size::default() };
+        self.call_times.price(size).min(self.call_times.steady_price(size))
     }
 
     /// The entry that it should have in the fair queue.

@@ -32,7 +32,7 @@ pub(crate) use self::{broker::Reservation, shares::Backlog};
 use self::{
     broker::{Broker, Class, Turn},
     metrics::Refusals,
-    price::{AssetRules, Size},
+    price::{AssetRules, CallTimes, Size},
     shares::Shares,
     window::Window,
 };
@@ -82,6 +82,8 @@ pub(crate) struct Admission<Ticket> {
     window: Window,
     /// The highest price of one request.
     request_time_max: Duration,
+    /// Those of a broker that has made no call.
+    first_call_times: CallTimes,
     shares: Shares,
     /// Only the venue can make a key for another broker, so none need be forgotten.
     brokers: BTreeMap<BrokerId, Broker<Ticket>>,
@@ -98,12 +100,13 @@ pub(crate) struct Admission<Ticket> {
 }
 
 impl<Ticket> Admission<Ticket> {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &Settings, executors: usize) -> Self {
         let wait = Duration::from_millis(settings.window_ms);
         Self {
             rules: AssetRules::new(settings.vetted_rules.clone()),
             window: Window::new(wait),
             request_time_max: 2 * wait,
+            first_call_times: CallTimes::new(executors),
             shares: Shares::new(settings),
             brokers: BTreeMap::new(),
             turns: BTreeSet::new(),
@@ -122,14 +125,20 @@ impl<Ticket> Admission<Ticket> {
         let submission = job.submission().expect("only submissions need admission");
         let (id, is_urgent) = (submission.broker, is_urgent(submission));
         self.window.advance(now);
+        self.brokers.entry(id).or_insert_with(|| Broker::new(self.first_call_times));
         let size = if is_urgent { Ok(Size::default()) } else { self.check(submission, now) };
-        let broker = self.brokers.entry(id).or_default();
         match size {
             Ok(size) => {
                 let reservation =
                     Reservation::new(submission, size, is_urgent, now.saturating_sub(job.waited));
                 self.memory_bytes += reservation.memory_bytes();
+                let patience = self.request_time_max + self.deadline(now);
+                let broker = self.broker(id);
                 broker.enqueue(job, reservation);
+                // Even alone it would pass the deadline, and until then its large requests would hold up the others.
+                if broker.waiting_time() > patience && id != BrokerId::VENUE && broker.queue.len() > 1 {
+                    self.restrain(id, RESTRAINT, now);
+                }
                 self.schedule(id, now);
             }
             // It comes back in pieces, so it is not counted.
@@ -140,7 +149,7 @@ impl<Ticket> Admission<Ticket> {
 
     /// The size of a request that may join the queue.
     fn check(&mut self, submission: &Submission, now: Time) -> Result<Size, Failure> {
-        let broker = self.brokers.entry(submission.broker).or_default();
+        let broker = self.brokers.get_mut(&submission.broker).expect("no broker is forgotten");
         // The log would refuse it as out of order, but only after it had waited, and taken the room of another.
         if broker.follows_gap(submission, now) {
             broker.add_gap(submission);
@@ -160,7 +169,7 @@ impl<Ticket> Admission<Ticket> {
         let mut size = Size::default();
         for (fits, transaction) in (0..).zip(transactions) {
             size = self.rules.add(size, &transaction);
-            let is_too_slow = broker.call_times.exceeds(size, time_max);
+            let is_too_slow = broker.call_times.steady_price(size) > time_max;
             // One transaction cannot be split, so its time alone never makes it too large.
             if size.calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || (is_too_slow && fits > 0) {
                 return Err(too_large(fits));
@@ -179,6 +188,10 @@ impl<Ticket> Admission<Ticket> {
             }
         }
         Ok(size)
+    }
+
+    fn broker(&mut self, id: BrokerId) -> &mut Broker<Ticket> {
+        self.brokers.get_mut(&id).expect("no broker is forgotten")
     }
 
     /// Brings a broker's entry in the fair queue up to date.
@@ -225,6 +238,7 @@ impl<Ticket> Admission<Ticket> {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         let (job, reservation) = broker.queue.pop_front().expect("only a broker that waits has a turn");
         let price = broker.call_times.price(reservation.size);
+        broker.waiting_calls -= reservation.size.calls;
         broker.in_flight += price;
         self.window.on_sent(price, now);
         self.risk_in_flight += reservation.size.risk;
@@ -233,9 +247,13 @@ impl<Ticket> Admission<Ticket> {
         Job { admitted_at: now, reservation: Some(reservation), ..job }
     }
 
-    fn enforce_deadline(&mut self, now: Time) {
+    fn deadline(&self, now: Time) -> Duration {
         // The fair queue leaves all that a stall has piled up to the largest broker, which so waits longer than it.
-        let deadline = (QUEUE_DEADLINE + 2 * self.window.stalls(now)).min(QUEUE_TIMEOUT);
+        (QUEUE_DEADLINE + 2 * self.window.stalls(now)).min(QUEUE_TIMEOUT)
+    }
+
+    fn enforce_deadline(&mut self, now: Time) {
+        let deadline = self.deadline(now);
         for Turn { class, since, broker, .. } in Vec::from_iter(self.turns.iter().copied()) {
             let is_restrained = class == Class::Restrained;
             let deadline =
@@ -252,6 +270,7 @@ impl<Ticket> Admission<Ticket> {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         broker.restrained_until = broker.restrained_until.max(now + time);
         broker.gaps.clear();
+        broker.waiting_calls = 0;
         let queue = std::mem::take(&mut broker.queue);
         for (job, reservation) in &queue {
             job.submission().inspect(|submission| broker.add_gap(submission));
@@ -265,7 +284,7 @@ impl<Ticket> Admission<Ticket> {
 
     fn refuse(&mut self, job: Job<Ticket>, failure: Failure, now: Time) {
         if let Some(Submission { broker, transactions, .. }) = job.submission() {
-            self.brokers.entry(*broker).or_default().refusals += transactions.len() as f64;
+            self.broker(*broker).refusals += transactions.len() as f64;
             self.refusals.count(*broker, transactions.len() as u64, &failure, now);
         }
         self.refused.push_back((job, failure));
@@ -329,6 +348,7 @@ impl<Ticket> Admission<Ticket> {
             let waiting: u64 = broker.queue.iter().map(|(_, reservation)| reservation.memory_bytes()).sum();
             assert_eq!(broker.in_flight, price);
             assert_eq!(broker.memory_bytes, bytes + waiting);
+            assert_eq!(broker.waiting_calls, broker.queue.iter().map(|(_, it)| it.size.calls).sum::<u32>());
             assert_eq!(broker.turn.is_some(), !broker.queue.is_empty());
         }
         let turns: BTreeSet<_> = self.brokers.values().filter_map(|broker| broker.turn).collect();

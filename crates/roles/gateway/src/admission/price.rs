@@ -11,8 +11,10 @@ use rustc_hash::FxHashMap;
 
 /// The price of the checks and legs of one movement, with its way through the log and onto the disks.
 const MOVEMENT_TIME: Duration = Duration::from_micros(1);
-/// The price of a call to a rule, for a broker that has made none.
-const FIRST_CALL_TIME: Duration = Duration::from_micros(10);
+/// Until a broker's calls are measured, each is taken to be a costly one that all the executors share.
+const COSTLY_CALL_TIME: Duration = Duration::from_micros(640);
+/// With very few executors, that guess would make an ordinary basket too large.
+const FIRST_CALL_TIME_MAX: Duration = Duration::from_micros(100);
 /// A broker's calls are priced at the mean of about so many of its latest.
 const CALLS_REMEMBERED: f64 = 256.0;
 
@@ -70,13 +72,19 @@ impl AssetRules {
 }
 
 /// What one broker's latest calls took, as the resolvers measured it. Both sums fade as it makes more calls.
-#[derive(Default)]
+#[derive(Clone, Copy)]
 pub(super) struct CallTimes {
+    first_guess: f64,
     calls: f64,
     seconds: f64,
 }
 
 impl CallTimes {
+    pub fn new(executors: usize) -> Self {
+        let first_guess = (COSTLY_CALL_TIME / executors.max(1) as u32).min(FIRST_CALL_TIME_MAX);
+        Self { first_guess: first_guess.as_secs_f64(), calls: 0.0, seconds: 0.0 }
+    }
+
     pub fn add(&mut self, calls: u32, time: Duration) {
         if calls > 0 {
             let kept = (-f64::from(calls) / CALLS_REMEMBERED).exp();
@@ -88,14 +96,14 @@ impl CallTimes {
 
     /// The best guess at what a request will take.
     pub fn price(&self, size: Size) -> Duration {
-        let call = if self.calls > 0.0 { self.seconds / self.calls } else { FIRST_CALL_TIME.as_secs_f64() };
+        let call = if self.calls > 0.0 { self.seconds / self.calls } else { self.first_guess };
         fixed(size) + Duration::from_secs_f64(call * f64::from(size.calls))
     }
 
-    /// Whether a request is known to take longer than `limit`. A few calls prove little, as a machine may have paused
-    /// in one of them, so the calls that the broker has yet to make are taken to be free.
-    pub fn exceeds(&self, size: Size, limit: Duration) -> bool {
-        let calls = self.seconds / CALLS_REMEMBERED * f64::from(size.calls);
-        MOVEMENT_TIME.as_secs_f64() * f64::from(size.movements) + calls > limit.as_secs_f64()
+    /// The price by which a request may be refused. A few calls prove little, as a machine may have paused in one of
+    /// them, so the first guess stands in for those that the broker has yet to make.
+    pub fn steady_price(&self, size: Size) -> Duration {
+        let seconds = self.seconds + (CALLS_REMEMBERED - self.calls).max(0.0) * self.first_guess;
+        fixed(size) + Duration::from_nanos((seconds * 1e9 / CALLS_REMEMBERED * f64::from(size.calls)) as u64)
     }
 }

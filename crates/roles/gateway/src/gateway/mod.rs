@@ -91,7 +91,7 @@ impl<Ticket> Gateway<Ticket> {
         Self {
             id,
             cluster: ClusterView::new(id, topology, settings.backlog_budget_bytes),
-            admission: Admission::new(&settings),
+            admission: Admission::new(&settings, topology.of(Role::Executor).count()),
             review_timer: Periodic::new(REVIEW_PERIOD),
             proposer: Proposer::new(id, Duration::from_micros(settings.bundle_period_us)),
             requests: HedgedRequests::default(),

@@ -59,14 +59,19 @@ struct Scene {
 impl Scene {
     /// Ready gateways, in front of a cluster that serves `rate` transactions a second.
     fn new(seed: u64, rate: u64, settings: Settings) -> Self {
-        let counts =
-            [(Role::Gateway, GATEWAYS), (Role::Sequencer, 3), (Role::Resolver, 1), (Role::Archive, 3)];
+        let counts = [
+            (Role::Gateway, GATEWAYS),
+            (Role::Sequencer, 3),
+            (Role::Resolver, 1),
+            (Role::Executor, 16),
+            (Role::Archive, 3),
+        ];
         let nodes =
             counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }));
         let topology =
             Topology { nodes: nodes.collect(), shards: 1, slot: ms(12_000), ..Topology::default() };
         let (mut world, model) = (World::new(seed), Rc::new(RefCell::new(Model::new(rate))));
-        for &id in topology.nodes.iter().filter(|id| id.role != Role::Gateway) {
+        for &id in topology.nodes.iter().filter(|id| ![Role::Gateway, Role::Executor].contains(&id.role)) {
             world.start(id, Part { id, topology: topology.clone(), model: model.clone(), speak_at: ms(0) });
         }
         let mut scene = Self { world, topology, settings, model };

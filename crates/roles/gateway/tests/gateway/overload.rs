@@ -64,6 +64,16 @@ fn floods_of_the_costliest_calls_keep_nobody_else_waiting() {
     flood(BOND, 2_400, 1);
 }
 
+/// Each request takes 160 ms, which is not too large, and nothing is known of these brokers.
+#[test]
+fn five_brokers_who_send_many_large_requests_at_once_get_one_through_each_gateway() {
+    let mut scene = Scene::new(1, 1_500_000, Settings::default());
+    let flood = Load { brokers: 1..6, asset: BOND, rule_us: 80, size: 2_000, is_spread: true, ..market(0) };
+    let flood = Load { rate: 400_000_000, during_ms: 1_000..1_001, ..flood };
+    let [flood, others] = offer(&mut scene, [flood, Load { brokers: 10..200, ..market(2_000) }], |_, _| {});
+    assert!(flood.confirmed() <= 2 * 2_000 && others.refused == 0, "{flood:?} {others:?}");
+}
+
 /// One broker floods a quiet market, and then five flood the close. Their first second is left out.
 fn flood(asset: AssetId, rule_us: u64, size: u64) {
     for (count, honest_rate) in [(1, 2_000), (5, 80_000)] {
