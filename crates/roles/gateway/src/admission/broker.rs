@@ -31,6 +31,8 @@ pub(crate) struct Reservation {
     /// Once it is sent on: its price, and that of all that was then in flight.
     pub price: Duration,
     pub(super) in_flight: Duration,
+    /// Whether it is the one request that stands outside the window.
+    pub(super) is_outside: bool,
 }
 
 impl Reservation {
@@ -44,6 +46,7 @@ impl Reservation {
             since,
             price: Duration::ZERO,
             in_flight: Duration::ZERO,
+            is_outside: false,
         }
     }
 

@@ -42,6 +42,8 @@ use crate::{call::Submission, job::Job, settings::Settings};
 pub(crate) const QUEUE_TIMEOUT: Duration = FAILOVER_MAX.saturating_add(QUEUE_DEADLINE);
 /// How often the waiting requests are held to their deadline.
 const DEADLINE_POLL: Duration = Duration::from_millis(4);
+/// A request that cannot go yet is passed over, but only so many brokers are tried.
+const TURNS_TRIED_MAX: usize = 16;
 /// A broker that was refused for overload is restrained for this long.
 const RESTRAINT: Duration = Duration::from_millis(500);
 /// A restrained broker's deadline and largest request are divided by these.
@@ -208,8 +210,8 @@ impl<Ticket> Admission<Ticket> {
     /// A job whose wait is over, if there is any. One that is not refused has a reservation for [`Self::finish`].
     pub fn next(&mut self, now: Time) -> Option<Result<Job<Ticket>, (Job<Ticket>, Failure)>> {
         self.window.advance(now);
-        if let Some(id) = self.next_in_turn(now) {
-            return Some(Ok(self.send(id, now)));
+        if let Some((id, is_outside)) = self.next_in_turn(now) {
+            return Some(Ok(self.send(id, is_outside, now)));
         }
         if !self.turns.is_empty() && self.deadline_timer.due(now) {
             self.enforce_deadline(now);
@@ -222,28 +224,39 @@ impl<Ticket> Admission<Ticket> {
         if self.turns.is_empty() { Time::MAX } else { self.deadline_timer.next() }
     }
 
-    fn next_in_turn(&self, now: Time) -> Option<BrokerId> {
-        let has_room = |turn: &&Turn| match turn.class {
-            Class::Urgent => true,
-            Class::Ordinary => self.window.has_room(now),
-            Class::Restrained => self.window.has_spare_room(),
-        };
+    /// The first broker whose next request may go, and whether that must stand outside the window.
+    fn next_in_turn(&self, now: Time) -> Option<(BrokerId, bool)> {
         let risk_max =
             if now < self.suspended_until { Duration::ZERO } else { RISK_MAX - self.risk_in_flight };
-        let is_safe = |id: &BrokerId| self.brokers[id].queue[0].1.size.risk <= risk_max;
-        self.turns.iter().take_while(has_room).map(|turn| turn.broker).find(is_safe)
+        for turn in self.turns.iter().take(TURNS_TRIED_MAX) {
+            if turn.class == Class::Urgent {
+                return Some((turn.broker, false));
+            }
+            let room = self.window.room(turn.class == Class::Restrained, now)?;
+            let broker = &self.brokers[&turn.broker];
+            let size = broker.queue[0].1.size;
+            let fits = broker.call_times.price(size) <= room;
+            if size.risk <= risk_max && (fits || self.window.outside.is_zero()) {
+                return Some((turn.broker, !fits));
+            }
+        }
+        None
     }
 
-    fn send(&mut self, id: BrokerId, now: Time) -> Job<Ticket> {
+    fn send(&mut self, id: BrokerId, is_outside: bool, now: Time) -> Job<Ticket> {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         let (job, reservation) = broker.queue.pop_front().expect("only a broker that waits has a turn");
         let price = broker.call_times.price(reservation.size);
         broker.waiting_calls -= reservation.size.calls;
         broker.in_flight += price;
         self.window.on_sent(price, now);
+        if is_outside {
+            self.window.outside = price;
+        }
         self.risk_in_flight += reservation.size.risk;
         self.schedule(id, now);
-        let reservation = Reservation { since: now, price, in_flight: self.window.in_flight, ..reservation };
+        let reservation =
+            Reservation { since: now, price, in_flight: self.window.in_flight, is_outside, ..reservation };
         Job { admitted_at: now, reservation: Some(reservation), ..job }
     }
 
@@ -304,6 +317,9 @@ impl<Ticket> Admission<Ticket> {
     pub fn finish(&mut self, reservation: Reservation, usage: Option<RequestUsage>, now: Time) {
         let Reservation { broker: id, count, bytes, size, price, .. } = reservation;
         self.window.on_result(price, reservation.in_flight, now - reservation.since, now);
+        if reservation.is_outside {
+            self.window.outside = Duration::ZERO;
+        }
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         broker.in_flight -= price;
         self.risk_in_flight -= size.risk;
@@ -336,12 +352,14 @@ impl<Ticket> Admission<Ticket> {
 
     /// Asserts that the totals are those of the brokers' queues, and of the reservations that are `in_flight`.
     pub fn check_invariants<'a>(&self, in_flight: impl Iterator<Item = &'a Reservation>) {
-        let (mut held, mut risk) = (BTreeMap::<_, (Duration, u64)>::new(), Duration::ZERO);
+        let mut held = BTreeMap::<_, (Duration, u64)>::new();
+        let (mut risk, mut outside) = (Duration::ZERO, Duration::ZERO);
         for reservation in in_flight {
             let (price, bytes) = held.entry(reservation.broker).or_default();
             *price += reservation.price;
             *bytes += reservation.memory_bytes();
             risk += reservation.size.risk;
+            outside += reservation.price * reservation.is_outside.into();
         }
         for (id, broker) in &self.brokers {
             let (price, bytes) = held.get(id).copied().unwrap_or_default();
@@ -355,6 +373,7 @@ impl<Ticket> Admission<Ticket> {
         assert_eq!(self.turns, turns);
         assert_eq!(self.window.in_flight, held.values().map(|&(price, _)| price).sum::<Duration>());
         assert_eq!(self.memory_bytes, self.brokers.values().map(|broker| broker.memory_bytes).sum::<u64>());
+        assert_eq!(self.window.outside, outside);
         assert!(self.risk_in_flight == risk && risk <= RISK_MAX);
     }
 }

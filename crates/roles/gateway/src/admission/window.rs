@@ -23,6 +23,8 @@ pub(super) struct Window {
     /// For how long work may wait in the log, once it is committed.
     wait: Duration,
     pub in_flight: Duration,
+    /// One request at a time may go that does not fit, and this is its price. It takes no room from the others.
+    pub outside: Duration,
     /// The seconds of this gateway's work that the cluster does in a second.
     rate: f64,
     commit_time: Duration,
@@ -41,6 +43,7 @@ impl Window {
         Self {
             wait,
             in_flight: Duration::ZERO,
+            outside: Duration::ZERO,
             rate: RATE_MIN,
             commit_time: Duration::ZERO,
             uncommitted_since: None,
@@ -50,20 +53,15 @@ impl Window {
         }
     }
 
-    /// Whether one more request may go. While the log commits nothing, as in an election, the window grows with the
-    /// time. What comes meanwhile then keeps its order, and is all at hand for the next leader.
-    pub fn has_room(&self, now: Time) -> bool {
-        self.is_within(self.wait + self.log_stalls + self.log_silence(now))
-    }
-
-    /// The same for a restrained broker, whose limit keeps the log's queue short enough to leave others room at every
-    /// gateway.
-    pub fn has_spare_room(&self) -> bool {
-        self.is_within(self.wait / 2)
-    }
-
-    fn is_within(&self, wait: Duration) -> bool {
-        self.in_flight.as_secs_f64() <= self.rate * (wait + self.commit_time).as_secs_f64()
+    /// How much more may go, unless the window is overfull.
+    ///
+    /// A restrained broker has half of it, which keeps the log's queue short enough to leave room for others at every
+    /// gateway. For those others it grows while the log commits nothing, as in an election. What comes meanwhile then
+    /// keeps its order, and is all at hand for the next leader.
+    pub fn room(&self, is_restrained: bool, now: Time) -> Option<Duration> {
+        let wait =
+            if is_restrained { self.wait / 2 } else { self.wait + self.log_stalls + self.log_silence(now) };
+        (wait + self.commit_time).mul_f64(self.rate).checked_sub(self.in_flight - self.outside)
     }
 
     fn log_silence(&self, now: Time) -> Duration {
