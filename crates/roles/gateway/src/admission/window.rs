@@ -15,7 +15,7 @@ const RATE_MIN: f64 = 0.05;
 /// A result widens the window by at most so many times its own price.
 const GROWTH: f64 = 3.0;
 /// A silence as long as this, while results are awaited, is a *stall*: the cluster has stopped, and is not merely full.
-const STALL_MIN: Duration = Duration::from_millis(50);
+const STALL_MIN: Duration = Duration::from_millis(100);
 /// A cluster that is nine tenths full needs this many times as long as a stall to work off what came meanwhile.
 const CATCH_UP_FACTOR: u32 = 10;
 

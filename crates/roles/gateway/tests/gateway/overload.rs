@@ -124,7 +124,7 @@ fn when_a_flooder_meets_a_burst_the_flooder_is_the_one_refused() {
 #[test]
 fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
     let mut scene = Scene::new(1, 40_000, Settings::default());
-    scene.call(0, 0, submission(1, None, 0..8_000));
+    [4_990, 8_000].into_iter().for_each(|count| scene.call(0, 0, submission(1, None, 0..count)));
     // The time for which it waited in its socket counts, so it is refused as soon as it finds the window full.
     let late = submission(2, Some(1), 0..10);
     scene.world.call(gateway(0), |node: &mut Gateway, io| node.call_late(1, late, QUEUE_DEADLINE * 2, io));
