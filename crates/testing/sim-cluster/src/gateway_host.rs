@@ -3,7 +3,12 @@
 use std::{cell::RefCell, rc::Rc};
 
 use keelhaul_gateway::{Call, Gateway, Reply};
-use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, Topology, api::Failure};
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Time, Topology, api::Failure, timing::QUEUE_DEADLINE,
+};
+
+/// One call in so many has waited long in its socket.
+const LATE_CALL_PERIOD: u64 = 4;
 
 /// Pairs a reply with its call.
 pub(crate) type CallId = u64;
@@ -27,7 +32,11 @@ impl Node for GatewayHost {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let mut connection = self.connection.borrow_mut();
-        connection.calls.drain(..).for_each(|(call_id, call)| self.gateway.call(call_id, call, io));
+        for (call_id, call) in connection.calls.drain(..) {
+            // Execution takes no time here, so only a call that was late already can pass the queue's deadline.
+            let waited = QUEUE_DEADLINE * u32::from(call_id.is_multiple_of(LATE_CALL_PERIOD));
+            self.gateway.call_late(call_id, call, waited, io);
+        }
         let due = self.gateway.advance(io);
         self.gateway.check_invariants();
         connection.replies.extend(self.gateway.take_replies());

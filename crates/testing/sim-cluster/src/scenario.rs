@@ -66,7 +66,7 @@ impl Scenario {
             topology: topology(rng),
             gateway: keelhaul_gateway::Settings {
                 backlog_budget_bytes: pick(rng, &[20 << 10, 1 << 30, 1 << 30]),
-                window_ms: pick(rng, &[10, 100]),
+                window_ms: pick(rng, &[1, 100]),
                 ..Default::default()
             },
             sequencer: keelhaul_sequencer::Settings {

@@ -11,6 +11,7 @@ use keelhaul_protocol::{Time, log::StreamId};
 use super::{
     price::{CallTimes, Size},
     shares::Holding,
+    window::Place,
 };
 use crate::{call::Submission, job::Job};
 
@@ -31,8 +32,7 @@ pub(crate) struct Reservation {
     /// Once it is sent on: its price, and that of all that was then in flight.
     pub price: Duration,
     pub(super) in_flight: Duration,
-    /// Whether it is the one request that stands outside the window.
-    pub(super) is_outside: bool,
+    pub(super) place: Place,
 }
 
 impl Reservation {
@@ -46,7 +46,7 @@ impl Reservation {
             since,
             price: Duration::ZERO,
             in_flight: Duration::ZERO,
-            is_outside: false,
+            place: Place::Anywhere,
         }
     }
 

@@ -46,7 +46,7 @@ impl<Ticket> Admission<Ticket> {
         let refused = |share| self.refusals.counts.get(&share).copied().unwrap_or_default();
         let queued: usize = self.brokers.values().map(|broker| broker.queue.len()).sum();
         let mut report = report
-            .gauge("work_in_flight_seconds", "The price of what awaits its result.", self.window.in_flight)
+            .gauge("work_in_flight_seconds", "The price of what awaits its result.", self.window.total())
             .gauge("requests_queued", "Requests that wait for room in the window.", queued)
             .counter("transactions_shed_total", "Transactions refused for overload.", refused(None));
         for share in Share::ALL {

@@ -3,13 +3,14 @@
 //! What is in the log can be neither reordered nor dropped, so the `window` keeps that queue short. It is measured in
 //! the `price` of requests, which follows what they really take. Whatever finds the window full waits here, and the
 //! `broker` that has least in flight goes next. A broker whose oldest request passes the deadline is refused, and is
-//! then *restrained* for a moment: it goes last, and its window, deadline and largest request are all smaller. Nothing
-//! ever decides whether the cluster is overloaded.
+//! then *restrained* for a moment: it goes last, and its window, deadline and largest request are all smaller. The window
+//! and the deadline allow for `delays` such as a failover.
 //!
 //! The backlog and the state fill up too slowly for a queue to guard them, so a broker has `shares` of those.
 //! docs/shares.md describes all this as brokers see it, and journal/admission-by-measurement.md has the reasons.
 
 mod broker;
+mod delays;
 mod metrics;
 mod price;
 mod shares;
@@ -31,10 +32,11 @@ use keelhaul_protocol::{
 pub(crate) use self::{broker::Reservation, shares::Backlog};
 use self::{
     broker::{Broker, Class, Turn},
+    delays::Delays,
     metrics::Refusals,
     price::{AssetRules, CallTimes, Size},
     shares::Shares,
-    window::Window,
+    window::{Place, Window},
 };
 use crate::{call::Submission, job::Job, settings::Settings};
 
@@ -82,6 +84,7 @@ pub(crate) fn is_urgent(Submission { broker, transactions, .. }: &Submission) ->
 pub(crate) struct Admission<Ticket> {
     pub rules: AssetRules,
     window: Window,
+    delays: Delays,
     /// The highest price of one request.
     request_time_max: Duration,
     /// Those of a broker that has made no call.
@@ -107,6 +110,7 @@ impl<Ticket> Admission<Ticket> {
         Self {
             rules: AssetRules::new(settings.vetted_rules.clone()),
             window: Window::new(wait),
+            delays: Delays::default(),
             request_time_max: 2 * wait,
             first_call_times: CallTimes::new(executors),
             shares: Shares::new(settings),
@@ -126,7 +130,6 @@ impl<Ticket> Admission<Ticket> {
     pub fn push(&mut self, job: Job<Ticket>, now: Time) {
         let submission = job.submission().expect("only submissions need admission");
         let (id, is_urgent) = (submission.broker, is_urgent(submission));
-        self.window.advance(now);
         self.brokers.entry(id).or_insert_with(|| Broker::new(self.first_call_times));
         let size = if is_urgent { Ok(Size::default()) } else { self.check(submission, now) };
         match size {
@@ -209,9 +212,11 @@ impl<Ticket> Admission<Ticket> {
 
     /// A job whose wait is over, if there is any. One that is not refused has a reservation for [`Self::finish`].
     pub fn next(&mut self, now: Time) -> Option<Result<Job<Ticket>, (Job<Ticket>, Failure)>> {
-        self.window.advance(now);
-        if let Some((id, is_outside)) = self.next_in_turn(now) {
-            return Some(Ok(self.send(id, is_outside, now)));
+        if self.window.total().is_zero() {
+            self.delays.on_answered(now);
+        }
+        if let Some((id, place)) = self.next_in_turn(now) {
+            return Some(Ok(self.send(id, place, now)));
         }
         if !self.turns.is_empty() && self.deadline_timer.due(now) {
             self.enforce_deadline(now);
@@ -224,45 +229,45 @@ impl<Ticket> Admission<Ticket> {
         if self.turns.is_empty() { Time::MAX } else { self.deadline_timer.next() }
     }
 
-    /// The first broker whose next request may go, and whether that must stand outside the window.
-    fn next_in_turn(&self, now: Time) -> Option<(BrokerId, bool)> {
+    /// The first broker whose next request may go, and where in the window.
+    fn next_in_turn(&self, now: Time) -> Option<(BrokerId, Place)> {
         let risk_max =
             if now < self.suspended_until { Duration::ZERO } else { RISK_MAX - self.risk_in_flight };
         for turn in self.turns.iter().take(TURNS_TRIED_MAX) {
-            if turn.class == Class::Urgent {
-                return Some((turn.broker, false));
-            }
-            let room = self.window.room(turn.class == Class::Restrained, now)?;
+            let place = match turn.class {
+                Class::Urgent => return Some((turn.broker, Place::Anywhere)),
+                Class::Ordinary => Place::Anywhere,
+                Class::Restrained => Place::Half,
+            };
+            let room = self.window.room(place, self.delays.of_log(now))?;
             let broker = &self.brokers[&turn.broker];
             let size = broker.queue[0].1.size;
             let fits = broker.call_times.price(size) <= room;
-            if size.risk <= risk_max && (fits || self.window.outside.is_zero()) {
-                return Some((turn.broker, !fits));
+            if size.risk <= risk_max && (fits || self.window.in_flight[Place::Outside as usize].is_zero()) {
+                return Some((turn.broker, if fits { place } else { Place::Outside }));
             }
         }
         None
     }
 
-    fn send(&mut self, id: BrokerId, is_outside: bool, now: Time) -> Job<Ticket> {
+    fn send(&mut self, id: BrokerId, place: Place, now: Time) -> Job<Ticket> {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         let (job, reservation) = broker.queue.pop_front().expect("only a broker that waits has a turn");
         let price = broker.call_times.price(reservation.size);
         broker.waiting_calls -= reservation.size.calls;
         broker.in_flight += price;
-        self.window.on_sent(price, now);
-        if is_outside {
-            self.window.outside = price;
-        }
+        self.window.in_flight[place as usize] += price;
+        self.delays.on_sent(now);
         self.risk_in_flight += reservation.size.risk;
         self.schedule(id, now);
         let reservation =
-            Reservation { since: now, price, in_flight: self.window.in_flight, is_outside, ..reservation };
+            Reservation { since: now, price, in_flight: self.window.total(), place, ..reservation };
         Job { admitted_at: now, reservation: Some(reservation), ..job }
     }
 
     fn deadline(&self, now: Time) -> Duration {
         // The fair queue leaves all that a stall has piled up to the largest broker, which so waits longer than it.
-        (QUEUE_DEADLINE + 2 * self.window.stalls(now)).min(QUEUE_TIMEOUT)
+        (QUEUE_DEADLINE + 2 * self.delays.stalls(now)).min(QUEUE_TIMEOUT)
     }
 
     fn enforce_deadline(&mut self, now: Time) {
@@ -272,6 +277,9 @@ impl<Ticket> Admission<Ticket> {
             let deadline =
                 if is_restrained { QUEUE_DEADLINE / RESTRAINED_DEADLINE_DIVISOR } else { deadline };
             if now > since + deadline {
+                if !is_restrained {
+                    self.delays.make_no_allowance_until(now + RESTRAINT);
+                }
                 self.restrain(broker, RESTRAINT, now);
             }
             self.schedule(broker, now);
@@ -305,21 +313,21 @@ impl<Ticket> Admission<Ticket> {
 
     /// Notes that the log has committed a bundle, `delay` after it was proposed.
     pub fn on_commit(&mut self, delay: Duration, now: Time) {
-        self.window.on_commit(delay, now);
+        self.window.on_commit(delay);
+        self.delays.on_commit(delay, now);
     }
 
     /// Notes that a resolver has finished more of the log.
     pub fn on_progress(&mut self, now: Time) {
-        self.window.on_progress(now);
+        self.delays.on_progress(now);
     }
 
     /// Ends a reservation. `usage` is what the request took, or `None` if it is not known to be sequenced.
     pub fn finish(&mut self, reservation: Reservation, usage: Option<RequestUsage>, now: Time) {
         let Reservation { broker: id, count, bytes, size, price, .. } = reservation;
-        self.window.on_result(price, reservation.in_flight, now - reservation.since, now);
-        if reservation.is_outside {
-            self.window.outside = Duration::ZERO;
-        }
+        self.window.in_flight[reservation.place as usize] -= price;
+        self.window.on_result(price, reservation.in_flight, now - reservation.since);
+        self.delays.on_answered(now);
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         broker.in_flight -= price;
         self.risk_in_flight -= size.risk;
@@ -353,13 +361,13 @@ impl<Ticket> Admission<Ticket> {
     /// Asserts that the totals are those of the brokers' queues, and of the reservations that are `in_flight`.
     pub fn check_invariants<'a>(&self, in_flight: impl Iterator<Item = &'a Reservation>) {
         let mut held = BTreeMap::<_, (Duration, u64)>::new();
-        let (mut risk, mut outside) = (Duration::ZERO, Duration::ZERO);
+        let (mut risk, mut by_place) = (Duration::ZERO, [Duration::ZERO; 3]);
         for reservation in in_flight {
             let (price, bytes) = held.entry(reservation.broker).or_default();
             *price += reservation.price;
             *bytes += reservation.memory_bytes();
             risk += reservation.size.risk;
-            outside += reservation.price * reservation.is_outside.into();
+            by_place[reservation.place as usize] += reservation.price;
         }
         for (id, broker) in &self.brokers {
             let (price, bytes) = held.get(id).copied().unwrap_or_default();
@@ -371,9 +379,8 @@ impl<Ticket> Admission<Ticket> {
         }
         let turns: BTreeSet<_> = self.brokers.values().filter_map(|broker| broker.turn).collect();
         assert_eq!(self.turns, turns);
-        assert_eq!(self.window.in_flight, held.values().map(|&(price, _)| price).sum::<Duration>());
         assert_eq!(self.memory_bytes, self.brokers.values().map(|broker| broker.memory_bytes).sum::<u64>());
-        assert_eq!(self.window.outside, outside);
+        assert_eq!(self.window.in_flight, by_place);
         assert!(self.risk_in_flight == risk && risk <= RISK_MAX);
     }
 }

@@ -49,6 +49,34 @@ fn a_stall_long_ago_does_not_put_off_the_refusals() {
     assert!(summary.refused > 0 && summary.refusal_wait_max_ms <= 200, "{summary:?}");
 }
 
+/// The log falls silent for 110 ms twice a second, as a log does whose leader is short of time.
+#[test]
+fn the_silences_of_an_overloaded_cluster_do_not_put_off_the_refusals() {
+    let stutter = |scene: &mut Scene, now_ms: u64| {
+        scene.model.borrow_mut().leader = (now_ms % 500 < 390).then_some((1 + now_ms / 500, 0));
+    };
+    let part = |brokers, rate| Load { brokers, during_ms: 0..4_000, ..market(rate) };
+    let loads = [part(1..3, 1_000_000), part(3..12, 600_000), part(12..BROKERS, 600_000)];
+    for summary in offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, stutter) {
+        println!("stuttering: {summary:?}");
+        assert!(summary.wait_max_ms <= 500 && summary.refusal_wait_max_ms <= 400, "{summary:?}");
+    }
+}
+
+/// Results take 70 ms whatever the load, which is longer than restrained brokers alone may keep the log's queue.
+#[test]
+fn a_large_broker_that_was_refused_in_a_surge_is_served_again_soon_after() {
+    let mut scene = Scene::new(1, 1_000_000, Settings::default());
+    scene.world.set_filter(|from, _, _| {
+        if from.role == Role::Resolver { Delivery::Delay(ms(70)) } else { Delivery::Pass }
+    });
+    let large = Load { brokers: 1..2, during_ms: 0..5_000, ..market(150_000) };
+    let surge = Load { brokers: 1..2, during_ms: 2_000..2_200, ..market(4_000_000) };
+    let [large, ..] =
+        offer(&mut scene, [large, surge, Load { brokers: 2..BROKERS, ..market(450_000) }], |_, _| {});
+    assert!(large.refused > 0 && large.last_miss_ms < 3_200, "{large:?}");
+}
+
 #[test]
 fn floods_of_payments_keep_nobody_else_waiting() {
     flood(CASH, 1, 8_000);
