@@ -163,33 +163,29 @@ func (o *operator) loseSettlement() {
 	})
 }
 
-// fillDisks leaves no room on some disks of one role. Once the nodes have stopped, it makes room, and starts them on what they wrote.
+// fillDisks leaves no room on some disks of one role. Once the nodes have said so, it makes room, and starts them anew on what they wrote.
 func (o *operator) fillDisks(nodes []*process) {
-	const claim = "a node whose disk is full stops by itself, and says why"
+	const claim = "a node whose disk is full says so, and goes on running"
 	resize := func(p *process, size string) error { return syscall.Mount("", p.disk(), "", syscall.MS_REMOUNT, size) }
-	began := o.now()
+	began, warnings := o.now(), map[*process]int{}
+	countWarnings := func(p *process) int { return strings.Count(readFile(p.log), "the disk is ") }
 	for _, p := range nodes {
+		warnings[p] = countWarnings(p)
 		eventually(serviceLimit, func() bool { // a disk cannot shrink below what was written meanwhile
 			var disk syscall.Statfs_t
 			must(syscall.Statfs(p.disk(), &disk))
 			return resize(p, fmt.Sprint("nr_blocks=", disk.Blocks-disk.Bfree+1)) == nil
 		})
 	}
-	// Once a majority has stopped, the rest may have nothing more to write.
-	var stopped []*process
-	o.observe(claim, eventually(recoveryLimit, func() bool {
-		stopped = slices.DeleteFunc(slices.Clone(nodes), (*process).alive)
-		return len(stopped) > len(nodes)/2
-	}), "%s goes on", nodes[0].Name)
-	for _, p := range stopped {
-		log := readFile(p.log)
-		last := log[strings.LastIndex(log[:len(log)-1], "\n")+1:]
-		o.observe(claim, strings.Contains(last, "No space left"), "%s: %s", p.Name, last)
+	for _, p := range nodes {
+		o.observe(claim, eventually(recoveryLimit, func() bool { return countWarnings(p) > warnings[p] }), "%s says nothing", p.Name)
 	}
+	time.Sleep(3 * time.Second)
 	if len(nodes) == 1 {
 		o.expectService("service and settlement go on while one disk is full", nodes[0].Name)
 	}
 	for _, p := range nodes {
+		o.observe(claim, p.alive(), "%s has stopped", p.Name)
 		must(resize(p, roomyDisk))
 	}
 	o.note("full-disk", began, nodes)

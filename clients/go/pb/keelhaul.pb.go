@@ -126,7 +126,10 @@ type SubmitRequest struct {
 	Legs *bool `protobuf:"varint,5,opt,name=legs,proto3,oneof" json:"legs,omitempty"`
 	// A UUID of version 7, new for each request, which makes it safe to send the request again. The header
 	// `Idempotency-Key` may carry it instead.
-	Id            *string `protobuf:"bytes,16,opt,name=id,proto3,oneof" json:"id,omitempty"`
+	Id *string `protobuf:"bytes,16,opt,name=id,proto3,oneof" json:"id,omitempty"`
+	// Gives the results that they would have had just now, always in `results`, and sequences nothing. It takes no
+	// id and no stream.
+	DryRun        *bool `protobuf:"varint,17,opt,name=dry_run,json=dryRun,proto3,oneof" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +204,13 @@ func (x *SubmitRequest) GetId() string {
 		return *x.Id
 	}
 	return ""
+}
+
+func (x *SubmitRequest) GetDryRun() bool {
+	if x != nil && x.DryRun != nil {
+		return *x.DryRun
+	}
+	return false
 }
 
 // The acknowledgement: it is durable, and never changes.
@@ -377,12 +387,15 @@ func (x *RequestTiming) GetDeliveryUs() uint32 {
 }
 
 type TransactionResult struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Seq    uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Status string                 `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	Amount uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A dry run has none.
+	Seq    uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Status string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	Amount uint64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Only if the request asked for them.
-	Legs          *Legs `protobuf:"bytes,4,opt,name=legs,proto3" json:"legs,omitempty"`
+	Legs *Legs `protobuf:"bytes,4,opt,name=legs,proto3" json:"legs,omitempty"`
+	// With `rule_denied`, the number that the rule returned. With `rule_failed`, the limit or the trap in words.
+	Reason        *string `protobuf:"bytes,5,opt,name=reason,proto3,oneof" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,12 +458,21 @@ func (x *TransactionResult) GetLegs() *Legs {
 	return nil
 }
 
+func (x *TransactionResult) GetReason() string {
+	if x != nil && x.Reason != nil {
+		return *x.Reason
+	}
+	return ""
+}
+
 // The results of transactions with consecutive sequence numbers, in their canonical encoding.
 type PackedResults struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	Outcomes      []byte                 `protobuf:"bytes,3,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	First    uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Count    uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Outcomes []byte                 `protobuf:"bytes,3,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The `reason` of each that has one, by its sequence number.
+	Reasons       map[uint64]string `protobuf:"bytes,4,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +524,13 @@ func (x *PackedResults) GetCount() uint32 {
 func (x *PackedResults) GetOutcomes() []byte {
 	if x != nil {
 		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *PackedResults) GetReasons() map[uint64]string {
+	if x != nil {
+		return x.Reasons
 	}
 	return nil
 }
@@ -1378,6 +1407,8 @@ type LogEntry struct {
 	Number *uint64 `protobuf:"varint,11,opt,name=number,proto3,oneof" json:"number,omitempty"`
 	// For a group that failed, which of its members did, from 0.
 	Member *uint32 `protobuf:"varint,12,opt,name=member,proto3,oneof" json:"member,omitempty"`
+	// As in a result.
+	Reason *string `protobuf:"bytes,13,opt,name=reason,proto3,oneof" json:"reason,omitempty"`
 	// The id of the request that brought it. Only the submitter and the venue see it.
 	Id            *string `protobuf:"bytes,16,opt,name=id,proto3,oneof" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1496,6 +1527,13 @@ func (x *LogEntry) GetMember() uint32 {
 		return *x.Member
 	}
 	return 0
+}
+
+func (x *LogEntry) GetReason() string {
+	if x != nil && x.Reason != nil {
+		return *x.Reason
+	}
+	return ""
 }
 
 func (x *LogEntry) GetId() string {
@@ -2724,18 +2762,21 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x05_nextB\a\n" +
 	"\x05_fitsB\b\n" +
 	"\x06_shareB\x11\n" +
-	"\x0f_retry_after_ms\"\xde\x01\n" +
+	"\x0f_retry_after_ms\"\x88\x02\n" +
 	"\rSubmitRequest\x12\x1b\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x88\x01\x01\x12\x19\n" +
 	"\x05first\x18\x02 \x01(\x04H\x01R\x05first\x88\x01\x01\x12*\n" +
 	"\x03txs\x18\x03 \x03(\v2\x18.keelhaul.v1.TransactionR\x03txs\x12\x16\n" +
 	"\x06packed\x18\x04 \x01(\fR\x06packed\x12\x17\n" +
 	"\x04legs\x18\x05 \x01(\bH\x02R\x04legs\x88\x01\x01\x12\x13\n" +
-	"\x02id\x18\x10 \x01(\tH\x03R\x02id\x88\x01\x01B\t\n" +
+	"\x02id\x18\x10 \x01(\tH\x03R\x02id\x88\x01\x01\x12\x1c\n" +
+	"\adry_run\x18\x11 \x01(\bH\x04R\x06dryRun\x88\x01\x01B\t\n" +
 	"\a_streamB\b\n" +
 	"\x06_firstB\a\n" +
 	"\x05_legsB\x05\n" +
-	"\x03_id\"\xcb\x01\n" +
+	"\x03_idB\n" +
+	"\n" +
+	"\b_dry_run\"\xcb\x01\n" +
 	"\vSubmitReply\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.keelhaul.v1.TransactionResultR\aresults\x122\n" +
 	"\x06packed\x18\x02 \x03(\v2\x1a.keelhaul.v1.PackedResultsR\x06packed\x122\n" +
@@ -2751,16 +2792,22 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\vresolver_us\x18\a \x01(\rR\n" +
 	"resolverUs\x12\x1f\n" +
 	"\vdelivery_us\x18\b \x01(\rR\n" +
-	"deliveryUs\"|\n" +
+	"deliveryUs\"\xa4\x01\n" +
 	"\x11TransactionResult\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12%\n" +
-	"\x04legs\x18\x04 \x01(\v2\x11.keelhaul.v1.LegsR\x04legs\"W\n" +
+	"\x04legs\x18\x04 \x01(\v2\x11.keelhaul.v1.LegsR\x04legs\x12\x1b\n" +
+	"\x06reason\x18\x05 \x01(\tH\x00R\x06reason\x88\x01\x01B\t\n" +
+	"\a_reason\"\xd6\x01\n" +
 	"\rPackedResults\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1a\n" +
-	"\boutcomes\x18\x03 \x01(\fR\boutcomes\"u\n" +
+	"\boutcomes\x18\x03 \x01(\fR\boutcomes\x12A\n" +
+	"\areasons\x18\x04 \x03(\v2'.keelhaul.v1.PackedResults.ReasonsEntryR\areasons\x1a:\n" +
+	"\fReasonsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"u\n" +
 	"\vSubmissions\x129\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x17.keelhaul.v1.SubmissionR\vsubmissions\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x17\n" +
@@ -2820,7 +2867,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x06packed\x18\x02 \x01(\bR\x06packed\"O\n" +
 	"\bLogReply\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.keelhaul.v1.LogEntryR\aentries\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x92\x03\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xba\x03\n" +
 	"\bLogEntry\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02tx\x18\x02 \x01(\tR\x02tx\x12\x16\n" +
@@ -2834,11 +2881,13 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x06stream\x18\n" +
 	" \x01(\tH\x00R\x06stream\x88\x01\x01\x12\x1b\n" +
 	"\x06number\x18\v \x01(\x04H\x01R\x06number\x88\x01\x01\x12\x1b\n" +
-	"\x06member\x18\f \x01(\rH\x02R\x06member\x88\x01\x01\x12\x13\n" +
-	"\x02id\x18\x10 \x01(\tH\x03R\x02id\x88\x01\x01B\t\n" +
+	"\x06member\x18\f \x01(\rH\x02R\x06member\x88\x01\x01\x12\x1b\n" +
+	"\x06reason\x18\r \x01(\tH\x03R\x06reason\x88\x01\x01\x12\x13\n" +
+	"\x02id\x18\x10 \x01(\tH\x04R\x02id\x88\x01\x01B\t\n" +
 	"\a_streamB\t\n" +
 	"\a_numberB\t\n" +
-	"\a_memberB\x05\n" +
+	"\a_memberB\t\n" +
+	"\a_reasonB\x05\n" +
 	"\x03_id\"\x0f\n" +
 	"\rStatusRequest\"\xa9\x05\n" +
 	"\vStatusReply\x12-\n" +
@@ -2987,7 +3036,7 @@ func file_keelhaul_proto_rawDescGZIP() []byte {
 	return file_keelhaul_proto_rawDescData
 }
 
-var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_keelhaul_proto_goTypes = []any{
 	(*Error)(nil),              // 0: keelhaul.v1.Error
 	(*SubmitRequest)(nil),      // 1: keelhaul.v1.SubmitRequest
@@ -3028,89 +3077,91 @@ var file_keelhaul_proto_goTypes = []any{
 	(*ListKeysRequest)(nil),    // 36: keelhaul.v1.ListKeysRequest
 	(*ListKeysReply)(nil),      // 37: keelhaul.v1.ListKeysReply
 	(*Key)(nil),                // 38: keelhaul.v1.Key
-	nil,                        // 39: keelhaul.v1.AccountBalances.BalancesEntry
-	nil,                        // 40: keelhaul.v1.NodeStatus.MetricsEntry
-	(*Transaction)(nil),        // 41: keelhaul.v1.Transaction
-	(*Legs)(nil),               // 42: keelhaul.v1.Legs
-	(*Leg)(nil),                // 43: keelhaul.v1.Leg
-	(*StatementRequest)(nil),   // 44: keelhaul.v1.StatementRequest
-	(*AccountRequest)(nil),     // 45: keelhaul.v1.AccountRequest
-	(*AssetRequest)(nil),       // 46: keelhaul.v1.AssetRequest
-	(*AssetsRequest)(nil),      // 47: keelhaul.v1.AssetsRequest
-	(*Statement)(nil),          // 48: keelhaul.v1.Statement
-	(*AccountRecord)(nil),      // 49: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),        // 50: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),        // 51: keelhaul.v1.AssetsReply
+	nil,                        // 39: keelhaul.v1.PackedResults.ReasonsEntry
+	nil,                        // 40: keelhaul.v1.AccountBalances.BalancesEntry
+	nil,                        // 41: keelhaul.v1.NodeStatus.MetricsEntry
+	(*Transaction)(nil),        // 42: keelhaul.v1.Transaction
+	(*Legs)(nil),               // 43: keelhaul.v1.Legs
+	(*Leg)(nil),                // 44: keelhaul.v1.Leg
+	(*StatementRequest)(nil),   // 45: keelhaul.v1.StatementRequest
+	(*AccountRequest)(nil),     // 46: keelhaul.v1.AccountRequest
+	(*AssetRequest)(nil),       // 47: keelhaul.v1.AssetRequest
+	(*AssetsRequest)(nil),      // 48: keelhaul.v1.AssetsRequest
+	(*Statement)(nil),          // 49: keelhaul.v1.Statement
+	(*AccountRecord)(nil),      // 50: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),        // 51: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),        // 52: keelhaul.v1.AssetsReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
-	41, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
+	42, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
 	4,  // 1: keelhaul.v1.SubmitReply.results:type_name -> keelhaul.v1.TransactionResult
 	5,  // 2: keelhaul.v1.SubmitReply.packed:type_name -> keelhaul.v1.PackedResults
 	3,  // 3: keelhaul.v1.SubmitReply.timing:type_name -> keelhaul.v1.RequestTiming
-	42, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
-	7,  // 5: keelhaul.v1.Submissions.submissions:type_name -> keelhaul.v1.Submission
-	1,  // 6: keelhaul.v1.Submission.request:type_name -> keelhaul.v1.SubmitRequest
-	9,  // 7: keelhaul.v1.Answers.answers:type_name -> keelhaul.v1.Answer
-	2,  // 8: keelhaul.v1.Answer.reply:type_name -> keelhaul.v1.SubmitReply
-	0,  // 9: keelhaul.v1.Answer.error:type_name -> keelhaul.v1.Error
-	12, // 10: keelhaul.v1.QueryReply.accounts:type_name -> keelhaul.v1.AccountBalances
-	39, // 11: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
-	21, // 12: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
-	21, // 13: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
-	41, // 14: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
-	43, // 15: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
-	24, // 16: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
-	29, // 17: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
-	25, // 18: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
-	40, // 19: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
-	21, // 20: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
-	29, // 21: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
-	38, // 22: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
-	1,  // 23: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
-	6,  // 24: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
-	10, // 25: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
-	13, // 26: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
-	18, // 27: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
-	15, // 28: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
-	16, // 29: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
-	19, // 30: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
-	44, // 31: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
-	45, // 32: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
-	46, // 33: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
-	47, // 34: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
-	22, // 35: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	26, // 36: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	28, // 37: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	30, // 38: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	32, // 39: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	34, // 40: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	35, // 41: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	36, // 42: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	2,  // 43: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	8,  // 44: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	11, // 45: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	14, // 46: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	20, // 47: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	21, // 48: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	17, // 49: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	20, // 50: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	48, // 51: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	49, // 52: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	50, // 53: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	51, // 54: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	23, // 55: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	27, // 56: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	29, // 57: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	31, // 58: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	33, // 59: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	38, // 60: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	38, // 61: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	37, // 62: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	43, // [43:63] is the sub-list for method output_type
-	23, // [23:43] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	43, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
+	39, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
+	7,  // 6: keelhaul.v1.Submissions.submissions:type_name -> keelhaul.v1.Submission
+	1,  // 7: keelhaul.v1.Submission.request:type_name -> keelhaul.v1.SubmitRequest
+	9,  // 8: keelhaul.v1.Answers.answers:type_name -> keelhaul.v1.Answer
+	2,  // 9: keelhaul.v1.Answer.reply:type_name -> keelhaul.v1.SubmitReply
+	0,  // 10: keelhaul.v1.Answer.error:type_name -> keelhaul.v1.Error
+	12, // 11: keelhaul.v1.QueryReply.accounts:type_name -> keelhaul.v1.AccountBalances
+	40, // 12: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
+	21, // 13: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
+	21, // 14: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
+	42, // 15: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
+	44, // 16: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
+	24, // 17: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
+	29, // 18: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
+	25, // 19: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
+	41, // 20: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
+	21, // 21: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
+	29, // 22: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
+	38, // 23: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
+	1,  // 24: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
+	6,  // 25: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
+	10, // 26: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
+	13, // 27: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
+	18, // 28: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
+	15, // 29: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
+	16, // 30: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
+	19, // 31: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
+	45, // 32: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
+	46, // 33: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
+	47, // 34: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
+	48, // 35: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
+	22, // 36: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	26, // 37: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	28, // 38: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	30, // 39: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	32, // 40: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	34, // 41: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	35, // 42: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	36, // 43: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	2,  // 44: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	8,  // 45: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	11, // 46: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	14, // 47: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	20, // 48: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	21, // 49: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	17, // 50: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	20, // 51: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	49, // 52: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	50, // 53: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	51, // 54: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	52, // 55: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	23, // 56: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	27, // 57: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	29, // 58: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	31, // 59: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	33, // 60: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	38, // 61: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	38, // 62: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	37, // 63: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	44, // [44:64] is the sub-list for method output_type
+	24, // [24:44] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_proto_init() }
@@ -3122,6 +3173,7 @@ func file_keelhaul_proto_init() {
 	file_transactions_proto_init()
 	file_keelhaul_proto_msgTypes[0].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[1].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[8].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[9].OneofWrappers = []any{
 		(*Answer_Reply)(nil),
@@ -3142,7 +3194,7 @@ func file_keelhaul_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_proto_rawDesc), len(file_keelhaul_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

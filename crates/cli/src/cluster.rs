@@ -76,8 +76,15 @@ impl ClusterArgs {
             let transaction =
                 Transaction { by: BrokerId(status.broker.try_into()?), operation: Operation::Move(movement) };
             transaction.check()?;
-            for (seq, outcome) in client.submit([transaction].into_iter().collect()).await? {
-                ensure!(outcome.status == Status::Ok, "transaction {seq} failed: {}", outcome.status.name());
+            let results = client.submit([transaction].into_iter().collect()).await?;
+            for (seq, outcome) in results.iter() {
+                let reason =
+                    results.reasons.get(seq).map(|reason| format!(" ({reason})")).unwrap_or_default();
+                ensure!(
+                    outcome.status == Status::Ok,
+                    "transaction {seq} failed: {}{reason}",
+                    outcome.status.name()
+                );
                 say!("Transaction {seq}: ok, amount {}", outcome.amount);
             }
             Ok(())

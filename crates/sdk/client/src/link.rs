@@ -119,8 +119,9 @@ fn decode(Answers { answers, connected, log_round_trip_us, .. }: Answers) -> Eve
     let garbled = || Code::OutcomeUnknown.because("the gateway's answer cannot be read");
     let results_of = |result| match result {
         Some(answer::Result::Reply(reply)) => {
-            let mut results = Results { outcomes: Vec::new(), replayed: reply.replayed };
+            let mut results = Results { replayed: reply.replayed, ..Results::default() };
             for run in reply.packed {
+                results.reasons.extend(run.reasons.into_iter().map(|(seq, reason)| (Seq(seq), reason)));
                 let mut rest = &run.outcomes[..];
                 for seq in (run.first..).take(run.count as usize) {
                     let (outcome, tail) =

@@ -9,6 +9,8 @@ use keelhaul_clearing::{Outcome, Seq};
 pub struct Results {
     /// The list.
     pub outcomes: Vec<(Seq, Outcome)>,
+    /// For each that a rule stopped: the number that it returned, or in words the limit or the trap.
+    pub reasons: std::collections::BTreeMap<Seq, String>,
     /// Whether somebody had sent the request before, so that this call added nothing, or only its end. On a stream,
     /// that shows a second sender. It is never set if this client's own resending may be the cause.
     pub replayed: bool,
@@ -18,6 +20,7 @@ impl Results {
     /// Adds the results of the request's next piece. Only if a single copy of that was sent is a replay another's doing.
     pub(crate) fn append(&mut self, piece: Self, was_single: bool) {
         self.replayed |= piece.replayed && was_single;
+        self.reasons.extend(piece.reasons);
         if self.outcomes.is_empty() {
             self.outcomes = piece.outcomes
         } else {

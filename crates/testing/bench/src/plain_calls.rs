@@ -101,8 +101,10 @@ impl PlainCalls {
                 reply.results.iter().map(read).collect()
             }
         };
-        let results =
-            Results { outcomes: outcomes.ok_or_else(|| broken("a result cannot be read"))?, replayed: false };
+        let results = Results {
+            outcomes: outcomes.ok_or_else(|| broken("a result cannot be read"))?,
+            ..Results::default()
+        };
         results.last().inspect(|(seq, _)| _ = self.seen.fetch_max(seq.0, Relaxed));
         Ok(results)
     }

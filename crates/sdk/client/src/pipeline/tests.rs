@@ -35,7 +35,7 @@ fn serve(log: &mut Vec<Transaction>, attempt: &Attempt) -> Result<Results, Failu
     let outcome = Outcome { status: Status::Ok, amount: Amount(0) };
     let outcomes =
         (attempt.first..).take(attempt.transactions.len()).map(|seq| (Seq(seq), outcome)).collect();
-    Ok(Results { outcomes, replayed: used > 0 })
+    Ok(Results { outcomes, replayed: used > 0, ..Results::default() })
 }
 
 type Told = Vec<(u64, Result<Results, Failure>)>;

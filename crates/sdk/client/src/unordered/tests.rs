@@ -42,6 +42,7 @@ impl Venue {
         assert!(transactions.iter().eq(self.log[first as usize - 1..][..transactions.len()].iter().cloned()));
         let outcome = Outcome { status: Status::Ok, amount: Amount(0) };
         Ok(Results {
+            reasons: Default::default(),
             outcomes: (first..).take(transactions.len()).map(|seq| (Seq(seq), outcome)).collect(),
             replayed,
         })
