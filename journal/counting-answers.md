@@ -21,7 +21,7 @@ A session that finds no room answers what it has taken, and ends. That loses the
 
 A plain call used to count as 64 KiB, so a broker could have 4,096 open. At half the peak, with one transaction to a call, that is 100 ms: an election would have had it refused. It now counts as 8 KiB.
 
-With the same test the gateway's peak was 339 MiB, in one run on a busy machine.
+With the same test the gateway's peak was 339 MiB, in one run on a busy machine. One broker alone then sent 40,000 a second for 3 s, in a session and in plain gRPC calls, and none was refused.
 
 ## Ending with the key
 
