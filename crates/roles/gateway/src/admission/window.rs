@@ -7,8 +7,6 @@
 
 use std::time::Duration;
 
-use keelhaul_protocol::Time;
-
 /// The rate is never taken to be lower than this. It gives an idle gateway its window, and keeps a delay that has
 /// nothing to do with the load from closing it.
 const RATE_MIN: f64 = 0.05;
@@ -19,7 +17,7 @@ const GROWTH: f64 = 3.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Place {
     Anywhere,
-    /// Restrained brokers together may hold only half of the window, and none of its last quarter. They then keep the
+    /// Restrained brokers together may hold only half of the window, and none of its last fifth. They then keep the
     /// log's queue short enough to leave room for the others, at every gateway.
     Half,
     /// One request at a time may go that does not fit. It takes no room from the others.
@@ -51,7 +49,7 @@ impl Window {
         let [anywhere, half, _] = self.in_flight;
         let size = |wait: Duration| (wait + self.commit_floor).mul_f64(self.rate);
         if place == Place::Half {
-            let room = size(self.wait * 3 / 4).checked_sub(anywhere + half)?;
+            let room = size(self.wait * 4 / 5).checked_sub(anywhere + half)?;
             return Some(room.min(size(self.wait / 2).checked_sub(half)?));
         }
         size(self.wait + delay.saturating_sub(self.commit_floor)).checked_sub(anywhere + half)
