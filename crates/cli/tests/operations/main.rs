@@ -28,6 +28,7 @@ mod programs;
 mod reconciliation;
 mod recovery;
 mod rotation;
+mod spoilt_store;
 mod stores;
 mod strangers;
 mod up;

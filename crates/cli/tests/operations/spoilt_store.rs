@@ -1,0 +1,179 @@
+//! No mishap with the store falsifies a statement or spoils the backup unseen.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use keelhaul_node::{LocalCluster, Options};
+use keelhaul_protocol::Role;
+use tempfile::TempDir;
+
+use crate::{
+    broker::{Broker, Connection},
+    node,
+    process::contents,
+    start,
+    stores::health,
+    until,
+};
+
+const ARCHIVES: [&str; 3] = ["archive-0", "archive-1", "archive-2"];
+
+/// A venue that has traded until its tables have several files, and has stored all of that.
+fn stored_venue() -> (TempDir, LocalCluster, Broker) {
+    let dir = TempDir::new().unwrap();
+    let cluster = start(&dir, Options { counts: [(Role::Executor, 1)].into(), ..Options::default() });
+    let mut broker = Broker::new(&cluster.manifest());
+    trade_and_store(&cluster, &mut broker);
+    (dir, cluster, broker)
+}
+
+fn trade_and_store(cluster: &LocalCluster, broker: &mut Broker) {
+    let (watcher, files) = (Connection::new(&cluster.manifest()), "history_files_total");
+    let before = watcher.metric("archive", files);
+    broker.trade_during(|_| until("files are stored", || watcher.metric("archive", files) >= before + 4));
+    until("all is stored", || {
+        let status = watcher.status();
+        [status.stored, status.backed_up] == [status.executed; 2]
+    });
+}
+
+fn files(dir: &TempDir, folder: &str) -> Vec<PathBuf> {
+    contents(&dir.path().join("store").join(folder)).into_keys().collect()
+}
+
+fn total(cluster: &LocalCluster, metric: &str) -> f64 {
+    ARCHIVES.iter().filter_map(|name| cluster.metric(node(name), metric)).sum()
+}
+
+fn copy(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+}
+
+/// The first page of the fee account's statement, unless that is refused.
+fn statement(cluster: &LocalCluster) -> Option<String> {
+    let manifest = cluster.manifest();
+    let key = format!("authorization: Bearer {}", manifest.keys[&0]);
+    let url = format!("{}/v1/accounts/0/statement", manifest.gateways[0]);
+    let output = Command::new("curl").args(["--silent", "--fail", "--header", &key, &url]).output().unwrap();
+    output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+}
+
+#[test]
+fn pieces_that_are_deleted_flipped_or_copied_over_are_mended_and_then_refill_every_archive() {
+    let (dir, mut cluster, mut broker) = stored_venue();
+    let (pieces, intact) = (files(&dir, "backup/0/pieces"), statement(&cluster).unwrap());
+    fs::remove_file(&pieces[2]).unwrap();
+    let mut flipped = fs::read(&pieces[5]).unwrap();
+    flipped[20] ^= 1;
+    fs::write(&pieces[5], flipped).unwrap();
+    fs::copy(&pieces[7], &pieces[8]).unwrap();
+    let checks = || cluster.metric(node("archive-0"), "backup_checks_total").unwrap();
+    let before = checks();
+    until("the backup is checked", || checks() >= before + 2.0);
+    assert!(total(&cluster, "backup_damage_total") >= 3.0 && total(&cluster, "backup_holes") == 0.0);
+
+    // With the resolvers go the last blocks, and a hole would leave the archives unhealthy.
+    let lost = ARCHIVES.into_iter().chain(["resolver-0", "resolver-1"]).map(node);
+    lost.clone().for_each(|id| cluster.wipe(id).unwrap());
+    lost.for_each(|id| cluster.restart(id).unwrap());
+    cluster.wait_until_ready(&ARCHIVES.map(node)).unwrap();
+    let mut found = None;
+    until("a statement is given", || {
+        found = statement(&cluster);
+        found.is_some()
+    });
+    assert_eq!(found, Some(intact));
+    let checks = || cluster.metric(node("archive-0"), "backup_checks_total").unwrap();
+    until("the backup is checked again", || checks() >= 1.0);
+    assert_eq!(total(&cluster, "backup_damage_total"), 0.0);
+    broker.trade_during(|_| {});
+}
+
+#[test]
+fn a_file_that_is_copied_over_another_gives_no_wrong_answer_and_is_made_again() {
+    let (dir, mut cluster, mut broker) = stored_venue();
+    let intact = statement(&cluster).unwrap();
+    for folder in ["index/lines", "index/references", "index/manifests", "transactions", "legs"] {
+        let keys = files(&dir, folder);
+        let before = fs::read(&keys[1]).unwrap();
+        ARCHIVES.iter().for_each(|name| cluster.kill(node(name)).unwrap());
+        fs::copy(&keys[0], &keys[1]).unwrap();
+        ARCHIVES.iter().for_each(|name| cluster.restart(node(name)).unwrap());
+        until("it is made again", || {
+            assert!(statement(&cluster).is_none_or(|found| found == intact));
+            fs::read(&keys[1]).is_ok_and(|bytes| bytes == before)
+        });
+        until("the statement is given again", || statement(&cluster).as_ref() == Some(&intact));
+    }
+    assert!(cluster.ended().is_empty());
+    broker.trade_during(|_| {});
+}
+
+#[test]
+fn one_archive_without_the_store_writes_nothing_and_holds_up_nothing_but_the_status_shows_it() {
+    let (dir, mut cluster, mut broker) = stored_venue();
+    let (config, empty) = (dir.path().join("config/archive-0.toml"), dir.path().join("mount-point"));
+    let text = fs::read_to_string(&config).unwrap();
+    fs::create_dir(&empty).unwrap();
+    fs::write(&config, text.replace("/store\"", "/mount-point\"")).unwrap();
+    cluster.restart(node("archive-0")).unwrap();
+    until("it complains", || health(&cluster, "archive-0").contains("the store is empty"));
+    broker.trade_during(|_| {});
+    let watcher = Connection::new(&cluster.manifest());
+    let executed = watcher.status().executed as f64;
+    until("the others back up", || cluster.metric(node("archive-1"), "backup_seq") == Some(executed));
+    assert_eq!(watcher.status().backed_up, 0);
+    assert!(cluster.metric(node("archive-0"), "backup_lag_seconds").unwrap() > 0.0);
+    assert!(contents(&empty).is_empty() && !cluster.is_ready(node("archive-0")));
+
+    fs::write(&config, text).unwrap();
+    cluster.restart(node("archive-0")).unwrap();
+    until("all have seen the backup", || watcher.status().backed_up as f64 == executed);
+}
+
+#[test]
+fn old_disks_give_no_statement_from_a_later_store_and_stop_if_they_have_gone_their_own_way() {
+    let (dir, mut cluster, mut broker) = stored_venue();
+    let put = |cluster: &mut LocalCluster, copies: &[(&str, &str)]| {
+        let work = |_: &Path, dir: &Path| {
+            copies.iter().for_each(|(from, to)| copy(&dir.join(from), &dir.join(to)));
+            Ok(())
+        };
+        // The venue need not come up.
+        _ = cluster.stop_for(work);
+    };
+    put(&mut cluster, &[("data", "old-data"), ("store", "old-store")]);
+    trade_and_store(&cluster, &mut broker);
+    let end = Connection::new(&cluster.manifest()).status().executed;
+
+    // With the store as old as the disks, nothing can tell, and the venue goes another way.
+    put(&mut cluster, &[("store", "true-store"), ("old-data", "data"), ("old-store", "store")]);
+    let Connection { client, threads } = &Connection::new(&cluster.manifest());
+    let workload = keelhaul_workload::Workload::new(keelhaul_workload::Params::named("close", 2_000, 2));
+    let others: Vec<_> = workload.traffic().take(40).collect();
+    threads.block_on(async {
+        while client.status().await.unwrap().executed <= end {
+            client.submit(others.iter().collect()).await.unwrap();
+        }
+    });
+
+    put(&mut cluster, &[("true-store", "store")]);
+    let mut stopped = Vec::new();
+    until("the archives stop", || {
+        assert_eq!(statement(&cluster), None);
+        stopped.extend(cluster.ended().into_iter().map(|(id, _)| id).filter(|id| id.role == Role::Archive));
+        stopped.len() == ARCHIVES.len()
+    });
+    for id in stopped {
+        assert!(fs::read_to_string(cluster.log_path(id)).unwrap().contains("of another history"));
+    }
+    let history = |store: &str| {
+        let folders = ["backup/0/pieces", "transactions", "index"].map(|it| dir.path().join(store).join(it));
+        folders.map(|folder| contents(&folder).into_values().collect::<Vec<_>>())
+    };
+    assert!(history("store") == history("true-store"), "they wrote to the store");
+}
