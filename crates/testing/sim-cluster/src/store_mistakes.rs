@@ -87,6 +87,19 @@ impl StoreMistakes {
         if mistake == Mistake::Delete { store.delete(key) } else { store.put(key, bytes.into()) }.ok()
     }
 
+    /// A store that nobody has harmed must never be taken for damaged.
+    pub fn check(&self, coverage: &Coverage) -> Result<(), Violation> {
+        match coverage
+            .iter()
+            .find(|&(name, &times)| !self.is_careless && name.ends_with(" mended") && times > 0)
+        {
+            Some((name, times)) => {
+                Err(Check::Durable.fails(format!("nothing was harmed, yet {times} {name}")))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Holds an archive without its store to what is promised of it, and restarts it with the store when it is time.
     pub fn step(&mut self, cluster: &mut Cluster) -> Result<(), Violation> {
         let Some(archive) = cluster.unmounted.filter(|_| cluster.world.now() >= self.mount_at) else {

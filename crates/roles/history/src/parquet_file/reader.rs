@@ -24,6 +24,8 @@ use super::{
     footer_bytes, is_damage, proof_place, writer::schema_of,
 };
 
+/// How a file begins.
+const MAGIC: &[u8] = b"PAR1";
 /// One read of a file's end nearly always brings its whole footer.
 const FOOTER_GUESS_BYTES: u64 = 128 << 10;
 /// A directory takes up to 16 KB, so these take up to 32 MB.
@@ -107,9 +109,9 @@ impl Files {
                 .is_some_and(|it| blake3::hash(it) == group.hash)
         };
         let groups = self.directory_in(key, &file)?;
-        let end =
-            groups.last().map_or(0, |last| last.range().end) as usize + footer_bytes(&file).unwrap_or(0);
-        if file.starts_with(b"PAR1") && groups.iter().all(is_intact) && end == file.len() {
+        let end = groups.last().map_or(MAGIC.len() as u64, |last| last.range().end) as usize
+            + footer_bytes(&file).unwrap_or(0);
+        if file.starts_with(MAGIC) && groups.iter().all(is_intact) && end == file.len() {
             return Ok(file.len() as u64);
         }
         Err(damaged(key, "it differs from what its footer says"))

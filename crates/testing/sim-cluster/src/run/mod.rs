@@ -218,8 +218,9 @@ impl Run {
                 Duration::from_millis(duration_ms),
                 &mut self.cluster,
             );
-            self.store_mistakes.deal(&mut self.cluster, &mut self.coverage);
             self.pass_some(1..gap_ms)?;
+            // By now the fault has struck, so the archives' health shows it.
+            self.store_mistakes.deal(&mut self.cluster, &mut self.coverage);
             self.is_trading = self.rng.random_ratio(7, 8);
             if floods && self.rng.random() {
                 floods = false;
@@ -321,6 +322,7 @@ impl Run {
         })?;
         history::check(&mut self.cluster, &log, &mut self.rng)?;
         self.cluster.coverage(&mut self.coverage);
+        self.store_mistakes.check(&self.coverage)?;
         let totals = [
             ("transactions", summary.transactions),
             ("submits acknowledged", summary.acknowledged),
