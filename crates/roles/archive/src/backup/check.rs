@@ -135,9 +135,14 @@ impl Check {
     }
 
     /// Uploads whatever the backup lacks before a place.
-    fn close_gap(&mut self, until: Place, files: &mut Files, pruned: LogIndex) -> io::Result<()> {
+    fn close_gap(&mut self, until: Place, files: &mut Files, pruned: LogIndex) -> Result<(), JobError> {
+        // Since the pieces were listed, others may have deleted those that are no longer needed, or have added some.
         if !Place::of(&self.covered).covers(until) {
             self.pass_over_pruned(pruned)?;
+            self.covered.headers = self.covered.headers.max(layout::last_in_pages(&*self.backup)?);
+        }
+        if !Place::of(&self.covered).covers(until) && !self.unreadable.contains(&until) {
+            self.check_piece(until, files, pruned)?;
         }
         if !Place::of(&self.covered).covers(until) {
             let is_mended = self.upload(until, files)?;

@@ -157,11 +157,21 @@ pub(super) fn put_page(backup: &dyn Store, page: u64, files: &mut Files) -> io::
     backup.put(&page_key(page), bytes.into()).map(|()| true)
 }
 
+/// The last batch whose header is in a page.
+pub(super) fn last_in_pages(backup: &dyn Store) -> io::Result<BatchNumber> {
+    Ok(BatchNumber(
+        highest_in(backup, HEADERS_FOLDER)?
+            .map_or(0, |page| page.saturating_add(1).saturating_mul(PAGE_HEADERS)),
+    ))
+}
+
+fn highest_in(backup: &dyn Store, folder: &str) -> io::Result<Option<u64>> {
+    Ok(backup.list(folder)?.iter().filter_map(|object| object.key.rsplit('/').next()?.parse().ok()).max())
+}
+
 /// The first segment that the backup should hold.
 pub(super) fn start(backup: &dyn Store) -> io::Result<LogIndex> {
-    let marks = backup.list(START_FOLDER)?;
-    let starts = marks.iter().filter_map(|mark| mark.key.rsplit('/').next()?.parse().ok());
-    Ok(LogIndex(starts.max().unwrap_or(0)))
+    Ok(LogIndex(highest_in(backup, START_FOLDER)?.unwrap_or(0)))
 }
 
 /// Says that the backup need not hold anything before a segment. No rival's earlier start can undo that.
