@@ -76,12 +76,14 @@ If you read only a few, read these, in this order:
 - [Two workers for the archive](archive-workers.md)
 - [The store is the backup](the-store-is-the-backup.md)
 - [Recovering into a new backup](recovering-into-a-new-backup.md)
-- [An archive falls back when nobody can mend it](falling-back.md)
+- [One way to mend an archive, and a backup that is checked](one-way-to-mend.md)
+- [An archive falls back when nobody can mend it](retired/falling-back.md) (deleted)
 - [A day's backlog](a-days-backlog.md)
 
 **History**
 
 - [History in the store](history-in-the-store.md)
+- [Files that prove their names, and ranges that the log ends](tables-that-prove-themselves.md)
 - [Legs without storing them](legs-without-storing-them.md)
 - [The feed](the-feed.md)
 - [A description of the API that is true](a-true-description.md)

@@ -1,6 +1,6 @@
 # Archives hold the same bytes
 
-*This design stands. Version 0.2 added two more sources for a repair: [the backup](the-store-is-the-backup.md), and [the log itself](falling-back.md).*
+*The files stand. The repairs between peers are gone: an archive now [refills from the store](one-way-to-mend.md).*
 
 **The problem.** An archive holds history that soon exists nowhere else. It must come back from an empty disk, an old
 disk, a torn write and a flipped bit, in any of its files, and all three archives may be damaged at once.

@@ -161,7 +161,7 @@ In version 0.1 one resolver was active, or *on duty*, and the *spare* stood by. 
 - **The only checkpoint left was damaged** (seed 1019687). Two archives lost their disks, and the third came back with an old one whose checkpoint nobody could repair.
   The two tried to copy it for ever, and never turned to the store, because a peer was ahead of them. An archive that the log cannot help now refills from the store
   once four transfers have stalled.
-- **The same with the log not yet pruned** (seed 2022062), and with any other kind of file. The damaged archive now [falls back](falling-back.md).
+- **The same with the log not yet pruned** (seed 2022062), and with any other kind of file. The damaged archive now [falls back](retired/falling-back.md).
 
 ## Found by reading
 

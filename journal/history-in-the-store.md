@@ -85,7 +85,7 @@ that the index was made from.
 
 Our first response was to put a front before `s3s-fs` in the test, which made its creations atomic. That mended the test and left the rows to be lost on any such server, so it was taken out again.
 Cutting ranges at places that follow from the log needs no agreement at all, but the only such place that an idle venue is sure to reach is the end of a batch, which would make six times as many files.
-So the writers now [agree on a range's end](../crates/roles/history/src/agreement.rs) first, with plain writes and listings, and then all write the same bytes. Without a rival that costs two empty
+So in version 0.2 the writers agreed on a range's end first, with plain writes and listings, and then all wrote the same bytes. ([The log does that now](tables-that-prove-themselves.md).) Without a rival that cost two empty
 objects and six listings for each file.
 
 **A folder that went away came back empty.** The reconciliation test renames the store's folder, and twice under load no archive noticed: their logs said that the store had lost its history.

@@ -86,7 +86,7 @@ It gave places 8990 to 8997 to a request of eight that was sent at 32.96 s, and 
 It now prefers a request that was sent in time. That only changes which explanation it tries, and the explanation must still pass every check, as the whole of that seed's does.
 
 Of 15,000 more seeds at `077f6a9`, two failed. One was the missed deadline again, whose fix came later. In the other, 2022062, the only archive that kept anything was damaged, and settlement stalled.
-That was [one case of a wide class](falling-back.md). Its message was about a snapshot, because the audit that follows a stall ran while the store was still failing. The store is now healed first.
+That was [one case of a wide class](retired/falling-back.md). Its message was about a snapshot, because the audit that follows a stall ran while the store was still failing. The store is now healed first.
 
 ## The checker's wrong guess
 

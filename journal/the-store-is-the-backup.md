@@ -2,6 +2,8 @@
 
 Since 0.3 every venue has a store, and `recover` [works in another way](recovering-into-a-new-backup.md). What is copied, and why, still stands.
 
+*Since version 0.3 every venue has a store, and [the backup is checked, and is an archive's only way to mend itself](one-way-to-mend.md).*
+
 **The problem.** Nothing survived the loss of all three archives once the log was pruned, or of a majority of the sequencers. The base ledger has
 every transaction, but hours late, and it knows nothing of streams or keys. Worse, headers go ahead of bodies, so a venue that lost its disks
 could be bound for ever to roots whose transactions nobody had.

@@ -5,10 +5,8 @@ package main
 func archives() (bool, error) {
 	const claim = "archives: they refill and mend themselves, though most or all are empty or damaged"
 	empty, flip, truncate, old := (*process).emptyDisk, (*process).flipBits, (*process).truncateFiles, (*process).oldDisk
-	fates := [][3]func(*process){
-		{empty, empty, empty}, {empty, empty, old}, {old, old, old}, {empty, empty, flip},
-		{flip, flip, flip}, {empty, empty, truncate}, {empty, flip, truncate}, {truncate, truncate, truncate},
-	}
+	fates := [][3]func(*process){{empty, empty, empty}, {empty, empty, old}, {old, old, old}, {empty, empty, flip},
+		{flip, flip, flip}, {empty, empty, truncate}, {empty, flip, truncate}, {truncate, truncate, truncate}}
 	return operate(firstMachines, func(*process) {}, func(o *operator) (plays []func()) {
 		for i := range *rounds {
 			plays = append(plays, func() {

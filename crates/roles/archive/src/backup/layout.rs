@@ -159,19 +159,22 @@ pub(super) fn put_page(backup: &dyn Store, page: u64, files: &mut Files) -> io::
 
 /// The last batch whose header is in a page.
 pub(super) fn last_in_pages(backup: &dyn Store) -> io::Result<BatchNumber> {
-    Ok(BatchNumber(
-        highest_in(backup, HEADERS_FOLDER)?
-            .map_or(0, |page| page.saturating_add(1).saturating_mul(PAGE_HEADERS)),
-    ))
-}
-
-fn highest_in(backup: &dyn Store, folder: &str) -> io::Result<Option<u64>> {
-    Ok(backup.list(folder)?.iter().filter_map(|object| object.key.rsplit('/').next()?.parse().ok()).max())
+    Ok(BatchNumber(highest_in(backup, HEADERS_FOLDER)?.map_or(0, |page| (page + 1) * PAGE_HEADERS)))
 }
 
 /// The first segment that the backup should hold.
 pub(super) fn start(backup: &dyn Store) -> io::Result<LogIndex> {
     Ok(LogIndex(highest_in(backup, START_FOLDER)?.unwrap_or(0)))
+}
+
+/// The highest number that an intact object in a folder is named after. A name alone proves nothing.
+fn highest_in(backup: &dyn Store, folder: &str) -> io::Result<Option<u64>> {
+    for object in backup.list(folder)?.iter().rev() {
+        if if_intact(backup.get(&object.key))?.is_some() {
+            return Ok(object.key.rsplit('/').next().and_then(|name| name.parse().ok()));
+        }
+    }
+    Ok(None)
 }
 
 /// Says that the backup need not hold anything before a segment. No rival's earlier start can undo that.

@@ -162,6 +162,15 @@ fn an_intact_backup_is_never_taken_for_damaged_while_the_archives_prune() {
 }
 
 #[test]
+fn a_mark_that_the_venue_did_not_make_lets_no_piece_go() {
+    let mut rig = backed_up_venue(600);
+    let pieces = keys(&rig, "backup/0/pieces");
+    rig.store.put("backup/0/start/00000000000000000500", "".into()).unwrap();
+    rig.world.run_for(A_WHILE);
+    assert_eq!(keys(&rig, "backup/0/pieces"), pieces);
+}
+
+#[test]
 fn a_hole_that_nobody_can_mend_is_reported_until_what_it_held_is_no_longer_needed() {
     let mut rig = backed_up_venue(600);
     rig.store.delete(&keys(&rig, "backup/0/pieces")[0]).unwrap();

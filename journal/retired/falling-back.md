@@ -1,5 +1,7 @@
 # An archive falls back when nobody can mend it
 
+*This was deleted in version 0.3, in favour of [one way to mend](../one-way-to-mend.md).*
+
 **The problem.** In simulation seed 2022062, two archives lost their disks and the third had a damaged checkpoint. The two tried to copy it for ever, and settlement never resumed,
 although the log held everything. We had mended two cases like it before, one at a time. This time we first dealt the whole family by hand: the only archive left has its
 state, history, headers or writes damaged, with or without a backup, and with both peers up or only one. **Nine of the twelve never healed.** Only damaged writes did. The seeds had reached one of these in 115,000 runs.

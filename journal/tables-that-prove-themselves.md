@@ -1,0 +1,48 @@
+# Files that prove their names, and ranges that the log ends
+
+**The problem.** In version 0.2, one file of the index was copied over another. Each had true checksums, so a statement came back wrong with 200, an acknowledged number was
+`not_found`, and then a negative balance aborted all three archives. Disks that were put back to an earlier copy did the same without any damage: the historian joined the store's
+history to its own tail by sequence number alone.
+
+## The proof
+
+The tables must stay ordinary Parquet, so the proof cannot follow the file, as it does in the store's private objects.
+
+| option | why not |
+|---|---|
+| a hash of each file, in the index's manifest | The index is made again from the tables, so it cannot vouch for them. |
+| a proof of the directory, which lists the row groups | It leaves out the rest of the footer. We would read such a file, and no SQL engine could. |
+| **a proof of the whole footer, inside the footer** | |
+
+The footer is written with zeros in the proof's place, hashed with the venue's key and the file's name, and then patched. A reader checks that before it parses anything.
+The directory has a BLAKE3 hash of each row group where it had a CRC, which anyone could have matched.
+
+## The join
+
+We meant to put the log's hash into each file. But a recovery that bridges a hole makes the log anew, with other hashes, and the tables outlive it. So a run's manifest holds a hash
+of its last transaction, with its time and its result, and a historian neither answers from the store nor adds to it until it has found that transaction in its archive.
+Every writer did the same before it wrote, so the last transaction speaks for all before it. The backup, which is never behind the tables, is compared by the log's hash.
+
+## Mending
+
+Every historian reads the files back in two rounds that take turns: one through all history, and one through what its archive still holds, since only then can a file of transactions
+be made again. A bad run of the index loses its manifest, and the code that finishes an interrupted range does the rest. That is slow for a large run, and meanwhile holds up new files.
+Making one part again in place would need every merge that led to it, and we did not build that.
+
+- The first checker took every file of legs that had no rows for damaged, and made it again for ever. All tests passed. We saw it only because 800 seeds mended 4,247 files, far more
+  than they had harmed. A seed whose store nobody harms now fails if anything is mended.
+- Only the historian that writes did the rounds at first. When a rebuilt run joined the catalog to the runs after it, that one took the leap for a rival's work and stood by, and so nobody checked.
+
+## Where a file ends
+
+Writers used to agree on that through the store, by a second consensus protocol. The checker showed its weakness: when a store had lost its tables, the checker made a file again with its
+old range while the writer agreed on new ones, and rows came out twice. If ranges follow from the log, everybody makes the same file whenever they make it. We chose on paper:
+
+| a range ends | why not |
+|---|---|
+| with every sixth batch | An idle venue never reaches it. |
+| when the log's time passes a slot | An idle leader must append the time, and a clock that is set back would stop the tables. |
+| **at an entry that the leader appends once a slot** | |
+
+`EndRange` is made by the same few lines as a seal. A file also ends at a size, which is counted from its first transaction and so is the same for every writer.
+The price is that the last slot's transactions wait for the tables while the sequencers have no leader.
