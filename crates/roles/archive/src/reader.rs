@@ -22,6 +22,9 @@ use crate::{
 
 /// How much of a file goes into one answer.
 const ANSWER_BYTES: u64 = 512 << 10;
+/// The same for blocks. An archive that has been refilled lacks millions of transactions, and gets one answer in each
+/// round trip.
+const BLOCKS_BYTES: u64 = 3 * ANSWER_BYTES;
 /// More than most transactions take of a history file.
 const TRANSACTION_BYTES: u64 = 128;
 
@@ -29,8 +32,8 @@ const TRANSACTION_BYTES: u64 = 128;
 pub(crate) fn blocks(storage: &Storage, files: &mut Files, after: LogIndex) -> Result<Vec<Block>, ReadError> {
     let segment = storage.segment(|end| end.index <= after);
     let mark = segment.mark(files, |position| position.index <= after)?;
-    let entries = files.read(segment.entries(mark.history_offset), ANSWER_BYTES)?;
-    let changes = files.read(segment.changes(mark.writes_offset), ANSWER_BYTES)?;
+    let entries = files.read(segment.entries(mark.history_offset), BLOCKS_BYTES)?;
+    let changes = files.read(segment.changes(mark.writes_offset), BLOCKS_BYTES)?;
     let blocks = entries.zip(changes).map(|(entry, change)| storage::join(entry, change));
     let later = blocks.filter(|block| block.as_ref().is_none_or(|block| block.index > after));
     later.collect::<Option<_>>().ok_or(ReadError::Damaged(segment.history().file))

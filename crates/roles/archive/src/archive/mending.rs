@@ -72,8 +72,8 @@ impl Archive {
         // Until a sequencer has been heard, it is not known how much of the log is pruned.
         if (!self.is_whole() || self.is_stranded(now)) && self.log_pruned.is_some() && self.refill.is_due(now)
         {
-            tracing::warn!(stored = self.storage.position().index.0, "refilling from the store");
-            self.refill.start(&self.storage, &mut self.files, now)?;
+            let beyond = self.is_whole().then_some(self.storage.position().index);
+            self.refill.start(beyond, &self.storage, &mut self.files, now)?;
         }
         Ok(if self.refill.is_busy() { now + POLL_PERIOD } else { self.scrub.due })
     }

@@ -3,10 +3,10 @@
 use std::{io, time::Duration};
 
 use keelhaul_disk::Worker;
-use keelhaul_protocol::{Time, timing::Backoff};
+use keelhaul_protocol::{Time, log::LogIndex, timing::Backoff};
 use keelhaul_store::VenueStore;
 
-use super::{JobError, download::download, layout};
+use super::{JobError, download::download, layout, snapshot::Snapshot};
 use crate::{
     files::Files,
     records::ReadError,
@@ -24,7 +24,7 @@ pub(crate) struct Refilled {
 
 pub(crate) struct Refill {
     store: VenueStore,
-    worker: Worker<Result<Refilled, JobError>>,
+    worker: Worker<Result<Option<Refilled>, JobError>>,
     started_at: Time,
     backoff: Backoff,
     retry_at: Time,
@@ -46,11 +46,24 @@ impl Refill {
         !self.is_busy() && now >= self.retry_at
     }
 
-    pub fn start(&mut self, storage: &Storage, files: &mut Files, now: Time) -> io::Result<()> {
+    /// If only a snapshot `beyond` some entry would help, and there is none, it does no more than look.
+    pub fn start(
+        &mut self,
+        beyond: Option<LogIndex>,
+        storage: &Storage,
+        files: &mut Files,
+        now: Time,
+    ) -> io::Result<()> {
         self.started_at = now;
         files.block_writer.catch_up(files.disk.as_mut())?;
         let (store, own) = (self.store.clone(), storage.finished.iter().cloned().collect());
-        self.worker.start(files.disk.as_ref(), move |disk| refill(&store, &mut Files::new(disk), own))
+        self.worker.start(files.disk.as_ref(), move |disk| {
+            if beyond.is_some() && Snapshot::list(&*store.backup())?.first().copied() <= beyond {
+                return Ok(None);
+            }
+            tracing::warn!("refilling from the store");
+            refill(&store, &mut Files::new(disk), own).map(Some)
+        })
     }
 
     /// What has come, if the job has ended well.
@@ -59,7 +72,7 @@ impl Refill {
         // If this one was of no use, the next waits for at least as long as it took.
         self.retry_at = now + self.backoff.fail().max(self.took(now));
         match result {
-            Ok(refilled) => return Ok(Some(refilled)),
+            Ok(refilled) => return Ok(refilled),
             Err(JobError::Store(error)) => tracing::error!(%error, "cannot refill from the store"),
             Err(JobError::Fatal(error)) => return Err(error),
         }

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use keelhaul_archive::Settings;
 use keelhaul_clearing::{AccountId, Seq};
 use keelhaul_protocol::{archive::Lookup, history::StatementQuery};
-use keelhaul_store::{MemoryStore, Owner, Store, VenueStore};
+use keelhaul_sim_world::World;
+use keelhaul_store::{Condition, MemoryStore, Owner, Store, VenueStore};
 
 use crate::rig::{ARCHIVES, Rig, archive};
 
@@ -73,4 +74,22 @@ fn archives_stop_at_a_store_of_another_history_and_neither_write_to_it_nor_answe
         assert_eq!(failures.len(), ARCHIVES.len(), "with {length} entries");
         assert!(failures.iter().all(|(_, failure)| failure.to_string().contains("of another history")));
     }
+}
+
+#[test]
+fn archives_that_are_ahead_of_a_backup_of_another_history_neither_count_on_it_nor_add_to_it() {
+    let mut rig = on_a_used_store(2, 1200);
+    // Only the backup is left to show the difference.
+    for folder in ["index", "transactions", "legs", "backup/0/snapshots"] {
+        rig.store.list(folder).unwrap().iter().for_each(|object| rig.store.delete(&object.key).unwrap());
+    }
+    let before = rig.store.list("backup").unwrap();
+    rig.store.set_condition(Condition::Away);
+    rig.play_out();
+    rig.store.set_condition(Condition::Healthy);
+    let trusts_it =
+        |world: &mut World| world.report(archive(0)).is_some_and(|it| it.metric("backup_seq") > 0);
+    assert!(!rig.world.run_until(A_WHILE, trusts_it));
+    assert_eq!(rig.store.list("backup").unwrap(), before);
+    assert_eq!(rig.world.take_failures().len(), ARCHIVES.len());
 }

@@ -77,7 +77,7 @@ fn an_executor_may_turn_to_another_archive_at_any_entry() {
 
 #[test]
 fn checkpoints_wait_for_roots_and_then_replace_the_writes() {
-    let mut rig = Rig::new(3, 600, Settings::small());
+    let mut rig = Rig::new(3, 1200, Settings::small());
     let executor = node(Role::Executor, 0);
     rig.world.kill(executor);
     rig.play(600);
@@ -85,6 +85,7 @@ fn checkpoints_wait_for_roots_and_then_replace_the_writes() {
 
     rig.start(executor);
     rig.settle();
+    rig.play_out();
     rig.world.run_for(Duration::from_secs(2));
     let names = rig.disks[0].list().unwrap();
     let count = |kind| names.iter().filter(|name| name.starts_with(kind)).count();
