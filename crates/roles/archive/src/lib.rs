@@ -39,7 +39,7 @@ mod settings;
 mod storage;
 
 pub use archive::Archive;
-pub use backup::{NewBackup, check_snapshots, download_backup, stored_keys};
+pub use backup::{NewBackup, check_snapshots, stored_keys};
 pub use keelhaul_history::Destination;
 pub use salvage::Remains;
 pub use settings::Settings;

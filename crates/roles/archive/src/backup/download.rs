@@ -3,12 +3,8 @@
 //! The files are pure functions of the log. So the download writes into whatever the disk has already, leaves out the
 //! pieces that it would not add to, and can harm nothing that is intact, even while the archive goes on.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use keelhaul_disk::Disk;
 use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex, settlement::BatchNumber};
 use keelhaul_store::{SharedStore, VenueStore};
 
@@ -22,13 +18,6 @@ use crate::{
     records::Extent,
     storage::{batches, checkpoint::Manifest, segment::Segment},
 };
-
-/// Makes an archive's folder from the backup, with the newest snapshot as its checkpoint.
-pub fn download_backup(store: &VenueStore, disk: Box<dyn Disk>) -> io::Result<()> {
-    let mut files = Files::new(disk);
-    download(store, &mut files, Vec::new())?
-        .map_or(Ok(()), |manifest| files.save(&manifest.name(), &manifest))
-}
 
 /// Leaves everything durable but the manifest, which would make the checkpoint count. The disk has been holding the
 /// finished segments `own`. The manifest's segments may have holes, if any piece was left out.

@@ -39,7 +39,7 @@ use keelhaul_store::VenueStore;
 
 pub(crate) use self::refill::{Refill, Refilled};
 use self::{checker::Checker, keys::KeyUploader, snapshot_uploader::SnapshotUploader, uploader::Uploader};
-pub use self::{download::download_backup, keys::stored_keys, rewrite::NewBackup, salvage::check_snapshots};
+pub use self::{keys::stored_keys, rewrite::NewBackup, salvage::check_snapshots};
 use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Storage};
 
 /// How often a worker is looked at if nobody waits for it.

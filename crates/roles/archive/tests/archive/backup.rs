@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_archive::{Remains, Settings, download_backup};
+use keelhaul_archive::{Remains, Settings};
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Role,
@@ -78,8 +78,12 @@ fn any_one_archive_keeps_the_backup_up_and_it_gives_the_same_files_again() {
     rig.world.run_for(A_WHILE);
     assert!(!rig.store.list("backup/0/headers").unwrap().is_empty(), "a page of headers was filled");
 
-    let mut restored = keelhaul_disk::SimulatedDisk::new();
-    download_backup(&rig.destination.store, restored.share()).unwrap();
+    rig.stage.dropped.set(4000);
+    rig.disks[1].wipe();
+    rig.start(archive(1));
+    rig.settle();
+    assert_eq!(rig.metric(1, "refills_total"), 1);
+    let mut restored = rig.disks[1].clone();
     let remains = Remains::of_backup(&rig.destination.store).unwrap();
     assert_eq!((remains.end, remains.flaws), (rig.position(), Vec::new()));
     let original = &mut rig.disks[0];
@@ -106,8 +110,9 @@ fn old_pieces_are_deleted_and_an_archive_still_starts_from_the_rest() {
 
     ARCHIVES.into_iter().for_each(|index| rig.world.kill(archive(index)));
     rig.disks[0].wipe();
-    download_backup(&rig.destination.store, rig.disks[0].share()).unwrap();
+    rig.stage.dropped.set(6000);
     rig.start(archive(0));
+    rig.world.run_for(A_WHILE);
     let checkpoint = rig.metric(0, "checkpoint_index");
     assert!(checkpoint > 4000);
     rig.stage.dropped.set(checkpoint as usize);
