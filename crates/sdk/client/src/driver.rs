@@ -174,15 +174,14 @@ impl Driver {
         let Some(Attempt { queue, key, sent_at }) = self.attempts.remove(&attempt) else { return };
         let Some(routed) = self.queues.get_mut(&queue) else { return };
         match &result {
-            // A gateway that was left may answer long afterwards, which says nothing of the usual wait.
-            Ok(_) if routed.sent.front().is_some_and(|&(oldest, _)| oldest <= attempt) => {
-                routed.hedging.on_result(now - sent_at);
-            }
+            Ok(_) if routed.requests.awaits(key) => routed.hedging.on_result(now - sent_at),
             Err(failure) if failure.code == Code::Overloaded => routed.hedging.on_overload(now),
             _ => {}
         }
-        while routed.sent.pop_front_if(|(attempt, _)| !self.attempts.contains_key(attempt)).is_some() {}
         routed.requests.answer(key, attempt, result, now);
+        let is_awaited =
+            |attempt| self.attempts.get(&attempt).is_some_and(|it| routed.requests.awaits(it.key));
+        while routed.sent.pop_front_if(|&mut (attempt, _)| !is_awaited(attempt)).is_some() {}
         if routed.requests.is_holding_back() {
             self.ready.insert(queue);
         }

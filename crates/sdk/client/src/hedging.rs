@@ -11,16 +11,19 @@ const LATE_FACTOR: u32 = 2;
 const INDEBTED_LATE_FACTOR: u32 = 8;
 /// So many results pay for one copy.
 const RESULTS_PER_COPY: usize = 20;
-/// Each answer moves the estimate of the median by one part in so many.
-const MEDIAN_STEP_DIVISOR: u32 = 32;
-/// Timers are not much finer than this. It is also the first estimate.
+/// Each result moves the estimate of the median by one part in so many. Until it has seen so many, it is their mean.
+const MEDIAN_SAMPLES: u32 = 32;
+/// Timers are not much finer than this.
 const MEDIAN_MIN: Duration = Duration::from_millis(4);
+/// The estimate before any result.
+const MEDIAN_FIRST: Duration = Duration::from_millis(20);
 /// No request waits longer for its copy. After a refusal for overload each waits this long, for as long again.
 const PATIENCE_MAX: Duration = Duration::from_secs(1);
 
 /// What one queue of requests has seen of its waits.
 pub struct Hedging {
     median: Duration,
+    samples: u32,
     /// How many results must yet come to pay for the copies so far.
     debt: usize,
     /// How often its requests were copied since the last answer.
@@ -30,7 +33,7 @@ pub struct Hedging {
 
 impl Hedging {
     pub fn new() -> Self {
-        Self { median: MEDIAN_MIN, debt: 0, rounds: 0, overloaded_at: None }
+        Self { median: MEDIAN_FIRST, samples: 0, debt: 0, rounds: 0, overloaded_at: None }
     }
 
     /// How long a request may wait for its answer before it is late.
@@ -43,10 +46,17 @@ impl Hedging {
         (self.median * factor * (1 << self.rounds.saturating_sub(1).min(8))).min(PATIENCE_MAX)
     }
 
+    /// Takes in how long the copy took that brought a request's results.
     pub fn on_result(&mut self, wait: Duration) {
-        let step = self.median / MEDIAN_STEP_DIVISOR;
-        self.median =
-            if wait > self.median { self.median + step } else { MEDIAN_MIN.max(self.median - step) };
+        let step = self.median / MEDIAN_SAMPLES;
+        self.samples = self.samples.saturating_add(1);
+        self.median = MEDIAN_MIN.max(if self.samples < MEDIAN_SAMPLES {
+            (self.median * (self.samples - 1) + wait) / self.samples
+        } else if wait > self.median {
+            self.median + step
+        } else {
+            self.median - step
+        });
         (self.debt, self.rounds) = (self.debt.saturating_sub(1), 0);
     }
 
@@ -77,4 +87,11 @@ fn a_queue_copies_what_is_unusually_late_but_not_often_and_not_under_overload() 
     assert!(hedging.patience(now) < ms(22), "the copies are paid for");
     hedging.on_overload(now);
     assert!(hedging.patience(now + ms(900)) == PATIENCE_MAX && hedging.patience(now + ms(1_100)) < ms(22));
+}
+
+#[test]
+fn a_sender_whose_requests_are_all_slow_stops_copying_them_at_once() {
+    let (mut hedging, wait) = (Hedging::new(), Duration::from_millis(200));
+    hedging.on_result(wait);
+    assert!(hedging.patience(Instant::now()) > wait);
 }

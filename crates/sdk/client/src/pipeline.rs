@@ -110,6 +110,12 @@ impl Pipeline {
         done(Err(failure));
     }
 
+    /// Whether the request numbered from `first` still lacks its results.
+    pub fn awaits(&self, first: u64) -> bool {
+        let place = self.numbered.binary_search_by_key(&first, |entry| entry.first);
+        place.is_ok_and(|place| !matches!(self.numbered[place].state, State::Applied))
+    }
+
     /// Whether no attempt can be in flight.
     pub fn is_drained(&self) -> bool {
         self.numbered.is_empty()

@@ -91,6 +91,11 @@ impl Queue {
         either!(self, fail_all(failure));
     }
 
+    /// Whether the request with this key still lacks its results.
+    pub fn awaits(&self, key: u64) -> bool {
+        either!(self, awaits(key))
+    }
+
     /// Whether no attempt is in flight.
     pub fn is_drained(&self) -> bool {
         either!(self, is_drained())

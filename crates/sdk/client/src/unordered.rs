@@ -109,6 +109,10 @@ impl Unordered {
         }
     }
 
+    pub fn awaits(&self, key: u64) -> bool {
+        self.requests.contains_key(&key)
+    }
+
     pub fn is_drained(&self) -> bool {
         self.in_flight() == 0
     }
