@@ -32,13 +32,13 @@ use keelhaul_disk::Disk;
 use keelhaul_protocol::{NodeId, Timestamp, archive::Position, keys::Keyring};
 use keelhaul_store::VenueStore;
 
-use crate::survey::Survey;
 pub use crate::{
     lease::{Leaseholder, Leases},
     ledger::StoppedLedger,
     logs::write_log,
     report::{Bridged, Condition, Kept, Report, Source},
 };
+use crate::{replay::Rebuilt, survey::Survey};
 
 /// The disk of an archive or a sequencer that is not running. It is only read.
 pub struct Folder {
@@ -77,29 +77,44 @@ pub struct Recovered {
     pub start: Position,
 }
 
+/// What a rehearsal found.
+pub struct Rehearsal {
+    /// What the operator is told.
+    pub report: Report,
+    /// The generation that it read, and what it made of that.
+    rebuilt: Option<(u32, Rebuilt)>,
+}
+
 /// Rebuilds the venue in memory and checks it. It changes nothing, and may run beside a live venue.
-pub fn rehearse(sources: &mut Sources) -> Report {
+pub fn rehearse(sources: &mut Sources) -> Rehearsal {
     let mut report = Report::default();
-    let rehearsal = Survey::take(sources, &mut report).and_then(|mut survey| replay::run(&mut survey, None));
-    report.conclude(rehearsal.map(|rebuilt| rebuilt.kept))
+    let rebuild = |mut survey: Survey| Ok((survey.lineage.generation, replay::run(&mut survey, None, None)?));
+    let rebuilt = Survey::take(sources, &mut report).and_then(rebuild);
+    match &rebuilt {
+        Ok((_, rebuilt)) => report.kept = Some(rebuilt.kept.clone()),
+        Err(error) => report.refusal = Some(format!("{error:#}")),
+    }
+    Rehearsal { report, rebuilt: rebuilt.ok() }
 }
 
 /// Shuts every earlier generation out of the store, and only then reads what it keeps and writes the next one's backup.
 ///
-/// Call it once a rehearsal has succeeded. If it fails or is interrupted, the generation that it began never counts,
-/// and it can be called again.
-pub fn recover(sources: &mut Sources) -> anyhow::Result<(Recovered, Report)> {
+/// It does nothing unless the rehearsal succeeded. If it fails later or is interrupted, the generation that it began
+/// never counts, and it can be called again.
+pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(Recovered, Report)> {
+    let (rehearsed, earlier) = rehearsal.rebuilt.context(rehearsal.report.refusal.unwrap_or_default())?;
     let generation = lineage::unused_generation(sources)?;
     let store = sources.store.of_generation(generation);
     store.take_over().context("cannot take the store over")?;
 
     let mut report = Report::default();
     let mut survey = Survey::take(sources, &mut report)?;
-    let rebuilt = replay::run(&mut survey, Some(&store))?;
+    let earlier = (survey.lineage.generation == rehearsed).then_some(earlier);
+    let rebuilt = replay::run(&mut survey, Some(&store), earlier)?;
     remove_lost_snapshots(&store, &rebuilt.headers).context("cannot write to the store")?;
     survey.tables.trim(&store).context("cannot write to the store")?;
     survey.lineage.succeed(rebuilt.cut, &store)?;
-    Ok((Recovered { generation, start: rebuilt.start }, report.conclude(Ok(rebuilt.kept))))
+    Ok((Recovered { generation, start: rebuilt.start }, Report { kept: Some(rebuilt.kept), ..report }))
 }
 
 /// The numbers of batches that were lost will be used again, and a snapshot must not pass for one of the new ones.

@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     Timestamp, archive::Position, chain::Link, log::Command, results::Disposition, settlement::BatchNumber,
 };
 use keelhaul_sequencing::{Admitted, Registry, Submitter};
-use keelhaul_state::Serial;
+use keelhaul_state::{Serial, State};
 use keelhaul_store::VenueStore;
 
 use crate::{Bridged, Kept, batches::Batches, ledger::Bodies, survey::Survey};
@@ -26,10 +26,27 @@ pub(crate) struct Rebuilt {
     pub cut: Position,
     /// Where the new log starts, if a backup was written.
     pub start: Position,
+    /// The state and the registry after the last batch that had a header, if those are known exactly.
+    pub checkpoint: Option<(State, Registry)>,
 }
 
 /// Starts from the newest checkpoint that serves. With a `store`, it writes that generation's backup.
-pub(crate) fn run(survey: &mut Survey, store: Option<&VenueStore>) -> anyhow::Result<Rebuilt> {
+///
+/// An `earlier` pass over the same generation spares it most of the execution, which is nearly all of its work.
+pub(crate) fn run(
+    survey: &mut Survey,
+    store: Option<&VenueStore>,
+    earlier: Option<Rebuilt>,
+) -> anyhow::Result<Rebuilt> {
+    if let Some(Rebuilt { checkpoint: Some((state, registry)), kept, headers, .. }) = earlier
+        && survey.has_headers_of(&headers[..registry.position().batch.0 as usize])
+    {
+        let mut replay = Replay::new(survey, store, Serial::resume(state), registry)?;
+        replay.kept.executed_after = kept.executed_after;
+        if replay.gather()? {
+            return replay.execute();
+        }
+    }
     let mut latest = Seq(u64::MAX);
     for (position, source) in survey.checkpoints() {
         if position.seq <= latest
@@ -61,6 +78,7 @@ struct Replay<'a, 'b> {
     /// Since when the times and ids of transactions have been unknown, and each earlier stretch of which that was so.
     unknown_since: Option<Timestamp>,
     unknown: Vec<(Timestamp, Timestamp)>,
+    checkpoint: Option<(State, Registry)>,
     kept: Kept,
 }
 
@@ -91,6 +109,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             bodies,
             unknown_since,
             unknown,
+            checkpoint: None,
             kept,
         })
     }
@@ -307,6 +326,16 @@ impl<'a, 'b> Replay<'a, 'b> {
             return Ok(());
         }
         let root = self.serial.root();
+        let is_last = self.survey.batches.keys().next_back() == Some(&self.batches.open_number());
+        let is_sealed_here = self.registry.position().batch == self.batches.open_number();
+        if is_last
+            && is_sealed_here
+            && self.is_exact
+            && self.output.is_none()
+            && !self.kept.bridged.iter().any(|it| it.from_ledger)
+        {
+            self.checkpoint = Some((self.serial.state().clone(), self.registry.clone()));
+        }
         self.seal(root)
     }
 
@@ -337,6 +366,12 @@ impl<'a, 'b> Replay<'a, 'b> {
         let anchored_through = survey.anchors.last().0;
         let kept =
             Kept { kept_through: last.0, anchored_through, root: hex::encode(serial.root()), ..self.kept };
-        Ok(Rebuilt { kept, headers: batches.sealed, cut: Position { seq: last, ..self.reached }, start })
+        Ok(Rebuilt {
+            kept,
+            headers: batches.sealed,
+            cut: Position { seq: last, ..self.reached },
+            start,
+            checkpoint: self.checkpoint,
+        })
     }
 }

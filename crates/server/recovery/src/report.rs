@@ -87,13 +87,6 @@ impl Report {
             }
         }
     }
-
-    pub(crate) fn conclude(self, outcome: anyhow::Result<Kept>) -> Self {
-        match outcome {
-            Ok(kept) => Self { kept: Some(kept), ..self },
-            Err(error) => Self { refusal: Some(format!("{error:#}")), ..self },
-        }
-    }
 }
 
 impl fmt::Display for Report {

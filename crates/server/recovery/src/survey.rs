@@ -131,6 +131,13 @@ impl<'a> Survey<'a> {
         usable
     }
 
+    /// Whether it has each of these batches, as it is.
+    pub fn has_headers_of(&self, batches: &[Batch]) -> bool {
+        batches
+            .iter()
+            .all(|batch| self.batches.get(&batch.header.number).is_some_and(|it| it.header == batch.header))
+    }
+
     /// A checkpoint's state and registry, unless it is damaged. Only its root can show that a state is the true one.
     pub fn load(&mut self, position: Position, source: usize) -> anyhow::Result<Option<(Serial, Registry)>> {
         let (header, (name, remains)) = (self.batches[&position.batch].header, &mut self.archives[source]);

@@ -40,7 +40,7 @@ pub fn rehearse(dir: &Path) -> anyhow::Result<Report> {
     let mut survivors = Survivors::find(&dir, &plan)?;
     let (mut ledger, _) = open_ledger(&dir, &plan, &mut survivors)?;
     let (mut sources, others) = (gather(&plan, survivors.folders, ledger.as_mut())?, survivors.others);
-    Ok(with_others(keelhaul_recovery::rehearse(&mut sources), &others))
+    Ok(with_others(keelhaul_recovery::rehearse(&mut sources).report, &others))
 }
 
 /// Recovers the venue in `dir`. With `take_over` it does so even if the venue still runs somewhere else.
@@ -59,8 +59,8 @@ pub fn recover(dir: &Path, take_over: bool) -> anyhow::Result<(Report, PathBuf)>
     let (mut sources, others) = (gather(&plan, survivors.folders, ledger.as_mut())?, survivors.others);
     let (leases, read_at) = (Leases::read(&sources.store.for_reading(0)), Instant::now());
     let rehearsal = keelhaul_recovery::rehearse(&mut sources);
-    if rehearsal.refusal.is_some() {
-        return Ok((with_others(rehearsal, &others), dir));
+    if rehearsal.report.refusal.is_some() {
+        return Ok((with_others(rehearsal.report, &others), dir));
     }
     if take_over {
         sources.stopped_by = Timestamp::now();
@@ -69,7 +69,7 @@ pub fn recover(dir: &Path, take_over: bool) -> anyhow::Result<(Report, PathBuf)>
     }
 
     let unfinished = "the recovery is unfinished: run it again";
-    let (recovered, report) = keelhaul_recovery::recover(&mut sources).context(unfinished)?;
+    let (recovered, report) = keelhaul_recovery::recover(&mut sources, rehearsal).context(unfinished)?;
     let (report, records) =
         (with_others(report, &others), dir.join(format!("{RECORDS_PREFIX}{}", recovered.generation)));
     write_private(&records.join("report.txt"), &report.to_string()).context(unfinished)?;

@@ -34,7 +34,8 @@ impl Run {
         self.is_trading = true;
         self.pass_some(1..1_500)?;
         let backed_up = self.highest("backup_seq");
-        let rehearsal = self.with_sources(&[], |sources| kept_in(keelhaul_recovery::rehearse(sources)))?;
+        let rehearsal =
+            self.with_sources(&[], |sources| kept_in(keelhaul_recovery::rehearse(sources).report))?;
         if rehearsal.certain_through < backed_up {
             return Err(Check::Durable
                 .fails(format!("{backed_up} was backed up, but a rehearsal found {rehearsal:?}")));
@@ -48,7 +49,8 @@ impl Run {
         // The second run has only what the first left in the store.
         for survivors in [&survivors[..], &[]].into_iter().take(self.rng.random_range(1..=2)) {
             let (recovered, report) = self.with_sources(survivors, |sources| {
-                keelhaul_recovery::recover(sources)
+                let rehearsal = keelhaul_recovery::rehearse(sources);
+                keelhaul_recovery::recover(sources, rehearsal)
                     .map_err(|error| Check::Recovery.fails(format!("{error:#}")))
             })?;
             count(&mut self.coverage, "stretches bridged", kept_in(report)?.bridged.len() as u64);
