@@ -27,6 +27,9 @@ The checks need the execution anyway. It let us delete `Command::Recovered`, by 
 A new sequencer's folder holds one entry, and a new archive's nothing, so the recovered venue starts the way that every simulated loss of all archives does.
 
 The price is that the unpublished backlog is written to the store again, and that the sources are read twice with `--confirm`: once to check, and once after the fence.
+We had expected the reading to dominate. But with 3,000,000 accounts, 2,300,000 transactions of `close` and no snapshot yet, a pass took 54 s, which is the rules' 20 µs each, and `--confirm` took 110 s.
+Now the first pass keeps its state at the last header that it knows, and the second starts from that as from any checkpoint, so `--confirm` took 66 s. These are single runs of a development build,
+with a load average of about 80 on 32 cores. In 0.2 the resolvers executed that stretch afterwards, on many cores, so a recovery is slower now. A day's backlog was not measured again.
 
 ## Generations
 
@@ -54,3 +57,8 @@ An entry that is not known to be committed is now taken only when no other sourc
 
 No table has changes to keys, and a revoked key that works again is worse than a lost payment. A later snapshot knows them, but the hole that matters most is after the last one. Refusing to bridge there would
 have made the tables useless when they are needed. So an archive stores each change as a small object of its own too. A revocation is for ever, so they can be merged in any order.
+
+## A header is no evidence
+
+At first any header counted as proof that its transactions were committed, so that a recovery which lacked them refused. A rehearsal beside a live venue then reported a sound backup as damaged:
+a page of headers is stored just before the piece that holds their transactions. A crash between the two would have left a venue that could not be recovered. Only a header on the base ledger binds now.

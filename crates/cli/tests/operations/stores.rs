@@ -64,6 +64,14 @@ fn an_empty_or_a_foreign_store_is_left_untouched_and_the_backup_goes_on_when_the
     });
     let watcher = Connection::new(&cluster.manifest());
     until("all is stored", || watcher.status().stored == watcher.status().executed);
+
+    drop(cluster);
+    fs::rename(&store, &unmounted).unwrap();
+    fs::create_dir(&store).unwrap();
+    assert!(
+        failure(Command::new(PROGRAM).args(["up", "--dir"]).arg(dir.path())).contains("the store is empty")
+    );
+    fs::remove_dir(&store).expect("nothing was written to the empty folder");
 }
 
 #[test]

@@ -51,9 +51,11 @@ impl Lineage {
         let objects = store.private();
         let finished =
             objects.list(FOLDER)?.into_iter().filter_map(|it| it.key.rsplit('/').next()?.parse().ok());
-        // A generation that has run counts even if its lineage is lost.
-        let generation =
-            finished.chain(Leases::read(&store)?.generations()).fold(newest_known(sources), u32::max);
+        // A generation that has run counts even if its lineage is lost. Names prove nothing, but the marks do.
+        let (leases, marked) =
+            (Leases::read(&store)?, marked_generation(&sources.store)?.unwrap_or(u32::MAX));
+        let shown = finished.chain(leases.generations()).filter(|&generation| generation <= marked);
+        let generation = shown.fold(newest_known(sources), u32::max);
         let cuts = match objects.get(&format!("{FOLDER}/{generation}")) {
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
                 BTreeMap::new()

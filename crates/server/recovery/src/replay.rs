@@ -352,7 +352,8 @@ impl<'a, 'b> Replay<'a, 'b> {
         assert!(last >= self.survey.last_shown().1, "the pass ends only when no source shows more");
 
         let Self { survey, mut registry, mut serial, batches, mut unknown, .. } = self;
-        registry.merge_keys(keelhaul_archive::stored_keys(&survey.store).context("cannot read the store")?);
+        let keys = keelhaul_archive::stored_keys(&survey.store).context("cannot read the store")?;
+        registry.merge_keys(keys.into_iter().flatten().collect());
         ensure!(
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"

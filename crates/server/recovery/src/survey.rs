@@ -241,6 +241,11 @@ fn survey_store(store: &VenueStore, anchored: Seq, report: &mut Report) -> anyho
     let holds =
         (tables.last() > Seq(0) || !flaws.is_empty()).then(|| format!("transactions 1 to {}", tables.last()));
     report.note_flaws("tables", holds.or(if_young(anchored == Seq(0))), &flaws);
+
+    let keys = keelhaul_archive::stored_keys(store)?;
+    let flaws: Vec<_> =
+        keys.iter().filter_map(|it| Some(format!("{} is damaged", it.as_ref().err()?))).collect();
+    report.note_flaws("keys", Some(format!("{} changes", keys.len())), &flaws);
     Ok((tables, backup))
 }
 

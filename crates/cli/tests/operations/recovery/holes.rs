@@ -140,7 +140,13 @@ fn a_key_cannot_be_planted_in_a_snapshots_registry() {
     let [own, forged] = [&venue, &forger].map(|each| files(each, "store/backup/1/registry").remove(0));
     fs::copy(&forged, own.with_file_name(forged.file_name().unwrap())).unwrap();
     files(&forger, "store/keys").iter().for_each(|key| copy(key, &venue.path("store/keys")));
-    assert_eq!(condition(&recover(&venue.dir, ""), "snapshots"), "whole");
+    // Nor can a generation be made up, whose backup would then seem to be lost.
+    fs::write(venue.path("store/generations/9"), "").unwrap();
+    let report = recover(&venue.dir, "");
+    assert_eq!(
+        ["backup", "snapshots", "keys"].map(|it| condition(&report, it)),
+        ["whole", "whole", "damaged"]
+    );
     fs::copy(&forged, &own).unwrap();
 
     let report = venue.recover();

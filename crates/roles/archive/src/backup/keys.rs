@@ -9,7 +9,7 @@ use std::{io, time::Duration};
 use keelhaul_disk::Worker;
 use keelhaul_protocol::{Hash, Time, keys::KeyGrant};
 use keelhaul_sequencing::Registry;
-use keelhaul_store::{SharedStore, Store, VenueStore};
+use keelhaul_store::{Object, SharedStore, Store, VenueStore};
 
 use super::{SLOW_POLL_PERIOD, layout};
 
@@ -19,14 +19,14 @@ const RETRY_PERIOD: Duration = Duration::from_secs(1);
 /// A key's id, and its grant unless it is revoked.
 type Change = (Hash, Option<KeyGrant>);
 
-/// Every change to the keys of which the store has an intact copy.
-pub fn stored_keys(store: &VenueStore) -> io::Result<Vec<Change>> {
-    let (objects, mut changes) = (store.private(), Vec::new());
-    for object in objects.list(FOLDER)? {
-        let bytes = layout::if_intact(objects.get(&object.key))?;
-        changes.extend(bytes.and_then(|bytes| postcard::from_bytes::<Change>(&bytes).ok()));
-    }
-    Ok(changes)
+/// Every change to the keys that the store has, or else the key of its object, which is damaged.
+pub fn stored_keys(store: &VenueStore) -> io::Result<Vec<Result<Change, String>>> {
+    let objects = store.private();
+    let read = |Object { key, .. }| {
+        let bytes = layout::if_intact(objects.get(&key))?;
+        Ok(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or(key))
+    };
+    objects.list(FOLDER)?.into_iter().map(read).collect()
 }
 
 fn store_missing(objects: &dyn Store, changes: Vec<Change>) -> io::Result<()> {

@@ -74,7 +74,7 @@ impl LocalCluster {
         if plan.is_new() {
             plan.found_store()?;
         }
-        crate::recovery::ensure_not_superseded(&plan)?;
+        crate::recovery::ensure_store_is_ours(&plan)?;
         plan.write()?;
         for folder in ["logs", LOCKS_FOLDER] {
             fs::create_dir_all(dir.join(folder))?;

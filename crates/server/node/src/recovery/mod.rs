@@ -82,12 +82,15 @@ pub fn recover(dir: &Path, take_over: bool) -> anyhow::Result<(Report, PathBuf)>
     Ok((report, records))
 }
 
-/// Fails if the store has gone to a later generation than the plan's, whose nodes would then stop at once.
-pub(crate) fn ensure_not_superseded(plan: &Plan) -> anyhow::Result<()> {
-    if let Ok(standing @ Standing::Superseded(_)) = open_store(plan)?.standing() {
-        bail!("{standing}. If that recovery is unfinished, run `keelhaul recover --confirm` again");
+/// Fails if the store is in reach but is not the plan's, as the venue could then never start.
+pub(crate) fn ensure_store_is_ours(plan: &Plan) -> anyhow::Result<()> {
+    match open_store(plan)?.standing() {
+        Ok(Standing::Ours) | Err(_) => Ok(()),
+        Ok(standing @ Standing::Superseded(_)) => {
+            bail!("{standing}. If that recovery is unfinished, run `keelhaul recover --confirm` again")
+        }
+        Ok(standing) => bail!("{}: {standing}", plan.store()),
     }
-    Ok(())
 }
 
 fn open_store(plan: &Plan) -> anyhow::Result<VenueStore> {
