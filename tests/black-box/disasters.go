@@ -110,13 +110,13 @@ func (o *operator) restoreCopy() time.Duration {
 	restored := o.now()
 	start(venue...)
 	time.Sleep(trialTime)
-	for _, p := range slices.Concat(o.role("gateway"), o.role("poster")) {
+	for _, p := range slices.Concat(o.role("gateway"), o.role("sequencer")) {
 		var text []byte
 		if response, err := o.client.Get(p.URL + "/health"); err == nil {
 			text, _ = io.ReadAll(response.Body)
 			response.Body.Close()
 		}
-		o.observe(claim, !o.healthy(p) && strings.Contains(string(text), "base ledger"), "%s: %s", p.Name, text)
+		o.observe(claim, !o.healthy(p) && strings.Contains(string(text), "keelhaul recover"), "%s: %s", p.Name, text)
 	}
 	kill(venue...)
 	o.lock.Lock()

@@ -136,6 +136,8 @@ fn a_venue_whose_disks_are_older_than_its_store_serves_nothing_and_appends_nothi
     put_back(&dir, &mut cluster, &nodes);
     SEQUENCERS.iter().for_each(|name| await_reason(&manifest, name, "but the store holds entry"));
     await_reason(&manifest, "gateway-0", RECOVER);
+    let past = post(&manifest, &manifest.gateways[0], "/v1/query", r#"{"accounts": [1], "min_seq": "1"}"#);
+    assert!(past.contains(" 503 "), "{past}");
     let log_end = || cluster.metric(node("sequencer-0"), "log_last_index").unwrap();
     let before = log_end();
     assert!(fails(&dir, "resume --dir . --confirm").contains("but the store holds entry"));

@@ -68,7 +68,7 @@ impl ForkCheck {
     /// Explains to an operator why the venue cannot go on, unless it can.
     pub fn objection(&self) -> Option<String> {
         let Self { batch: BatchNumber(batch), seq, finding } = self;
-        let advice = "if it was restored from an earlier copy, see docs/operations.md";
+        let advice = "if it was restored from an earlier copy, stop it, and run `keelhaul recover`";
         match finding {
             Finding::Same => None,
             Finding::Missing => Some(format!(

@@ -197,6 +197,15 @@ impl ClusterView {
         }
     }
 
+    /// Why not even the past may be told, if it may not. An older copy would also let in keys that were revoked since.
+    pub fn doubt(&self, now: Time) -> Option<String> {
+        let is_contradicted = self.sequencers.are_contradicted(now);
+        self.fork_guard
+            .doubt()
+            .map(String::from)
+            .or_else(|| is_contradicted.then(|| self.sequencers.explain_outage(now)))
+    }
+
     /// Logs the beginning and the end of an outage.
     pub fn log_outage(&mut self, now: Time) {
         let outage = self.outage(now);

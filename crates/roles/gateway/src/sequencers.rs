@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Topology,
-    log::{LogIndex, LogMessage, SequencerStatus},
+    log::{LogIndex, LogMessage, OutageKind, SequencerStatus},
     timing::{FAILOVER_MAX, Periodic, SEQUENCER_PING_TIMEOUT, SEQUENCER_STATUS_PERIOD},
 };
 use tracing::info;
@@ -141,6 +141,14 @@ impl Sequencers {
             .into_iter()
             .min()
             .filter(|&shortest| shortest < Duration::MAX)
+    }
+
+    /// Whether the log does not start, because it lacks what was made from it.
+    pub fn are_contradicted(&self, now: Time) -> bool {
+        let mut outages =
+            self.links.iter().filter_map(|link| link.status(now, FAILOVER_MAX)?.outage.as_ref());
+        outages.any(|outage| matches!(outage.kind, OutageKind::Shorter { .. } | OutageKind::Forked { .. }))
+            && self.reachable_leader(now, FAILOVER_MAX).is_none()
     }
 
     /// Why there is no way to a leader, in words for a broker or an operator.

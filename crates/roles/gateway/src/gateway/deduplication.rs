@@ -25,7 +25,7 @@ impl<Ticket> Gateway<Ticket> {
         let Some(submission @ Submission { reference: Some(reference), .. }) = job.submission() else {
             return self.fail(job.ticket, failure);
         };
-        if !self.cluster.has_resolver(io.now()) || self.cluster.fork_guard.doubt().is_some() {
+        if !self.cluster.has_resolver(io.now()) || self.cluster.doubt(io.now()).is_some() {
             return self.fail(job.ticket, without_lookup(failure));
         }
         let Some(permit) = self.duplicate_lookups.begin_for_refusal(submission) else {

@@ -40,7 +40,7 @@ impl<Ticket> Gateway<Ticket> {
 
     /// Makes a query whose answer is a caller's reply.
     pub(super) fn request_for(&mut self, ticket: Ticket, query: Query, io: &mut dyn Io) {
-        if let Some(doubt) = self.cluster.fork_guard.doubt() {
+        if let Some(doubt) = self.cluster.doubt(io.now()) {
             return self.fail(ticket, Code::Unavailable.because(doubt));
         }
         self.request(query, Continuation::Reply(ticket), io.now() + GATEWAY_CALL_TIMEOUT, io);
