@@ -45,6 +45,8 @@ If you read only a few, read these, in this order:
 - [Which Raft library, and how it is driven](raft-library.md)
 - [The log's files, and what a bad checksum means](log-files.md)
 - [Restarting without trusting the disk](restarting-without-trusting-the-disk.md)
+- [One history, known by its hash](one-history.md)
+- [Checking the log by a model](checking-the-log-by-model.md)
 - [Routing round a broken link](routing-round-a-broken-link.md)
 - [Faster failover](faster-failover.md)
 - [Clocks that jump](clocks-that-jump.md)

@@ -1,5 +1,7 @@
 # Noticing that the venue was restored from an earlier copy
 
+*Since 0.3 the sequencers [refuse to start](one-history.md) behind the archives or the store. The check below still stands, for when the store was put back too.*
+
 ## The problem
 
 An outside check put an earlier copy of the data folders back on every node but the ledger's. The venue started, was healthy, and

@@ -23,6 +23,11 @@ clock or unseeded randomness, so that one seed replays a whole cluster.
 | `RawNode` reads back every committed entry, and panics if one is damaged | We drive the `Raft` struct beneath it. Readers fetch entries when they want them. |
 | It panics when a leader's commit index is beyond a follower's log | A replica [holds all that it ever acknowledged](restarting-without-trusting-the-disk.md) before Raft hears anything, so the leader's `matched` never has to go back. |
 
+**Pinned, not vendored.** The manifest asks for exactly 0.7.0, and `Cargo.lock` holds its checksum. We write to fields that the library does not mean to be
+written: `raft_log.persisted`, `unstable.offset`, `vote`, `msgs` and a follower's `next_idx`. So even a patch release could break an argument of safety without breaking the build.
+A vendored copy would guard against that no better, as crates.io never changes or deletes a version, and it would add the whole library to what a reader must take to be ours.
+Vendor it on the day that we need to change it. To move the pin, read the library's difference against each of those writes, and run the storms and the simulation at length.
+
 ## Failover
 
 A client may wait 300 ms in all. Heartbeats go every 20 ms, and the replica after the lost leader stands

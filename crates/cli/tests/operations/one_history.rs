@@ -94,6 +94,14 @@ fn put_back(dir: &TempDir, cluster: &mut LocalCluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|&id| cluster.restart(id).unwrap());
 }
 
+/// Does as the venue advises. The broker checks that it goes on from the very transaction that was acknowledged last.
+fn recover_and_trade(dir: &TempDir, mut broker: Broker) {
+    keelhaul(dir, "recover --dir . --confirm --take-over");
+    let cluster = start(dir, Options::default());
+    broker.reconnect(&cluster.manifest());
+    broker.trade_during(|_| {});
+}
+
 #[test]
 fn two_empty_machines_and_one_that_lagged_do_not_go_on() {
     let dir = TempDir::new().unwrap();
@@ -113,6 +121,8 @@ fn two_empty_machines_and_one_that_lagged_do_not_go_on() {
     assert!(fails(&dir, "bootstrap --dir .").contains("holds history"));
     assert!(fails(&dir, "resume --dir . --confirm").contains("1 of 3 run on a whole disk"));
     assert_serves_nothing(&manifest);
+    drop(cluster);
+    recover_and_trade(&dir, broker);
 }
 
 #[test]
@@ -120,18 +130,20 @@ fn a_venue_whose_folders_are_all_missing_does_not_begin_again() {
     let dir = TempDir::new().unwrap();
     let mut cluster = start(&dir, Options::default());
     let manifest = cluster.manifest();
-    Broker::new(&manifest).trade_during(|_| {});
+    let mut broker = Broker::new(&manifest);
+    broker.trade_during(|_| {});
     cluster.stop_for(|_, dir| Ok(fs::remove_dir_all(dir.join("data"))?)).unwrap();
     await_reason(&manifest, "sequencer-0", RECOVER);
     assert!(fails(&dir, "bootstrap --dir .").contains("but the store holds entry"));
     assert_serves_nothing(&manifest);
     drop(cluster);
     assert!(fails(&dir, "up --dir .").contains(RECOVER));
+    recover_and_trade(&dir, broker);
 }
 
 #[test]
 fn a_venue_whose_disks_are_older_than_its_store_serves_nothing_and_appends_nothing() {
-    let (dir, mut cluster, _) = venue_with_a_copy();
+    let (dir, mut cluster, broker) = venue_with_a_copy();
     let (manifest, nodes) = (cluster.manifest(), cluster.nodes());
     put_back(&dir, &mut cluster, &nodes);
     SEQUENCERS.iter().for_each(|name| await_reason(&manifest, name, "but the store holds entry"));
@@ -145,6 +157,7 @@ fn a_venue_whose_disks_are_older_than_its_store_serves_nothing_and_appends_nothi
     assert_eq!(log_end(), before);
     drop(cluster);
     assert!(fails(&dir, "up --dir .").contains(RECOVER));
+    recover_and_trade(&dir, broker);
 }
 
 #[test]

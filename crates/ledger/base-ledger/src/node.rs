@@ -196,8 +196,8 @@ impl Ledger {
     }
 
     /// Carries out an operator's order, if there is one, and says how this replica stands. Empty slots are no history.
-    pub fn answer_operator(&mut self, order: Option<Order>) -> Result<Survey, Fatal> {
-        let mut survey = self.replica.answer_operator(order)?;
+    pub fn answer_operator(&mut self, order: Option<Order>, io: &mut dyn Io) -> Result<Survey, Fatal> {
+        let mut survey = self.replica.answer_operator(order, io)?;
         let is_applied = self.replica.is_ready() && self.state.applied() >= self.replica.committed();
         survey.holds_history &= !is_applied || self.head().tip().height.0 > 0;
         Ok(survey)

@@ -16,7 +16,7 @@ use crate::wire::{Incarnation, Stage};
 /// What a running replica tells an operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
-    pub(crate) incarnation: Option<Incarnation>,
+    pub(crate) incarnation: Incarnation,
     pub(crate) stage: Stage,
     /// The term and the index of its last entry.
     pub last: (u64, LogIndex),
@@ -42,8 +42,15 @@ impl Survey {
 /// An operator's word to one incarnation of one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
-    pub(crate) incarnation: Option<Incarnation>,
+    pub(crate) incarnation: Incarnation,
     pub(crate) decision: Decision,
+}
+
+impl Order {
+    /// Whether the replica that answered it so was the incarnation that it was meant for.
+    pub fn was_taken(&self, answer: &Survey) -> bool {
+        self.incarnation == answer.incarnation
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -96,8 +96,8 @@ impl Sequencer {
     }
 
     /// Carries out an operator's order, if there is one, and says how this sequencer stands.
-    pub fn answer_operator(&mut self, order: Option<Order>) -> Result<Survey, Fatal> {
-        self.replica.answer_operator(order)
+    pub fn answer_operator(&mut self, order: Option<Order>, io: &mut dyn Io) -> Result<Survey, Fatal> {
+        self.replica.answer_operator(order, io)
     }
 
     fn on_log_message(&mut self, from: NodeId, message: LogMessage, io: &mut dyn Io) -> Result<(), Fatal> {

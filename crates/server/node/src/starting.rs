@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 use keelhaul_protocol::{NodeId, Role};
 use keelhaul_replicated_log::operator::{self, Order, Refusal, Survey, Surveys};
 
@@ -93,11 +93,11 @@ pub(crate) fn have_started(plan: &Plan) -> Result<(), Refusal> {
 }
 
 pub(crate) fn give(plan: &Plan, orders: &Orders) -> anyhow::Result<()> {
-    orders.iter().try_for_each(|(id, order)| {
-        ask(plan, *id, Some(order))
-            .map(drop)
-            .with_context(|| format!("{id} did not take its order: run this again"))
-    })
+    for (id, order) in orders {
+        let is_taken = ask(plan, *id, Some(order)).is_ok_and(|answer| order.was_taken(&answer));
+        ensure!(is_taken, "{id} stopped or restarted before it took its order: run this again");
+    }
+    Ok(())
 }
 
 fn open(dir: &Path) -> anyhow::Result<Plan> {

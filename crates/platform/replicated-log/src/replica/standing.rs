@@ -1,7 +1,7 @@
 //! Whether a replica takes part, what it says when it does not, and what its owner and an operator may say to that.
 
 use keelhaul_protocol::{
-    Fatal,
+    Fatal, Io,
     log::{Outage, OutageKind},
     timing::FAILOVER_MAX,
 };
@@ -41,9 +41,9 @@ impl Replica {
     }
 
     /// Carries out an operator's order, if it is meant for this incarnation, and says how the replica stands.
-    pub fn answer_operator(&mut self, order: Option<Order>) -> Result<Survey, Fatal> {
-        let order =
-            order.filter(|order| order.incarnation.is_some() && order.incarnation == self.incarnation);
+    pub fn answer_operator(&mut self, order: Option<Order>, io: &mut dyn Io) -> Result<Survey, Fatal> {
+        let incarnation = self.begin_turn(io);
+        let order = order.filter(|order| order.incarnation == incarnation);
         if let Some(Order { decision, .. }) = order.filter(|_| self.recovery.is_some()) {
             tracing::warn!(?decision, "an operator has given an order");
             match decision {
@@ -55,13 +55,14 @@ impl Replica {
         }
         let last = (self.member.log().last().term, self.last());
         Ok(Survey {
-            incarnation: self.incarnation,
+            incarnation,
             stage: self.stage(),
             last,
             outage: self
                 .outage()
                 .or_else(|| self.leader().is_none().then(|| self.lack(OutageKind::NoLeader))),
-            holds_history: last.1.0 > 0,
+            // With an election under way, an emptied disk may have forgotten a vote.
+            holds_history: self.term() > 0,
             objection: self.objection(),
         })
     }

@@ -11,7 +11,7 @@ use crate::{
 
 impl Cluster {
     fn tell(&mut self, id: NodeId, order: Option<Order>) -> Option<Survey> {
-        self.world.call(id, |host: &mut Host, _| host.replica.answer_operator(order).unwrap())
+        self.world.call(id, |host: &mut Host, io| host.replica.answer_operator(order, io).unwrap())
     }
 
     fn survey(&mut self) -> Surveys {
@@ -56,6 +56,14 @@ fn empty_disks_begin_only_when_all_have_been_surveyed_and_only_once() {
         cluster.settle();
         assert!(matches!(operator::bootstrap(&cluster.survey()), Err(Refusal::Never(_))));
     }
+}
+
+#[test]
+fn a_replica_that_is_surveyed_before_its_first_turn_takes_its_order() {
+    let mut cluster = Cluster::blank(3);
+    let orders = operator::bootstrap(&cluster.survey()).unwrap();
+    cluster.give(orders);
+    cluster.settle();
 }
 
 #[test]

@@ -8,7 +8,7 @@ use axum::{
     http::{HeaderMap, StatusCode, header::AUTHORIZATION},
     routing::post,
 };
-use keelhaul_protocol::{Fatal, Hash};
+use keelhaul_protocol::{Fatal, Hash, Io};
 use keelhaul_replicated_log::operator::{Order, Survey};
 use keelhaul_runtime::Handle;
 use tokio::sync::watch;
@@ -18,14 +18,14 @@ pub const PATH: &str = "/replica";
 pub fn routes<N: 'static>(
     handle: Handle<N>,
     token_hashes: watch::Receiver<Vec<Hash>>,
-    answer: fn(&mut N, Option<Order>) -> Result<Survey, Fatal>,
+    answer: fn(&mut N, Option<Order>, &mut dyn Io) -> Result<Survey, Fatal>,
 ) -> Router {
     let handler = async move |headers: HeaderMap, Json(order): Json<Option<Order>>| {
         let token = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
         if token.is_none_or(|token| !token_hashes.borrow().contains(blake3::hash(token).as_bytes())) {
             return Err(StatusCode::UNAUTHORIZED);
         }
-        let survey = handle.call(move |node, _| answer(node, order)).await;
+        let survey = handle.call(move |node, io| answer(node, order, io)).await;
         survey.ok().and_then(Result::ok).map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
     Router::new().route(PATH, post(handler))

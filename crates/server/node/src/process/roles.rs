@@ -36,7 +36,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                 operator_api::routes(
                     handle,
                     process.watcher.operator_hashes(),
-                    |host: &mut Leaseholder<Sequencer>, order| host.node().answer_operator(order),
+                    |host: &mut Leaseholder<Sequencer>, order, io| host.node().answer_operator(order, io),
                 )
             };
             process.host_with_lease(

@@ -194,8 +194,10 @@ impl Cluster {
 
     fn tell_replica(&mut self, id: NodeId, order: Option<Order>) -> Option<Survey> {
         let answer = match id.role {
-            Role::Sequencer => self.world.call(id, |node: &mut Sequencer, _| node.answer_operator(order)),
-            _ => self.world.call(id, |node: &mut Ledger, _| node.answer_operator(order)),
+            Role::Sequencer => {
+                self.world.call(id, |node: &mut Sequencer, io| node.answer_operator(order, io))
+            }
+            _ => self.world.call(id, |node: &mut Ledger, io| node.answer_operator(order, io)),
         };
         answer?.ok()
     }

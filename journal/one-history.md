@@ -1,0 +1,67 @@
+# One history, known by its hash
+
+## The problem
+
+In 0.2 a log, a block and a checkpoint were matched by position alone. An outside check showed what follows when an operator leaves the fault model.
+Two of three machines were replaced with empty ones while the third lagged: the census took the best log that was left, 7,700 acknowledged
+transactions were lost, and their numbers were given out again. With the disks put back to a copy older than the store, statements gave false balances.
+Every `/health` was at 200 in both cases.
+
+There are two questions here. How does a node know that it has met another history? And how is a second history kept from being made at all?
+
+## Knowing: who hashes
+
+The options were weighed by reasoning, and only the last was built.
+
+| option | for | against |
+|---|---|---|
+| The registry hashes each command as its block holds it. | Anyone with blocks can check their contents. | The log itself then holds no hash, so a resolver that starts from a checkpoint has nothing to compare. Five nodes hash every bundle. |
+| The replicated log hashes every entry. | The base ledger would have it too. | The hash would have to pass through the Raft library's entries and snapshots. |
+| **The leader puts a link into each entry: the hash before, and the hash after.** | It is hashed once. Everyone else compares 32 bytes, and decodes nothing more. | The hash covers the proofs of keys, which blocks leave out. So it names a history, and checksums still guard the bytes. |
+
+Linking a bundle takes 0.4 µs at 200 bytes, 1.9 µs at 4 KiB and 7.7 µs at 64 KiB (the best of 20 runs each, on a busy machine). An entry grows by 64 bytes.
+
+The entries that consensus makes for itself are empty, and leave the hash as it is. A new leader therefore looks back to the last entry that has a link, and pruning always keeps that one.
+The chain is keyed with the venue's name, so it can start from zeros, and `Position::default()` is still the start of every log.
+
+The registry takes an entry only if it follows the registry's own hash, which covers resolvers and archives in one place. An executor compares each delta.
+Its roots name the hash of their seal, or an executor that ran on through a restore could put a root of the old history under a header of the new one.
+
+A chain cannot show that a resolver is *ahead* of the log, as there is nothing yet to compare. Nor can the leader conclude it, since it may have been deposed. So on hearing of an entry beyond
+its log, the leader appends an empty command. If that is committed, there was no later leader, and it tells the resolver, which stops.
+
+## Preventing: the cold start
+
+A chain stops nodes after the fork, when numbers have been given out twice. But a majority of the disks can change only through a restart of that majority. So one check is enough, at the one moment
+when a log starts *cold*, by a census that finds no majority at work.
+
+- **An empty disk is no witness.** A disk is *whole* once its replica has joined, and one bit in its metadata says so. A cold start takes a majority of whole disks.
+  To look whether the log is empty would not do: a replica that has copied half of a log and then restarts looks like any other.
+- **The log must hold what was made from it.** The sequencers ask the archives, resolvers and executors for their positions, and the archives for the end of the store.
+
+Our first plan was to let a leader be elected, and have it refuse proposals until it had heard the witnesses. But an election appends an entry, so the old log would have forked from the true one
+before it was checked, and would have had the higher term. With the check before the vote, nothing is appended. A test puts one true disk back after the refusal, and the venue goes on.
+
+| with the store away at a cold start | for | against |
+|---|---|---|
+| Start, and check when it returns. | A loss of power during an outage of the store costs nothing more. | Old disks then give out numbers twice. So does a site that was recovered elsewhere, and comes back cut off from the store. |
+| **Wait, unless half of the archives have read the store since they started.** | Neither can happen. Sequencers that restart alone do not wait. | The venue is down until the store is back. |
+
+`bootstrap` and `resume` each lift one rule, and add no check of their own: they show what the sequencers have found. So the operator's machine needs no way to the store.
+Their token is not the cluster's secret, which every gateway holds. An order names the incarnation that was surveyed, so one that is replayed does nothing.
+
+## What we got wrong
+
+- We first had `resume` excuse the silent replicas from the census only. But its usual occasion is a loss of power, which tears an entry, and a torn entry is dropped only when *every* peer has said
+  that it lacks it. The majority would have waited for the dead machine all the same. They are excused from that too.
+- `bootstrap` first took empty logs to mean a new venue. [The model](checking-the-log-by-model.md) forked that with a vote that an emptied disk had forgotten. Any term above 0 now counts as history.
+- A replica drew its incarnation in its first turn, and on a crowded machine it could be surveyed before that. Its order then named none and was dropped, and a new ledger never began.
+  A survey now draws it, and the commands check that each order was taken.
+- With the log refusing to start, a read with `min_seq` was still answered from the old copy. It was a true prefix, but under the old copy's API keys. Gateways now refuse those too.
+
+## What remains
+
+A transaction that no witness holds is lost without a sign if most of the sequencers' disks go back to before it. That takes the loss of the resolvers' memory and of the archives' last moments too.
+A virtual machine that is rolled back with its memory makes no cold start, and only the chain catches it. The base ledger has no witnesses, since it stands in for a chain that is not ours.
+
+The simulation deals these mistakes in a third of its seeds, and [eight tests](../crates/cli/tests/operations/one_history.rs) deal them to real processes.
