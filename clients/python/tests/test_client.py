@@ -8,7 +8,6 @@ from threading import Event
 from unittest.mock import patch
 
 from aiohttp import ClientTimeout
-
 from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest, Relay, until
 from keelhaul import Client, OutcomeUnknown, Refused, Result, Stream, tx
 
