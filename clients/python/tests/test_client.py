@@ -1,5 +1,6 @@
 """The installed client, against clusters of real processes."""
 
+import gc
 import json
 import multiprocessing
 import signal
@@ -88,6 +89,21 @@ class Calls(ClusterTest):
             fork.join(TIMEOUT_SECONDS)
         self.assertEqual([fork.exitcode for fork in forks], [0] * 4)
         self.assertEqual(client.query([29], latest=True)[29, 1], FUNDS + 210)
+
+    def test_a_fork_that_drops_the_client_leaves_its_parent_the_connection(self) -> None:
+        held = [Client(self.manifest["gateways"][:1], self.manifest["keys"]["1"], timeout=TIMEOUT_SECONDS)]
+        held[0].query([10])
+
+        def drop() -> None:
+            held.clear()
+            gc.collect()
+
+        fork = multiprocessing.get_context("fork").Process(target=drop)
+        fork.start()
+        fork.join(TIMEOUT_SECONDS)
+        # It may not send a second copy, which would take a new connection.
+        with patch("keelhaul.gateways.COPY_TIMEOUT", ClientTimeout(TIMEOUT_SECONDS)):
+            self.assertIn(10, held[0].query([10]).accounts)
 
     def test_a_refusal_gives_its_numbers_back(self) -> None:
         stream = self.relayed("overloaded", retry_refusals=False)[0].stream(self.id())

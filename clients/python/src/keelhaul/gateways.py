@@ -29,6 +29,9 @@ NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
 # The last three come from an answer that is not the API's, such as a proxy's page.
 BROKEN = (aiohttp.ClientError, asyncio.TimeoutError, ValueError, KeyError, TypeError)
 
+# A fork shares its parent's connections. If its garbage collector closed them, the parent would stop hearing from them.
+_open_sessions: set[aiohttp.ClientSession] = set()
+
 # Which gateway a copy went to, and its answer or its `Error`.
 Outcome = tuple[int, Any]
 
@@ -177,6 +180,7 @@ class Gateways:
             copy.cancel()
         await asyncio.gather(*copies, return_exceptions=True)
         if session := self._sessions.pop(loop, None):
+            _open_sessions.discard(session)
             await session.close()
 
     def _late_at(self, request: Request, sent_at: dict[int, float]) -> float:
@@ -192,6 +196,7 @@ class Gateways:
         if loop not in self._sessions:
             connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0)
             self._sessions[loop] = aiohttp.ClientSession(connector=connector, headers=self._headers)
+            _open_sessions.add(self._sessions[loop])
         return self._sessions[loop]
 
     def _send_copy(self, place: int, request: Request, outcomes: asyncio.Queue[Outcome | None]) -> None:
