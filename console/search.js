@@ -41,6 +41,7 @@ async function transaction(seq) {
   await learnSymbols([entry.tx, ...(entry.tx.txs ?? []), ...legs].map(({ asset }) => asset));
   const rows = [
     ["result", result],
+    ...(entry.reason === undefined ? [] : [["reason", entry.reason]]),
     ...(entry.member === undefined ? [] : [["failed at", `member ${entry.member}, counted from 0`]]),
     ["sequenced", `${moment(entry.time)} UTC`],
     ["business day", entry.date],

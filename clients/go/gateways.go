@@ -45,8 +45,12 @@ type call struct {
 	unrefused int
 }
 
-func (c *call) isSubmission() bool { return c.method == pb.Keelhaul_Submit_FullMethodName }
-func (c *call) inDoubt() bool      { return c.isSubmission() && c.unrefused > 0 }
+func (c *call) isSubmission() bool {
+	submission, ok := c.request.(*pb.SubmitRequest)
+	return ok && !submission.GetDryRun()
+}
+
+func (c *call) inDoubt() bool { return c.isSubmission() && c.unrefused > 0 }
 
 type outcome struct {
 	gateway int

@@ -33,10 +33,11 @@ type Reads interface {
 type reader struct{ *gateways }
 
 func (r reader) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
-	if method == pb.Keelhaul_Submit_FullMethodName || method == pb.Keelhaul_AddKey_FullMethodName {
+	read := &call{method: method, request: request.(proto.Message), reply: reply.(proto.Message)}
+	if read.isSubmission() || method == pb.Keelhaul_AddKey_FullMethodName {
 		return errors.ErrUnsupported // A second copy would do it twice.
 	}
-	switch failure := r.do(ctx, &call{method: method, request: request.(proto.Message), reply: reply.(proto.Message)}); {
+	switch failure := r.do(ctx, read); {
 	case failure == nil:
 		return nil
 	case failure.kind == ErrOutcomeUnknown:
@@ -56,6 +57,11 @@ func (c *Client) Balances(ctx context.Context, accounts ...uint32) (*pb.QueryRep
 	reply, err := c.Query(ctx, &pb.QueryRequest{Accounts: accounts, MinSeq: proto.Uint64(c.seen.Load())})
 	c.note(reply.GetSeq())
 	return reply, err
+}
+
+// DryRun gives the results that transactions would have had just now, each with a Seq of 0. Nothing is sequenced.
+func (c *Client) DryRun(ctx context.Context, txs ...*pb.Transaction) (*pb.SubmitReply, error) {
+	return pb.NewKeelhaulClient(reader{c.gateways}).Submit(ctx, &pb.SubmitRequest{Txs: txs, DryRun: proto.Bool(true)})
 }
 
 // Statement gives all the pages of a statement. Each opens with the balances that the one before closed with.

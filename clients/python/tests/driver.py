@@ -22,6 +22,9 @@ def obey(command: str, *words: str) -> Iterator[str]:
     else:
         id, (giver, taker, *amounts) = words[0], map(int, words[1:])
         txs = [tx.transfer(giver, taker, asset=1, amount=amount) for amount in amounts]
+        if command == "try":
+            yield from (f"{result.status} {result.reason}" for result in client.dry_run(txs))
+            return
         results = client.resend(id, txs) if command == "resend" else client.submit(txs, id=None if id == "-" else id)
         word = "replayed" if all(result.replayed for result in results) else "ok"
         yield " ".join([word, *(str(result.seq) for result in results)])

@@ -79,6 +79,13 @@ func obey(client *keelhaul.Client, command string, words []string, say func(...a
 			transfer := keelhaul.Transfer(uint32(number(words[1])), uint32(number(words[2])), 1, number(amount))
 			request.Txs = append(request.Txs, transfer)
 		}
+		if command == "try" {
+			reply, err := client.DryRun(ctx, request.Txs...)
+			for _, result := range reply.GetResults() {
+				say(result.Status, result.GetReason())
+			}
+			return err
+		}
 		if command == "resend" {
 			send = client.Resend
 		}

@@ -21,13 +21,14 @@ class Result:
     """A transaction's place in the sequence, and what came of it. It is durable, and never changes.
 
     `legs` is None for the result of a submission that did not ask for them. `replayed` says that an earlier copy of
-    the request had been applied, and that this is its result.
+    the request had been applied, and that this is its result. `reason` explains `rule_denied` and `rule_failed`.
     """
 
     seq: int
     status: str
     amount: int
     legs: tuple[Leg, ...] | None = field(default=None, kw_only=True)
+    reason: str | None = field(default=None, kw_only=True)
     replayed: bool = field(default=False, kw_only=True, compare=False)
 
     @property
@@ -169,7 +170,8 @@ def _legs(body: dict[str, Any]) -> tuple[Leg, ...] | None:
 
 
 def result(body: dict[str, Any], replayed: bool = False) -> Result:
-    return Result(int(body["seq"]), body["status"], int(body["amount"]), legs=_legs(body), replayed=replayed)
+    outcome = int(body.get("seq", 0)), body["status"], int(body["amount"])
+    return Result(*outcome, legs=_legs(body), reason=body.get("reason"), replayed=replayed)
 
 
 def results(reply: dict[str, Any]) -> list[Result]:

@@ -105,6 +105,10 @@ class Client(BaseClient):
         """As `submit`, for a request that may have been sent before. It is applied only once."""
         return _run(self._inner.resend(id, list(txs), legs=legs))
 
+    def dry_run(self, txs: Iterable[Transaction]) -> list[Result]:
+        """The results that these transactions would have had just now, each with a `seq` of 0. Nothing is sequenced."""
+        return _run(self._inner.dry_run(list(txs)))
+
     def stream(self, name: str, *, next: int | None = None) -> Stream:
         """Opens a stream where it left off, or at number `next`. Nobody else may write to it meanwhile."""
         return Stream(self, _run(self._inner.stream(name, next=next)))

@@ -48,6 +48,10 @@ class AsyncClient(BaseClient):
         """
         return await ids.submit(self._gateways, str(id), list(txs), legs, was_sent=True)
 
+    async def dry_run(self, txs: Iterable[Transaction]) -> list[Result]:
+        """The results that these transactions would have had just now, each with a `seq` of 0. Nothing is sequenced."""
+        return answers.results(await self._read("/v1/transactions", {"txs": list(txs), "dry_run": True}))
+
     async def stream(self, name: str, *, next: int | None = None) -> AsyncStream:
         """Opens a stream where it left off, or at number `next`. Nobody else may write to it meanwhile."""
         if next is not None:
@@ -145,8 +149,9 @@ class AsyncClient(BaseClient):
                 return
             first = int(page["next"])
 
-    async def _read(self, path: str, query: dict[str, Any] | None = None) -> Any:
-        request = Request(path) if query is None else Request(path, json.dumps(query).encode(), is_quick=True)
+    async def _read(self, path: str, body: dict[str, Any] | None = None) -> Any:
+        encoded = None if body is None else json.dumps(body, default=dict).encode()
+        request = Request(path, encoded, is_quick=path == "/v1/query")
         try:
             return await self._gateways.call(request, time.monotonic() + self._gateways.timeout)
         except OutcomeUnknown as failure:

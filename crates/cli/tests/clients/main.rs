@@ -77,7 +77,7 @@ async fn each_client_pays_once_is_refused_in_plain_words_and_reads_its_books() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn each_client_sends_in_pieces_what_the_venue_finds_too_costly() {
+async fn each_client_sends_in_pieces_what_is_too_costly_and_can_try_a_rule() {
     Language::all();
     let venue = Venue::start(1, false);
     // It is quick, but nothing short of running it shows that.
@@ -106,6 +106,14 @@ async fn each_client_sends_in_pieces_what_the_venue_finds_too_costly() {
         assert_eq!(client.ask(format!("balance {account}")).await, (FUNDS + COSTLY as u64).to_string());
     }))
     .await;
+
+    // A dry run says why a rule would fail. The Rust client has no call for it.
+    venue.submit(&[json!({"op": "set_rule", "by": 0, "asset": 1, "rule": 1, "cost_max": 1})]);
+    for answer in
+        join_all(start_all(&venue.manifest)[1..].iter().map(|client| client.ask("try - 3 4 1"))).await
+    {
+        assert!(answer.starts_with("rule_failed ") && answer.contains("cost"), "{answer}");
+    }
 }
 
 /// One client's payments to an account of its own, and what its feed has shown.

@@ -41,7 +41,7 @@ pub struct Movement {
 pub enum Verdict {
     /// The movement may go ahead, for this charge in cash, which may be 0.
     Charge(u64),
-    /// It may not. The rule returns this number negated, so give each reason its own.
+    /// It may not. The broker sees this number, negated, as the result's `reason`.
     Deny(NonZeroU32),
 }
 

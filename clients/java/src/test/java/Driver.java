@@ -59,6 +59,10 @@ public class Driver {
             default -> {
                 int from = Integer.parseInt(words[3]), to = Integer.parseInt(words[4]);
                 var txs = Arrays.stream(words).skip(5).map(it -> Request.transfer(from, to, 1, Long.parseLong(it))).toList();
+                if (words[1].equals("try")) {
+                    client.dryRun(txs).getResultsList().forEach(it -> say.accept(it.getStatus() + " " + it.getReason()));
+                    return;
+                }
                 var request = words[2].equals("-") ? Request.of(txs) : new Request(UUID.fromString(words[2]), txs, false);
                 var reply = words[1].equals("resend") ? client.resend(request) : client.submit(request);
                 var seqs = reply.getResultsList().stream().map(result -> " " + result.getSeq());

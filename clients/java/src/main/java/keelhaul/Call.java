@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import keelhaul.Gateways.Event;
 import keelhaul.v1.KeelhaulGrpc;
+import keelhaul.v1.SubmitRequest;
 
 /** Gets one request answered, by whichever gateway can. clients/README.md gives the rules. Times are in nanoseconds. */
 final class Call<Q, A> {
@@ -39,7 +40,7 @@ final class Call<Q, A> {
         this.gateways = gateways;
         this.method = method;
         this.request = request;
-        isSubmission = method == KeelhaulGrpc.getSubmitMethod();
+        isSubmission = request instanceof SubmitRequest submission && !submission.getDryRun();
         unrefused = wasSent ? 1 : 0;
     }
 

@@ -15,6 +15,7 @@ import keelhaul.v1.Statement;
 import keelhaul.v1.StatementRequest;
 import keelhaul.v1.SubmitReply;
 import keelhaul.v1.SubmitRequest;
+import keelhaul.v1.Transaction;
 
 /**
  * A broker's way into a cluster: submissions that are applied exactly once, and reads that include them. It keeps one
@@ -93,6 +94,11 @@ public final class Client implements AutoCloseable {
         }
     }
 
+    /** The results that transactions would have had just now, each with a seq of 0. Nothing is sequenced. */
+    public SubmitReply dryRun(List<Transaction> txs) throws Refused {
+        return ask(KeelhaulGrpc.getSubmitMethod(), SubmitRequest.newBuilder().addAllTxs(txs).setDryRun(true).build());
+    }
+
     /** Accounts at a point that includes all that this client has written or seen here. It needs no majority. */
     public QueryReply balances(Integer... accounts) throws Refused {
         var query = QueryRequest.newBuilder().addAllAccounts(List.of(accounts)).setMinSeq(seen.get());
@@ -126,6 +132,10 @@ public final class Client implements AutoCloseable {
         if (!String.valueOf(method.getBareMethodName()).matches("Query|(Get|List).*")) {
             throw new IllegalArgumentException(method.getFullMethodName() + " is not a read");
         }
+        return ask(method, request);
+    }
+
+    private <Q, A> A ask(MethodDescriptor<Q, A> method, Q request) throws Refused {
         var call = new Call<>(gateways, method, request, false);
         A reply = call.run(deadline());
         if (reply == null) {
