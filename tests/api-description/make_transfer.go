@@ -29,7 +29,7 @@ func main() {
 	reply, _, err := api.Submit(ctx).SubmitRequest(*request).Execute()
 	check(err == nil && reply.Results[0].Status == "ok", reply, err)
 
-	seq, _ := strconv.ParseInt(reply.Results[0].Seq, 10, 64)
+	seq, _ := strconv.ParseInt(reply.Results[0].GetSeq(), 10, 64)
 	heard, _, err := api.Feed(ctx).From(seq).Execute()
 	check(err == nil && heard.Entries[0].GetId() == os.Args[3] && heard.Entries[0].Tx.GetAmount() == "5", heard, err)
 	status, _, err := api.Status(ctx).Execute()
