@@ -79,15 +79,19 @@ func (r *run) costlyRequests() {
 	r.expect(claim, "ok", post(whole.Fits))
 }
 
-// holdCalls begins calls whose bodies never end, and counts those that are refused for it.
-func (r *run) holdCalls(claim string, broker uint32, count, sentBytes int) int64 {
+// holdCalls begins calls whose bodies never end, and counts those that are refused for it. Each states its length and sends nothing,
+// but for the first, which states none and sends that much. All together could not send it in time, at a broker's bandwidth.
+func (r *run) holdCalls(claim string, broker uint32, count, bodyBytes int) int64 {
 	var refused atomic.Int64
 	var calls sync.WaitGroup
 	held, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 	defer cancel()
-	sent := strings.Repeat(" ", sentBytes)
-	for range count {
+	for i := range count {
 		calls.Go(func() {
+			sent, stated := "", bodyBytes
+			if i == 0 {
+				sent, stated = strings.Repeat(" ", bodyBytes), -1
+			}
 			rest, silence := io.Pipe()
 			context.AfterFunc(held, func() { silence.CloseWithError(held.Err()) })
 			body := struct {
@@ -95,6 +99,7 @@ func (r *run) holdCalls(claim string, broker uint32, count, sentBytes int) int64
 				io.Closer
 			}{io.MultiReader(strings.NewReader(sent), rest), rest}
 			request, _ := http.NewRequestWithContext(held, "POST", r.Gateways[0]+"/v1/transactions", body)
+			request.ContentLength = int64(stated)
 			request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + r.Keys[broker]}}
 			if response, err := r.http2.Do(request); err == nil && response.StatusCode == 429 {
 				refused.Add(1)
@@ -108,12 +113,12 @@ func (r *run) holdCalls(claim string, broker uint32, count, sentBytes int) int64
 }
 
 func (r *run) openCalls() {
-	const claim = "a broker has 32,768 open calls or 256 MiB of bodies at a gateway, and others are served meanwhile"
+	const claim = "a broker has 256 MiB at a gateway, of which an open call takes 8 KiB and its body, and others are served meanwhile"
 	for i, trial := range []struct {
-		count, sentBytes int
+		count, bodyBytes int
 		refused          bool
-	}{{32768, 0, false}, {32769, 0, true}, {7, 31 * mebibyte, false}, {9, 31 * mebibyte, true}} {
-		refused := r.holdCalls(claim, uint32(70+i), trial.count, trial.sentBytes)
+	}{{4096, 56 << 10, false}, {4097, 56 << 10, true}, {7, 31 * mebibyte, false}, {9, 31 * mebibyte, true}} {
+		refused := r.holdCalls(claim, uint32(70+i), trial.count, trial.bodyBytes)
 		r.observe(claim, refused > 0 == trial.refused, "%d were refused of %+v", refused, trial)
 	}
 }

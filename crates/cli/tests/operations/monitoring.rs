@@ -72,7 +72,7 @@ fn a_node_stops_on_sigterm_even_as_process_1() {
     let host = format!("127.{}.{}.1", rand::random_range(1..=255), rand::random::<u8>());
     let machines = format!("{host} gateway sequencer resolver executor archive poster ledger");
     fs::write(dir.path().join("machines"), machines).unwrap();
-    keelhaul(&dir, "init machines --dir .");
+    keelhaul(&dir, &format!("init machines --dir . --store file://{}/store", dir.path().display()));
     let mut command = Command::new("unshare");
     command.args(IN_OWN_NAMESPACE).args([PROGRAM, "node", "--config", "config/executor-0.toml"]);
     let mut parent = Running::start(command.args(["--log-file", "log"]).current_dir(&dir));
