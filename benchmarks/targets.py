@@ -163,7 +163,7 @@ def trials(flags):
     # One machine carries less than the reference cluster. These are rates that earlier versions carried on one.
     yield "T4:plain", True, carried, "plain --shared-connections", 1_500_000
     yield "T4:close", False, carried, "close --shared-connections", 400_000
-    yield "T6:chain", False, carried, "chain --shared-connections", 1_000_000
+    yield "T6:chain", False, carried, "chain --shared-connections --protocol streams", 1_000_000
     yield "T6:storm", False, carried, "storm --shared-connections", 4_000
     yield "T7:leader-killed", True, with_fault, "market", kill_leader, 80_000, 60
     yield "T7:gateway-paused", False, with_fault, "market", pause_gateway, 80_000, 60

@@ -65,6 +65,7 @@ class Venue:
             path.write_text(re.sub(r'("allowed":true),"band_bps":10000', r"\1", lines))
             subprocess.run([self.program, "submit", "--cluster", self.manifest, path], check=True, capture_output=True)
             self.bench_flags = [*self.bench_flags, "--skip-setup", "--rule-change-percent", 0]
+            self.bench_flags += [] if "--protocol" in self.bench_flags else ["--protocol", "streams"]
         self.bench("--rate", 1, "--seconds", 1, "--reads", 0)
 
     def command(self, name, *flags):

@@ -79,15 +79,16 @@ pub(crate) struct FairQueue<Step> {
     waiting: BTreeSet<(Duration, Share)>,
     /// A share that was idle goes on from here, and so saves nothing up.
     virtual_clock: Duration,
-    /// Half of the threads are kept for shares that are not heavy and have no step running. This is what is free of the
-    /// other half.
+    threads: usize,
+    /// Half of the threads are kept for shares that are not heavy, and run on less than a quarter. This is what is free
+    /// of the other half.
     limited_threads: usize,
 }
 
 impl<Step> FairQueue<Step> {
     pub fn new(threads: usize) -> Self {
         let (accounts, waiting, virtual_clock) = Default::default();
-        Self { accounts, waiting, virtual_clock, limited_threads: threads.div_ceil(2) }
+        Self { accounts, waiting, virtual_clock, threads, limited_threads: threads.div_ceil(2) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -113,7 +114,7 @@ impl<Step> FairQueue<Step> {
                 return None;
             }
             let is_heavy = account.debt(now) > BURST / 2;
-            let is_limited = is_heavy || account.running > 0;
+            let is_limited = is_heavy || account.running >= self.threads.div_ceil(4);
             (!is_limited || self.limited_threads > 0)
                 .then_some((served, Claim { share, is_heavy, is_limited }))
         });

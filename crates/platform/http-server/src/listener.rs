@@ -31,7 +31,9 @@ use crate::{
     scheduler::{Scheduler, spawn_child},
 };
 
-const STREAMS_PER_CONNECTION_MAX: u32 = 1024;
+/// A client queues its calls beyond these where no gateway can see their age. So this is what a broker with half the peak
+/// has open at one of two gateways, when each call takes 200 ms.
+const STREAMS_PER_CONNECTION_MAX: u32 = 4096;
 /// Bounds a request's headers, and so what a stranger can make a node hold.
 const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 /// The largest usual request crosses without waiting for the window to open.
@@ -138,7 +140,7 @@ async fn serve_requests(
         request.extensions_mut().insert(connection.clone());
         let response = routes.call(request);
         async move {
-            // Each stream of HTTP/2 has a task of its own, and a thousand may be queued when the connection is closed.
+            // Each stream of HTTP/2 has a task of its own, and thousands may be queued when the connection is closed.
             if open_request.meter.connection.is_evicted() {
                 return Err(io::Error::from(io::ErrorKind::ConnectionAborted));
             }

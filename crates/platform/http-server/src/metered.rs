@@ -1,6 +1,6 @@
 //! Counts the memory that a client makes this node hold: what it has sent, and the answers that it has not read.
 //!
-//! HTTP/2 lets a client ask on a thousand streams at once and read none of the answers. The library then keeps each
+//! HTTP/2 lets a client ask on thousands of streams at once and read none of the answers. The library then keeps each
 //! answer whole, so a few bytes sent would hold megabytes.
 //!
 //! The same wrappers see every request and every byte, so they also tell the scheduler of them.

@@ -79,7 +79,7 @@ fn work_under_way_goes_before_new_requests() {
 }
 
 #[test]
-fn half_of_the_threads_are_kept_for_light_shares_with_nothing_running() {
+fn half_of_the_threads_are_kept_for_light_shares_with_little_running() {
     let mut port = Port::new(8);
     for owner in 1..=5 {
         port.queue.spend(Share::Calls(owner), BURST, port.now);
@@ -88,7 +88,9 @@ fn half_of_the_threads_are_kept_for_light_shares_with_nothing_running() {
     let mut running = || std::iter::from_fn(|| port.queue.next(port.now).ok()).count();
     assert_eq!(running(), 4);
     port.ask(Share::Calls(6), 10);
-    assert_eq!(port.queue.next(port.now).unwrap().claim.share, Share::Calls(6));
+    for _ in 0..2 {
+        assert_eq!(port.queue.next(port.now).unwrap().claim.share, Share::Calls(6));
+    }
     assert!(port.queue.next(port.now).is_err());
 }
 
