@@ -108,14 +108,27 @@ pub(crate) fn check(
     let line_counts: Vec<_> = line_counts.into_iter().collect();
     for _ in 0..SAMPLES.min(line_counts.len()) {
         let (account, line_count) = pick(rng, &line_counts);
-        let query = StatementQuery { account, from: Seq(1), to: end, date: None, limit: u32::MAX };
         let balances = serial.state().holdings(account).map(|(_, balances)| balances);
-        match ask(cluster, Lookup::Statement(query))? {
-            LookupResult::Statement(it)
-                if it.lines.len() == line_count && Some(&it.closing) == balances.as_ref() => {}
-            other => {
-                Err(Check::Consistent.fails(format!("account {account} holds {balances:?}, but {other:?}")))?
+        let (mut from, mut shown_count, mut closing) = (Seq(1), 0, Vec::new());
+        // A page has at most 50,000 lines, and a flood gives the market maker more.
+        while from <= end {
+            let query = StatementQuery { account, from, to: end, date: None, limit: u32::MAX };
+            match ask(cluster, Lookup::Statement(query))? {
+                LookupResult::Statement(page)
+                    if page.opening == closing && page.to >= from && page.has_more == (page.to < end) =>
+                {
+                    (from, closing) = (Seq(page.to.0 + 1), page.closing);
+                    shown_count += page.lines.len();
+                }
+                other => {
+                    Err(Check::Consistent.fails(format!("account {account} held {closing:?}, but {other:?}")))?
+                }
             }
+        }
+        if shown_count != line_count || Some(&closing) != balances.as_ref() {
+            return Err(Check::Consistent.fails(format!(
+                "account {account} holds {balances:?} after {line_count} lines, but is shown {closing:?} after {shown_count}"
+            )));
         }
     }
     for _ in 0..SAMPLES.min(references.len()) {

@@ -81,3 +81,8 @@ impl KeyUploader {
         Ok(if self.worker.is_busy() { now + SLOW_POLL_PERIOD } else { Time::MAX })
     }
 }
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default().with::<Change>("a change to a key").assert_pinned("stored-keys");
+}
