@@ -1,6 +1,7 @@
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.openapitools.client.ApiClient;
 import org.openapitools.client.api.DefaultApi;
 import org.openapitools.client.model.*;
@@ -13,11 +14,12 @@ public class MakeTransfer {
         DefaultApi api = new DefaultApi(client);
 
         Transfer transfer = new Transfer().op(Transfer.OpEnum.TRANSFER).from(10L).to(11L).asset(1L).amount("5");
-        SubmitRequest request = new SubmitRequest().id(arguments[2]).legs(true);
-        TransactionResult result = api.submit(request.txs(List.of(new Transaction(transfer)))).getResults().get(0);
+        UUID id = UUID.fromString(arguments[2]);
+        SubmitRequest request = new SubmitRequest().id(id).legs(true).txs(List.of(new Transaction(transfer)));
+        TransactionResult result = api.submit(request, null).getResults().get(0);
         check(result.getStatus().equals("ok") && result.getLegs().get(0).getTo() == 11L, result);
 
-        LogEntry entry = api.request(arguments[2]).getEntries().get(0);
+        LogEntry entry = api.requestEntries(id).getEntries().get(0);
         check(entry.getSeq().equals(result.getSeq()) && entry.getTx().getAmount().equals("5"), entry);
         List<LogEntry> log = api.log(1L, 1000L).getEntries();
         check(log.get(0).getTx().getOp().equals("open_accounts"), log.get(0));

@@ -11,7 +11,7 @@ async function main([basePath, accessToken, id]: string[]) {
   strictEqual(result.status, "ok");
   deepStrictEqual(result.legs, [{ kind: "delivery", from: 10, to: 11, asset: 1, amount: "5" }]);
 
-  const [entry] = (await api.request({ id })).entries;
+  const [entry] = (await api.requestEntries({ id })).entries;
   deepStrictEqual([entry.seq, JSON.parse(JSON.stringify(entry.tx))], [result.seq, { ...transfer, by: 0 }]);
   deepStrictEqual((await api.feed({ from: Number(entry.seq) })).entries[0], entry);
   const held = await api.query({ queryRequest: { accounts: [11], minSeq: result.seq } });

@@ -100,7 +100,9 @@ pub async fn stream_entry(
 }
 
 /// The entries of the caller's request that had this id, however old it is.
-#[utoipa::path(get, path = "/v1/requests/{id}", params(("id" = String, Path, format = "uuid")),
+// Generated TypeScript has a method `request` of its own.
+#[utoipa::path(get, path = "/v1/requests/{id}", operation_id = "request_entries",
+    params(("id" = String, Path, format = "uuid")),
     responses((status = OK, body = rpc::RequestEntries)))]
 pub async fn request(
     service: ServiceState,
