@@ -71,6 +71,7 @@ class Venue:
 
     def load(self, workload, rate, seconds):
         options = ["--workload", workload, "--rate", rate, "--seconds", seconds, "--accounts", self.arguments.accounts]
+        options.append("--shared-connections")
         command = self.command("bench", "--json", "--seed", 71, "--cluster", self.cluster_file, *options)
         return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
 

@@ -60,7 +60,8 @@ class Venue:
         """Version 0.1 lacks some fields of the set-up, so it gets a file without them, and no rule changes later."""
         if subprocess.check_output([self.program, "--version"], text=True).split()[1].startswith("0.1."):
             path = Path(self.folder.name, "setup.jsonl")
-            lines = subprocess.check_output([self.driver, "workload", *map(str, workload_flags), "--txs", "0"], text=True)
+            command = [self.driver, "workload", *map(str, workload_flags), "--txs", "0"]
+            lines = subprocess.check_output(command, text=True)
             lines = re.sub(r',"(cost_max|charge_max|end_of_month|day_count)":[^,}]*', "", lines)
             path.write_text(re.sub(r'("allowed":true),"band_bps":10000', r"\1", lines))
             subprocess.run([self.program, "submit", "--cluster", self.manifest, path], check=True, capture_output=True)
