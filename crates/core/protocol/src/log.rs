@@ -322,8 +322,11 @@ pub struct SequencerStatus {
 /// To or from a sequencer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LogMessage {
-    /// From a gateway to any sequencer, which relays it to the leader if it does not lead itself.
+    /// From a gateway to the leader. When a commit is late it goes to the followers too, which keep it in case they
+    /// come to lead.
     Propose(Proposal),
+    /// The same, to a follower that is to pass it on to the leader.
+    Relay(Proposal),
     /// From a poster, and relayed likewise: append [`Command::Halt`].
     ProposeHalt(HaltOrder),
     /// From the leader to a gateway, directly and through the follower that relayed the bundles, if one did.

@@ -82,11 +82,12 @@ impl Message {
 fn permits_log(message: &LogMessage, link: Link) -> bool {
     match message {
         // A gateway that wrote into another's channel could take the numbers of that one's bundles.
-        LogMessage::Propose(proposal) if link.is(&[Gateway], &[Sequencer]) => {
+        LogMessage::Propose(proposal) | LogMessage::Relay(proposal) if link.is(&[Gateway], &[Sequencer]) => {
             proposal.bundles.iter().all(|bundle| bundle.channel.gateway == link.from && is_modest(bundle))
         }
         // A follower relays only what passed that check.
         LogMessage::Propose(_) => link.is(&[Sequencer], &[Sequencer]),
+        LogMessage::Relay(_) => false,
         LogMessage::ProposeHalt(_) => link.is(&[Poster, Sequencer], &[Sequencer]),
         LogMessage::Committed(_) => link.is(&[Sequencer], &[Gateway, Sequencer]),
         LogMessage::Ping(_) => link.is(&[Gateway], &[Sequencer]),

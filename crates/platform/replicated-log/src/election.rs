@@ -4,6 +4,10 @@
 //! site the one after the lost leader. Each first asks for pre-votes, which a replica that still hears its leader
 //! ignores, so a replica that returns from a partition disturbs nobody. A leader that should no longer lead resigns
 //! and says so, which spares its followers the wait for their timeout.
+//!
+//! Silence alone says little, since an idle leader is silent for a whole heartbeat. But while work is known to wait for
+//! the leader, every wait here is cut to the *patience*, which is a few milliseconds. So a leader whose machine stalls
+//! is replaced before the stall is over, and the lead comes to rest on a machine that does not stall.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -52,15 +56,17 @@ pub struct Election {
     last_leader: Peer,
     /// The last term whose leader resigned. Its appends may still be on their way.
     resigned_term: u64,
-    /// Until then, this replica has heard its leader too lately to grant a pre-vote.
-    refuse_pre_votes_until: Duration,
-    campaign_at: Duration,
+    /// When this replica last heard a leader that has not resigned since.
+    leader_heard_at: Option<Duration>,
+    /// Since when work has waited for a leader, with no word from one.
+    awaited_since: Option<Duration>,
+    /// When the wait before the next campaign began, and how long it is.
+    planned: (Duration, Duration),
     heartbeat: Periodic,
     followers: BTreeMap<Peer, Follower>,
     /// The term in which each peer last voted for this replica, and where its log ended then.
     voters: BTreeMap<Peer, (u64, Position)>,
     handover_delay: Backoff,
-    leader_heard_at: Duration,
     /// The furthest that a leader has said the log is committed.
     pub leader_committed: u64,
     /// Shows an operator how much room the election timeout leaves.
@@ -73,13 +79,13 @@ impl Election {
             sites: topology.of(member.id.role).map(|node| (peer_of(node), topology.site_of(node))).collect(),
             last_leader: raft::INVALID_ID,
             resigned_term: 0,
-            refuse_pre_votes_until: Duration::ZERO,
-            campaign_at: Duration::ZERO,
+            leader_heard_at: None,
+            awaited_since: None,
+            planned: Default::default(),
             heartbeat: Periodic::new(member.timers.heartbeat),
             followers: BTreeMap::new(),
             voters: BTreeMap::new(),
             handover_delay: Backoff::new(HANDOVER_DELAY_MIN, HANDOVER_DELAY_MAX),
-            leader_heard_at: Duration::ZERO,
             leader_committed: 0,
             leader_silences: Histogram::default(),
         }
@@ -90,9 +96,7 @@ impl Election {
         let Message { msg_type: kind, from, term, commit, reject, log_term, index, .. } = message;
         let context = message.context.clone();
         let is_ignored = match kind {
-            MessageType::MsgRequestPreVote => {
-                member.is_leader() || member.now() < self.refuse_pre_votes_until
-            }
+            MessageType::MsgRequestPreVote => member.is_leader() || self.has_heard_leader_lately(member),
             // A vote for an earlier incarnation was a judgement of another log.
             MessageType::MsgRequestVoteResponse => context != incarnation.to_context(),
             _ => false,
@@ -140,18 +144,25 @@ impl Election {
     pub fn on_resignation(&mut self, member: &Member, term: u64) {
         if term == member.raft.term && !member.is_leader() {
             self.resigned_term = term;
-            self.refuse_pre_votes_until = Duration::ZERO;
+            self.leader_heard_at = None;
             self.campaign_after(member, Duration::ZERO);
         }
+    }
+
+    /// Notes that work waits for the leader.
+    pub fn await_leader(&mut self, member: &Member) {
+        self.awaited_since.get_or_insert(member.now());
     }
 
     /// Campaigns, resigns or sends heartbeats, as is due. Returns the waking time at which to be called again.
     pub fn advance(&mut self, member: &mut Member, is_found_slow: bool, io: &mut dyn Io) -> Duration {
         let now = member.now();
-        if !member.is_leader() && now >= self.campaign_at {
+        // Without a quorum, haste would only flood the network.
+        self.awaited_since.take_if(|since| member.is_leader() || now > *since + member.timers.timeout());
+        if !member.is_leader() && now >= self.campaign_at(member) {
             if member.raft.leader_id != raft::INVALID_ID && member.raft.term != self.resigned_term {
                 let leader = member.node_of(member.raft.leader_id);
-                tracing::info!(%leader, term = member.raft.term, "the leader is silent; asking for pre-votes");
+                tracing::debug!(%leader, term = member.raft.term, "the leader is silent; asking for pre-votes");
             }
             self.campaign_after(member, member.timers.timeout() / 2);
             member.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
@@ -162,7 +173,7 @@ impl Election {
             self.resign(member, cause, io);
         }
         if !member.is_leader() {
-            return self.campaign_at;
+            return self.campaign_at(member);
         }
         if self.heartbeat.due(now) {
             member.raft.bcast_heartbeat();
@@ -172,23 +183,44 @@ impl Election {
 
     /// Plans to campaign after this wait, and after those whose turn is earlier.
     pub fn campaign_after(&mut self, member: &Member, wait: Duration) {
+        self.planned = (member.now(), wait);
+    }
+
+    /// The longest that any wait may be just now.
+    fn wait_max(&self, member: &Member) -> Duration {
+        if self.awaited_since.is_some() { member.timers.patience() } else { Duration::MAX }
+    }
+
+    fn campaign_at(&self, member: &Member) -> Duration {
         // The lost leader comes last even in the preferred site, as it is the least likely to be well.
         let turn = |peer: Peer| {
             (peer == self.last_leader, self.sites[&peer], peer.wrapping_sub(self.last_leader + 1))
         };
         let earlier = member.peers.iter().filter(|&&peer| turn(peer) < turn(member.raft.id)).count();
-        self.campaign_at = member.now() + wait + member.timers.stagger() * earlier as u32;
+        let ((since, wait), wait_max) = (self.planned, self.wait_max(member));
+        // A leader that was only idle needs a trip to show that it has the work too.
+        let earliest =
+            self.awaited_since.map_or(Duration::ZERO, |awaited_since| awaited_since + wait_max / 2);
+        // This is enough for the one before to have asked for pre-votes.
+        let stagger = (member.timers.timeout() / 7).min(wait_max / 2);
+        earliest.max(since + wait.min(wait_max)) + stagger * earlier as u32
+    }
+
+    /// It is a shorter time than the timeout, as replicas do not hear their last from a leader at the same moment.
+    fn has_heard_leader_lately(&self, member: &Member) -> bool {
+        let lately = member.timers.timeout().min(self.wait_max(member)) * 2 / 3;
+        self.leader_heard_at.is_some_and(|heard_at| member.now() < heard_at + lately)
     }
 
     fn on_leader_heard(&mut self, member: &Member, leader: Peer) {
-        let silence = member.now() - std::mem::replace(&mut self.leader_heard_at, member.now());
-        if self.last_leader == leader {
-            self.leader_silences.observe(1, silence);
-        } else {
+        let heard_at = self.leader_heard_at.replace(member.now());
+        if self.last_leader != leader {
             tracing::info!(leader = %member.node_of(leader), term = member.raft.term, "following a new leader");
+        } else if let Some(heard_at) = heard_at {
+            self.leader_silences.observe(1, member.now() - heard_at);
         }
         self.last_leader = leader;
-        self.refuse_pre_votes_until = member.now() + member.timers.leader_stickiness();
+        self.awaited_since = None;
         self.campaign_after(member, member.timers.timeout());
     }
 
@@ -208,9 +240,9 @@ impl Election {
         if member.raft.state == StateRole::PreCandidate && priority(rival) < priority(member.raft.id) {
             member.step_down(member.raft.term);
         }
-        let planned = self.campaign_at;
-        self.campaign_after(member, member.timers.timeout() / 2);
-        self.campaign_at = self.campaign_at.max(planned);
+        let (since, wait) = self.planned;
+        let left = (since + wait).saturating_sub(member.now());
+        self.campaign_after(member, left.max(member.timers.timeout() / 2));
     }
 
     fn on_state_change(&mut self, member: &mut Member, before: StateRole) {

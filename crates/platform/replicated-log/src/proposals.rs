@@ -39,14 +39,13 @@ impl Proposals {
         if self.queued.is_empty() { Duration::MAX } else { self.batch.next() }
     }
 
-    /// Queues an entry and says which index it will have, unless this replica does not lead or too much is waiting.
-    pub fn propose(&mut self, member: &Member, payload: Bytes) -> Option<u64> {
+    /// Whether this replica leads, and not too much is waiting.
+    pub fn has_room(&mut self, member: &Member) -> bool {
         let committed = member.committed();
         while let Some((_, payload)) = self.uncommitted.pop_front_if(|(index, _)| *index <= committed) {
             self.uncommitted_bytes -= weight(&payload);
         }
-        let has_room = self.uncommitted_bytes < self.uncommitted_bytes_max;
-        (has_room && member.is_leader()).then(|| self.enqueue(member, payload))
+        self.uncommitted_bytes < self.uncommitted_bytes_max && member.is_leader()
     }
 
     /// Queues an entry however much is waiting, and says which index it will have.

@@ -12,6 +12,9 @@ pub struct Settings {
     pub heartbeat_ms: u64,
     /// The silence after which a leader is given up. At least four heartbeats are always allowed.
     pub election_ms: u64,
+    /// The shorter silence after which it is given up while work waits for it. At least two round trips to a quorum
+    /// are always allowed, since an election takes as long.
+    pub patience_ms: u64,
     /// The least time between two batches of entries.
     pub batch_gap_us: u64,
     /// The size at which a file of the log is ended. Old entries are read a whole file at a time.
@@ -31,6 +34,7 @@ impl Default for Settings {
         Self {
             heartbeat_ms: 10,
             election_ms: 60,
+            patience_ms: 6,
             batch_gap_us: 2000,
             segment_bytes: 4 << 20,
             tail_cache_bytes_max: 64 << 20,

@@ -117,6 +117,14 @@ impl SlowLeaderDetector {
         self.complaints.values().filter(is_current).count() >= member.quorum()
     }
 
+    /// The round trip in which enough peers answer to make a quorum without the leader.
+    pub fn round_trip_to_quorum(&self, member: &Member) -> Option<Duration> {
+        let others = member.peers.iter().filter(|&&peer| peer != member.raft.leader_id);
+        let mut round_trips: Vec<_> = others.filter_map(|&peer| self.round_trip(peer)).collect();
+        round_trips.sort_unstable();
+        round_trips.get(member.quorum().checked_sub(2)?).copied()
+    }
+
     fn round_trip(&self, peer: Peer) -> Option<Duration> {
         let mut samples = *self.round_trips.get(&peer)?;
         samples.sort_unstable();

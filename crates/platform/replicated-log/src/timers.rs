@@ -13,13 +13,16 @@ use crate::settings::Settings;
 /// Each recent election doubles the timeouts, this many times at most. A new leader is sent all that piled up without
 /// one, and its heartbeats wait behind that. And a starved cluster must still be able to elect a leader.
 const DOUBLINGS_MAX: u32 = 5;
-/// One election is forgotten after this many timeouts without another.
-const STABLE_TIMEOUTS: u32 = 10;
+/// One election is forgotten after this many timeouts without another, so faults a second apart cost the same each.
+const STABLE_TIMEOUTS: u32 = 2;
 
 #[derive(Debug)]
 pub struct Timers {
     pub heartbeat: Duration,
     election: Duration,
+    patience: Duration,
+    /// The round trip in which a quorum without the leader answers.
+    pub round_trip: Duration,
     clock: Time,
     now: Duration,
     term: u64,
@@ -32,6 +35,8 @@ impl Timers {
         Self {
             heartbeat: settings.heartbeat(),
             election: settings.election(),
+            patience: Duration::from_millis(settings.patience_ms),
+            round_trip: Duration::ZERO,
             clock: Time::ZERO,
             now: Duration::ZERO,
             term: 0,
@@ -70,14 +75,9 @@ impl Timers {
         self.election * (1 << self.recent_elections)
     }
 
-    /// For how long after hearing its leader a replica grants no pre-vote. It is shorter than the timeout,
-    /// as replicas do not hear their last from a leader at the same moment.
-    pub fn leader_stickiness(&self) -> Duration {
-        self.timeout() * 2 / 3
-    }
-
-    /// The gap between two replicas' turns to campaign: enough for the first to have asked for votes.
-    pub fn stagger(&self) -> Duration {
-        self.timeout() / 7
+    /// The silence after which a leader is given up while work waits for it. It is about what replacing the leader
+    /// costs, so whichever way the stall turns out, no more than twice the necessary time is lost.
+    pub fn patience(&self) -> Duration {
+        self.timeout().min(self.patience.max(2 * self.round_trip) * (1 << self.recent_elections))
     }
 }

@@ -1,15 +1,19 @@
 //! Packs jobs into numbered bundles, and proposes each to the log until it is answered.
 //!
 //! The log counts a channel's bundles once each and in order, so sending one again is always harmless, and a change
-//! of leader costs only time. When a commit is overdue, the bundles also go through a follower, which relays them.
-//! New bundles go both ways for as long as the relayed copy is the one that gets an answer first, so nothing has to
-//! decide whether the direct link is broken.
+//! of leader costs only time. Bundles go to the leader alone while their commits come on time. As a commit grows late,
+//! they take more ways, and nothing has to decide what is broken:
 //!
-//! Bundles that are sent again are *replayed*: they keep their original spacing, only faster. Every gateway does the
-//! same, so a new leader gets the oldest work of all gateways first, in small batches. Sent at once, the whole pile
-//! would be one batch, and its oldest transaction would wait for its youngest at every stage.
+//! 1. After a few milliseconds they go to every sequencer. If the leader has stalled, that has the followers replace
+//!    it at once, and its heir has the bundles in hand.
+//! 2. Next, one follower is asked to relay them, in case only the link to the leader is broken. New bundles go that way
+//!    too, for as long as the relayed copy is the one that gets an answer first.
+//! 3. From then on all are sent again, to everybody, less and less often.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use keelhaul_protocol::{
     Io, NodeId, Report, Role, Time,
@@ -34,27 +38,19 @@ const COMMIT_TIME_WEIGHT: f64 = 1.0 / 16.0;
 const COMMIT_TIME_SAMPLE_MAX: Duration = Duration::from_millis(100);
 /// A relay that was the quicker way is used for this long more.
 const RELAY_LEASE: Duration = Duration::from_millis(500);
-/// A hedge for bundles older than this is not paced. Of many small messages, a bad network loses or swaps one nearly
-/// every time, and the leader takes none after a gap.
-const PACED_HEDGE_AGE_MAX: Duration = Duration::from_millis(100);
-/// A replay runs this many times as fast as the original, so it catches up in a third of the time that was lost.
-const REPLAY_SPEED: u32 = 4;
-/// It begins with this much of the original at once, which is about what is in flight when all is well.
-const REPLAY_HEAD_START: Duration = Duration::from_millis(8);
-/// A longer pause between two bundles counts as this long, so that a replay does not sit out the time in which the
-/// clients were at another gateway.
-const REPLAY_PAUSE_MAX: Duration = Duration::from_millis(20);
-/// After a failover, the jobs that were held go out in steps, each with those that arrived within this time.
-/// Otherwise one gateway's youngest would stand in the log before another's oldest.
-const CATCH_UP_STEP: Duration = Duration::from_millis(16);
+/// A commit is late once it has taken this many mean deviations longer than usual, as in TCP.
+const LATE_DEVIATIONS: f64 = 4.0;
+/// But never sooner than this, since the leader's batches are a little apart.
+const LATE_MARGIN_MIN: Duration = Duration::from_millis(3);
+/// After an outage, the jobs that were held go out this many times as fast as they came. Otherwise one gateway's
+/// youngest would stand in the log before another's oldest.
+const CATCH_UP_SPEED: u32 = 4;
 
 struct Sent<Ticket> {
     number: u64,
     /// Empty once it is answered.
     jobs: Vec<Job<Ticket>>,
     sent_at: Time,
-    /// Its place in a replay: when its first job was admitted, with long pauses cut out.
-    replay_offset: Duration,
     /// When the oldest job arrived, of this bundle and those after it.
     oldest: Time,
 }
@@ -62,24 +58,6 @@ struct Sent<Ticket> {
 impl<Ticket> Sent<Ticket> {
     fn bundle(&self, channel: Channel) -> Bundle {
         Bundle::new(channel, self.number, self.jobs.iter().filter_map(|job| job.task.request()))
-    }
-}
-
-/// A sequencer to which bundles are sent in order, and how far that has come.
-struct Route {
-    sequencer: NodeId,
-    /// The next bundle to send.
-    next: u64,
-    /// When the replay began, and the offset of its first bundle.
-    replay: Option<(Time, Duration)>,
-}
-
-impl Route {
-    /// When a bundle may be sent. Once a replay has caught up, that is always in the past.
-    fn due(&self, replay_offset: Duration) -> Time {
-        self.replay.map_or(Time::ZERO, |(began, origin)| {
-            began + replay_offset.saturating_sub(origin + REPLAY_HEAD_START) / REPLAY_SPEED
-        })
     }
 }
 
@@ -116,19 +94,19 @@ pub(crate) struct Proposer<Ticket> {
     /// The first bundle that has gone by no route yet.
     first_untried: u64,
     bundle_at: Time,
-    /// When the last bundle's first job was admitted, and its place in a replay.
-    last_admitted_at: Time,
-    replay_offset: Duration,
     commit_timer: RetryTimer,
     answer_timer: RetryTimer,
-    /// In seconds.
+    /// How long a commit takes, and how far that strays, in seconds.
     commit_time: MovingAverage,
-    /// The way to the leader. There is none while no sequencer that answers is in touch with one.
-    direct: Option<Route>,
-    /// The follower that gets a copy of every proposal, and until when.
-    relay: Option<(Route, Time)>,
-    /// How many relays were tried since the last commit.
-    hedge_attempts: usize,
+    commit_deviation: MovingAverage,
+    /// How often the commit timer has fired since the last commit.
+    commit_timeouts: usize,
+    /// The next bundle that each sequencer is to be sent. One that is missing is sent all that are uncommitted.
+    next_for: BTreeMap<NodeId, u64>,
+    /// The leader, while a sequencer that answers is in touch with it.
+    leader: Option<NodeId>,
+    /// The follower that relays every proposal, and until when.
+    relay: Option<(NodeId, Time)>,
     bundles: u64,
     resends: u64,
 }
@@ -145,14 +123,14 @@ impl<Ticket> Proposer<Ticket> {
             first_uncommitted: 0,
             first_untried: 0,
             bundle_at: Time::ZERO,
-            last_admitted_at: Time::ZERO,
-            replay_offset: Duration::ZERO,
             commit_timer: RetryTimer::start(Time::ZERO, LOG_HEDGE_DELAY),
             answer_timer: RetryTimer::start(Time::ZERO, ANSWER_TIMEOUT),
             commit_time: MovingAverage::new(COMMIT_TIME_WEIGHT),
-            direct: None,
+            commit_deviation: MovingAverage::new(COMMIT_TIME_WEIGHT),
+            commit_timeouts: 0,
+            next_for: BTreeMap::new(),
+            leader: None,
             relay: None,
-            hedge_attempts: 0,
             bundles: 0,
             resends: 0,
         }
@@ -164,7 +142,8 @@ impl<Ticket> Proposer<Ticket> {
         if now < self.bundle_at {
             return (!self.unsent.is_empty()).then_some(self.bundle_at);
         }
-        let horizon = self.unsent.front()?.admitted_at + CATCH_UP_STEP.max(4 * self.period);
+        let elapsed = self.period + (now - self.bundle_at).min(LATE_MARGIN_MIN);
+        let horizon = self.unsent.front()?.admitted_at + elapsed * CATCH_UP_SPEED;
         while self.unsent.front().is_some_and(|job| job.arrived_at <= horizon) {
             let open = || Channel { gateway: self.gateway, nonce: io.random(), opened: committed };
             self.channel.get_or_insert_with(open);
@@ -172,26 +151,19 @@ impl<Ticket> Proposer<Ticket> {
                 self.answer_timer = RetryTimer::start(now, ANSWER_TIMEOUT);
             }
             if self.first_uncommitted == self.next_number {
-                self.restart_commit_timer(now);
+                self.restart_commit_timer(now, now);
             }
             let mut jobs = self.take_bundle(horizon);
             jobs.iter_mut().for_each(|job| job.sent_at = now);
             let oldest = jobs[0].arrived_at;
             let younger = self.sent.iter_mut().rev().take_while(|earlier| earlier.oldest > oldest);
             younger.for_each(|earlier| earlier.oldest = oldest);
-            let replay_offset = self.advance_replay_offset(jobs[0].admitted_at);
-            self.sent.push_back(Sent { number: self.next_number, jobs, sent_at: now, replay_offset, oldest });
+            self.sent.push_back(Sent { number: self.next_number, jobs, sent_at: now, oldest });
             self.next_number += 1;
             self.bundles += 1;
         }
         self.bundle_at = now + self.period;
         (!self.unsent.is_empty()).then_some(self.bundle_at)
-    }
-
-    fn advance_replay_offset(&mut self, admitted_at: Time) -> Duration {
-        self.replay_offset += admitted_at.saturating_sub(self.last_admitted_at).min(REPLAY_PAUSE_MAX);
-        self.last_admitted_at = self.last_admitted_at.max(admitted_at);
-        self.replay_offset
     }
 
     fn take_bundle(&mut self, horizon: Time) -> Vec<Job<Ticket>> {
@@ -213,61 +185,46 @@ impl<Ticket> Proposer<Ticket> {
         self.sent.range(self.sent.len() - count as usize..)
     }
 
-    /// A route that begins with the first bundle that is not known to be committed.
-    fn replay_to(&self, sequencer: NodeId, now: Time) -> Route {
-        let replay = self.uncommitted_from(0).next().map(|first| (now, first.replay_offset));
-        Route { sequencer, next: self.first_uncommitted, replay }
-    }
-
-    /// As [`Self::replay_to`], after a timeout.
-    fn hedge_to(&self, sequencer: NodeId, now: Time) -> Route {
-        let mut route = self.replay_to(sequencer, now);
-        if self.uncommitted_from(0).next().is_some_and(|first| now > first.sent_at + PACED_HEDGE_AGE_MAX) {
-            route.replay = None;
-        }
-        route
-    }
-
-    /// Sends on each route what is due, and says when more will be.
-    fn send_due(&mut self, io: &mut dyn Io) -> Option<Time> {
-        let (mut direct, mut relay) = (self.direct.take(), self.relay.take());
-        let in_use = relay.as_mut().filter(|(_, until)| io.now() < *until).map(|(route, _)| route);
-        let due = direct.iter_mut().chain(in_use).filter_map(|route| self.send_along(route, io)).min();
-        (self.direct, self.relay) = (direct, relay);
-        due
-    }
-
-    fn send_along(&mut self, route: &mut Route, io: &mut dyn Io) -> Option<Time> {
-        let (channel, now) = (self.channel?, io.now());
-        loop {
+    /// Sends a sequencer the bundles that it lacks.
+    fn send_to(&mut self, sequencer: NodeId, wrap: fn(Proposal) -> LogMessage, io: &mut dyn Io) {
+        let Some(channel) = self.channel else { return };
+        let first = self.next_for.insert(sequencer, self.next_number).unwrap_or_default();
+        let mut lacking = self.uncommitted_from(first).peekable();
+        let mut resends = 0;
+        while lacking.peek().is_some() {
             let (mut bundles, mut bytes) = (Vec::new(), 0);
-            for sent in self.uncommitted_from(route.next) {
-                if bytes >= BUNDLE_BYTES || route.due(sent.replay_offset) > now {
-                    break;
-                }
+            while let Some(sent) = lacking.next_if(|_| bytes < BUNDLE_BYTES) {
                 bytes += sent.jobs.iter().map(|job| job.task.size().1).sum::<usize>();
+                resends += u64::from(sent.number < self.first_untried);
                 bundles.push(sent.bundle(channel));
             }
-            let Some(last) = bundles.last() else {
-                return self.uncommitted_from(route.next).next().map(|sent| route.due(sent.replay_offset));
-            };
-            route.next = last.number + 1;
-            self.resends += bundles.iter().filter(|bundle| bundle.number < self.first_untried).count() as u64;
-            self.first_untried = self.first_untried.max(route.next);
-            let proposal = Proposal { first_uncommitted: self.first_uncommitted, bundles };
-            io.send(route.sequencer, LogMessage::Propose(proposal).into());
+            io.send(sequencer, wrap(Proposal { first_uncommitted: self.first_uncommitted, bundles }).into());
         }
+        drop(lacking);
+        self.resends += resends;
+        self.first_untried = self.next_number;
     }
 
-    fn restart_commit_timer(&mut self, now: Time) {
-        let usual = Duration::from_secs_f64(self.commit_time.get().unwrap_or_default());
-        self.commit_timer = RetryTimer::start(now, usual + LOG_HEDGE_DELAY);
-        self.hedge_attempts = 0;
+    /// Begins the wait for the commit of a bundle that was sent at this time.
+    fn restart_commit_timer(&mut self, sent_at: Time, now: Time) {
+        let seconds = |average: MovingAverage| Duration::from_secs_f64(average.get().unwrap_or_default());
+        let usual = seconds(self.commit_time);
+        let margin = seconds(self.commit_deviation).mul_f64(LATE_DEVIATIONS).max(LATE_MARGIN_MIN);
+        let backoff = Backoff::new(usual + LOG_HEDGE_DELAY, RETRY_DELAY_MAX);
+        self.commit_timer = RetryTimer { due: now.max(sent_at + usual) + margin, backoff };
+        self.commit_timeouts = 0;
     }
 
-    /// Forgets what was sent where, as when the leader has changed. [`Self::transmit`] then starts afresh.
-    pub fn drop_routes(&mut self) {
-        self.direct = None;
+    /// Notes that the bundles up to this one are committed.
+    fn commit_through(&mut self, number: u64, now: Time) {
+        self.first_uncommitted = number + 1;
+        let sent_at = self.uncommitted_from(0).next().map_or(now, |next| next.sent_at);
+        self.restart_commit_timer(sent_at, now);
+    }
+
+    /// Forgets who leads, as when there has been an election. [`Self::transmit`] then starts afresh.
+    pub fn forget_leader(&mut self) {
+        self.leader = None;
         self.relay = None;
     }
 
@@ -282,9 +239,10 @@ impl<Ticket> Proposer<Ticket> {
         {
             *until = now + RELAY_LEASE;
         }
-        self.first_uncommitted = news.through + 1;
-        self.commit_time.add(took.min(COMMIT_TIME_SAMPLE_MAX).as_secs_f64());
-        self.restart_commit_timer(now);
+        let sample = took.min(COMMIT_TIME_SAMPLE_MAX).as_secs_f64();
+        self.commit_time.add(sample);
+        self.commit_deviation.add((sample - self.commit_time.get().unwrap_or(sample)).abs());
+        self.commit_through(news.through, now);
         Some(took)
     }
 
@@ -298,8 +256,7 @@ impl<Ticket> Proposer<Ticket> {
         let Some(sent) = self.find(channel, number) else { return Vec::new() };
         let jobs = std::mem::take(&mut sent.jobs);
         if self.first_uncommitted <= number {
-            self.first_uncommitted = number + 1;
-            self.restart_commit_timer(now);
+            self.commit_through(number, now);
         }
         while self.sent.pop_front_if(|sent| sent.jobs.is_empty()).is_some() {
             self.answer_timer = RetryTimer::start(now, ANSWER_TIMEOUT);
@@ -310,18 +267,23 @@ impl<Ticket> Proposer<Ticket> {
     /// Sends what is new, repeats what is overdue, and says when to look again.
     pub fn transmit(&mut self, cluster: &ClusterView, io: &mut dyn Io) -> Option<Time> {
         let now = io.now();
-        match cluster.sequencers.reachable_leader(now, SEQUENCER_PING_TIMEOUT) {
-            None => self.drop_routes(),
-            // After a cut it starts afresh too, as clients come back long before a timeout that has grown would end.
-            Some(leader) if self.direct.is_none() => {
-                self.direct = Some(self.replay_to(leader, now));
-                self.restart_commit_timer(now);
-                self.answer_timer = RetryTimer::start(now, ANSWER_TIMEOUT);
-            }
-            Some(_) => {}
+        let leader = cluster.sequencers.reachable_leader(now, SEQUENCER_PING_TIMEOUT);
+        // After a cut it starts afresh too, as clients come back long before a timeout that has grown would end.
+        if let (None, Some(leader)) = (std::mem::replace(&mut self.leader, leader), leader) {
+            self.next_for.remove(&leader);
+            self.restart_commit_timer(now, now);
+            self.answer_timer = RetryTimer::start(now, ANSWER_TIMEOUT);
         }
         let retry_at = self.retry(cluster, io);
-        retry_at.into_iter().chain(self.send_due(io)).min()
+        self.relay.take_if(|(_, until)| now >= *until);
+        for sequencer in cluster.topology.of(Role::Sequencer) {
+            if self.relay.is_some_and(|(relay, _)| relay == sequencer) {
+                self.send_to(sequencer, LogMessage::Relay, io);
+            } else if Some(sequencer) == leader || self.commit_timeouts > 0 {
+                self.send_to(sequencer, LogMessage::Propose, io);
+            }
+        }
+        retry_at
     }
 
     fn retry(&mut self, cluster: &ClusterView, io: &mut dyn Io) -> Option<Time> {
@@ -332,19 +294,19 @@ impl<Ticket> Proposer<Ticket> {
                 io.send(resolver, ResultMessage::Resend { channel, from }.into());
             }
         }
-        let leader = self.direct.as_ref().map(|route| route.sequencer);
-        let (Some(leader), true) = (leader, self.first_uncommitted < self.next_number) else {
+        if self.first_uncommitted == self.next_number {
             return Some(self.answer_timer.due);
-        };
+        }
         if self.commit_timer.fires(now) {
-            // The relay has until the next timeout to prove itself.
-            let relay = cluster.sequencers.relay(self.hedge_attempts, now);
-            self.relay = relay.map(|relay| (self.hedge_to(relay, now), self.commit_timer.due));
-            // Most commits are only late, and a replay to the leader would hold up the new bundles behind it.
-            if relay.is_none() || self.hedge_attempts > 0 {
-                self.direct = Some(self.hedge_to(leader, now));
+            if let Some(attempt) = self.commit_timeouts.checked_sub(1) {
+                // The relay has until the next timeout to prove itself.
+                let relay = cluster.sequencers.relay(attempt, now);
+                self.relay = relay.map(|relay| (relay, self.commit_timer.due));
+                // Most commits are only late, and copies would hold up the new bundles behind them.
+                self.next_for
+                    .retain(|&sequencer, _| attempt == 0 && relay.is_some_and(|relay| relay != sequencer));
             }
-            self.hedge_attempts += 1;
+            self.commit_timeouts += 1;
         }
         Some(self.answer_timer.due.min(self.commit_timer.due))
     }
@@ -363,7 +325,8 @@ impl<Ticket> Proposer<Ticket> {
     pub fn abandon(&mut self) -> Vec<Job<Ticket>> {
         self.channel = None;
         (self.next_number, self.first_uncommitted, self.first_untried) = (0, 0, 0);
-        self.drop_routes();
+        self.next_for.clear();
+        self.forget_leader();
         self.sent.drain(..).flat_map(|sent| sent.jobs).map(|job| Job { is_in_doubt: true, ..job }).collect()
     }
 

@@ -130,6 +130,10 @@ impl Subscription {
     ) -> Vec<(LogIndex, LogEntry)> {
         let entries = match push {
             LogMessage::Entries { first, entries } => following(first, entries, have),
+            // A leader that wakes from a stall does not know yet that it has been replaced.
+            LogMessage::Tentative { term, .. } if self.term.is_some_and(|(latest, _)| term < latest) => {
+                return Vec::new();
+            }
             LogMessage::Tentative { term, first, entries } => {
                 self.hold(term, first, entries, have).map(|()| Vec::new())
             }

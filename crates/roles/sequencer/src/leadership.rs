@@ -15,7 +15,10 @@ use keelhaul_protocol::{
 };
 use keelhaul_replicated_log::Replica;
 
-use crate::payload;
+use crate::{
+    inbox::{Inbox, Waiting},
+    payload,
+};
 
 /// What the leader knows of one gateway's current channel.
 struct OpenChannel {
@@ -104,42 +107,46 @@ impl Leadership {
         self.term
     }
 
-    /// Appends those of the bundles that come next in their channel, and says how many that was.
-    pub fn propose(
-        &mut self,
-        proposal: Proposal,
-        relay: Option<NodeId>,
-        time: Timestamp,
-        replica: &mut Replica,
-    ) -> u64 {
-        let mut appended = 0;
-        for bundle in proposal.bundles {
-            let (channel, number) = (bundle.channel, bundle.number);
-            let open = self.channels.entry(channel.gateway).or_insert_with(|| OpenChannel::new(channel));
-            // A gateway has one channel at a time. If this is a straggler from an old one, the gateway's next
-            // proposals are appended a second time, which the log's readers drop.
-            if open.channel != channel {
-                *open = OpenChannel::new(channel);
-            }
-            // An earlier leader may have committed the channel's first bundles.
-            open.next = open.next.max(proposal.first_uncommitted);
+    /// Notes by which way a proposal came, and whether its gateway has missed any news.
+    pub fn on_proposal(&mut self, proposal: &Proposal, relay: Option<NodeId>) {
+        for bundle in &proposal.bundles {
+            let open = self.open(bundle.channel);
             if let Some(relay) = relay {
-                open.relay = Some((relay, number));
+                open.relay = Some((relay, bundle.number));
             }
             // The gateway would not send a committed bundle again if the news had reached it.
-            open.is_news_due |= open.committed.is_some_and(|news| number <= news.through);
-            // After a gap, or when the queue is full, the gateway's timeout brings the bundle again.
-            if number == open.next
-                && let Some(index) = self.chain.append(&Command::Bundle(Bundle { time, ..bundle }), replica)
-            {
-                open.next += 1;
-                open.uncommitted
-                    .push_back((index, Committed { channel, through: number, was_relayed: relay.is_some() }));
-                self.cuts.iter_mut().for_each(|cut| cut.is_owed = true);
-                appended += 1;
-            }
+            open.is_news_due |= open.committed.is_some_and(|news| bundle.number <= news.through);
         }
-        appended
+    }
+
+    /// Appends the bundles that come next in their channels, while the log has room, and says how many that was.
+    pub fn append_from(&mut self, inbox: &mut Inbox, time: Timestamp, replica: &mut Replica) -> u64 {
+        let mut count = 0;
+        while replica.has_room()
+            && let Some(Waiting { bundle, was_relayed, .. }) =
+                inbox.take_next(|channel| self.appended(channel))
+        {
+            let news = Committed { channel: bundle.channel, through: bundle.number, was_relayed };
+            let index = self.chain.append(&Command::Bundle(Bundle { time, ..bundle }), replica);
+            let open = self.open(news.channel);
+            open.next = news.through + 1;
+            open.uncommitted.push_back((index.expect("the log has room"), news));
+            self.cuts.iter_mut().for_each(|cut| cut.is_owed = true);
+            count += 1;
+        }
+        count
+    }
+
+    fn appended(&self, channel: Channel) -> u64 {
+        self.channels.get(&channel.gateway).filter(|open| open.channel == channel).map_or(0, |open| open.next)
+    }
+
+    fn open(&mut self, channel: Channel) -> &mut OpenChannel {
+        let open = self.channels.entry(channel.gateway).or_insert_with(|| OpenChannel::new(channel));
+        if open.channel != channel {
+            *open = OpenChannel::new(channel);
+        }
+        open
     }
 
     /// If a subscriber has more than the log, then either there is a later leader, or it has another history. An entry

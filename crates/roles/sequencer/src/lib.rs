@@ -1,11 +1,12 @@
 //! The sequencer: a replicated log of [`Command`]s, and nothing more.
 //!
 //! The leader appends what is proposed, seals a batch every period, and tells a gateway when its bundles are
-//! committed. Nobody depends on a link to the leader, though. Every sequencer relays proposals to the leader and its
-//! answers back, says who leads, pushes the log to its subscribers, and prunes what the archives have released. Before
+//! committed. Nobody depends on the leader, though. Every sequencer keeps late bundles in its `inbox`, relays proposals
+//! to the leader and its answers back, says who leads, pushes the log to its subscribers, and prunes what the archives have released. Before
 //! the log starts cold, `witnesses` holds it to all that was made from it.
 
 mod clocks;
+mod inbox;
 mod leadership;
 pub mod payload;
 mod subscribers;
@@ -30,6 +31,7 @@ use keelhaul_replicated_log::{
 
 use crate::{
     clocks::Clocks,
+    inbox::Inbox,
     leadership::{ChainEnd, Leadership},
     subscribers::Subscribers,
     witnesses::Witnesses,
@@ -46,6 +48,7 @@ pub struct Sequencer {
     forged_halts: LogLimiter,
     /// Present while this node leads.
     leadership: Option<Leadership>,
+    inbox: Inbox,
     clocks: Clocks,
     witnesses: Witnesses,
     subscribers: Subscribers,
@@ -57,7 +60,7 @@ pub struct Sequencer {
     /// What each archive has released.
     released: BTreeMap<NodeId, LogIndex>,
     bundles_appended: u64,
-    bundles_ignored: u64,
+    bundles_received: u64,
     bundles_relayed: u64,
 }
 
@@ -83,6 +86,7 @@ impl Sequencer {
             halt_keys: halt_keys.into(),
             forged_halts: LogLimiter::default(),
             leadership: None,
+            inbox: Inbox::default(),
             clocks: Clocks::new(id, topology),
             subscribers: Subscribers::default(),
             status_timer: Periodic::new(SEQUENCER_STATUS_PERIOD),
@@ -90,7 +94,7 @@ impl Sequencer {
             announced: None,
             released: BTreeMap::new(),
             bundles_appended: 0,
-            bundles_ignored: 0,
+            bundles_received: 0,
             bundles_relayed: 0,
         })
     }
@@ -104,6 +108,13 @@ impl Sequencer {
         self.track_leadership(io.now())?;
         match message {
             LogMessage::Propose(proposal) => self.on_proposal(from, proposal, io),
+            LogMessage::Relay(proposal) => {
+                if let Some(leader) = self.relay_target(from) {
+                    self.bundles_relayed += proposal.bundles.len() as u64;
+                    io.send(leader, LogMessage::Propose(proposal.clone()).into());
+                }
+                self.on_proposal(from, proposal, io);
+            }
             LogMessage::ProposeHalt(order) if !self.halt_keys.has_signed(&order) => {
                 if let Some(suppressed) = self.forged_halts.admit(io.now()) {
                     tracing::error!(%from, suppressed, "ignored an order to halt that the referee did not sign");
@@ -134,21 +145,13 @@ impl Sequencer {
     }
 
     fn on_proposal(&mut self, from: NodeId, proposal: Proposal, io: &mut dyn Io) {
-        let count = proposal.bundles.len() as u64;
-        if let Some(leader) = self.relay_target(from) {
-            self.bundles_relayed += count;
-            return io.send(leader, LogMessage::Propose(proposal).into());
-        }
         let relay = (from.role == Role::Sequencer).then_some(from);
-        let appended = if let Some(leadership) = &mut self.leadership
-            && let Some(time) = self.clocks.stamp(io)
-        {
-            leadership.propose(proposal, relay, time, &mut self.replica)
-        } else {
-            0
-        };
-        self.bundles_appended += appended;
-        self.bundles_ignored += count - appended;
+        match &mut self.leadership {
+            Some(leadership) => leadership.on_proposal(&proposal, relay),
+            None => self.replica.await_leader(io),
+        }
+        self.bundles_received += proposal.bundles.len() as u64;
+        self.inbox.add(proposal, relay.is_some(), io.now());
     }
 
     /// The leader, if a proposal from this sender should go on to it. Nothing is relayed twice, so nothing can circle.
@@ -241,7 +244,11 @@ impl Node for Sequencer {
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         self.disk_watch.advance(0, io);
         self.track_leadership(io.now())?;
+        self.inbox.expire(io.now());
         if let Some(leadership) = &mut self.leadership {
+            if let Some(time) = self.clocks.stamp(io) {
+                self.bundles_appended += leadership.append_from(&mut self.inbox, time, &mut self.replica);
+            }
             leadership.cut(&mut self.replica, io.now());
         }
         // What this burst brought goes out first, so that it does not wait for the next entries' fsync.
@@ -268,11 +275,7 @@ impl Node for Sequencer {
             .report(self.replica.report())
             .not_ready_if(!self.catch_up.is_current(), "it is behind its leader")
             .counter("bundles_appended_total", "Bundles appended as leader.", self.bundles_appended)
-            .counter(
-                "bundles_ignored_total",
-                "Bundles that came twice, out of turn or to no leader.",
-                self.bundles_ignored,
-            )
+            .counter("bundles_received_total", "Bundles that came, copies included.", self.bundles_received)
             .counter("bundles_relayed_total", "Bundles passed on to the leader.", self.bundles_relayed)
     }
 }

@@ -267,11 +267,50 @@ fn the_leader_appends_a_channels_bundles_once_and_in_order() {
 }
 
 #[test]
+fn a_bundle_that_overtakes_another_waits_for_it() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    for number in [2, 1, 0] {
+        scene.tell(GATEWAY, &proposal(0, [number]));
+    }
+    assert_eq!(bundles(scene.subscribe(leader, 0, u64::MAX, true)), [0, 1, 2]);
+}
+
+/// The gateway sends each bundle once, so the heir must have kept it.
+#[test]
+fn an_heir_commits_a_late_bundle_within_a_few_round_trips_however_often_the_leader_stalls() {
+    let mut scene = Scene::new();
+    for number in 0..8 {
+        let leader = scene.leader().unwrap();
+        scene.world.set_paused(leader, true);
+        for sequencer in scene.topology.of(Role::Sequencer) {
+            scene.world.send(GATEWAY, sequencer, proposal(number, [number]).into());
+        }
+        let news = acknowledgements(scene.wait(16));
+        assert!(news.iter().any(|(_, news)| news.through == number), "stall {number}");
+        scene.world.set_paused(leader, false);
+        scene.wait(400);
+    }
+}
+
+#[test]
+fn a_late_bundle_does_not_unseat_a_leader_that_was_only_idle() {
+    let mut scene = Scene::new();
+    let leader = scene.leader();
+    for number in 0..20 {
+        assert!(scene.commit(number));
+        scene.wait(number);
+    }
+    assert_eq!(scene.world.report(leader.unwrap()).unwrap().metric("term"), 1);
+}
+
+#[test]
 fn a_follower_relays_a_proposal_and_its_acknowledgement() {
     let mut scene = Scene::new();
     let leader = scene.leader().unwrap();
     let follower = scene.topology.of(Role::Sequencer).find(|&id| id != leader).unwrap();
-    scene.world.send(GATEWAY, follower, proposal(0, [0]).into());
+    let LogMessage::Propose(proposal) = proposal(0, [0]) else { unreachable!() };
+    scene.world.send(GATEWAY, follower, LogMessage::Relay(proposal).into());
     let news = Committed { channel: CHANNEL, through: 0, was_relayed: true };
     assert!(acknowledgements(scene.wait(30)).contains(&(follower, news)));
 }
@@ -290,8 +329,8 @@ fn an_entry_is_pushed_before_it_is_committed_and_confirmed_only_if_it_is() {
 
     scene.wait(2 * BATCH_PERIOD_MS);
     scene.topology.of(Role::Sequencer).for_each(|other| scene.world.cut(leader, other));
-    let mut heard = scene.tell(GATEWAY, &proposal(1, [1]));
-    heard.extend(scene.wait(300));
+    scene.world.send(GATEWAY, leader, proposal(1, [1]).into());
+    let mut heard = scene.wait(330);
     scene.world.heal();
     heard.extend(scene.subscribe(leader, 0, 0, false));
     assert!(!is_confirmed(&heard));

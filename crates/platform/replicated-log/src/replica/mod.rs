@@ -109,6 +109,7 @@ impl Replica {
             (PeerMessage::Pong(sent), _) => {
                 self.answered_at.insert(from, member.now());
                 self.slow_leader.on_pong(member, from, io.now().saturating_sub(sent));
+                member.timers.round_trip = self.slow_leader.round_trip_to_quorum(member).unwrap_or_default();
             }
             (PeerMessage::RecoveryRequest(request), _) => {
                 self.recovery_server.on_request(member, &mut self.proposals, from, request);
@@ -157,7 +158,18 @@ impl Replica {
     /// Appends an entry, unless this replica does not lead or too much is waiting. The entry is lost if
     /// another is committed at its index, so believe only [`read`](Self::read).
     pub fn propose(&mut self, payload: Bytes) -> Option<LogIndex> {
-        self.proposals.propose(&self.member, payload).map(LogIndex)
+        self.has_room().then(|| LogIndex(self.proposals.enqueue(&self.member, payload)))
+    }
+
+    /// Whether a proposal would be taken.
+    pub fn has_room(&mut self) -> bool {
+        self.proposals.has_room(&self.member)
+    }
+
+    /// Notes that work is overdue at the leader. Unless the leader is heard within a few milliseconds, it is replaced.
+    pub fn await_leader(&mut self, io: &mut dyn Io) {
+        self.begin_turn(io);
+        self.election.await_leader(&self.member);
     }
 
     /// The last entry that is known to be committed and can be [`read`](Self::read) here.
@@ -288,12 +300,18 @@ impl Replica {
 
     fn begin_turn(&mut self, io: &mut dyn Io) -> Incarnation {
         self.member.timers.observe(io.now(), self.member.raft.term);
+        self.incarnation(io)
+    }
+
+    fn incarnation(&mut self, io: &mut dyn Io) -> Incarnation {
         *self.incarnation.get_or_insert_with(|| Incarnation(io.random()))
     }
 
     /// Goes on with recovery, or with Raft's timers once that is over. Returns the waking time when they are next due.
+    ///
+    /// They go by the time at which the turn began. The leader's messages may have come during this turn's fsync.
     fn run_timers(&mut self, durable: &Durable, io: &mut dyn Io) -> Result<Duration, Fatal> {
-        let incarnation = self.begin_turn(io);
+        let incarnation = self.incarnation(io);
         if let Some(recovery) = &mut self.recovery {
             let is_cleared = self.review.as_ref().is_none_or(|review| review.clears(&self.member));
             if !(recovery.may_join(durable, &self.member)

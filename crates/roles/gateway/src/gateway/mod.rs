@@ -219,7 +219,7 @@ impl<Ticket> Gateway<Ticket> {
             _ => return,
         };
         if self.cluster.on_sequencer_status(from, &status, now) {
-            self.proposer.drop_routes();
+            self.proposer.forget_leader();
         }
     }
 }

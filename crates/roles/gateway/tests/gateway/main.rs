@@ -72,7 +72,16 @@ impl Scene {
             Topology { nodes: nodes.collect(), shards: 1, slot: ms(12_000), ..Topology::default() };
         let (mut world, model) = (World::new(seed), Rc::new(RefCell::new(Model::new(rate))));
         for &id in topology.nodes.iter().filter(|id| ![Role::Gateway, Role::Executor].contains(&id.role)) {
-            world.start(id, Part { id, topology: topology.clone(), model: model.clone(), speak_at: ms(0) });
+            world.start(
+                id,
+                Part {
+                    id,
+                    topology: topology.clone(),
+                    model: model.clone(),
+                    speak_at: ms(0),
+                    inbox: Default::default(),
+                },
+            );
         }
         let mut scene = Self { world, topology, settings, model };
         (0..GATEWAYS).for_each(|index| scene.start_gateway(index));

@@ -11,6 +11,7 @@ use keelhaul_protocol::{
     history::ExecutedBundle,
     log::{Bundle, Command, Committed, LogIndex, LogMessage, Proposal, Reference, Request, SequencerStatus},
     results::{BundleResult, Disposition, Original, Progress, Read, ReadResult, RequestUsage, ResultMessage},
+    timing::SEQUENCER_TIMEOUT,
 };
 use keelhaul_sequencing::{Admitted, Registry};
 
@@ -196,16 +197,17 @@ pub struct Part {
     pub topology: Topology,
     pub model: Rc<RefCell<Model>>,
     pub speak_at: Time,
+    /// The proposals that a sequencer keeps for when it leads, and when each came.
+    pub inbox: VecDeque<(Time, Proposal)>,
 }
 
 impl Node for Part {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
-        let mut model = self.model.borrow_mut();
-        let is_leader = model.leader.is_some_and(|(_, index)| index == self.id.index);
+        let model = self.model.borrow();
         let reply = match message {
-            Message::Log(LogMessage::Propose(proposal)) if is_leader => {
-                let Some(news) = model.propose(proposal) else { return Ok(()) };
-                Message::Log(LogMessage::Committed(news))
+            Message::Log(LogMessage::Propose(proposal) | LogMessage::Relay(proposal)) => {
+                self.inbox.push_back((io.now(), proposal));
+                return Ok(());
             }
             Message::Log(LogMessage::Ping(sent)) => Message::Log(LogMessage::Pong(sent, model.status())),
             Message::Results(ResultMessage::Resend { channel, from }) => {
@@ -236,6 +238,15 @@ impl Node for Part {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let (mut model, now) = (self.model.borrow_mut(), io.now());
+        let is_leader = model.leader.is_some_and(|(_, index)| index == self.id.index);
+        if self.inbox.back().is_some_and(|&(heard_at, _)| now > heard_at + SEQUENCER_TIMEOUT) {
+            self.inbox.clear();
+        }
+        while let Some((_, proposal)) = self.inbox.pop_front_if(|_| is_leader) {
+            if let Some(news) = model.propose(proposal) {
+                io.send(news.channel.gateway, LogMessage::Committed(news).into());
+            }
+        }
         if self.id.role == Role::Resolver {
             model.clock = now;
             while let Some((_, answer)) = model.queue.pop_front_if(|(due, _)| *due <= now) {
