@@ -15,6 +15,7 @@ import argparse
 import contextlib
 import json
 import os
+import random
 import shlex
 import signal
 import subprocess
@@ -92,10 +93,26 @@ def carried(bench, program, load, rate):
     return {"in_time": report["within_200ms_rate"], **waits(report)}, not missed(report) and report["p99_ms"] <= 200
 
 
-def with_fault(bench, program, load, fault, rate, wait_max):
+def with_fault(bench, program, load, fault, rate, wait_max, seconds=4):
     with bench.venue(program, load) as venue:
-        report = venue.bench_with_fault(fault, "--rate", rate, "--seconds", 4)
+        report = venue.bench_with_fault(fault, "--rate", rate, "--seconds", seconds)
     return waits(report), report["max_ms"] <= wait_max
+
+
+def with_stalls(bench, program, load, role):
+    """A node stands still for a tenth of the time, 2 to 40 ms at once. The same load without that comes first."""
+
+    def stall(venue):
+        victim = venue.leader() if role == "leader" else venue.pids(role)[0]
+        draw, end = random.Random(1), time.time() + bench.seconds
+        while time.time() < end:
+            time.sleep(draw.expovariate(1 / 0.189))
+            pause(victim, draw.uniform(0.002, 0.040))
+
+    with bench.venue(program, load) as venue:
+        calm = venue.bench("--rate", 80_000, "--seconds", bench.seconds)
+        report = venue.bench_with_fault(stall, "--rate", 80_000, "--seconds", bench.seconds + 2)
+    return {**waits(report), "calm_p99_ms": calm["p99_ms"]}, report["p99_ms"] <= 1.3 * calm["p99_ms"]
 
 
 def overload(bench, program, load, factor):
@@ -142,6 +159,12 @@ def kill_leader(venue):
     os.kill(venue.leader(), signal.SIGKILL)
 
 
+def pause_each_leader(venue):
+    for _ in range(6):
+        pause(venue.leader(), 0.4)
+        time.sleep(0.6)
+
+
 def pause_gateway(venue):
     pause(venue.pids("gateway")[0], 0.3)
 
@@ -158,6 +181,8 @@ def trials(flags):
         yield f"T0:random:{seed}", True, from_idle, f"random --seed {seed}"
     yield "T1:market", True, the_close, "market", 10, 15, 60
     yield "T1:close", False, the_close, "close", 10, 15, 60
+    for role in ("leader", "gateway", "resolver", "executor"):
+        yield f"T1a:{role}", False, with_stalls, "close", role
     for protocol in ("http", "grpc"):
         yield f"T1b:{protocol}", protocol == "http", the_close, f"market --protocol {protocol}", 30, 30, 200
     # One machine carries less than the reference cluster. These are rates that earlier versions carried on one.
@@ -166,6 +191,7 @@ def trials(flags):
     yield "T6:chain", False, carried, "chain --shared-connections --protocol streams", 1_000_000
     yield "T6:storm", False, carried, "storm --shared-connections", 4_000
     yield "T7:leader-killed", True, with_fault, "market", kill_leader, 80_000, 60
+    yield "T7:each-leader-paused", False, with_fault, "close", pause_each_leader, 80_000, 60, 9
     yield "T7:gateway-paused", False, with_fault, "market", pause_gateway, 80_000, 60
     # A plain call waits out the pause, as nothing sends it elsewhere. But none may be lost.
     yield "T7:gateway-paused:http", False, with_fault, "market --protocol http", pause_gateway, 40_000, 1000

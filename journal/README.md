@@ -48,7 +48,8 @@ If you read only a few, read these, in this order:
 - [One history, known by its hash](one-history.md)
 - [Checking the log by a model](checking-the-log-by-model.md)
 - [Routing round a broken link](routing-round-a-broken-link.md)
-- [Faster failover](faster-failover.md)
+- [An heir to the leader](an-heir-to-the-leader.md)
+- [Faster failover](faster-failover.md) (partly replaced)
 - [Clocks that jump](clocks-that-jump.md)
 - [Full disks](full-disks.md)
 - [The registry is a fold over the log](the-registry.md)

@@ -1,6 +1,6 @@
 # Faster failover
 
-*There were two attempts. The sections up to [the reference cluster](#on-the-reference-cluster) are the first, which missed its targets. [The second](#tracing-a-failover) replaced several of its mechanisms, and [its results](#where-the-second-attempt-ended) come last.*
+*There were two attempts. The sections up to [the reference cluster](#on-the-reference-cluster) are the first, which missed its targets. [The second](#tracing-a-failover) replaced several of its mechanisms, and [its results](#where-the-second-attempt-ended) come last. [An heir to the leader](an-heir-to-the-leader.md) has since replaced its paced replay.*
 
 ## The problem
 
