@@ -32,9 +32,27 @@ On a stream the pieces of a `too_large` request keep their numbers, so they and 
 | ids derived from the request's id and the cut | `fits` comes from measurements, so two gateways cut differently, and their pieces overlap. |
 | **the request's own id for the first, and then an id derived from where each begins** | Nothing is paid twice: at each place only one cut can be applied, and the loser gets `id_conflict`, looks up the winner's length, and follows it. |
 
-The price is that a request which extends an earlier one under the same id is taken as its continuation, and not as a conflict. We derive with SHA-256 and not by adding the offset, because some libraries make
+The price is that a request which extends an earlier one under the same id looks like its continuation. At first we followed it always, and a review showed that this turned a reused id into a payment.
+Now only a resend does, or a call that was itself told `too_large`. We derive with SHA-256 and not by adding the offset, because some libraries make
 consecutive ids within a millisecond.
 
 ## What the tests showed
 
 gRPC's stock retry policy, with 64 senders and a gateway killed halfway, paid 1, 19 and 5 times too often in three runs of 1,280 payments without ids, and never with them in 24 runs.
+
+The suite fails, as it should, if a client lets a refusal clear all doubt, gives the first piece an id of its own, hedges under overload, or forgets its place in the feed.
+
+## The waits
+
+`cargo bench --bench client_waits` ran three times, on one machine of 32 cores that was **very busy** with other work, at a load of 65 to 140. Each client had one request under way. Each run has five rounds of
+each fault, and a round's figure is its longest wait. All are in milliseconds.
+
+| | p50 | p99 | gateway paused: median round | worst of 15 rounds | gateway killed: median round | worst of 15 rounds |
+|---|---|---|---|---|---|---|
+| Python | 6.5 to 7.4 | 15 to 22 | 33 to 38 | 52 | 18 to 21 | 30 |
+| Java | 2.6 to 3.2 | 8 to 10 | 28 to 39 | 79 | 23 to 52 | 80 |
+| Go | 2.7 to 3.1 | 7 to 11 | 30 to 34 | 37 | 10 to 23 | 28 |
+| Rust | 2.5 to 2.9 | 7 to 10 | 13 to 35 | 89 | 13 to 17 | 18 |
+
+The median rounds are within the target of 60 ms, as are all of Python's and Go's. Java and Rust missed it in one run of the three; we did not find out whether the busy machine was the cause.
+Python's wait includes its driver's starting a thread for each request.

@@ -53,7 +53,7 @@ func (c *Client) submit(ctx context.Context, request Request, wasSent bool) (*pb
 	ctx, cancel := context.WithTimeout(ctx, c.gateways.options.Timeout)
 	defer cancel()
 	all := &pb.SubmitReply{Replayed: true}
-	for size, inDoubt := len(request.Txs), wasSent; ; {
+	for size, inDoubt, mayBeCut := len(request.Txs), wasSent, wasSent; ; {
 		rest := request.Txs[len(all.Results):]
 		piece, id, reply := rest[:min(size, len(rest))], pieceID(whole, len(all.Results)), &pb.SubmitReply{}
 		message := &pb.SubmitRequest{Id: &id, Txs: piece, Legs: &request.Legs}
@@ -72,8 +72,8 @@ func (c *Client) submit(ctx context.Context, request Request, wasSent bool) (*pb
 			}
 			continue
 		}
-		size, inDoubt = failure.fits, attempt.inDoubt()
-		if failure.Code == "id_conflict" {
+		size, inDoubt, mayBeCut = failure.fits, attempt.inDoubt(), mayBeCut || failure.fits > 0
+		if failure.Code == "id_conflict" && mayBeCut {
 			// Another copy may have been cut differently, and then its cut stands.
 			applied, err := c.GetRequest(ctx, &pb.RequestLookup{Id: id})
 			if size, inDoubt = len(applied.GetEntries()), true; err != nil {

@@ -35,7 +35,7 @@ async def submit(gateways: Gateways, id: str, txs: list[Transaction], legs: bool
     """Sends the transactions whole if the venue takes that, and otherwise in pieces, in order."""
     deadline = time.monotonic() + gateways.timeout
     results: list[Result] = []
-    size, in_doubt = len(txs), was_sent
+    size, in_doubt, may_be_cut = len(txs), was_sent, was_sent
     while True:
         piece, piece_id = txs[len(results) :][:size], _piece_id(id, len(results))
         request = Request.submission({"id": piece_id, "txs": piece, "legs": legs}, was_sent=in_doubt)
@@ -43,7 +43,8 @@ async def submit(gateways: Gateways, id: str, txs: list[Transaction], legs: bool
             results += await gateways.submit(request, deadline)
         except Error as failure:
             size, in_doubt = failure.fits or 0, request.in_doubt
-            if failure.code == "id_conflict":
+            may_be_cut = may_be_cut or size > 0
+            if failure.code == "id_conflict" and may_be_cut:
                 # Another copy may have been cut differently, and then its cut stands.
                 size, in_doubt = await _applied_size(gateways, piece_id, id, deadline), True
             if size == len(piece) or not 0 < size <= len(txs) - len(results):

@@ -55,6 +55,7 @@ async fn each_client_pays_once_is_refused_in_plain_words_and_reads_its_books() {
         };
         assert_eq!(seqs(&client.ask(format!("resend {id} 1 2 500")).await), [SET_UP + 1]);
         expect(format!("resend {id} 1 2 501"), "refused id_conflict").await;
+        expect(format!("submit {id} 1 2 500 500"), "refused id_conflict").await;
         expect(format!("resend {old} 1 2 500"), "refused expired").await;
         expect("submit - 1 2 0".into(), "refused malformed").await;
         expect("balance 1000".into(), "refused forbidden").await;

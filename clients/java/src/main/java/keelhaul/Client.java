@@ -50,7 +50,7 @@ public final class Client implements AutoCloseable {
     private SubmitReply send(Request request, boolean wasSent) throws Refused, OutcomeUnknown, PartlyApplied {
         long deadline = deadline();
         SubmitReply.Builder all = SubmitReply.newBuilder().setReplayed(true);
-        boolean isInDoubt = wasSent;
+        boolean isInDoubt = wasSent, mayBeCut = wasSent;
         for (int size = request.txs().size(); ; ) {
             int offset = all.getResultsCount(), left = request.txs().size() - offset, count = Math.min(size, left);
             String id = request.pieceId(offset).toString();
@@ -68,8 +68,9 @@ public final class Client implements AutoCloseable {
                 continue;
             }
             Failure failure = call.failure();
+            mayBeCut |= failure.fits() > 0;
             // Another copy may have been cut differently, and then its cut stands.
-            boolean isConflict = failure.code().equals("id_conflict");
+            boolean isConflict = mayBeCut && failure.code().equals("id_conflict");
             size = isConflict ? appliedSize(id, request) : failure.fits();
             isInDoubt = isConflict || call.isInDoubt();
             if (size > 0 && size != count && size <= left) {
