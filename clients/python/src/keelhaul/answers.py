@@ -145,6 +145,7 @@ class Status:
     anchored: int
     published: int
     final: int
+    backed_up: int
     stored: int
     backlog_bytes: int
     nodes: list[Node]
@@ -220,7 +221,7 @@ def balances(body: dict[str, Any]) -> Balances:
 
 
 def status(body: dict[str, Any]) -> Status:
-    names = ("sequenced", "executed", "anchored", "published", "final", "stored", "backlog_bytes")
+    names = ("sequenced", "executed", "anchored", "published", "final", "backed_up", "stored", "backlog_bytes")
     nodes = [
         Node(node["name"], node["role"], node["up"], node["ready"], node["leader"], node["metrics"])
         for node in body["nodes"]
