@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    io::{Write, stderr},
     path::{Path, PathBuf},
     process::Command,
     thread::sleep,
@@ -58,7 +59,8 @@ fn may_mount() -> bool {
     let dir = TempDir::new().unwrap();
     let may = SmallDisk::mount(dir.path(), 1).is_some();
     if !may {
-        eprintln!("Skipped, as this user may not mount a file system.");
+        // Unlike `eprintln!`, this shows though the test passes.
+        _ = writeln!(stderr(), "SKIPPED a test of full disks, as this user may not mount a file system");
     }
     may
 }
