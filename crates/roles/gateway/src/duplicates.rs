@@ -20,10 +20,10 @@ use crate::{
     job::outcome_unknown,
 };
 
-/// Several times what a client has in doubt when its gateway dies.
+/// What one broker's lookups may weigh.
 const WEIGHT_MAX: usize = 1_024;
-/// Once all brokers' lookups weigh this much, a request that is about to be refused is looked up only if its broker has
-/// hardly any lookups. Otherwise a flood of refusals would become a flood of reads, and overwhelm the resolvers.
+/// Once all brokers' lookups weigh this much, only a broker that has hardly any may begin another. Otherwise a flood
+/// of refusals would overwhelm the resolvers with reads, and a flood of old repeats would fill the archives' memory.
 const CROWDED_WEIGHT: usize = 2 * WEIGHT_MAX;
 const CROWDED_WEIGHT_EACH: usize = 2;
 /// A request weighs 1, and 1 more for each so many bytes: what an archive reads at a time.
@@ -43,22 +43,17 @@ pub(crate) struct DuplicateLookups {
 }
 
 impl DuplicateLookups {
-    /// Lets a lookup begin, if its broker has room. The venue may speak for all brokers at once.
+    /// Lets a lookup begin, if there is room. The venue may speak for all brokers at once, so it may take it all.
     pub fn begin(&mut self, submission: &Submission) -> Option<Permit> {
         let (broker, weight) = (submission.broker, 1 + submission.transactions.bytes().len() / WEIGHT_BYTES);
         let held = self.weights.entry(broker).or_default();
-        (*held < WEIGHT_MAX || broker == BrokerId::VENUE).then(|| {
+        let is_within_share = *held < WEIGHT_MAX || broker == BrokerId::VENUE;
+        (*held < CROWDED_WEIGHT_EACH || (is_within_share && self.total_weight < CROWDED_WEIGHT)).then(|| {
             *held += weight;
             self.total_weight += weight;
             self.begun += 1;
             Permit { broker, weight }
         })
-    }
-
-    /// As [`Self::begin`], for a request that is about to be refused and is not known to be a duplicate.
-    pub fn begin_for_refusal(&mut self, submission: &Submission) -> Option<Permit> {
-        let held = self.weights.get(&submission.broker).copied().unwrap_or(0);
-        (self.total_weight < CROWDED_WEIGHT || held < CROWDED_WEIGHT_EACH).then(|| self.begin(submission))?
     }
 
     pub fn end(&mut self, Permit { broker, weight }: Permit) {
@@ -239,7 +234,7 @@ pub(crate) fn conflict(precedent: Precedent) -> Failure {
 }
 
 #[test]
-fn a_flood_of_refusals_makes_few_lookups_and_leaves_every_broker_some() {
+fn a_flood_makes_few_lookups_and_leaves_every_broker_some() {
     let of = |broker| Submission {
         broker: BrokerId(broker),
         key: keelhaul_protocol::keys::KeyProof::of("key"),
@@ -248,9 +243,7 @@ fn a_flood_of_refusals_makes_few_lookups_and_leaves_every_broker_some() {
         wants_legs: false,
     };
     let mut lookups = DuplicateLookups::default();
-    let begun =
-        (0..200_000u32).filter_map(|count| lookups.begin_for_refusal(&of((count % 200) as u16))).count();
+    let begun = (0..200_000u32).filter_map(|count| lookups.begin(&of((count % 200) as u16))).count();
     assert_eq!(begun, CROWDED_WEIGHT);
-    assert!(lookups.begin_for_refusal(&of(200)).is_some(), "a broker that has none still gets one");
-    assert!(lookups.begin(&of(1)).is_some(), "so does a known repeat");
+    assert!(lookups.begin(&of(200)).is_some(), "a broker that has none still gets one");
 }

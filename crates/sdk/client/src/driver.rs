@@ -209,7 +209,7 @@ impl Driver {
         let usable = link::usable(&self.links, now);
         for queue in self.ready.drain() {
             let Some(routed) = self.queues.get_mut(&queue) else { continue };
-            routed.choose_link(&usable, now);
+            routed.choose_link(&usable, self.links[routed.link].is_some(), now);
             let Some(link) = &mut self.links[routed.link] else { continue };
             routed.requests.poll(now, |key, request| {
                 self.attempts_made += 1;
@@ -232,24 +232,25 @@ impl RoutedQueue {
         self.sent.front().map(|&(_, sent_at)| sent_at + self.hedging.patience(now))
     }
 
-    /// Moves if a request is late or its gateway is not among the `usable`, and returns home once that is due.
-    fn choose_link(&mut self, usable: &[usize], now: Instant) {
+    /// Moves if a request is late, or its link `is_open` no longer. Else it heads for home, or for the next link that
+    /// is `usable`. But under overload pings are late everywhere, so a move that costs copies is made only in calm.
+    fn choose_link(&mut self, usable: &[usize], is_open: bool, now: Instant) {
         let from =
             |start: usize| usable.iter().copied().find(|&link| link >= start).or(usable.first().copied());
         let is_late = self.late_at(now).is_some_and(|late_at| late_at <= now);
         let chosen = if is_late {
             from(self.link + 1)
+        } else if is_open && !self.sent.is_empty() && (now < self.away_until || !self.hedging.is_calm(now)) {
+            None
         } else if now < self.away_until {
             from(self.link)
         } else {
             from(self.home)
         };
         let Some(chosen) = chosen.filter(|&chosen| chosen != self.link) else { return };
-        if is_late {
-            self.hedging.on_copies(self.sent.len());
-        }
-        // A queue that has sent nothing lately has met no trouble, and may come home as soon as it can.
+        // A queue with nothing in flight has met no trouble, and may come home as soon as it can.
         if !self.sent.is_empty() {
+            self.hedging.on_copies(self.sent.len());
             self.away_until = now + ABSENCE;
         }
         self.link = chosen;

@@ -17,8 +17,8 @@ const MEDIAN_SAMPLES: u32 = 32;
 const MEDIAN_MIN: Duration = Duration::from_millis(4);
 /// The estimate before any result.
 const MEDIAN_FIRST: Duration = Duration::from_millis(20);
-/// No request waits longer for its copy. After a refusal for overload each waits this long, for as long again.
-const PATIENCE_MAX: Duration = Duration::from_secs(1);
+/// After a refusal for overload, a request waits at least this long for its copy, and that holds for as long again.
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What one queue of requests has seen of its waits.
 pub struct Hedging {
@@ -38,12 +38,17 @@ impl Hedging {
 
     /// How long a request may wait for its answer before it is late.
     pub fn patience(&self, now: Instant) -> Duration {
-        if self.overloaded_at.is_some_and(|overloaded_at| now < overloaded_at + PATIENCE_MAX) {
-            return PATIENCE_MAX;
-        }
         let factor = if self.debt > 0 { INDEBTED_LATE_FACTOR } else { LATE_FACTOR };
         // While nothing is answered the whole venue may be away, and each round sends all that has piled up.
-        (self.median * factor * (1 << self.rounds.saturating_sub(1).min(8))).min(PATIENCE_MAX)
+        let patience = self.median * factor * (1 << self.rounds.saturating_sub(1).min(8));
+        let is_overloaded =
+            self.overloaded_at.is_some_and(|overloaded_at| now < overloaded_at + OVERLOAD_PATIENCE);
+        if is_overloaded { patience.max(OVERLOAD_PATIENCE) } else { patience }
+    }
+
+    /// Whether the venue has room for copies that could as well be left unsent.
+    pub fn is_calm(&self, now: Instant) -> bool {
+        self.debt == 0 && self.patience(now) < OVERLOAD_PATIENCE
     }
 
     /// Takes in how long the copy took that brought a request's results.
@@ -82,11 +87,13 @@ fn a_queue_copies_what_is_unusually_late_but_not_often_and_not_under_overload() 
     hedging.on_copies(5);
     assert!((ms(76)..ms(88)).contains(&hedging.patience(now)));
     (0..20).for_each(|_| hedging.on_copies(5));
-    assert_eq!(hedging.patience(now), PATIENCE_MAX);
+    assert!(hedging.patience(now) > ms(5_000) && !hedging.is_calm(now));
     answer(&mut hedging, 100);
     assert!(hedging.patience(now) < ms(22), "the copies are paid for");
     hedging.on_overload(now);
-    assert!(hedging.patience(now + ms(900)) == PATIENCE_MAX && hedging.patience(now + ms(1_100)) < ms(22));
+    assert!(
+        hedging.patience(now + ms(900)) == OVERLOAD_PATIENCE && hedging.patience(now + ms(1_100)) < ms(22)
+    );
 }
 
 #[test]

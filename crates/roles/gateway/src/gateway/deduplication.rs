@@ -28,7 +28,7 @@ impl<Ticket> Gateway<Ticket> {
         if !self.cluster.has_resolver(io.now()) || self.cluster.doubt(io.now()).is_some() {
             return self.fail(job.ticket, without_lookup(failure));
         }
-        let Some(permit) = self.duplicate_lookups.begin_for_refusal(submission) else {
+        let Some(permit) = self.duplicate_lookups.begin(submission) else {
             // A refusal for a share would let the broker think that its reference is known to be unused.
             let failure =
                 if failure.share.is_some() { job.unless_in_doubt(too_many_duplicates()) } else { failure };
