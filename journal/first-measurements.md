@@ -54,7 +54,7 @@ The median was 17 to 21 ms, and no resolver's thread was over a quarter busy. Th
 The earlier series had 38.7, 35.6 and 38.4 ms.
 
 **One more run, before these, had 60.2 ms** (61.2 at 80,000), and a short one after it 56.8. That we did trace: a gateway's machine was losing 34% of its time to other tenants, and a quarter of the brokers were on it.
-The client now [leaves such a gateway](a-gateway-that-lags.md).
+The client now [leaves such a gateway](retired/a-gateway-that-lags.md).
 
 ## Scaling (T3)
 

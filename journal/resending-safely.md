@@ -1,6 +1,6 @@
 # Resending safely
 
-*The rules for resending still hold. The timings, and how a gateway finds the leader, [changed in version 0.2](routing-round-a-broken-link.md).*
+*The rules for resending still hold. The timings, and how a gateway finds the leader, [changed in version 0.2](routing-round-a-broken-link.md). Since 0.3 the client [does resend what is late](a-late-request-goes-twice.md).*
 
 **The problem.** A refusal must mean that nothing was added and never will be, while leaders and gateways fail unseen. And the loss of a
 gateway may cost a broker 200 ms at most.

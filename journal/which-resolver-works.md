@@ -71,7 +71,7 @@ to four takeovers in 8 s for silence or being stuck. Often a spare that was behi
 | a gateway, delayed | Clients stayed, and p99 became 160 ms. | It [compares its round trip to the leader](../crates/roles/gateway/src/sequencers.rs) with the others', and sends clients away. p99 was back at 21 ms within 1.5 s. |
 | an archive, delayed by 300 ms or starved | Results did not wait for it. | No change. |
 
-A leader or a gateway that is stopped for 18 ms in 20 is kept as long as it keeps up. The leader adds 30 ms to the median wait, and the gateway added 50 ms to p99, until [the client learnt to leave it](a-gateway-that-lags.md).
+A leader or a gateway that is stopped for 18 ms in 20 is kept as long as it keeps up. The leader adds 30 ms to the median wait, and the gateway added 50 ms to p99, until [the client learnt to leave it](retired/a-gateway-that-lags.md).
 A core that is merely slower than the spare's, and always there, is not noticed at all.
 
 ## A needless takeover that is left

@@ -1,6 +1,6 @@
 # A gateway that lags
 
-*The client still judges gateways in this way. But gateways [no longer compare themselves](routing-round-a-broken-link.md), and the timings [are shorter](faster-failover.md#losing-a-gateway-and-a-site) than in the runs below, which are of version 0.1.*
+*The client now [sends a late request twice](../a-late-request-goes-twice.md) instead. The runs below are of version 0.1.*
 
 ## The problem
 
@@ -12,7 +12,7 @@ But it was a follower, and the gateways' own histograms told another story:
 | transactions that took over 30 ms there | 0.24% | **11.27%** | 0.47% | 0.35% |
 | time that its machine lost to other tenants | 0% | **34%** | 0% | 1% |
 
-It stalled for up to 22 ms at a time. That is far from the 70 ms of silence at which clients left. And gateways [compared](which-resolver-works.md#the-other-roles) their *quickest* round trip with
+It stalled for up to 22 ms at a time. That is far from the 70 ms of silence at which clients left. And gateways [compared](../which-resolver-works.md#the-other-roles) their *quickest* round trip with
 another's slowest, so that hiccups moved nobody, and this was all hiccups. One gateway in four is plenty to set the slowest 1%.
 
 ## The choice
@@ -46,10 +46,10 @@ That was measured only on one machine, with two gateways, alternately and three 
 | stopped for 7.2 ms in 8 | 30 to 37 | 8 to 15 |
 | no fault | 10 to 26 | 11 to 23 |
 
-Since [gateways stopped comparing themselves](routing-round-a-broken-link.md), the client adds each gateway's round trip to the leader to its own, pings every
+Since [gateways stopped comparing themselves](../routing-round-a-broken-link.md), the client adds each gateway's round trip to the leader to its own, pings every
 10 ms, and leaves a silent gateway after 25.
 
 ## What it costs
 
 A lag that goes with the load could move streams every 10 s, and each move sends what was in flight twice. Only the Rust client does this.
-It does nothing for a crowded leader or resolver, and [one later run of the close in four](first-measurements.md#the-close-t1) still had 51 ms.
+It does nothing for a crowded leader or resolver, and [one later run of the close in four](../first-measurements.md#the-close-t1) still had 51 ms.

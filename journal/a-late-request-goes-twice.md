@@ -1,0 +1,35 @@
+# A late request goes twice
+
+**The problem.** One gateway that stalls now and then sets the wait of the slowest 1%. Version 0.2's client [judged the gateways by their pings](retired/a-gateway-that-lags.md), a hundred a second to each.
+It had rules for silence, for a witness of that silence, for probation, for lag and for a swamped gateway, with fifteen constants. With a connection for each of 200 brokers the pings were a load of their own,
+and stalls of a few tens of milliseconds were too short for any of the rules.
+
+**The choice.** A resolver now [answers a repeat from memory](five-million-ids.md#answering-a-repeat), so the client need not know what is wrong. When a queue's oldest request has waited twice the median,
+all that the queue has in flight goes through the next gateway too, and the first answer counts. The queue stays there for 5 s. That works for a stream as well, since each gateway gets its requests in order.
+
+- **Copies must be paid for,** at twenty results each. Until they are, a request is late only after eight times the median. After a refusal for overload it is late only after a second.
+- **Each queue decides alone,** and has a home to return to. If a client's queues moved together, they would all end at one gateway.
+- **A few pings stay,** five a second. A gateway in a distant site is always slow, so none of its answers is unusually late.
+
+The old client is that of the commit before "Send a late request through a second gateway".
+
+## The numbers
+
+`market` at 15,000 a second for 4 s, with each broker's own connection, through two gateways, alternately. The old client used streams, and the new one ids.
+**The machine had a load of 107 to 177 on 32 cores,** so the waits are several times what they should be, and only the differences mean anything. The runs are of the first version of the new client, before the last correction below.
+
+| three runs each | old client | new client |
+|---|---|---|
+| no fault: p99 in ms | 97, 90, 133 | 238, 68, 96 |
+| a gateway stalls a tenth of the time: p99 | 168, 137, 165 | 65, 90, 73 |
+| a gateway pauses for 1.5 s: the longest wait | 338, 197, 297 | refusals, 330, 291 |
+| the gateways' processor time with no fault, in s | 5.0, 4.8, 4.2 | 3.1, 3.4, 3.3 |
+
+The new client made one copy for every 40 transactions or so. It halves the p99 beside a stalling gateway, and is no better after a pause. Two of its nine runs had refusals, of 1% and 2%, and none of the old client's had.
+We could not tell whether its copies or the crowded machine caused those. It has not been measured on a quiet machine.
+
+## Wrong guesses
+
+- **The median may start small, and creep.** It began at 4 ms and moved by 3% for each result, so a sender of slow requests would have sent its first sixty several times each. Its first results now set it.
+- **No request should wait more than a second for its copy.** With admission switched off nothing was refused, waits passed a second, and the client sent all that it had in flight again every second, and at every late ping.
+  The venue answered 3.2 million copies and 1.8 million originals. Patience now has no cap, and a ping moves a busy queue only while the venue is calm.
