@@ -49,6 +49,8 @@ A later `recover` that is shown such a venue's disks refuses, and says why.
 
 A log records how much was committed when each entry was written, which lags by a round trip. With only that, the last acknowledged request was uncertain even when all three disks survived.
 So an entry also counts as committed if a majority holds it from the leader of the last term that each has seen.
+At first only `certain_through` used that rule, and the refusal to drop committed entries did not. After a gap the logs' entries cannot be interpreted, so such a last request was dropped without a word.
+A reader found it, and now one function says how far a log is committed.
 
 We had kept 0.2's rule that the most up-to-date log gives the tail, until the tables became a source. A deposed leader's overruled entries could then stand in for a stretch that the tables hold truly.
 An entry that is not known to be committed is now taken only when no other source shows anything later.

@@ -5,7 +5,7 @@
 //! entries may not have been committed, but they may have been acknowledged, so they are kept.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeSet, VecDeque},
     io,
 };
 
@@ -62,9 +62,9 @@ impl Log {
         payloads.get((index.0 - first.0) as usize).map(|bytes| payload::decode(bytes)).transpose()
     }
 
-    /// Whether it shows that anything was committed after an entry, beyond seals and reads.
-    pub fn has_committed_requests_after(&mut self, index: LogIndex) -> io::Result<bool> {
-        for later in (index.0 + 1..=self.stopped.committed().0).map(LogIndex) {
+    /// Whether it holds, or once held, anything but seals and reads after one entry and up to another.
+    pub fn has_requests_between(&mut self, after: LogIndex, last: LogIndex) -> io::Result<bool> {
+        for later in (after.0 + 1..=last.0).map(LogIndex) {
             match self.entry(later)?.map(|entry| entry.command) {
                 Some(Command::Bundle(bundle)) if !bundle.requests.is_empty() => return Ok(true),
                 None | Some(Command::Halt(_)) => return Ok(true),
@@ -147,34 +147,34 @@ impl Logs {
     }
 
     /// Whether the history's entry at an index is known to have been committed.
-    ///
-    /// A log's own record of that lags by a round trip. But an entry is committed too if a majority holds it, or a later
-    /// one, from the leader of the last term that each of them has seen.
-    pub fn is_committed(&mut self, index: LogIndex) -> bool {
-        let mut holders = BTreeMap::<u64, Vec<NodeId>>::new();
-        let majority = self.majority;
-        self.following().any(|log| {
-            let (term, last) = log.stopped.last();
-            let nodes = holders.entry(term).or_default();
-            if last >= index
-                && term == log.stopped.term()
-                && log.stopped.is_whole()
-                && !nodes.contains(&log.node)
-            {
-                nodes.push(log.node);
-            }
-            index <= log.stopped.committed() || nodes.len() >= majority
-        })
+    pub fn is_committed(&self, index: LogIndex) -> bool {
+        self.logs.iter().any(|log| log.left_after.is_none() && index <= self.committed_in(log))
     }
 
-    /// Fails if any log shows that a request was committed after the last entry that is kept.
+    /// The last of a log's entries that is known to have been committed.
+    ///
+    /// The log's own record of that lags by a round trip. But an entry is committed too if a majority holds it, or a later
+    /// one, from the leader of the last term that each of them has seen.
+    fn committed_in(&self, log: &Log) -> LogIndex {
+        let (term, last) = log.stopped.last();
+        let holders = self.logs.iter().filter(|Log { stopped, left_after, .. }| {
+            left_after.is_none() && stopped.is_whole() && (stopped.last().0, stopped.term()) == (term, term)
+        });
+        // They come longest first, and a node counts once however many copies of its folder there are.
+        let mut nodes = BTreeSet::new();
+        let shortest = holders.filter(|holder| nodes.insert(holder.node)).nth(self.majority - 1);
+        log.stopped.committed().max(shortest.map_or(LogIndex(0), |it| it.stopped.last().1.min(last)))
+    }
+
+    /// Fails if the logs show that a request was committed after the last entry that is kept.
     pub fn ensure_none_committed_after(&mut self, last: LogIndex) -> anyhow::Result<()> {
-        for log in &mut self.logs {
+        let committed: Vec<_> = self.logs.iter().map(|log| self.committed_in(log)).collect();
+        for (log, committed) in self.logs.iter_mut().zip(committed) {
             ensure!(
-                !log.has_committed_requests_after(last)?,
+                !log.has_requests_between(last, committed)?,
                 "{} shows that the log was committed up to entry {}, but it can be followed only up to entry {}",
                 log.name,
-                log.stopped.committed().0,
+                committed.0,
                 last.0
             );
         }

@@ -260,7 +260,7 @@ fn ensure_was_kept(folder: &Folder, cut: Option<&Position>) -> anyhow::Result<()
             || remains.last_shown() > cut.seq
     } else {
         let mut log = Log::open(folder)?;
-        log.contradicts(cut)? || log.has_committed_requests_after(cut.index)?
+        log.contradicts(cut)? || log.has_requests_between(cut.index, log.stopped.committed())?
     };
     ensure!(
         !has_more,

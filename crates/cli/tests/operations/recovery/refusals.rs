@@ -55,3 +55,24 @@ fn it_refuses_to_end_before_the_rows_that_the_store_shows_or_what_a_log_has_comm
     fs::rename(saved.path().join("full/sequencer-0"), venue.path("data/sequencer-0")).unwrap();
     assert!(venue.recovery_fails().contains("data/sequencer-0 shows that the log was committed"));
 }
+
+/// A log notes that an entry is committed only when it writes a later one.
+#[test]
+fn it_refuses_to_drop_a_last_entry_that_most_logs_hold_though_a_gap_keeps_it_from_reading_them() {
+    let (venue, away) = (Venue::new(), TempDir::new().unwrap());
+    venue.trade_and_die();
+    // With slots so long, no seal follows the last request.
+    let cluster = start(&venue.dir, Options { slot_ms: Some(600_000), ..Options::default() });
+    let connection = Connection::new(&cluster.manifest());
+    let backed_up = venue.submit(&connection, REQUEST_SIZE);
+    until("it is backed up", || connection.status().backed_up == backed_up);
+    fs::rename(venue.path("store"), away.path().join("store")).unwrap();
+    venue.submit(&connection, REQUEST_SIZE);
+    drop(cluster);
+    fs::rename(away.path().join("store"), venue.path("store")).unwrap();
+    venue.destroy(&ARCHIVES);
+    fs::remove_dir_all(venue.path("store/backup/0/snapshots")).unwrap();
+    let pieces = contents(&venue.path("store/backup/0/pieces"));
+    pieces.into_keys().take(20).try_for_each(fs::remove_file).unwrap();
+    assert!(venue.recovery_fails().contains("shows that the log was committed"));
+}
