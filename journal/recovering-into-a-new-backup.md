@@ -64,3 +64,11 @@ have made the tables useless when they are needed. So an archive stores each cha
 
 At first any header counted as proof that its transactions were committed, so that a recovery which lacked them refused. A rehearsal beside a live venue then reported a sound backup as damaged:
 a page of headers is stored just before the piece that holds their transactions. A crash between the two would have left a venue that could not be recovered. Only a header on the base ledger binds now.
+
+## What the base ledger does not know
+
+A stretch from the base ledger has no ids or streams, and the new registry notes its times, so that an id from then is never taken for new or expired. At first that note was the only one.
+A second recovery that found no snapshot read the same rows from the tables, where they look like requests that never had an id. A reader saw this, and the test then had such an id applied a second time.
+
+A mark in the rows would travel with them, but it would be a false `id` or `stream` in a public table. To suspect every row that has neither needs no record at all, but then any broker that sends without them
+would make everyone's ids `unavailable` after a gap that the tables had bridged perfectly. So the lineage lists the stretches, and only if the lineage is lost is every such row suspected.

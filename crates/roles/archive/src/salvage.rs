@@ -283,4 +283,9 @@ impl HistoryRecord {
     pub fn sequenced_transactions(&self) -> impl Iterator<Item = &Packed<Transaction>> {
         self.submissions().map(|submission| submission.transactions)
     }
+
+    /// Those of them that have neither an id nor a stream.
+    pub fn transactions_without_reference(&self) -> impl Iterator<Item = Transaction> {
+        self.submissions().filter(|it| it.reference.is_none()).flat_map(|it| it.transactions.iter())
+    }
 }

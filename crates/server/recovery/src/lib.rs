@@ -9,7 +9,7 @@
 //! | module | is |
 //! |---|---|
 //! | `lease` | how a running venue shows that it lives, and learns that it has been replaced |
-//! | `lineage` | which generation is the last, and where each earlier one was cut off |
+//! | `lineage` | which generation is the last, where each earlier one was cut off, and what was lost on the way |
 //! | `survey` | what each source holds, and what is wrong with it |
 //! | `ledger`, `logs` | the base ledger and the sequencers' logs, as sources |
 //! | `replay`, `batches` | the pass itself, and the headers that it makes |
@@ -113,7 +113,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     let rebuilt = replay::run(&mut survey, Some(&store), earlier)?;
     remove_lost_snapshots(&store, &rebuilt.headers).context("cannot write to the store")?;
     survey.tables.trim(&store).context("cannot write to the store")?;
-    survey.lineage.succeed(rebuilt.cut, &store)?;
+    survey.lineage.succeed(rebuilt.cut, &rebuilt.kept, &store)?;
     Ok((Recovered { generation, start: rebuilt.start }, Report { kept: Some(rebuilt.kept), ..report }))
 }
 

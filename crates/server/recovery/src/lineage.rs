@@ -1,4 +1,4 @@
-//! Which generation is the last that counts, and where each earlier one was cut off.
+//! Which generation is the last that counts, where each earlier one was cut off, and what recoveries could not restore.
 //!
 //! A recovery takes the store for a new generation first, and stores that generation's lineage last. So one that was
 //! interrupted leaves a generation without a lineage, which never ran and is passed over.
@@ -10,16 +10,22 @@ use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
 use keelhaul_protocol::archive::Position;
 use keelhaul_store::{Standing, VenueStore};
+use serde::{Deserialize, Serialize};
 
-use crate::{Leases, Sources};
+use crate::{Kept, Leases, Sources};
 
 const FOLDER: &str = "generations";
 
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Lineage {
     /// The generation that a recovery goes on from.
+    #[serde(skip)]
     pub generation: u32,
     /// For each earlier one, the last entry of its log that was kept.
     pub cuts: BTreeMap<u32, Position>,
+    /// The first and last transaction of each stretch that came from the base ledger, without its ids and streams.
+    /// Nothing in the backup or the tables tells those from transactions that never had any.
+    pub lost: Vec<(u64, u64)>,
 }
 
 /// The newest generation that the operator's own files show.
@@ -56,19 +62,22 @@ impl Lineage {
             (Leases::read(&store)?, marked_generation(&sources.store)?.unwrap_or(u32::MAX));
         let shown = finished.chain(leases.generations()).filter(|&generation| generation <= marked);
         let generation = shown.fold(newest_known(sources), u32::max);
-        let cuts = match objects.get(&format!("{FOLDER}/{generation}")) {
+        let stored = match objects.get(&format!("{FOLDER}/{generation}")) {
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
-                BTreeMap::new()
+                // There is no telling what an earlier recovery lost.
+                Self { lost: Vec::from_iter((generation > 0).then_some((1, u64::MAX))), ..Self::default() }
             }
             json => serde_json::from_slice(&json?)?,
         };
-        Ok(Self { generation, cuts })
+        Ok(Self { generation, ..stored })
     }
 
     /// Makes the generation of `store` count, as the one that goes on from `cut` in this one's log.
-    pub fn succeed(mut self, cut: Position, store: &VenueStore) -> anyhow::Result<()> {
+    pub fn succeed(mut self, cut: Position, kept: &Kept, store: &VenueStore) -> anyhow::Result<()> {
         self.cuts.insert(self.generation, cut);
+        self.lost.iter_mut().for_each(|(_, last)| *last = cut.seq.0.min(*last));
+        self.lost.extend(kept.lost());
         let key = format!("{FOLDER}/{}", store.generation());
-        store.private().put(&key, serde_json::to_vec(&self.cuts)?.into()).context("cannot write to the store")
+        store.private().put(&key, serde_json::to_vec(&self)?.into()).context("cannot write to the store")
     }
 }

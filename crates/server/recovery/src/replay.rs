@@ -277,12 +277,9 @@ impl<'a, 'b> Replay<'a, 'b> {
             );
         }
         self.note_bridged(Seq(seq.0 + transactions.len() as u64), true);
-        let since = self.unknown_since.take().unwrap_or(self.registry.time());
-        let mut record = HistoryRecord::of_transactions(seq, since, transactions);
+        let mut record = HistoryRecord::of_transactions(seq, self.registry.time(), transactions);
         record.execute(&mut self.serial)?;
-        self.take_bare(record)?;
-        self.unknown_since = Some(since);
-        Ok(())
+        self.take_bare(record)
     }
 
     fn take_bare(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
@@ -313,12 +310,24 @@ impl<'a, 'b> Replay<'a, 'b> {
         if record.outcomes.is_empty() {
             return Ok(());
         }
-        self.unknown.extend(self.unknown_since.take().map(|since| (since, record.time)));
+        if self.is_lost(&record) {
+            self.unknown_since.get_or_insert(record.time);
+        } else {
+            self.unknown.extend(self.unknown_since.take().map(|since| (since, record.time)));
+        }
         self.batches.add(&record);
         if let Some(output) = &mut self.output {
             output.push(record);
         }
         Ok(())
+    }
+
+    /// Whether this recovery or an earlier one took some of a record from the base ledger, and the registry may not know.
+    fn is_lost(&self, record: &HistoryRecord) -> bool {
+        let mut lost = self.survey.lineage.lost.iter().copied().chain(self.kept.lost());
+        !self.is_exact
+            && lost.any(|(first, last)| first <= record.end.seq.0 && record.first().0 <= last)
+            && record.transactions_without_reference().next().is_some()
     }
 
     fn seal_executed(&mut self) -> anyhow::Result<()> {
@@ -332,7 +341,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             && is_sealed_here
             && self.is_exact
             && self.output.is_none()
-            && !self.kept.bridged.iter().any(|it| it.from_ledger)
+            && self.kept.lost().next().is_none()
         {
             self.checkpoint = Some((self.serial.state().clone(), self.registry.clone()));
         }

@@ -34,6 +34,13 @@ pub struct Kept {
     pub bridged: Vec<Bridged>,
 }
 
+impl Kept {
+    /// The first and last transaction of each stretch that came without its times, ids and streams.
+    pub(crate) fn lost(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.bridged.iter().filter(|it| it.from_ledger).map(|it| (it.first, it.last))
+    }
+}
+
 /// Transactions that came from a source which holds less than the log.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Bridged {

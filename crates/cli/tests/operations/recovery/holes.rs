@@ -102,6 +102,36 @@ fn an_id_is_replayed_from_the_tables_and_is_never_new_or_expired_if_only_the_led
     }
 }
 
+/// Leaves the base ledger as the only source.
+fn lose_all_but_the_ledger(venue: &Venue) {
+    venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    for folder in ["backup", "transactions", "legs"] {
+        fs::remove_dir_all(venue.path("store").join(folder)).unwrap();
+    }
+}
+
+#[test]
+fn an_id_that_one_recovery_lost_has_not_expired_after_later_ones_that_find_no_snapshot() {
+    let venue = Venue::new();
+    let cluster = venue.start();
+    let (connection, id) = (Connection::new(&cluster.manifest()), RequestId::new(Timestamp::now().0, 1));
+    venue.submit(&connection, 3_000);
+    assert_eq!(send_with_id(&cluster, id)["results"][0]["seq"], "3001");
+    await_settlement(&connection, 3_001);
+    drop(cluster);
+    lose_all_but_the_ledger(&venue);
+    // The second recovery has the lineage of the first. The third has not even that.
+    for also_lost in [&["backup"][..], &["backup", "generations"], &[]] {
+        assert_eq!(kept(&venue.recover()), 3_001);
+        let cluster = venue.start();
+        await_settlement(&Connection::new(&cluster.manifest()), 3_001);
+        assert_eq!(send_with_id(&cluster, id)["error"]["code"], "unavailable");
+        drop(cluster);
+        also_lost.iter().try_for_each(|it| fs::remove_dir_all(venue.path("store").join(it))).unwrap();
+        venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    }
+}
+
 #[test]
 fn a_store_that_has_lost_everything_is_made_again_from_the_ledger_and_the_archives_keys_and_streams_survive()
 {
