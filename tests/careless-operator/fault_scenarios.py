@@ -1,0 +1,164 @@
+"""Nodes fail under load, and nobody makes a mistake."""
+
+import copy
+import signal
+import subprocess
+import time
+from collections import Counter
+from datetime import datetime
+
+from brokers import Exchange
+from operator_steps import begin, leader, lose_every_disk
+from venue import PRUNING, Broken, call, require, wait_for
+from verdict import check_record, judge
+
+
+def terminate(venue, gateway):
+    venue.signal(gateway, signal.SIGTERM)
+    wait_for("a gateway to exit on SIGTERM", lambda: not venue.is_up(gateway), 30)
+
+
+def deal_a_fault(venue, brokers, chance):
+    kind = chance.choice(["kill", "kill", "pause", "isolate", "deafen", "terminate", "empty", "role", "power"])
+    roles = chance.sample(sorted({node["role"] for node in venue.nodes.values()} - {"sequencer"}), 2)
+    victims = [chance.choice([leader(venue), chance.choice(venue.named("sequencer"))])]
+    victims += [chance.choice(venue.named(role)) for role in roles]
+    if kind in ("kill", "empty"):
+        venue.kill(*victims)
+        if kind == "empty":
+            venue.empty(*victims)
+    elif kind == "pause":
+        for name in victims:
+            venue.signal(name, signal.SIGSTOP)
+    elif kind in ("isolate", "deafen"):
+        links = [(other, name) for name in victims for other in venue.nodes if other not in victims]
+        venue.cut(links + [(b, a) for a, b in links if kind == "isolate"])
+    elif kind == "terminate":
+        terminate(venue, chance.choice(venue.named("gateway")))
+    else:
+        venue.kill(*venue.named(chance.choice(["sequencer", "resolver", "archive"])) if kind == "role" else venue.nodes)
+    time.sleep(chance.uniform(0.3, 4))
+    if kind not in ("role", "power"):
+        brokers.wait_for_more(50)  # A majority is left, so the venue must serve.
+    if kind in ("isolate", "deafen"):
+        venue.cut([])
+    for name in victims if kind == "pause" else []:
+        venue.signal(name, signal.SIGCONT)
+    venue.start()
+    venue.wait_healthy()
+
+
+def storm(venue, brokers, chance, settings=()):
+    begin(venue, brokers, settings)
+    brokers.start(senders=12)
+    for _ in range(20):
+        deal_a_fault(venue, brokers, chance)
+    judge(venue, brokers)
+
+
+def storm_with_pruning(venue, brokers, chance):
+    chance.random()
+    storm(venue, brokers, chance, PRUNING)
+    judge(venue, brokers, lose_every_disk(venue, brokers))
+
+
+def terminated_gateways(venue, brokers, chance):
+    begin(venue, brokers)
+    brokers.start(senders=12)
+    for gateway in venue.named("gateway") * 4:
+        brokers.wait_for_more(500)
+        terminate(venue, gateway)
+        venue.start()
+        venue.wait_healthy(gateway)
+    brokers.stop()
+    endings = Counter(copy.body for request in brokers.requests for copy in request.copies if copy.status == 0)
+    venue.note(f"copies without an answer: {endings}")
+    # A connection that the gateway had not yet read from may break, but then it had not taken the request.
+    for request in brokers.requests:
+        answers = request.acknowledgements()
+        is_only_replayed = len(answers) == 1 and answers[0].body.get("replayed")
+        require(not is_only_replayed, f"a gateway took a request, and ended without answering: {request.copies}")
+    judge(venue, brokers)
+
+
+CLOCK = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    static int (*real)(clockid_t, struct timespec *);
+    if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
+    int outcome = real(clock, now);
+    if (clock == CLOCK_REALTIME && access(FLAG, F_OK) == 0) now->tv_sec += 30 * 86400;
+    return outcome;
+}
+"""
+
+
+def clocks_jump(venue, brokers, chance):
+    """Needs `cc`, for a library that puts the sequencers' clocks a month ahead while a file exists."""
+    begin(venue, brokers)
+    library, flag = venue.work / "clock.so", venue.work / "ahead"
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DFLAG="{flag}"', "-o", library, "-xc", "-"], input=CLOCK, text=True)
+    venue.kill(*venue.named("sequencer"))
+    venue.environment = {"LD_PRELOAD": str(library)}
+    venue.start()
+    venue.wait_healthy()
+    brokers.start()
+    for is_leader_restarted in (False, True):
+        brokers.wait_for_more()
+        venue.note("the clocks jump", "clock jump")
+        flag.touch()
+        if is_leader_restarted:
+            venue.kill(leader(venue))
+            venue.start()
+        time.sleep(3)
+        flag.unlink()
+    brokers.wait_for_more()
+    key = venue.get("/v1/keys", body={"broker": 1, "valid_for_seconds": 3600})[1]["key"]
+    require(call(venue.gateways[0], "/v1/status", key)[0] == 200, "a new key is expired")
+    shown = datetime.fromisoformat(judge(venue, brokers)[-1]["time"].replace("Z", "+00:00"))
+    require(shown.timestamp() < time.time() + 2, f"the log's time is {shown}")
+
+
+def falsified_record(venue, brokers, chance):
+    """The checker's own test: each lie that is put into a true record must be found."""
+    begin(venue, brokers)
+    log = judge(venue, brokers)
+
+    def acknowledged(record):
+        return next(request for request in record.requests if request.acknowledgements())
+
+    def read(record, wanted):
+        return next(read.body for kind, _, read in record.reads if kind == wanted and read.status == 200)
+
+    def pay_twice(record, log):
+        failed = next(entry for entry in log if entry["tx"]["op"] == "sweep")
+        log += [{**failed, "seq": str(len(log) + 1), "time": log[-1]["time"]}]
+
+    refusal = Exchange(0, 0, 503, {"error": {"code": "unavailable"}})
+    expiry = Exchange(0, 0, 410, {"error": {"code": "expired"}})
+    lies = {
+        "a lost transaction": lambda record, log: log.pop(),
+        "a second payment": pay_twice,
+        "another number": lambda record, log: acknowledged(record).copies[0].body["results"][0].update(seq="1"),
+        "a wrong result": lambda record, log: log[-1].update(amount="1234567891"),
+        "a refusal that was applied": lambda record, log: setattr(acknowledged(record), "copies", [refusal]),
+        "an expiry that was applied": lambda record, log: acknowledged(record).copies.append(expiry),
+        "a stale query": lambda record, log: read(record, "query").update(seq="6"),
+        "a false statement": lambda record, log: read(record, "statement").update(closing={"1": "-1"}),
+    }
+    for name, lie in lies.items():
+        record, false_log = copy.copy(brokers), copy.deepcopy(log)
+        record.requests, record.reads = copy.deepcopy((brokers.requests, brokers.reads))
+        lie(record, false_log)
+        try:
+            check_record(record, false_log)
+        except Broken as found:
+            venue.note(f"{name}: {found}")
+        else:
+            require(False, f"the checker missed {name}")
+
+
+SCENARIOS = [storm, storm_with_pruning, terminated_gateways, clocks_jump, falsified_record]

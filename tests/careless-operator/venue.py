@@ -1,0 +1,241 @@
+"""A venue of real processes on this machine, and what an operator can do to it."""
+
+import http.client
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from collections import Counter
+from pathlib import Path
+
+# Small files and a short memory, so that a run of seconds sees checkpoints, snapshots and pruning.
+PRUNING = [
+    "archive.history_bytes=100000",
+    "archive.history_ms=3000",
+    "archive.history_batches=10",
+    "archive.checkpoint_grace_ms=500",
+    "archive.compaction_bytes=100000",
+    "sequencer.segment_bytes=65536",
+]
+
+
+class Broken(Exception):
+    """A promise was not kept."""
+
+
+def require(condition, promise):
+    if not condition:
+        raise Broken(promise)
+
+
+def wait_for(what, condition, seconds=90):
+    deadline = time.monotonic() + seconds
+    while not (found := condition()):
+        require(time.monotonic() < deadline, f"waited {seconds} s for {what}")
+        time.sleep(0.2)
+    return found
+
+
+def call(url, path, key=None, body=None, headers=None, method=None):
+    """Returns the HTTP status and the body. The status is 0 if no answer came."""
+    connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=12)
+    headers = {"Content-Type": "application/json", **(headers or {})}
+    if key:
+        headers["Authorization"] = f"Bearer {key}"
+    try:
+        connection.request(method or ("POST" if body else "GET"), path, body and json.dumps(body), headers)
+        answer = connection.getresponse()
+        text = answer.read().decode()
+    except (OSError, http.client.HTTPException) as error:
+        return 0, repr(error)
+    finally:
+        connection.close()
+    return answer.status, json.loads(text) if text.startswith("{") else text
+
+
+def is_running(pid):
+    """A process holds its files until its last thread has ended."""
+    try:
+        tasks = list(Path(f"/proc/{pid}/task").iterdir())
+        return len(tasks) > 1 or Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except OSError:
+        return False
+
+
+class Venue:
+    def __init__(self, program, folder, port):
+        self.program, self.work, self.port = program, folder, port
+        self.dir = folder / "venue"
+        self.store = self.dir / "store"
+        self.journal = open(folder / "journal.txt", "a", buffering=1)
+        self.nodes, self.pids, self.children, self.parent = {}, {}, [], None
+        self.deeds, self.environment = Counter(), {}
+
+    def note(self, text, deed=None):
+        if deed:
+            self.deeds[deed] += 1
+        self.journal.write(f"{time.strftime('%H:%M:%S', time.gmtime())} {text}\n")
+
+    def run(self, *arguments):
+        arguments = [str(argument) for argument in arguments]
+        done = subprocess.run([self.program, *arguments], capture_output=True, text=True, timeout=240)
+        self.note(f"$ keelhaul {' '.join(arguments)} -> {done.returncode}\n{done.stdout[:4000]}{done.stderr[:2000]}")
+        require(done.returncode in (0, 1, 2) and "panicked" not in done.stderr, f"{arguments[0]} crashed: {done}")
+        require(done.returncode == 0 or done.stderr or done.stdout, f"{arguments[0]} failed without a message")
+        return done
+
+    def operate(self, command, *flags):
+        return self.run(command, "--dir", self.dir, *flags)
+
+    def client(self, *arguments):
+        done = self.run(*arguments, "--cluster", self.dir / "cluster.json")
+        require(done.returncode == 0, f"{arguments[:2]} failed: {done.stdout}{done.stderr}")
+        return done.stdout
+
+    def spawn(self, command):
+        words, environment = [str(word) for word in command], {**os.environ, **self.environment}
+        with open(self.work / "stderr.txt", "a") as output:
+            self.children.append(subprocess.Popen(words, stdout=output, stderr=output, env=environment))
+        return self.children[-1]
+
+    def read_cluster_file(self):
+        cluster = json.loads((self.dir / "cluster.json").read_text())
+        self.gateways, self.ledgers, self.keys = cluster["gateways"], cluster["ledgers"], cluster["keys"]
+        self.nodes = {node["name"]: node for node in cluster["nodes"]}
+
+    def try_up(self, settings=()):
+        """Runs `up`, and says whether it brought the venue up."""
+        file = self.dir / "cluster.json"
+        before = file.exists() and file.read_text()
+        self.note("up")
+        shape = ["--sequencers", 3, "--executors", 2, "--gateways", 2, "--slot-ms", 600, "--base-port", self.port]
+        shape += ["--store", f"file://{self.store}"]
+        self.parent = self.spawn([self.program, "up", "--dir", self.dir, *shape, *(f"--set={s}" for s in settings)])
+        wait_for("up", lambda: self.parent.poll() is not None or file.exists() and file.read_text() != before, 150)
+        if self.parent.poll() is not None:
+            require(self.parent.returncode != 0, "up ended at once, with 0")
+            return False
+        self.read_cluster_file()
+        self.pids = {name: node["pid"] for name, node in self.nodes.items()}
+        return True
+
+    def up(self, settings=()):
+        require(self.try_up(settings), f"up failed: {(self.work / 'stderr.txt').read_text()[-500:]}")
+
+    def named(self, *roles):
+        return [name for name, node in self.nodes.items() if not roles or node["role"] in roles]
+
+    def is_up(self, name):
+        return name in self.pids and is_running(self.pids[name])
+
+    def start(self, *names):
+        """Starts these nodes, or all, by their own commands."""
+        for name in names or self.named():
+            if not self.is_up(name):
+                self.note(f"start {name}")
+                self.pids[name] = self.spawn(self.nodes[name]["command"]).pid
+
+    def signal(self, name, number):
+        if self.is_up(name):
+            self.note(f"{number.name} {name}", number.name)
+            os.kill(self.pids[name], number)
+
+    def kill(self, *names):
+        for name in names:
+            self.signal(name, signal.SIGKILL)
+        wait_for("nodes to die", lambda: not any(map(self.is_up, names)))
+        for name in names:
+            self.pids.pop(name, None)
+
+    def stop(self):
+        """Kills every node at once."""
+        self.kill(*self.pids)
+        for child in self.children:
+            child.kill()
+            child.wait()
+        self.children.clear()
+
+    def data(self, name):
+        return Path(self.nodes[name]["data_dir"])
+
+    def config(self, name):
+        return self.dir / "config" / f"{name}.toml"
+
+    def edit_config(self, name, change):
+        draft = self.work / "draft.toml"
+        draft.write_text(change(self.config(name).read_text()))
+        draft.replace(self.config(name))
+
+    def cut(self, links):
+        """Replaces the set of links that drop everything."""
+        self.note(f"cuts {links}", links and "cut")
+        cuts = ", ".join(f'{{ from = "{a}", to = "{b}" }}' for a, b in links)
+        for name in self.nodes:
+            self.edit_config(name, lambda text: text.split("\n[faults]")[0] + f"\n[faults]\ncuts = [{cuts}]\n")
+
+    def point_at_store(self, name, folder):
+        self.note(f"{name} sees {folder} as its store", "wrong mount")
+        self.edit_config(name, lambda text: re.sub(r'(?m)^store = ".*"$', f'store = "file://{folder}"', text))
+
+    def empty(self, *names):
+        for name in names:
+            self.note(f"empty {name}", "emptied disk")
+            shutil.rmtree(self.data(name), ignore_errors=True)
+
+    def copy(self, label):
+        """Copies the data folders and the store of a venue that is stopped."""
+        for part in ("data", "store"):
+            shutil.copytree(self.dir / part, self.work / label / part)
+
+    def put_back(self, label, *names):
+        for name in names:
+            self.note(f"put back {name} from {label}", "old copy")
+            part = "store" if name == "store" else f"data/{name}"
+            if (self.dir / part).exists():
+                (self.dir / part).rename(self.work / f"replaced-{name}-{time.monotonic_ns()}")
+            shutil.copytree(self.work / label / part, self.dir / part)
+
+    def health(self, name):
+        return call(self.nodes[name]["url"], "/health")
+
+    def wait_healthy(self, *names):
+        try:
+            wait_for("health", lambda: all(self.health(name)[0] == 200 for name in names or self.nodes))
+        except Broken:
+            ill = {name: said for name in names or self.nodes if (said := self.health(name))[0] != 200}
+            raise Broken(f"not healthy after 90 s: {ill}") from None
+
+    def get(self, path, broker=0, body=None, gateway=None):
+        """Asks until a gateway gives an answer that is no passing refusal."""
+
+        def attempt():
+            for url in [gateway] if gateway else self.gateways:
+                status, answer = call(url, path, self.keys[str(broker)], body)
+                if status not in (0, 429, 503, 504, 507):
+                    return status, answer
+                last[:] = status, answer
+
+        last = []
+        try:
+            return wait_for(path, attempt)
+        except Broken as broken:
+            raise Broken(f"{broken}: {last}") from None
+
+    def stage(self, stage):
+        return int(self.get("/v1/status")[1][stage])
+
+    def wait_settled(self, *stages):
+        target = self.stage("sequenced")
+        for stage in stages or ("final", "stored", "backed_up"):
+            wait_for(f"{stage} to reach {target}", lambda stage=stage: self.stage(stage) >= target)
+        return target
+
+    def objects(self, *folders):
+        return sorted(path for folder in folders for path in (self.store / folder).rglob("*") if path.is_file())
+
+    def panics(self):
+        logs = [self.work / "stderr.txt", *self.work.glob("*/logs/*.log")]
+        return [line for log in logs for line in log.read_text(errors="replace").splitlines() if "panicked" in line]
