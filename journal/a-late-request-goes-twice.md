@@ -5,7 +5,7 @@ It had rules for silence, for a witness of that silence, for probation, for lag 
 and stalls of a few tens of milliseconds were too short for any of the rules.
 
 **The choice.** A resolver now [answers a repeat from memory](five-million-ids.md#answering-a-repeat), so the client need not know what is wrong. When a queue's oldest request has waited twice the median,
-all that the queue has in flight goes through the next gateway too, and the first answer counts. The queue stays there for 5 s. That works for a stream as well, since each gateway gets its requests in order.
+all that the queue has in flight goes through the next gateway too, and the first answer counts. The queue stays there for 5 s.
 
 - **Copies must be paid for,** at twenty results each. Until they are, a request is late only after eight times the median. After a refusal for overload it is late only after a second.
 - **Each queue decides alone,** and has a home to return to. If a client's queues moved together, they would all end at one gateway.
@@ -16,7 +16,7 @@ The old client is that of the commit before "Send a late request through a secon
 ## The numbers
 
 `market` at 15,000 a second for 4 s, with each broker's own connection, through two gateways, alternately. The old client used streams, and the new one ids.
-**The machine had a load of 107 to 177 on 32 cores,** so the waits are several times what they should be, and only the differences mean anything. The runs are of the first version of the new client, before the last correction below.
+**The machine had a load of 107 to 177 on 32 cores,** so the waits are several times what they should be, and only the differences mean anything. The runs are of the first version of the new client, before the last two corrections below.
 
 | three runs each | old client | new client |
 |---|---|---|
@@ -33,3 +33,5 @@ We could not tell whether its copies or the crowded machine caused those. It has
 - **The median may start small, and creep.** It began at 4 ms and moved by 3% for each result, so a sender of slow requests would have sent its first sixty several times each. Its first results now set it.
 - **No request should wait more than a second for its copy.** With admission switched off nothing was refused, waits passed a second, and the client sent all that it had in flight again every second, and at every late ping.
   The venue answered 3.2 million copies and 1.8 million originals. Patience now has no cap, and a ping moves a busy queue only while the venue is calm.
+- **Streams can do the same,** since each gateway gets a stream's requests in order. That is safe, but it collapsed: of 80,000 a second on 1,600 streams, 12,000 were confirmed, while ids beside them got 79,800.
+  We take it that a move puts a whole stream in doubt, so that a refusal holds up all behind it. A late stream now moves only if its gateway is slower than another to answer a ping.

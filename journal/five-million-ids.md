@@ -57,4 +57,12 @@ So a refusal speaks for its own copy, and only results, `id_conflict` and `expir
 
 ## On real processes
 
-RESULTS
+These are single runs of `plain` with 3,000,000 accounts, on one machine with a load of 60 to 90 from other work. So the waits say little, and the targets for them are not shown.
+
+| transactions a second | live ids at the end | resolvers, at their peak | archives | the archive that writes the history | refused | p50, p99 |
+|---|---|---|---|---|---|---|
+| 80,000, for 85 s | 4.7 million | 537 MiB | 552 MiB | 790 MiB | 0.24% | 7 ms, 139 ms |
+| 299,000, for 80 s | 4.4 million | 641 MiB | 695 MiB | 997 MiB | none | 23 ms, 72 ms |
+
+Some requests held several transactions, so there were fewer ids than the 5.5 million of the experiment. A full table would add about 150 MiB to each, which at the second rate would take one archive past 1 GiB.
+Ids are not in a batch, so the ledger's bytes are what they were.

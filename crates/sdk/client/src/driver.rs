@@ -3,6 +3,9 @@
 //! Each queue has a *home* among the gateways, so that the queues are spread evenly. When its oldest request is late,
 //! it *moves*: all that it has in flight is sent through the next gateway too, in order, and the first answer to each
 //! request counts. It returns home after a while, if that is usable by then.
+//!
+//! A stream's move puts all its requests in doubt, and then a single refusal holds up every one behind it. So a late
+//! stream moves only once pings show that its gateway is at fault.
 
 use std::{
     collections::VecDeque,
@@ -207,9 +210,11 @@ impl Driver {
 
     fn flush(&mut self, now: Instant) {
         let usable = link::usable(&self.links, now);
+        let mut is_probing = false;
         for queue in self.ready.drain() {
             let Some(routed) = self.queues.get_mut(&queue) else { continue };
-            routed.choose_link(&usable, self.links[routed.link].is_some(), now);
+            is_probing |= routed.is_stream() && routed.is_late(now);
+            routed.choose_link(&usable, &self.links, now);
             let Some(link) = &mut self.links[routed.link] else { continue };
             routed.requests.poll(now, |key, request| {
                 self.attempts_made += 1;
@@ -223,7 +228,7 @@ impl Driver {
                 self.tick_at = Some(self.tick_at.map_or(late_at, |tick_at| tick_at.min(late_at)));
             }
         }
-        self.links.iter_mut().flatten().for_each(|link| link.flush(now));
+        self.links.iter_mut().flatten().for_each(|link| link.flush(is_probing, now));
     }
 }
 
@@ -232,15 +237,28 @@ impl RoutedQueue {
         self.sent.front().map(|&(_, sent_at)| sent_at + self.hedging.patience(now))
     }
 
-    /// Moves if a request is late, or its link `is_open` no longer. Else it heads for home, or for the next link that
+    fn is_late(&self, now: Instant) -> bool {
+        self.late_at(now).is_some_and(|late_at| late_at <= now)
+    }
+
+    fn is_stream(&self) -> bool {
+        matches!(self.requests, Queue::Stream(..))
+    }
+
+    /// Moves if a request is late, or its link has closed. Else it heads for home, or for the next link that
     /// is `usable`. But under overload pings are late everywhere, so a move that costs copies is made only in calm.
-    fn choose_link(&mut self, usable: &[usize], is_open: bool, now: Instant) {
+    fn choose_link(&mut self, usable: &[usize], links: &[Option<Link>], now: Instant) {
         let from =
             |start: usize| usable.iter().copied().find(|&link| link >= start).or(usable.first().copied());
-        let is_late = self.late_at(now).is_some_and(|late_at| late_at <= now);
-        let chosen = if is_late {
-            from(self.link + 1)
-        } else if is_open && !self.sent.is_empty() && (now < self.away_until || !self.hedging.is_calm(now)) {
+        let current = links[self.link].as_ref();
+        let chosen = if let Some(current) = current.filter(|_| self.is_late(now)) {
+            let is_better =
+                |&link: &usize| links[link].as_ref().is_some_and(|link| link.outlasts(current, now));
+            if self.is_stream() { usable.iter().copied().find(is_better) } else { from(self.link + 1) }
+        } else if current.is_some()
+            && !self.sent.is_empty()
+            && (now < self.away_until || !self.hedging.is_calm(now))
+        {
             None
         } else if now < self.away_until {
             from(self.link)

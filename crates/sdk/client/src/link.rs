@@ -23,6 +23,9 @@ use crate::{Code, Failure, Results};
 
 /// A gateway that has not answered one ping when the next is due is not used.
 const PING_PERIOD: Duration = Duration::from_millis(200);
+/// While a stream is late it is pinged this often, and is silent if it takes so much longer than another to answer.
+const PROBE_PERIOD: Duration = Duration::from_millis(10);
+const SILENCE_MAX: Duration = Duration::from_millis(25);
 /// A gateway's distance is the median of so many pings' round trips, each with its own to the sequencers' leader.
 const DISTANCES_KEPT: usize = 5;
 /// One that is twice as far as the nearest, and this much more, is not used.
@@ -194,9 +197,19 @@ impl Link {
         self.pinged_at.is_none_or(|pinged_at| now >= pinged_at + PING_PERIOD)
     }
 
-    /// Sends the outbox, as far as there is room, and a ping if one is due.
-    pub fn flush(&mut self, now: Instant) {
-        let mut ping = self.is_ping_due(now);
+    /// Whether this gateway is well, by a ping that is no older than one which shows that the other is not.
+    pub fn outlasts(&self, other: &Self, now: Instant) -> bool {
+        let is_silent = !other.is_answered && other.pinged_at.is_some_and(|it| now > it + SILENCE_MAX);
+        self.is_answered
+            && self.is_connected
+            && self.pinged_at >= other.pinged_at
+            && (is_silent || !other.is_connected)
+    }
+
+    /// Sends the outbox, as far as there is room, and a ping if one is due or the driver `is_probing`.
+    pub fn flush(&mut self, is_probing: bool, now: Instant) {
+        let may_probe = self.is_answered && self.pinged_at.is_some_and(|it| now >= it + PROBE_PERIOD);
+        let mut ping = self.is_ping_due(now) || (is_probing && may_probe);
         while ping || !self.outbox.is_empty() {
             let Ok(permit) = self.sender.try_reserve() else { return };
             let mut bytes = 0;
@@ -226,7 +239,7 @@ fn a_gateway_is_not_used_while_it_is_silent_cut_off_or_much_farther_than_another
     let mut usable_after = |rounds, answers: [Option<(bool, u64)>; 3]| {
         for _ in 0..rounds {
             for (link, answer) in links.iter_mut().flatten().zip(answers) {
-                link.flush(now);
+                link.flush(false, now);
                 answer.inspect(|&(connected, to_log)| {
                     link.hear(Pong { connected, log_round_trip: ms(to_log) }, now + ms(2))
                 });
