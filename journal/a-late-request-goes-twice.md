@@ -7,7 +7,7 @@ and stalls of a few tens of milliseconds were too short for any of the rules.
 **The choice.** A resolver now [answers a repeat from memory](five-million-ids.md#answering-a-repeat), so the client need not know what is wrong. When a queue's oldest request has waited twice the median,
 all that the queue has in flight goes through the next gateway too, and the first answer counts. The queue stays there for 5 s.
 
-- **Copies must be paid for,** at twenty results each. Until they are, a request is late only after eight times the median. After a refusal for overload it is late only after a second.
+- **Copies must be paid for,** at twenty results each. Until they are, a late queue moves only if its gateway is slower than another to answer a ping. After a refusal for overload it is late only after a second.
 - **Each queue decides alone,** and has a home to return to. If a client's queues moved together, they would all end at one gateway.
 - **A few pings stay,** five a second. A gateway in a distant site is always slow, so none of its answers is unusually late.
 
@@ -16,7 +16,7 @@ The old client is that of the commit before "Send a late request through a secon
 ## The numbers
 
 `market` at 15,000 a second for 4 s, with each broker's own connection, through two gateways, alternately. The old client used streams, and the new one ids.
-**The machine had a load of 107 to 177 on 32 cores,** so the waits are several times what they should be, and only the differences mean anything. The runs are of the first version of the new client, before the last two corrections below.
+**The machine had a load of 107 to 177 on 32 cores,** so the waits are several times what they should be, and only the differences mean anything. The runs are of the first version of the new client, before the last three corrections below.
 
 | three runs each | old client | new client |
 |---|---|---|
@@ -35,3 +35,5 @@ We could not tell whether its copies or the crowded machine caused those. It has
   The venue answered 3.2 million copies and 1.8 million originals. Patience now has no cap, and a ping moves a busy queue only while the venue is calm.
 - **Streams can do the same,** since each gateway gets a stream's requests in order. That is safe, but it collapsed: of 80,000 a second on 1,600 streams, 12,000 were confirmed, while ids beside them got 79,800.
   We take it that a move puts a whole stream in doubt, so that a refusal holds up all behind it. A late stream now moves only if its gateway is slower than another to answer a ping.
+- **A queue in debt need only wait four times as long.** A stall of both resolvers for 0.5 s then cost several rounds of copies. In one run of two, at a load of 197, the venue never caught up with 80,000 a second, and 40% of the outcomes were unknown.
+  The old client did no better just after it, with 43% refused. Now only the first round needs no evidence. This last form has passed the fault tests, but has not been measured.

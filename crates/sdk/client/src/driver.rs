@@ -4,8 +4,9 @@
 //! it *moves*: all that it has in flight is sent through the next gateway too, in order, and the first answer to each
 //! request counts. It returns home after a while, if that is usable by then.
 //!
-//! A stream's move puts all its requests in doubt, and then a single refusal holds up every one behind it. So a late
-//! stream moves only once pings show that its gateway is at fault.
+//! Lateness alone moves only a calm queue of ids, so a stall of the whole venue costs one round of copies. Any other
+//! late queue moves once pings show that its gateway is at fault. So does a stream, since a move puts all its requests in
+//! doubt, and then a single refusal holds up every one behind it.
 
 use std::{
     collections::VecDeque,
@@ -213,7 +214,7 @@ impl Driver {
         let mut is_probing = false;
         for queue in self.ready.drain() {
             let Some(routed) = self.queues.get_mut(&queue) else { continue };
-            is_probing |= routed.is_stream() && routed.is_late(now);
+            is_probing |= routed.is_late(now) && routed.needs_evidence(now);
             routed.choose_link(&usable, &self.links, now);
             let Some(link) = &mut self.links[routed.link] else { continue };
             routed.requests.poll(now, |key, request| {
@@ -241,8 +242,8 @@ impl RoutedQueue {
         self.late_at(now).is_some_and(|late_at| late_at <= now)
     }
 
-    fn is_stream(&self) -> bool {
-        matches!(self.requests, Queue::Stream(..))
+    fn needs_evidence(&self, now: Instant) -> bool {
+        matches!(self.requests, Queue::Stream(..)) || !self.hedging.is_calm(now)
     }
 
     /// Moves if a request is late, or its link has closed. Else it heads for home, or for the next link that
@@ -254,7 +255,11 @@ impl RoutedQueue {
         let chosen = if let Some(current) = current.filter(|_| self.is_late(now)) {
             let is_better =
                 |&link: &usize| links[link].as_ref().is_some_and(|link| link.outlasts(current, now));
-            if self.is_stream() { usable.iter().copied().find(is_better) } else { from(self.link + 1) }
+            if self.needs_evidence(now) {
+                usable.iter().copied().find(is_better)
+            } else {
+                from(self.link + 1)
+            }
         } else if current.is_some()
             && !self.sent.is_empty()
             && (now < self.away_until || !self.hedging.is_calm(now))

@@ -2,13 +2,12 @@
 //!
 //! Nothing has to decide whether a gateway is dead, paused or only crowded. The venue applies a request once and
 //! answers every copy, so a needless copy costs little. But copies would add to an overload, and then all answers are
-//! late. So lateness is measured against the usual wait, and a queue that has sent many copies grows patient.
+//! late. So lateness is measured against the usual wait, and a queue is not *calm* until its copies are paid for.
 
 use std::time::{Duration, Instant};
 
-/// A request is late after so many times the median wait, or so many while its queue's earlier copies are unpaid for.
+/// A request is late after so many times the median wait.
 const LATE_FACTOR: u32 = 2;
-const INDEBTED_LATE_FACTOR: u32 = 8;
 /// So many results pay for one copy.
 const RESULTS_PER_COPY: usize = 20;
 /// Each result moves the estimate of the median by one part in so many. Until it has seen so many, it is their mean.
@@ -38,9 +37,8 @@ impl Hedging {
 
     /// How long a request may wait for its answer before it is late.
     pub fn patience(&self, now: Instant) -> Duration {
-        let factor = if self.debt > 0 { INDEBTED_LATE_FACTOR } else { LATE_FACTOR };
         // While nothing is answered the whole venue may be away, and each round sends all that has piled up.
-        let patience = self.median * factor * (1 << self.rounds.saturating_sub(1).min(8));
+        let patience = self.median * LATE_FACTOR * (1 << self.rounds.min(8));
         let is_overloaded =
             self.overloaded_at.is_some_and(|overloaded_at| now < overloaded_at + OVERLOAD_PATIENCE);
         if is_overloaded { patience.max(OVERLOAD_PATIENCE) } else { patience }
@@ -85,11 +83,11 @@ fn a_queue_copies_what_is_unusually_late_but_not_often_and_not_under_overload() 
     answer(&mut hedging, 200);
     assert!((ms(19)..ms(22)).contains(&hedging.patience(now)), "a few long waits do not count");
     hedging.on_copies(5);
-    assert!((ms(76)..ms(88)).contains(&hedging.patience(now)));
+    assert!((ms(38)..ms(44)).contains(&hedging.patience(now)) && !hedging.is_calm(now));
     (0..20).for_each(|_| hedging.on_copies(5));
-    assert!(hedging.patience(now) > ms(5_000) && !hedging.is_calm(now));
+    assert!(hedging.patience(now) > ms(4_000));
     answer(&mut hedging, 100);
-    assert!(hedging.patience(now) < ms(22), "the copies are paid for");
+    assert!(hedging.patience(now) < ms(22) && hedging.is_calm(now), "the copies are paid for");
     hedging.on_overload(now);
     assert!(
         hedging.patience(now + ms(900)) == OVERLOAD_PATIENCE && hedging.patience(now + ms(1_100)) < ms(22)

@@ -23,7 +23,7 @@ use crate::{Code, Failure, Results};
 
 /// A gateway that has not answered one ping when the next is due is not used.
 const PING_PERIOD: Duration = Duration::from_millis(200);
-/// While a stream is late it is pinged this often, and is silent if it takes so much longer than another to answer.
+/// While a late queue waits for evidence, a gateway is pinged this often, and is silent if it takes so much longer than another to answer.
 const PROBE_PERIOD: Duration = Duration::from_millis(10);
 const SILENCE_MAX: Duration = Duration::from_millis(25);
 /// A gateway's distance is the median of so many pings' round trips, each with its own to the sequencers' leader.
