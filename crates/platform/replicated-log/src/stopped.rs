@@ -7,7 +7,7 @@ use keelhaul_disk::Disk;
 use keelhaul_protocol::log::LogIndex;
 
 use crate::{
-    log::{Entry, Log, Position, first_of},
+    log::{Entry, Log, Position, Segment, first_of},
     settings::Settings,
 };
 
@@ -72,11 +72,17 @@ impl StoppedLog {
     pub fn find_damage(&mut self, original: &dyn Disk) -> io::Result<Vec<String>> {
         (0..self.0.segment_count()).try_for_each(|_| self.0.scrub())?;
         let holes = self.0.holes().iter().map(|index| format!("entry {index} is damaged"));
-        let is_cut_off =
-            |name: &String| first_of(name).is_some_and(|first| first.index > self.0.last().index);
-        let lost =
-            original.list()?.into_iter().filter(is_cut_off).map(|name| format!("{name} cannot be read"));
-        Ok(holes.chain(lost).collect())
+        let (mut flaws, last): (Vec<_>, _) = (holes.collect(), self.0.last());
+        for name in original.list()? {
+            let Some(first) = first_of(&name) else { continue };
+            // If the last file began before the pruned point, its loss leaves a log that seems to end there.
+            if first.index > last.index
+                || last == self.0.pruned() && Segment::read(&mut *original.share(), first)?.slots.is_empty()
+            {
+                flaws.push(format!("{name} cannot be read"));
+            }
+        }
+        Ok(flaws)
     }
 
     /// The last entry that is gone.
@@ -97,4 +103,17 @@ impl StoppedLog {
         let entries: Vec<_> = indexes.zip(payloads).map(entry).collect();
         self.0.append(&entries, entries.last().map_or(0, |last| last.position.index))
     }
+}
+
+#[test]
+fn a_last_file_that_cannot_be_read_is_damage_even_if_its_first_entry_was_pruned() {
+    let mut disk = keelhaul_disk::SimulatedDisk::new();
+    let mut log = StoppedLog::create(disk.share(), LogIndex(0)).unwrap();
+    log.append(vec![Bytes::from("entry"); 3]).unwrap();
+    log.0.prune(1).unwrap();
+    log.0.save_hard_state(FIRST_TERM, raft::INVALID_ID).unwrap();
+    let name = disk.list().unwrap().into_iter().find(|name| first_of(name).is_some()).unwrap();
+    disk.truncate(&name, 1).unwrap();
+    let mut log = StoppedLog::open(Box::new(keelhaul_disk::OverlayDisk::new(disk.share()))).unwrap();
+    assert_eq!(log.find_damage(&disk).unwrap(), [format!("{name} cannot be read")]);
 }

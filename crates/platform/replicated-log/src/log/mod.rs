@@ -21,8 +21,11 @@ use bytes::Bytes;
 use keelhaul_disk::Disk;
 use serde::{Deserialize, Serialize};
 
-use self::{metadata::Metadata, segment::Segment, tail_cache::TailCache, write_behind::WriteBehind};
-pub use self::{segment::first_of, tail_cache::weight};
+use self::{metadata::Metadata, tail_cache::TailCache, write_behind::WriteBehind};
+pub use self::{
+    segment::{Segment, first_of},
+    tail_cache::weight,
+};
 use crate::settings::Settings;
 
 /// Old files kept in memory: one each for a few readers that are catching up.
