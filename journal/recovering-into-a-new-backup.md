@@ -72,3 +72,14 @@ A second recovery that found no snapshot read the same rows from the tables, whe
 
 A mark in the rows would travel with them, but it would be a false `id` or `stream` in a public table. To suspect every row that has neither needs no record at all, but then any broker that sends without them
 would make everyone's ids `unavailable` after a gap that the tables had bridged perfectly. So the lineage lists the stretches, and only if the lineage is lost is every such row suspected.
+
+Streams had only a warning in the runbook. But `submit`, run again after such a recovery, saw a stream that expected number 1, and applied its whole file a second time with no error. We built only the last of these:
+
+| design | what is wrong with it |
+|---|---|
+| Refuse every stream that has not been used since the gap. | A stream that was opened in the gap looks new, so no stream could be opened without an operator. |
+| Keep a hash of each of the gap's transactions, up to a cap. | Beyond the cap it must refuse everything, which is a second way of working that would hardly ever run. |
+| Keep them in a Bloom filter, and refuse a request that begins with one, on a stream that has not been used since. | It refuses some honest requests, which must go with an id. |
+
+Only the first transaction is compared, since a resend may be cut differently, and the gap may end inside it. Once a stream has been used it is trusted, as brokers often send the same transaction twice on purpose.
+That leaves one hole: a broker that puts *other* transactions under the gap's numbers, and afterwards sends the gap's own from just the number that the stream has reached.

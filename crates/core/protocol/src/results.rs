@@ -44,6 +44,8 @@ pub enum Disposition {
     LastVenueKey,
     /// Nothing was added, as by then the key that it came with did not allow it.
     Unauthorized,
+    /// Nothing was added, as its numbers may have been used in a stretch that was recovered without its streams.
+    MayRepeat,
 }
 
 /// Why a request's reference cannot be taken for a new one.

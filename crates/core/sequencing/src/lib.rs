@@ -7,6 +7,7 @@
 mod authorization;
 mod channels;
 mod ids;
+mod orphans;
 mod paged_map;
 mod pages;
 mod recovery;
@@ -123,7 +124,7 @@ impl Registry {
         match request {
             Request::Submit { reference, transactions } => {
                 let (first, count) = (Seq(self.position.seq.0 + 1), transactions.len() as u32);
-                if let Err(refusal) = self.take_reference(reference.as_ref(), first, count) {
+                if let Err(refusal) = self.take_reference(reference.as_ref(), first, transactions) {
                     return refusal;
                 }
                 self.position.seq.0 += u64::from(count);
@@ -164,7 +165,7 @@ impl Registry {
         &mut self,
         reference: Option<&Reference>,
         first: Seq,
-        count: u32,
+        transactions: &Packed<Transaction>,
     ) -> Result<(), Disposition> {
         let unless_halted = self.halted.map_or(Ok(()), |_| Err(Disposition::Halted));
         match reference {
@@ -183,7 +184,10 @@ impl Registry {
                 if number > next {
                     return Err(Disposition::OutOfOrder { next });
                 }
-                self.streams.advance(stream.broker, key, next, count.into())
+                if self.streams.orphans.may_repeat(key, transactions) {
+                    return Err(Disposition::MayRepeat);
+                }
+                self.streams.advance(stream.broker, key, next, transactions.len() as u64)
             }
         }
     }

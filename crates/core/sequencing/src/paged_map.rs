@@ -53,6 +53,10 @@ impl<K: Copy + Ord + Default, V: Copy> PagedMap<K, V> {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
     pub fn len(&self) -> usize {
         self.pages.values().map(|page| page.len()).sum()
     }

@@ -23,6 +23,8 @@ enum Page {
     Streams(Vec<(StreamKey, u64)>),
     /// Some of one bucket, with its base.
     Ids(BucketKey, Seq, Vec<(Suffix, u32)>),
+    Orphans(Vec<(u32, u32)>),
+    UsedSinceOrphans(Vec<(StreamKey, ())>),
 }
 
 impl Registry {
@@ -34,10 +36,13 @@ impl Registry {
             std::mem::take(&mut self.ids.buckets).into_iter().flat_map(|(key, Bucket { base, offsets })| {
                 in_pages(offsets.into_entries()).map(move |offsets| Page::Ids(key, base, offsets))
             });
+        let orphans = std::mem::take(&mut self.streams.orphans);
         let pages = std::iter::once(Page::Head(Box::new(self)))
             .chain(keys.map(Page::Keys))
             .chain(streams.map(Page::Streams))
-            .chain(ids);
+            .chain(ids)
+            .chain(in_pages(orphans.words.into_entries()).map(Page::Orphans))
+            .chain(in_pages(orphans.used_since.into_entries()).map(Page::UsedSinceOrphans));
         pages.map(|page| postcard::to_stdvec(&page).expect("encoding into memory cannot fail").into())
     }
 
@@ -53,6 +58,12 @@ impl Registry {
                 let bucket =
                     self.ids.buckets.entry(key).or_insert(Bucket { base, offsets: Default::default() });
                 offsets.into_iter().for_each(|(suffix, offset)| bucket.offsets.insert(suffix, offset));
+            }
+            Page::Orphans(words) => {
+                words.into_iter().for_each(|(place, word)| self.streams.orphans.words.insert(place, word))
+            }
+            Page::UsedSinceOrphans(streams) => {
+                streams.into_iter().for_each(|(key, ())| self.streams.orphans.used_since.insert(key, ()))
             }
         }
         Ok(())

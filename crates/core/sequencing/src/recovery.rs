@@ -1,6 +1,6 @@
 //! What only a recovery does to a registry: follow a log that has gaps, and begin another log.
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_protocol::{
     Hash, Timestamp,
     archive::Position,
@@ -62,6 +62,12 @@ impl Registry {
     /// have been among them is never again taken for new, nor said to have expired.
     pub fn lose_ids(&mut self, from: Timestamp, until: Timestamp) {
         self.ids.lost.push((from, until));
+    }
+
+    /// Notes that the latest transactions were recovered without their streams. No stream that may have had them takes
+    /// them again.
+    pub fn lose_streams(&mut self, transactions: impl Iterator<Item = Transaction>) {
+        transactions.for_each(|transaction| self.streams.orphans.add(&transaction));
     }
 
     /// Makes it the registry at the start of a new log, just after a seal.

@@ -9,7 +9,7 @@ use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{log::StreamId, results::Disposition};
 use serde::{Deserialize, Serialize};
 
-use crate::paged_map::PagedMap;
+use crate::{orphans::Orphans, paged_map::PagedMap};
 
 /// The most streams that one broker may ever open.
 pub const STREAMS_PER_BROKER_MAX: u32 = 65_536;
@@ -31,9 +31,11 @@ impl StreamKey {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Streams {
     opened: BTreeMap<BrokerId, u32>,
-    /// Not serialized with the rest, since a checkpoint holds it in pages.
+    /// These two are not serialized with the rest, since a checkpoint holds them in pages.
     #[serde(skip)]
     pub next: PagedMap<StreamKey, u64>,
+    #[serde(skip)]
+    pub orphans: Orphans,
 }
 
 impl Streams {
@@ -57,6 +59,7 @@ impl Streams {
             *opened += 1;
         }
         self.next.insert(key, next + count);
+        self.orphans.note_used(key);
         Ok(())
     }
 }

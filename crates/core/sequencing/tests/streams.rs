@@ -118,3 +118,40 @@ fn time_stands_still_while_the_leaders_clock_is_behind() {
         assert_eq!(registry.time(), Timestamp(expected));
     }
 }
+
+#[test]
+fn a_transaction_that_lost_its_stream_is_refused_on_any_that_was_not_used_since() {
+    let lose = |registry: &mut Registry, broker| {
+        let operation = Operation::SetDate { date: Date(1) };
+        registry.lose_streams([Transaction { by: BrokerId(broker), operation }].into_iter());
+        *registry = through_a_checkpoint(registry);
+    };
+    let mut registry = Registry::default();
+    submit(&mut registry, 1, 1, 3);
+    lose(&mut registry, 1);
+    assert_eq!(submit(&mut registry, 1, 1, 3), Repeat(Precedent::Stream { next: 4 }));
+    assert_eq!(submit(&mut registry, 1, 4, 1), Disposition::MayRepeat);
+    assert_eq!(submit_on(&mut registry, 1, "opened in the gap", 1, 1), Disposition::MayRepeat);
+    assert_eq!(submit(&mut registry, 2, 1, 1), Sequenced { first: Seq(4), count: 1 });
+
+    // An entry after the gap shows where its stream stands.
+    let reference = Some(Reference::Stream(StreamId { broker: BrokerId(1), name: "desk".into() }, 9));
+    let transaction = Transaction { by: BrokerId(1), operation: Operation::SetDate { date: Date(2) } };
+    let gateway = NodeId { role: Role::Gateway, index: 0 };
+    let bundle = Bundle {
+        channel: Channel { gateway, nonce: 0, opened: Default::default() },
+        number: 0,
+        requests: vec![Request::Submit { reference, transactions: [transaction].iter().collect() }],
+        time: Default::default(),
+        key_proofs: Vec::new(),
+    };
+    registry.assume(bundle.time, &Command::Bundle(bundle), &[true], Seq(5));
+    registry = through_a_checkpoint(&registry);
+    assert!(matches!(submit(&mut registry, 1, 10, 1), Sequenced { .. }));
+    lose(&mut registry, 2);
+    assert_eq!(
+        submit(&mut registry, 1, 11, 1),
+        Disposition::MayRepeat,
+        "a later gap casts doubt on it again"
+    );
+}

@@ -312,6 +312,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         }
         if self.is_lost(&record) {
             self.unknown_since.get_or_insert(record.time);
+            self.registry.lose_streams(record.transactions_without_reference());
         } else {
             self.unknown.extend(self.unknown_since.take().map(|since| (since, record.time)));
         }

@@ -131,7 +131,7 @@ impl fmt::Display for Kept {
             let source = match from_ledger {
                 false => "the Parquet tables",
                 true => {
-                    "the base ledger, which has no times, ids or streams. A stream that was last used there may expect too low a number"
+                    "the base ledger, which has no times, ids or streams. A request that may repeat some of them gets `unavailable`, and its broker must look in the log"
                 }
             };
             writeln!(formatter, "Transactions {first} to {last} came from {source}.")?;

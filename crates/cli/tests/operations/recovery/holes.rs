@@ -1,6 +1,6 @@
 //! A backup that has holes, or objects that do not belong in it.
 
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, files::write_transaction};
 use keelhaul_client::Code;
 use keelhaul_protocol::{RequestId, Timestamp};
 use serde_json::json;
@@ -129,6 +129,38 @@ fn an_id_that_one_recovery_lost_has_not_expired_after_later_ones_that_find_no_sn
         drop(cluster);
         also_lost.iter().try_for_each(|it| fs::remove_dir_all(venue.path("store").join(it))).unwrap();
         venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    }
+}
+
+#[test]
+fn a_file_that_only_the_ledger_remembers_is_not_applied_again_though_a_new_one_is() {
+    let venue = Venue::new();
+    for (name, transactions) in
+        ["first.jsonl", "second.jsonl", "third.jsonl"].into_iter().zip(venue.transactions.chunks(3_000))
+    {
+        let mut file = fs::File::create(venue.path(name)).unwrap();
+        transactions.iter().try_for_each(|it| write_transaction(&mut file, it)).unwrap();
+    }
+    let cluster = venue.start();
+    keelhaul(&venue.dir, "submit first.jsonl --cluster cluster.json");
+    await_settlement(&Connection::new(&cluster.manifest()), 3_000);
+    drop(cluster);
+    lose_all_but_the_ledger(&venue);
+    // The second recovery finds the file's transactions in the tables, with no stream.
+    for (name, kept_through) in [("second.jsonl", 3_000), ("third.jsonl", 6_000)] {
+        assert_eq!(kept(&venue.recover()), kept_through);
+        let cluster = venue.start();
+        keelhaul(&venue.dir, &format!("submit {name} --cluster cluster.json"));
+        let mut again = Command::new(PROGRAM);
+        again
+            .args("submit first.jsonl --cluster cluster.json --patience 5".split(' '))
+            .current_dir(&venue.dir);
+        let reason = failure(&mut again);
+        assert!(reason.contains("may have been applied"), "{reason}");
+        await_settlement(&Connection::new(&cluster.manifest()), kept_through + 3_000);
+        drop(cluster);
+        venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+        fs::remove_dir_all(venue.path("store/backup")).unwrap();
     }
 }
 

@@ -221,6 +221,10 @@ impl<Ticket> Gateway<Ticket> {
             Disposition::OutOfOrder { next } => {
                 Code::OutOfOrder.because(format_args!("the stream expects number {next}")).with_next(next)
             }
+            Disposition::MayRepeat => Code::Unavailable.because(
+                "these numbers may have been applied, in a stretch that was recovered without its streams, and to wait will \
+                 not help: look for the transactions in /v1/log, and send only those that are not there, with an id",
+            ),
             Disposition::TooManyStreams => Code::Forbidden.because("this broker may open no more streams"),
             Disposition::IdAhead => {
                 Code::Malformed.because("this `id` is more than 10 s ahead of the venue's clock: check your own")
