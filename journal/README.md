@@ -11,7 +11,7 @@ If you read only a few, read these, in this order:
 3. [Two active resolvers](two-active-resolvers.md): doing work twice in place of detecting failures.
 4. [Restarting without trusting the disk](restarting-without-trusting-the-disk.md): where Keelhaul is stricter than Raft.
 5. [Posting without memory](posting.md): how each batch reaches the ledger exactly once.
-6. [Brokers' shares](brokers-shares.md): keeping one broker from delaying the others.
+6. [Admission by measurement](admission-by-measurement.md): serving every honest broker, and refusing the flooder.
 
 ## All entries
 
@@ -64,11 +64,12 @@ If you read only a few, read these, in this order:
 - [A gateway that lags](retired/a-gateway-that-lags.md) (deleted)
 - [Overload by Little's law](overload-by-littles-law.md)
 - [Telling overload from a stall](telling-overload-from-a-stall.md) (replaced)
+- [A gateway that lags](a-gateway-that-lags.md)
+- [Admission by measurement](admission-by-measurement.md)
 
 **Security**
 
 - [One budget for what a broker makes a gateway hold](counting-answers.md)
-- [Brokers' shares](brokers-shares.md)
 - [An outsider's attacks](an-outsiders-attacks.md)
 - [Strangers: a budget for each kind of caller, enforced by closing connections](strangers.md)
 - [One queue at the front](one-queue-at-the-front.md)
@@ -188,3 +189,9 @@ From the OP Stack's derivation specification and batcher, and Arbitrum Nitro's b
 - **Changed: roots go ahead of data.** A rollup posts data first and roots later. Our traffic outruns the ledger more than
   tenfold at the peak, so headers jump the queue and bind the venue at once.
 - **Left: interactive fraud proofs.** A referee that re-executes is enough where the referee is not a contract.
+
+**Designs that are gone**
+
+- [Brokers' shares](retired/brokers-shares.md)
+- [Overload by Little's law](retired/overload-by-littles-law.md)
+- [Telling overload from a stall](retired/telling-overload-from-a-stall.md)

@@ -1,6 +1,6 @@
 # An outsider's attacks
 
-The [shares](brokers-shares.md) had only met attacks by their own authors. So somebody who wrote none of Keelhaul read the defences, and added eight
+The [shares](retired/brokers-shares.md) had only met attacks by their own authors. So somebody who wrote none of Keelhaul read the defences, and added eight
 attacks to `keelhaul attack`. Five of them let one broker's key stall everybody, and two of those stopped the venue.
 
 ## Where to look
@@ -43,7 +43,7 @@ build and the new ones of a development build, so only large differences mean an
 
 ## What remained open
 
-This was the state then. Brokers' and strangers' processor time and bandwidth [have since been given shares](brokers-shares.md#a-gateways-threads-and-bandwidth), and that entry has these attacks on separate machines.
+This was the state then. Brokers' and strangers' processor time and bandwidth [have since been given shares](retired/brokers-shares.md#a-gateways-threads-and-bandwidth), and that entry has these attacks on separate machines.
 
 Measured:
 

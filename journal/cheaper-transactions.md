@@ -5,7 +5,7 @@ processor time on a transaction. The small cluster did not carry the close. We s
 
 **That was the wrong guess.** `perf` on eight virtual machines showed flat profiles, with no function of ours above a tenth of a gateway's or a sequencer's time. At 1,500,000 a second
 the gateways took 1,200 ns a transaction, where their 16 cores allow 3,000 at the target, and the leader 290 ns, which falls to 120 at 3,000,000. What held the rate down was waiting.
-[Overload](overload-by-littles-law.md#a-collapse-and-its-causes) has the worst of it, and this entry the rest.
+[Overload](retired/overload-by-littles-law.md#a-collapse-and-its-causes) has the worst of it, and this entry the rest.
 
 **All figures from these machines are noisy.** The time that a machine of 8 cores lost to other tenants (*steal*, in `/proc/stat`) went from nothing to 4 cores within an hour,
 and nearly the same program then peaked at 4,000,000 and at 1,500,000. So we trust mechanisms that we could see alone, more than differences between runs.

@@ -124,7 +124,7 @@ Against its own 7,842, the cluster reached only 0.73 to 0.80.
 | an archive | 50, 53, 53 | 55, 38, 33 | 63, 38, 40 |
 | a poster or a ledger | 34 to 56 | 29 to 35 | not tried |
 
-The refusals, 3,263 in all, came from one gateway. We think that it [took the failover for a flood](telling-overload-from-a-stall.md), as a model of it does. `c3ad3c7` mends that in the model, and there were none in the 11 cuts after it.
+The refusals, 3,263 in all, came from one gateway. We think that it [took the failover for a flood](retired/telling-overload-from-a-stall.md), as a model of it does. `c3ad3c7` mends that in the model, and there were none in the 11 cuts after it.
 Only the sequencers' cuts were repeated.
 
 **Heavier faults** are from the earlier series, at 40,000 a second under `keelhaul chaos`:

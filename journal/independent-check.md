@@ -100,9 +100,9 @@ A cut stays in force until the venue has served and settled in spite of it, or 3
 | `ca88307` | `disasters` | After an earlier copy was put back, repeats got their results although `/health` said that the ledger held more, and reads with `min_seq` were answered before the comparison was made. The answers were true, but after a fork they would not be. | The system was wrong. Fixed in `06e6986`. |
 | `1e477a7` | `backlog` | For a quarter of a second after a restart of everything with a full backlog, repeats got `settlement_backlog`, which reads as "not applied". The fix above had brought this in. | The system was wrong. They now get `unavailable`, since `320702e`. |
 | `1e477a7` | `pruning` | Twice, a gateway that had run for under 20 ms answered a repeat with `too_large`. Nothing was lost or applied twice. | The system was wrong. At `9a5e1c3` a gateway whose site was cut off did the same. Fixed in `11782a2`, and not seen since. |
-| `11782a2` | `backlog` | With the budget about 98% full of others' bytes, the modest broker, which held under 1% of it, was told ten times that it was over its share of the ledger. That is what the table in [shares](../docs/shares.md) says, but not its promise that nobody else is refused. | The system was wrong. A broker may now [always hold an eighth of what the others do](brokers-shares.md#the-ledger-and-the-state), and it has not been seen since. |
+| `11782a2` | `backlog` | With the budget about 98% full of others' bytes, the modest broker, which held under 1% of it, was told ten times that it was over its share of the ledger. That is what the table in [shares](../docs/shares.md) says, but not its promise that nobody else is refused. | The system was wrong. A broker may now [always hold an eighth of what the others do](retired/brokers-shares.md#the-ledger-and-the-state), and it has not been seen since. |
 | `11782a2` | `sites` | A request got no answer from a gateway that died, and then `too_large` 901 times from the other. The API's page said to keep sending it until its results come, which they never do. | The page was incomplete: such a request has to go in pieces under the same numbers. The check's writers now do that. |
-| `581fc9f` | separate machines | A gateway that had no fault answered one request after 5.13 s. With no record of that size, we reproduced the same answer on one machine: a broker that is slowed down for its feeds could wait without bound. The new scenario `catchup` had 15 such calls. | The system was wrong. [Fixed](brokers-shares.md#a-gateways-threads-and-bandwidth) in `7806420`. |
+| `581fc9f` | separate machines | A gateway that had no fault answered one request after 5.13 s. With no record of that size, we reproduced the same answer on one machine: a broker that is slowed down for its feeds could wait without bound. The new scenario `catchup` had 15 such calls. | The system was wrong. [Fixed](retired/brokers-shares.md#a-gateways-threads-and-bandwidth) in `7806420`. |
 | `581fc9f`, `7806420` | `absence` | In a venue without a store, an archive that returned after its peers had pruned stopped on an assertion, in one run 17 times. History that it took from its peers overlapped. | The system was wrong. Fixed in `2eacecf`. |
 | `581fc9f`, `7806420` | `backlog`, `clients` | Without a majority, queries with `min_seq` were refused as `overloaded`. Each time, a list of the assets had been asked for at the moment of the loss, and held its broker's permits for 3.8 s. The new scenario `stranded` had 95 such refusals. | The system was wrong. Fixed in `0275839`. |
 | `0275839` | separate machines | As a partition healed, a poster that had been cut off with one archive logged that the ledger held transactions which the venue lacked. It took that back 0.25 s later, and no gateway acted on it. | **Open.** No claim was broken, but the message is a false alarm. |

@@ -30,7 +30,7 @@ Followers already depose a leader that is slow, but they [allow it about 8 ms](f
 ## What the other misses have in common
 
 **A sudden step is refused for a second or two.** `heavy` at 340,000 a second had 259,000, 296,000, 340,000 and 340,000 in time, and `flat` at 1,500,000 had 742,000, 1,298,000 and then all.
-We shortened the queue in a surge [to keep overload from collapsing](overload-by-littles-law.md#a-collapse-and-its-causes), and we take this to be the price. It weighs heavily in runs of 4 s.
+We shortened the queue in a surge [to keep overload from collapsing](retired/overload-by-littles-law.md#a-collapse-and-its-causes), and we take this to be the price. It weighs heavily in runs of 4 s.
 But it is not the whole cause. `close` and `plain` also fell short after a good first second, and at 400,000 no second of `heavy` was whole, while version 0.1 carried it all. We did not trace those.
 
 **The collapse is not cured.** On a quiet machine, at about 2.4 times the highest rate, one run of three confirmed 86,000 a second in time, with results after 5 s.

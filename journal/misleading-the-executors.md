@@ -29,4 +29,4 @@ at least an eighth of the peak. In the test nothing falls on the resolvers. The 
 ## What is left
 
 A broker can still cause real conflicts, and a rule's first expensive calls still surprise the estimate. Neither can be prevented, only bounded, and the gateways
-do that with [brokers' shares](brokers-shares.md) of execution time.
+do that with [brokers' shares](retired/brokers-shares.md) of execution time.

@@ -1,6 +1,6 @@
 # One broker against the rest
 
-*This entry describes version 0.1. Its quotas at each gateway remain, but its admission was replaced in version 0.2 by [brokers' shares](brokers-shares.md).*
+*This entry describes version 0.1. Its quotas at each gateway remain, but its admission was replaced in version 0.2 by [brokers' shares](retired/brokers-shares.md).*
 
 **The problem.** Admission shared out transactions, and a broker could have 4,096 calls open. We took that for enough, until we
 attacked a gateway with one key. But calls differ hugely in cost, and every queue behind the door (tokio's, a
@@ -35,4 +35,4 @@ floods ran in this order on one cluster, so memory may be left from the row befo
 memory is counted as bytes arrive and until the transport has sent them: counting the stated length, for as long as the handler
 ran, missed the rows of gigabytes.
 
-**Left open** were the cost of execution and the backlog, which [shares](brokers-shares.md) came to cover.
+**Left open** were the cost of execution and the backlog, which [shares](retired/brokers-shares.md) came to cover.

@@ -74,7 +74,7 @@ fought over by other programs, the pointer chase took up to 21 ns. Three things 
 
 ## A bound for each rule
 
-A bound of 12 ns is too far from an honest rule's 0.16 to [size a window by](brokers-shares.md#execution). So `TimeBound` looks at a rule's own code. It gives each
+A bound of 12 ns is too far from an honest rule's 0.16 to [size a window by](retired/brokers-shares.md#execution). So in version 0.2, `TimeBound` looks at a rule's own code. It gives each
 instruction the time that it takes at worst, such as 8 ns for a division and 12 for a load. Hoisting is covered by charging every round of a loop with *all* its instructions.
 The search's last column holds each shape's native code to that bound.
 In [one run](../benchmarks/results/shares/rule-bounds.txt) on a busy machine, every shape that is compiled kept to it: the closest took 85% of its bound, a chain of divisions 42%, and the stress charge 17%.

@@ -132,6 +132,14 @@ impl<Ticket> Broker<Ticket> {
         self.call_times.price(size).min(self.call_times.steady_price(size))
     }
 
+    /// Whether its next request is bulk work that moves nothing, such as opening accounts. That is in no hurry.
+    pub fn is_setting_up(&self) -> bool {
+        let next = self.queue.front().and_then(|(job, _)| job.submission());
+        next.is_some_and(|it| {
+            it.transactions.len() > 1 && it.transactions.iter().all(|it| it.movements().is_empty())
+        })
+    }
+
     /// The entry that it should have in the fair queue.
     pub fn next_turn(&self, now: Time) -> Option<Turn> {
         let &(_, Reservation { broker, since, is_urgent, .. }) = self.queue.front()?;

@@ -55,6 +55,7 @@ const RESTRAINED_REQUEST_DIVISOR: u32 = 16;
 const RESTRAINT_PER_STALL: u32 = 100;
 /// A price is only an average, so this bounds how far one request can exceed its own.
 const REQUEST_CALLS_MAX: u32 = 2_048;
+const GROUP_CALLS_MAX: u32 = 16;
 /// The longest that the calls to unvetted rules can take which one gateway has in flight.
 const RISK_MAX: Duration = Duration::from_millis(250);
 /// A request that calls them and takes longer than this has all of them suspended here, for this long.
@@ -175,8 +176,9 @@ impl<Ticket> Admission<Ticket> {
         for (fits, transaction) in (0..).zip(transactions) {
             size = self.rules.add(size, &transaction);
             let is_too_slow = broker.call_times.steady_price(size) > time_max;
-            // One transaction cannot be split, so its time alone never makes it too large.
-            if size.calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || (is_too_slow && fits > 0) {
+            // One transaction cannot be split, and a request may always make as many calls as one group can.
+            let can_split = fits > 0 && !(1..=GROUP_CALLS_MAX).contains(&size.calls);
+            if size.calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || (is_too_slow && can_split) {
                 return Err(too_large(fits));
             }
             if !size.risk.is_zero() && now < self.suspended_until {
@@ -274,8 +276,11 @@ impl<Ticket> Admission<Ticket> {
         let deadline = self.deadline(now);
         for Turn { class, since, broker, .. } in Vec::from_iter(self.turns.iter().copied()) {
             let is_restrained = class == Class::Restrained;
-            let deadline =
-                if is_restrained { QUEUE_DEADLINE / RESTRAINED_DEADLINE_DIVISOR } else { deadline };
+            let deadline = match is_restrained {
+                _ if broker == BrokerId::VENUE && self.brokers[&broker].is_setting_up() => QUEUE_TIMEOUT,
+                true => QUEUE_DEADLINE / RESTRAINED_DEADLINE_DIVISOR,
+                false => deadline,
+            };
             if now > since + deadline {
                 if !is_restrained {
                     self.delays.make_no_allowance_until(now + RESTRAINT);

@@ -12,6 +12,8 @@ use crate::settings::Settings;
 
 /// Nobody is refused for its part of the backlog until this fraction of the budget is used.
 const BACKLOG_FRACTION_UNSHARED: f64 = 0.8;
+/// A broker that holds less of the backlog than this is refused only when it is full, like everybody.
+const BACKLOG_FRACTION_SMALL: f64 = 1.0 / 16.0;
 /// Each transaction earns its broker this much new state, which is several times what trading adds.
 const ENTRIES_PER_TRANSACTION: f64 = 0.5;
 const NEW_ENTRIES_HALF_LIFE: Duration = Duration::from_secs(3_600);
@@ -91,7 +93,8 @@ impl Shares {
     /// Refuses a broker that is over a share.
     pub fn check(&self, holding: &Holding) -> Result<(), Failure> {
         let is_short = self.backlog_bytes > self.backlog_budget_bytes * BACKLOG_FRACTION_UNSHARED;
-        if is_short && holding.backlog_bytes > self.backlog_budget_bytes - self.backlog_bytes {
+        let is_large = holding.backlog_bytes > self.backlog_bytes * BACKLOG_FRACTION_SMALL;
+        if is_short && is_large && holding.backlog_bytes > self.backlog_budget_bytes - self.backlog_bytes {
             let message = format!(
                 "this broker is over its share of the ledger: {:.0} bytes of its transactions wait to be published, \
                  which is more than is left of the backlog's budget",

@@ -66,7 +66,7 @@ fn a_log_that_is_far_away_carries_four_fifths_of_the_capacity() {
     let opening = Load { during_ms: 0..3_000, ..market(2_000) };
     let [_, summary] = offer(&mut far_scene(80_000, 110), [opening, load], |_, _| {});
     println!("110 ms from the log: {summary:?}");
-    assert!(summary.last_miss_ms < 6_000, "{summary:?}");
+    assert!(summary.refused == 0, "{summary:?}");
 }
 
 #[test]
@@ -288,4 +288,30 @@ fn a_large_broker_is_held_back_neither_when_it_begins_nor_after_a_stall() {
     for summary in offer(&mut scene, [large, honest(80_000)], stall) {
         assert!(summary.refused == 0 && summary.wait_max_ms <= 600, "{summary:?}");
     }
+}
+
+#[test]
+fn a_market_of_costly_rules_opens_at_once() {
+    for (distance_ms, size, wait_max_ms) in [(0, 2, 25), (10, 1, 30)] {
+        let opening = Load { asset: BOND, rule_us: 10, size, ..market(60_000) };
+        let [summary] = offer(&mut far_scene(1_500_000, distance_ms), [opening], |_, _| {});
+        assert!(summary.refused == 0 && summary.wait_max_ms < wait_max_ms, "{summary:?}");
+    }
+}
+
+#[test]
+fn the_venues_set_up_may_wait_longer_than_its_trades() {
+    let mut scene = Scene::new(1, 100_000, Settings::default());
+    (0..10).for_each(|_| scene.call(0, 0, submission(0, None, 0..8_000)));
+    let replies: Vec<_> = (0..1_500).flat_map(|_| scene.step()).collect();
+    assert_eq!(replies.iter().filter(|(_, reply)| reply.is_ok()).count(), 10);
+}
+
+/// The large one is priced at 20 ms, which is more than an idle gateway's window.
+#[test]
+fn a_large_request_does_not_keep_small_ones_from_the_log() {
+    let mut scene = far_scene(10_000_000, 30);
+    scene.call(0, 0, submit(1, transfers(BOND, 0, 500)));
+    scene.call(0, 1, submit(2, transfers(CASH, 1, 1)));
+    assert_eq!((0..45).flat_map(|_| scene.step()).count(), 2);
 }

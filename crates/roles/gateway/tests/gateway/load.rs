@@ -17,6 +17,7 @@ pub const CASH: AssetId = AssetId(1);
 /// In transactions, but for the waits.
 #[derive(Debug, Default)]
 pub struct LoadSummary {
+    pub within_50_ms: u64,
     pub within_100_ms: u64,
     pub within_200_ms: u64,
     /// The same, by the second in which they were sent.
@@ -36,11 +37,18 @@ impl LoadSummary {
         self.within_200_ms + self.late
     }
 
-    /// Asserts that none was refused, that 99% came within 100 ms, and all within 200.
+    /// Asserts what others may expect during an attack: none refused, 99% within 100 ms, and all within 300.
+    #[track_caller]
+    pub fn assert_unharmed(&self) {
+        assert_eq!((self.refused, self.unknown), (0, 0), "{self:?}");
+        assert!(self.within_100_ms * 100 >= self.confirmed() * 99 && self.wait_max_ms <= 300, "{self:?}");
+    }
+
+    /// Asserts that none was refused, that 99% came within 50 ms, and all within 200.
     #[track_caller]
     pub fn assert_undisturbed(&self) {
         assert_eq!((self.refused, self.unknown, self.late), (0, 0, 0), "{self:?}");
-        assert!(self.within_100_ms * 100 >= self.within_200_ms * 99, "{self:?}");
+        assert!(self.within_50_ms * 100 >= self.within_200_ms * 99, "{self:?}");
     }
 }
 
@@ -124,6 +132,7 @@ pub fn offer<const N: usize>(
             match reply {
                 Ok(_) => {
                     *(if wait_ms <= 200 { &mut summary.within_200_ms } else { &mut summary.late }) += size;
+                    summary.within_50_ms += size * u64::from(wait_ms <= 50);
                     summary.within_100_ms += size * u64::from(wait_ms <= 100);
                     summary.by_second[sent_ms as usize / 1_000] += size * u64::from(wait_ms <= 200);
                     summary.wait_max_ms = summary.wait_max_ms.max(wait_ms);

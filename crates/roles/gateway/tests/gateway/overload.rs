@@ -59,7 +59,7 @@ fn the_silences_of_an_overloaded_cluster_do_not_put_off_the_refusals() {
     let loads = [part(1..3, 1_000_000), part(3..12, 600_000), part(12..BROKERS, 600_000)];
     for summary in offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, stutter) {
         println!("stuttering: {summary:?}");
-        assert!(summary.wait_max_ms <= 500 && summary.refusal_wait_max_ms <= 400, "{summary:?}");
+        assert!(summary.wait_max_ms <= 300 && summary.refusal_wait_max_ms <= 200, "{summary:?}");
     }
 }
 
@@ -102,6 +102,40 @@ fn five_brokers_who_send_many_large_requests_at_once_get_one_through_each_gatewa
     assert!(flood.confirmed() <= 2 * 2_000 && others.refused == 0, "{flood:?} {others:?}");
 }
 
+#[test]
+#[ignore = "a known miss: until a flooder is restrained, the others wait up to 200 ms"]
+fn the_first_second_of_a_flood_keeps_nobody_else_waiting_either() {
+    for (asset, rule_us, size) in [(CASH, 1, 8_000), (BOND, 40, 20), (BOND, 2_400, 1)] {
+        for (count, honest_rate) in [(1, 2_000), (5, 80_000)] {
+            let flood = Load { brokers: 1..1 + count, asset, rule_us, size, is_spread: true, ..market(0) };
+            let flood = Load { rate: size * 2_000, during_ms: 1_000..SECONDS * 1_000, ..flood };
+            let honest = Load { brokers: 10..200, asset: BOND, ..market(honest_rate) };
+            let [_, others] =
+                offer(&mut Scene::new(1, 1_500_000, Settings::default()), [flood, honest], |_, _| {});
+            others.assert_unharmed();
+        }
+    }
+}
+
+#[test]
+#[ignore = "a known miss: the first second has 0.89 of the capacity in time"]
+fn a_cluster_that_is_slow_without_rules_bears_twice_its_capacity() {
+    bears_twice(80_000);
+}
+
+#[test]
+#[ignore = "a known miss: even the least window takes such a cluster a second"]
+fn so_does_one_that_is_very_slow() {
+    bears_twice(5_000);
+}
+
+fn bears_twice(capacity: u64) {
+    let [summary] =
+        offer(&mut Scene::new(1, capacity, Settings::default()), [market(2 * capacity)], |_, _| {});
+    assert!(summary.by_second[..10].iter().all(|&served| served >= capacity * 9 / 10), "{summary:?}");
+    assert!(summary.unknown == 0 && summary.refusal_wait_max_ms <= 200, "{summary:?}");
+}
+
 /// One broker floods a quiet market, and then five flood the close. Their first second is left out.
 fn flood(asset: AssetId, rule_us: u64, size: u64) {
     for (count, honest_rate) in [(1, 2_000), (5, 80_000)] {
@@ -122,7 +156,8 @@ fn flood(asset: AssetId, rule_us: u64, size: u64) {
             "{count} with calls of {rule_us} us: {flood:?}\n    at first: {first:?}\n    later: {later:?}"
         );
         assert!(flood.confirmed() > 0 && flood.refused > 0 && first.refused == 0, "{flood:?} {first:?}");
-        later.assert_undisturbed();
+        later.assert_unharmed();
+        assert_eq!(first.unknown, 0);
     }
 }
 

@@ -65,6 +65,16 @@ fn a_broker_that_has_stalled_the_log_may_for_a_time_make_only_payments() {
     scene.ask(0, submit(1, transfers(BOND, 1, 1))).unwrap();
 }
 
+#[test]
+#[ignore = "a known miss: its first slow calls stall the others for 1.1 s, and some are refused"]
+fn a_broker_that_behaves_and_then_makes_slow_calls_does_no_harm() {
+    let polite = Load { asset: BOND, rate: 4_000, size: 1, during_ms: 0..3_000, ..attackers(1) };
+    let abuse = Load { rule_us: 5_000, during_ms: 3_000..SECONDS * 1_000, ..polite.clone() };
+    let [polite, _, others] = offer(&mut scene(), [polite, abuse, honest(2_000)], |_, _| {});
+    assert_eq!(polite.refused, 0);
+    others.assert_unharmed();
+}
+
 /// Five brokers behave for two seconds, and then each of their calls takes as long as any can.
 #[test]
 fn a_hostile_rule_stalls_the_others_for_under_a_second_unless_it_passes_for_vetted() {
@@ -130,7 +140,7 @@ fn a_repeat_that_cannot_be_looked_up_is_not_called_too_large() {
 fn a_small_broker_is_not_blamed_for_a_backlog_that_the_market_has_all_but_filled() {
     const BUDGET: u64 = 1 << 20;
     let mut scene = Scene::new(1, CAPACITY, Settings { backlog_budget_bytes: BUDGET, ..Settings::default() });
-    while scene.model.borrow().backlog_bytes < BUDGET / 200 {
+    while scene.model.borrow().backlog_bytes < BUDGET / 20 {
         scene.ask(0, submit(1, transfers(CASH, 1, 100))).unwrap();
     }
     scene.model.borrow_mut().backlog_bytes = BUDGET * 99 / 100;

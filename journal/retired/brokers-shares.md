@@ -1,8 +1,10 @@
 # Brokers' shares
 
+*This design, of version 0.2, was replaced by [Admission by measurement](../admission-by-measurement.md).*
+
 **The problem.** One key could stop the venue. Admission counted transactions, while the scarce things are execution time, ledger
 bytes, state and the resolver's thread. We knew from attacks on version 0.1, which `keelhaul attack` now repeats.
-[The guide](../docs/shares.md) says what was built, and defines a broker's *window*, *pace* and *overrun*. This is why it was built so. *The model* below is the gateway's real code in front of a simulated cluster.
+[The guide](../../docs/shares.md) says what was built, and defines a broker's *window*, *pace* and *overrun*. This is why it was built so. *The model* below is the gateway's real code in front of a simulated cluster.
 
 ## Execution
 
@@ -27,7 +29,7 @@ second. So no reservation by `cost_max` alone both serves that broker and protec
 Each of the four has one job.
 
 - **The bound** adds up a rule's instructions, and takes for each loop the time of all of them over the cost of the cheapest way round. The benchmarks' rule, `stress-charge.wat`, gets 1.05 ns a unit
-  in place of 12, so the 300 calls can take 100 ms, and a fixed window of 150 ms serves that broker. [The search for the slowest rule](slowest-rule.md#a-bound-for-each-rule) checks it.
+  in place of 12, so the 300 calls can take 100 ms, and a fixed window of 150 ms serves that broker. [The search for the slowest rule](../slowest-rule.md#a-bound-for-each-rule) checks it.
 - **The window** holds whatever a broker has done before, so there is nothing to earn. The venue needs none for its rules, so the constant that widened its window a hundredfold is gone.
 - **The pace** bounds sustained use. Being a rate, it does not care how long results take.
 - **The trial** keeps out even the first call of a rule that its arguments make slow. The attack `sleeper` was written to defeat it, and does, so passing a trial widens nothing.
@@ -85,7 +87,7 @@ checked before anything is copied, a query holds 100,000 balances, and each brok
     keelhaul attack --rate 80000 --attackers 1 --seconds 3 -- --workload=close --seed=71
 
 Eight machines of 8 cores were 2 ms apart, with 12 executors and default settings. The attackers and the honest load shared one machine and its link, on four cores each.
-Each figure is [one run](../benchmarks/results/shares) of four seconds, in which a single pause of 50 ms sets the p99. The machines were not quiet: in other runs with no attack the p99 was 61 and 95 ms.
+Each figure is [one run](../../benchmarks/results/shares) of four seconds, in which a single pause of 50 ms sets the p99. The machines were not quiet: in other runs with no attack the p99 was 61 and 95 ms.
 Bold misses the target. The first column is from before much else was made faster too, and its raw results were not kept.
 
 | p99 and longest wait in ms | the first design, at 80,000 | at 80,000, `a4ae07d` | five, at 80,000, `22f8119` |
@@ -128,7 +130,7 @@ So one attacker got nobody refused, and the target held under 16 of the 24 attac
 
 ### The first design, on one machine
 
-[The raw results](../benchmarks/results/shares/attacks.txt) have every attack, with one attacker and five, at 2,000 and 80,000 a second, and against version 0.1.
+[The raw results](../../benchmarks/results/shares/attacks.txt) have every attack, with one attacker and five, at 2,000 and 80,000 a second, and against version 0.1.
 
 | p99 and longest wait in ms, at `dc10294` | version 0.1, at 2,000 | at 2,000 | at 80,000 | five, at 80,000 |
 |---|---|---|---|---|

@@ -1,5 +1,7 @@
 # Overload by Little's law
 
+*This design, of version 0.2, was replaced by [Admission by measurement](../admission-by-measurement.md).*
+
 **The problem.** [The first design](telling-overload-from-a-stall.md) had four triggers for shedding (a rising delay, a surge, a chronic
 delay and an old request), and three of them could be switched off with no test failing. All waited for late answers, so the first
 second of an overload was lost: waits of 277 ms in the model, and a p99 of 370 to 530 ms on real machines.
@@ -27,7 +29,7 @@ What is sent during a gap in the results is *excused*, and written off slowly.
 
 Shares above 1 count what was sent in a second and answered just after it. Stalls of 200 to 800 ms at 80,000 a second cause no refusal.
 
-**What stays, and why.** [A script](../experiments/admission-ablations/run) switches off each mechanism in turn, and a test then fails. These figures are from the model too, at commit `581fc9f`.
+**What stays, and why.** A script switches off each mechanism in turn, and a test then fails. These figures are from the model too, at commit `581fc9f`.
 
 | mechanism | without it | with it |
 |---|---|---|
@@ -38,7 +40,7 @@ Shares above 1 count what was sent in a second and answered just after it. Stall
 | shedding a surge early | at 2,000,000 a second, the longest wait is 203 ms | 129 ms |
 | 64 transactions may always be in flight | 1,359 of 2,000 refused when results take 250 ms to come | none |
 | refusing what follows a refusal in its stream | it goes through the whole queue, only to be `out_of_order` | refused in the same instant |
-| [lending](../docs/shares.md#what-is-lent) to a broker's window | a broker with half the peak has 15,680 of 50,000 refused while results are slow | none |
+| lending to a broker's window | a broker with half the peak has 15,680 of 50,000 refused while results are slow | none |
 | sparing a broker that asks for little (added later) | at a fortieth of the average broker's rate, 71 of 200 refused in a general overload | none. At a quarter of the average it is not spared. |
 | one window for all heavy brokers | beside five floods, 91.6% of the others are answered within 50 ms, and the longest wait is 126 ms | 99.7%, and 59 ms |
 | dividing the idle time among heavy brokers | an honest broker with half the peak has 2,520 refused, in a run with a failover and an attack | none |
@@ -54,7 +56,7 @@ Of the first design's triggers, the rising delay, the chronic delay and the olde
   still that of the idle market, so a stall there was taken for overload. This was mended after the runs below, and checked only in the model.
 - That a refusal may always prolong the shedding. A flooder's own queue then kept the whole gateway shedding for ever.
 
-**On real processes,** with the cluster and its load on one machine of 32 cores, for 4 s a run ([raw results](../benchmarks/results/shares/overload.txt)):
+**On real processes,** with the cluster and its load on one machine of 32 cores, for 4 s a run ([raw results](../../benchmarks/results/shares/overload.txt)):
 
 | at `0f6427c` | it carries about | confirmed within 200 ms, a second | in the first second | p99 of refusals |
 |---|---|---|---|---|
@@ -73,14 +75,14 @@ of the 30,000,000 offered. The model could not show this, since its clients neve
 
 1. **Clients moved.** A busy gateway was silent for 40 ms, or seemed to lag, so its streams went to another, and all that they had in flight was in doubt.
    Both judgements now allow for the pings' queueing, so at the everyday load they are as quick as before.
-2. **What was in doubt was sent again whole, every 20 ms,** until it was taken, and new requests piled up behind it. Now a refused stream [resends through a window](../crates/sdk/client/src/pipeline.rs),
+2. **What was in doubt was sent again whole, every 20 ms,** until it was taken, and new requests piled up behind it. Now a refused stream resends through a window,
    and where refusals are reported, what waits behind a refusal is refused too. With these two, the same load had 2,253,000, 2,272,000, 2,570,000 and 3,190,000 in time.
 3. **Gateways could not refuse fast enough.** At 9,000,000 a second on two gateways, refusals took a second and almost nothing was in time, in six runs of six. We take it that the queue stood in front of admission,
-   which cannot see it. Pings stand in it too, so the Rust client now [refuses by itself](../crates/sdk/client/src/link.rs) while a gateway both says `overloaded` and lets pings wait 40 ms.
-   That does nothing against a client that ignores it, for which there are [the shares](../docs/shares.md).
+   which cannot see it. Pings stand in it too, so the Rust client now refuses by itself while a gateway both says `overloaded` and lets pings wait 40 ms.
+   That does nothing against a client that ignores it, for which there are [the shares](../../docs/shares.md).
 
 A fourth loop showed on a starved machine. Each refusal for a share or an outage asks a resolver whether the request is a repeat. Those reads drowned the resolvers, which made an outage. They are now
-[bounded for all brokers together](../crates/roles/gateway/src/duplicates.rs), and the resolvers' messages in such a run fell from 1,107,000 to 19,000 for each second of load.
+bounded for all brokers together, and the resolvers' messages in such a run fell from 1,107,000 to 19,000 for each second of load.
 
 **The first second** lost up to a third of its work even so. At these rates a transaction spends about 50 ms with its client and on the network, and the queue grew past 300 ms while the evidence came in.
 A smaller margin for everybody would refuse in hiccups. So it is smaller only in a *surge*, when over 16,384 transactions are in flight and half as much again arrives as is answered. The queue is then
@@ -102,7 +104,7 @@ with 1% of the packets lost. The test of the 30 ms shows it too, if its slow mom
 | 8,000,000 | 2,252,000 | 1,844, 2,397, 2,517 | 545 ms | 189 ms |
 | `close`, 900,000, where about 500,000 fit | 478,000 | 325, 529, 580 | 285 ms | 26 ms |
 
-The runs followed each other on one cluster, with no election. So `plain` keeps nine tenths in every second, but **refusals take longer than the 50 ms of [the target](../docs/performance.md#the-targets),** a few percent are confirmed late, and the first second of `close` falls short.
+The runs followed each other on one cluster, with no election. So `plain` keeps nine tenths in every second, but **refusals take longer than the 50 ms of [the target](../../docs/performance.md#the-targets),** a few percent are confirmed late, and the first second of `close` falls short.
 A refusal's time includes the load's tick of 16 ms and its own delay in sending, which reached 44 ms with 15 threads on its one machine of 8 cores. At 3,000,000 and 4,000,000 offered, refusals took 25 to 35 ms in most seconds of the quieter runs.
 
 **On one quiet machine** of 32 cores, with two gateways and its files in memory, the highest rate is also about 3,000,000. These are three runs of each commit in turn, of
