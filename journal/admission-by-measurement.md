@@ -13,7 +13,7 @@ Figures "in the model" are from the gateway's tests, which put real gateways in 
 
 | we began with | what went wrong | now |
 |---|---|---|
-| a stall is 50 ms without a result at this gateway | Under overload the gateways' bundles bunch, so each saw stalls, and put off its refusals. In the model, the first second at ten times the capacity had 0.43 of it in time. | A resolver's progress counts too, a stall takes 100 ms, and a bundle is closed at 8 ms of work. |
+| a stall is 50 ms without a result at this gateway | Under overload the gateways' bundles bunch, so each saw stalls, and put off its refusals. In the model, the first second at ten times the capacity had 0.43 of it in time. | A stall takes 100 ms, and a bundle is closed at 8 ms of work. |
 | every stall extends the deadline and the window | On the reference cluster at 5,000,000 a second, longer queues made longer silences. The allowance grew to 1.1 s, and almost nothing was in time. | None is made for half a second after a deadline was missed. |
 | a fair queue during a failover | What piles up is reordered, and the longest wait was 390 ms after a stall of 300. | The window grows while the log is silent, so the pile stays in order. |
 | a request goes while the window is not full | One large request then closes the window for a round trip. Under five attackers on three machines, 15% of the honest transactions were refused. | One request may stand outside the window. None was refused. |

@@ -15,7 +15,7 @@ const CATCH_UP_FACTOR: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Delays {
-    /// When the cluster was last seen to work, or no result was awaited.
+    /// When a result last came, or none was awaited.
     progress_at: Time,
     /// The stalls that had ended by then, as far as they may not have been worked off.
     stalls: Duration,
@@ -64,21 +64,10 @@ impl Delays {
         self.uncommitted_since = None;
     }
 
-    /// Notes that a resolver has finished more of the log. It may be working through another gateway's bundles.
-    pub fn on_progress(&mut self, now: Time) {
-        if self.log_silence(now) < STALL_MIN {
-            self.count_silence(now);
-        }
-    }
-
     /// Notes that a result has come, or that none is awaited. As an idle gateway does so all the time, a pause of the
     /// gateway itself counts as a stall too.
     pub fn on_answered(&mut self, now: Time) {
         self.uncommitted_since = None;
-        self.count_silence(now);
-    }
-
-    fn count_silence(&mut self, now: Time) {
         self.stalls = self.stalls(now);
         self.log_stalls = self.log_stalls.min(self.stalls);
         self.progress_at = now;

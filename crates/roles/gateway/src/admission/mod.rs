@@ -268,7 +268,7 @@ impl<Ticket> Admission<Ticket> {
     }
 
     fn deadline(&self, now: Time) -> Duration {
-        // The fair queue leaves all that a stall has piled up to the largest broker, which so waits longer than it.
+        // The fair queue leaves what a stall of execution has piled up to the largest broker, which so waits longer.
         (QUEUE_DEADLINE + 2 * self.delays.stalls(now)).min(QUEUE_TIMEOUT)
     }
 
@@ -320,11 +320,6 @@ impl<Ticket> Admission<Ticket> {
     pub fn on_commit(&mut self, delay: Duration, now: Time) {
         self.window.on_commit(delay);
         self.delays.on_commit(delay, now);
-    }
-
-    /// Notes that a resolver has finished more of the log.
-    pub fn on_progress(&mut self, now: Time) {
-        self.delays.on_progress(now);
     }
 
     /// Ends a reservation. `usage` is what the request took, or `None` if it is not known to be sequenced.

@@ -236,9 +236,6 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Results(ResultMessage::Progress(progress)) => {
                 progress.feature_level.ensure_supported()?;
                 self.cluster.fork_guard.on_progress(from, progress.executed, now);
-                if progress.index > self.cluster.progress.index {
-                    self.admission.on_progress(now);
-                }
                 self.cluster.on_progress(progress, now);
             }
             Message::Results(ResultMessage::ReadResult { id, seq, found }) => {

@@ -315,3 +315,16 @@ fn a_large_request_does_not_keep_small_ones_from_the_log() {
     scene.call(0, 1, submit(2, transfers(CASH, 1, 1)));
     assert_eq!((0..45).flat_map(|_| scene.step()).count(), 2);
 }
+
+#[test]
+fn catching_up_after_a_stall_of_execution_refuses_nothing_even_of_the_largest_broker() {
+    let stall = |scene: &mut Scene, now_ms| {
+        if now_ms == 3_000 {
+            scene.call(0, 0, submit(0, transfers(BOND, 400_000, 1)));
+        }
+    };
+    let loads = [Load { brokers: 1..2, ..market(150_000) }, Load { brokers: 2..BROKERS, ..market(600_000) }];
+    for summary in offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, stall) {
+        assert_eq!((summary.refused, summary.unknown), (0, 0), "{summary:?}");
+    }
+}

@@ -49,11 +49,12 @@ fn a_stall_long_ago_does_not_put_off_the_refusals() {
     assert!(summary.refused > 0 && summary.refusal_wait_max_ms <= 200, "{summary:?}");
 }
 
-/// The log falls silent for 110 ms twice a second, as a log does whose leader is short of time.
+/// The log falls silent for 110 ms four times a second, as a log does whose leader is short of time.
 #[test]
 fn the_silences_of_an_overloaded_cluster_do_not_put_off_the_refusals() {
     let stutter = |scene: &mut Scene, now_ms: u64| {
-        scene.model.borrow_mut().leader = (now_ms % 500 < 390).then_some((1 + now_ms / 500, 0));
+        scene.model.borrow_mut().leader =
+            (now_ms < 300 || now_ms % 250 < 140).then_some((1 + now_ms / 250, 0));
     };
     let part = |brokers, rate| Load { brokers, during_ms: 0..4_000, ..market(rate) };
     let loads = [part(1..3, 1_000_000), part(3..12, 600_000), part(12..BROKERS, 600_000)];
