@@ -82,6 +82,9 @@ pub(crate) fn is_urgent(Submission { broker, transactions, .. }: &Submission) ->
         && transactions.iter().all(stops_abuse)
 }
 
+/// A job that is to be sent on, or one that is refused.
+type Decision<Ticket> = Result<Job<Ticket>, (Job<Ticket>, Failure)>;
+
 pub(crate) struct Admission<Ticket> {
     pub rules: AssetRules,
     window: Window,
@@ -213,7 +216,7 @@ impl<Ticket> Admission<Ticket> {
     }
 
     /// A job whose wait is over, if there is any. One that is not refused has a reservation for [`Self::finish`].
-    pub fn next(&mut self, now: Time) -> Option<Result<Job<Ticket>, (Job<Ticket>, Failure)>> {
+    pub fn next(&mut self, now: Time) -> Option<Decision<Ticket>> {
         if self.window.total().is_zero() {
             self.delays.on_answered(now);
         }
