@@ -27,4 +27,39 @@ The last fifth is a compromise. At an eighth, a broker with two fifths of the ca
 We decided against prices for each asset, since a broker who makes calls conflict raises their time by more than any choice of asset can. We also dropped the gateways' reports to each other.
 They made the shares exact, but one stolen gateway could forge them. A broker now has a share at each gateway.
 
-MEASUREMENTS
+## Measurements
+
+Each figure is from one run of 2 to 4 s, and none was checked against `replay`. [The raw results](../benchmarks/results/admission) are kept.
+
+**On one quiet machine,** `market-heavy` at 0.8 of its capacity had no refusal and a p99 of 38 ms, where version 0.2 missed 22,450 transactions. Five of six seeds of `random` passed,
+and the sixth missed 817 in its first second, for a reason that we have not traced. At 2 and at 10 times the capacity, with retries, every second confirmed the whole capacity in time, and refusals took under 130 ms.
+Version 0.2 confirmed 0.34 and 0.57 of it.
+
+**On the reference cluster,** whose machines were noisy, a fresh venue took `market` at 80,000 a second with no refusal, and with a p99 of 57 and 143 ms in two runs. Version 0.2 confirmed a fifth of it in time.
+
+`market-heavy` has a capacity of about 150,000 a second there, which swings by a quarter from one second to the next. With admission off, 130,000 had a p99 of 196 ms. With it on, 5.5% were refused.
+
+Overload misses its target there. At twice the capacity, about 0.8 of the capacity was in time, and the slowest refusals took 1.7 s. At about three times, with retries, under a fifth was in time, and service had not recovered
+after three seconds. A gateway's queue holds nothing for that long, so we suspect the connections or the machines that made the load, but have not shown it.
+
+## Attackers
+
+On one machine, five flooders left the others a p99 of 86 ms. Five who sent groups of costly calls left them 279 ms, which misses the target of 100. Nobody else was refused, where version 0.2 lost about half of the honest transactions.
+
+A patient attacker does worse. It earns a low price, and then fills its room with calls that are far slower. Five who made an ordinary rule's calls depend on each other (`chain`) got a third of the honest transactions refused
+on the reference cluster, in an early version of this design. No door can tell such a request from an honest basket. The gateway's tests keep this and three smaller misses, as ignored tests.
+
+## A hostile rule
+
+We ran five `sleeper` attackers against both answers, on the reference cluster with 40,000 honest transactions a second.
+
+| | honest transactions refused | their longest wait |
+|---|---|---|
+| the rule is not in `vetted_rules` | none | 467 ms |
+| [requests are turned down after the log](../experiments/turning-down/README.md) | 9,688 of about 200,000 | not recorded |
+
+Turning down also forks the log if a resolver restarts, and we have no protocol that mends that, so we chose vetting. Its weakness is the default. An unvetted rule cannot serve a large broker, and a venue
+must be able to install an ordinary rule and use it, so every rule counts as vetted until the venue lists some. A hostile one can then stall the venue for minutes, where version 0.2 held it to about a second.
+
+We looked for a third way, and found none. An honest basket makes hundreds of calls and must be taken whole, and as many hostile calls take half a minute. Numbering a request piece by piece does not help,
+since a rule can turn slow in the last piece.
