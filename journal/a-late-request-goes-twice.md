@@ -36,4 +36,15 @@ We could not tell whether its copies or the crowded machine caused those. It has
 - **Streams can do the same,** since each gateway gets a stream's requests in order. That is safe, but it collapsed: of 80,000 a second on 1,600 streams, 12,000 were confirmed, while ids beside them got 79,800.
   We take it that a move puts a whole stream in doubt, so that a refusal holds up all behind it. A late stream now moves only if its gateway is slower than another to answer a ping.
 - **A queue in debt need only wait four times as long.** A stall of both resolvers for 0.5 s then cost several rounds of copies. In one run of two, at a load of 197, the venue never caught up with 80,000 a second, and 40% of the outcomes were unknown.
-  The old client did no better just after it, with 43% refused. Now only the first round needs no evidence. This last form has passed the fault tests, but has not been measured.
+  The old client did no better just after it, with 43% refused. Now only the first round needs no evidence.
+
+## As it stands
+
+`plain` at 80,000 a second for 5 s, over shared connections, two runs each, at a load of 54 to 89:
+
+| | with ids | on 1,600 streams |
+|---|---|---|
+| a gateway pauses for 1.5 s: p99, and the longest wait | 8 and 9 ms; 52 and 38 ms | 12 and 10 ms; 54 and 42 ms |
+| both resolvers stall for 0.5 s | nothing refused, and normal in the next second | once nothing refused, and normal after 2 s; once 20% refused, and not normal by the end |
+
+So many busy streams still recover badly from a stall at times. The old client did too, in two runs of three, and we have not found the cause.
