@@ -3,7 +3,7 @@
 import shutil
 
 from brokers import Brokers
-from operator_steps import begin, contents, flip_a_bit, must_fail, must_take_nothing, recover
+from operator_steps import begin, contents, flip_a_bit, leader, must_fail, must_take_nothing, recover
 from venue import PRUNING, require, wait_for
 from verdict import judge
 
@@ -197,6 +197,23 @@ def files_damaged(venue, brokers, chance):
     judge(venue, brokers)
 
 
+def middle_of_a_log_deleted(venue, brokers, chance):
+    """One sequencer loses a file that began a term, with other files before and after it."""
+    begin(venue, brokers)
+    brokers.start()
+    for _ in range(3):
+        venue.kill(leader(venue))
+        brokers.wait_for_more(500)
+        venue.start()
+        venue.wait_healthy()
+    venue.kill("sequencer-1")
+    victim = sorted((venue.data("sequencer-1") / "disk").glob("log-*"))[1:-1][0]
+    venue.note(f"delete {victim}", "damaged file")
+    victim.unlink()
+    venue.start()
+    judge(venue, brokers)
+
+
 def resumed_without_one(venue, brokers, chance):
     begin(venue, brokers)
     must_fail(venue, "bootstrap")
@@ -254,5 +271,5 @@ SCENARIOS = [
     two_machines_replaced, two_sequencers_emptied_while_the_third_is_cut_off, every_folder_missing,
     only_the_ledger_remembers, all_disks_put_back, sequencers_put_back, disks_and_store_put_back,
     all_but_the_sequencers_put_back, archives_put_back_or_emptied_under_load, folders_swapped, files_damaged,
-    ledger_returns_to_a_fork, resumed_without_one, bootstrapped_once,
+    middle_of_a_log_deleted, ledger_returns_to_a_fork, resumed_without_one, bootstrapped_once,
 ]

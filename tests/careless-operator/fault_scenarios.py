@@ -62,6 +62,51 @@ def storm_with_pruning(venue, brokers, chance):
     judge(venue, brokers, lose_every_disk(venue, brokers))
 
 
+def says_it_leads(venue, name):
+    status, health = venue.health(name)
+    return status == 200 and health["leader"]
+
+
+def stalling_leaders(venue, brokers, chance):
+    """Hundreds of short stalls, while messages are late, lost and repeated."""
+    begin(venue, brokers)
+    for name in venue.named("sequencer", "gateway"):
+        faults = "\n[faults]\ndelay_ms = 1\njitter_ms = 5\ndrop_percent = 1\nrepeat_percent = 2\n"
+        venue.edit_config(name, lambda text, faults=faults: text + faults)
+    brokers.start(senders=12)
+    for turn in range(200):
+        leaders = [name for name in venue.named("sequencer") if says_it_leads(venue, name)]
+        victims = {*leaders[:1], *chance.sample(venue.named("sequencer", "gateway"), chance.randrange(3))}
+        for number in (signal.SIGSTOP, signal.SIGCONT):
+            for name in victims:
+                venue.signal(name, number)
+            time.sleep(chance.choice([0.005, 0.02, 0.05, 0.1, 0.3]))
+        if turn % 20 == 19:
+            venue.kill(*leaders[:1])
+            venue.start()
+            venue.wait_healthy()
+    venue.cut([])
+    judge(venue, brokers)
+
+
+def stalling_leaders_of_five(venue, brokers, chance):
+    venue.sequencers = 5
+    stalling_leaders(venue, brokers, chance)
+
+
+def deafened_gateway(venue, brokers, chance):
+    """A gateway's requests are sequenced, but it hears nothing for about as long as it lets a broker wait."""
+    begin(venue, brokers)
+    brokers.start(senders=12)
+    for _ in range(8):
+        venue.cut([(name, "gateway-1") for name in venue.nodes if name != "gateway-1"])
+        time.sleep(chance.uniform(3.5, 4.8))
+        venue.cut([])
+        venue.wait_healthy()
+        brokers.wait_for_more(1000)
+    judge(venue, brokers)
+
+
 def terminated_gateways(venue, brokers, chance):
     begin(venue, brokers)
     brokers.start(senders=12)
@@ -161,4 +206,7 @@ def falsified_record(venue, brokers, chance):
             require(False, f"the checker missed {name}")
 
 
-SCENARIOS = [storm, storm_with_pruning, terminated_gateways, clocks_jump, falsified_record]
+SCENARIOS = [
+    storm, storm_with_pruning, stalling_leaders, stalling_leaders_of_five, deafened_gateway, terminated_gateways,
+    clocks_jump, falsified_record,
+]

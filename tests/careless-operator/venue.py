@@ -72,7 +72,7 @@ class Venue:
         self.store = self.dir / "store"
         self.journal = open(folder / "journal.txt", "a", buffering=1)
         self.nodes, self.pids, self.children, self.parent = {}, {}, [], None
-        self.deeds, self.environment = Counter(), {}
+        self.deeds, self.environment, self.sequencers = Counter(), {}, 3
 
     def note(self, text, deed=None):
         if deed:
@@ -111,8 +111,8 @@ class Venue:
         file = self.dir / "cluster.json"
         before = file.exists() and file.read_text()
         self.note("up")
-        shape = ["--sequencers", 3, "--executors", 2, "--gateways", 2, "--slot-ms", 600, "--base-port", self.port]
-        shape += ["--store", f"file://{self.store}"]
+        shape = ["--sequencers", self.sequencers, "--executors", 2, "--gateways", 2, "--slot-ms", 600]
+        shape += ["--base-port", self.port, "--store", f"file://{self.store}"]
         self.parent = self.spawn([self.program, "up", "--dir", self.dir, *shape, *(f"--set={s}" for s in settings)])
         wait_for("up", lambda: self.parent.poll() is not None or file.exists() and file.read_text() != before, 150)
         if self.parent.poll() is not None:
