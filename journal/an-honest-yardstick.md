@@ -5,6 +5,12 @@ Its 200 brokers were equal, its transactions evenly spaced, its one rule was pur
 Each of these hid a defence that was tuned against it. So the benchmark was mended before anything else: [the workloads](../docs/workloads.md#as-brokers-really-send-it)
 `market`, `market-heavy` and `random`, connections for each broker, plain calls, and [one command](../docs/benchmarking.md#the-targets-on-one-machine) that compares versions.
 
+## Version 0.2 fails it
+
+In [one run each](../benchmarks/results/front/targets.txt) on a quiet machine, version 0.2 missed about 240,000 of 480,000 transactions of `market` at 40,000 and then 80,000 a second, and over
+330,000 of them when they came as plain calls. At 0.8 of the new version's capacity it missed 60% of `market`, 43% of `market-heavy` and 65% of the first seed of `random`. The new version missed none of these.
+On a busy machine, and at only 5,000 a second, 0.2 refused a sixth of `market` in sessions.
+
 ## Choices
 
 **A broker's size is its range of accounts.** The other way was to keep equal ranges and draw the broker first. That would have let all workloads share a cluster,

@@ -38,8 +38,17 @@ Two smaller causes turned up on the way.
 
 **A wrong turn.** At first the number of requests shed in a row rose with their lateness, by one for each deadline missed. In the queue's own test at twice the capacity, refusals then took 296 ms. A fixed four is simpler and takes under 200.
 
+## Under overload
+
+[One run each](../benchmarks/results/front/targets.txt), on a quiet machine: plain calls over HTTP and gRPC were all served at 0.8 of their capacity, from idle, with a p99 of 64 and 43 ms. A gateway's pause of 300 ms
+lost no request, where the old front behind the same admission had lost 1,638. At twice the capacity, with two retries, the worst second served 1.12 of the capacity in time over HTTP and 0.92 over gRPC, and refusals took 135 ms.
+Three of the HTTP transactions ended unknown, and we did not find out why.
+
+An earlier run on a contended host was much worse over gRPC. A connection then had 1,024 streams, so any delay moved the queue into the client, and it now has 4,096. We cannot say how much of the difference that made.
+
 ## What is left
 
 A refusal still costs a read and a write, which is more than half of what serving costs. So when the front itself is the limit, and not execution, no policy can both refuse the excess promptly and keep serving 0.9 of the capacity.
-At ten times the capacity with two retries, a gateway is sent some 230,000 calls a second, and it can answer about 80,000. Then gRPC calls queue in their clients, and HTTP pools pass the hard limit and lose requests.
+**At ten times the capacity the target is missed over plain calls.** With two retries a gateway is then sent some 230,000 calls a second, about three times what it can answer, and the load itself runs short of threads.
+In the worst second nothing was in time. Calls over gRPC queued in their clients, and HTTP pools passed the hard limit and lost requests.
 Only more gateways, or clients that back off, cure that.

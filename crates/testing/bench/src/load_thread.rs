@@ -21,7 +21,7 @@ use keelhaul_workload::Lane;
 use crate::{
     Protocol, Record, Schedule, Trial,
     broker::{Broker, Connections},
-    record::Receipt,
+    record::{Counts, Receipt},
     source::Arrivals,
 };
 
@@ -40,6 +40,19 @@ pub(crate) struct Log {
 impl Log {
     pub fn record(&self) -> MutexGuard<'_, Record> {
         self.record.lock().expect("no lane panics")
+    }
+
+    /// Whatever still has no answer counts as unknown, in the last second.
+    pub fn take_record(&self) -> Record {
+        let mut shared = self.record();
+        let mut record = std::mem::take(&mut *shared);
+        record.reads.unknown += self.reads_awaited.load(Relaxed) as u64;
+        if let unanswered @ 1.. = self.writes_awaited.load(Relaxed) as u64 {
+            let last = record.seconds.pop().unwrap_or_default();
+            record.seconds.push(Counts { unknown: last.unknown + unanswered, ..last });
+            *record.misses.entry(Code::OutcomeUnknown.name().to_owned()).or_default() += unanswered;
+        }
+        record
     }
 }
 

@@ -18,6 +18,7 @@ use crate::{
     broker::Connections,
     load_thread::{self, Log},
     record::Counts,
+    report::MISS_LATENCY,
 };
 
 /// Nodes report twice a second, so after this long their counters are up to date.
@@ -84,7 +85,7 @@ impl Trial<'_> {
                 .and_then(|(before, after)| executions_per_transaction(&before, &after)),
             ..Record::default()
         };
-        logs.iter().for_each(|log| record.merge(std::mem::take(&mut log.record())));
+        logs.iter().for_each(|log| record.merge(log.take_record()));
         if self.in_flight.is_some() {
             // A second in which nothing could be sent counts towards the rate too.
             record.seconds.resize_with(self.schedule.seconds() as usize, Counts::default);
@@ -112,7 +113,7 @@ impl Trial<'_> {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime =
             runtime.worker_threads(self.workers as usize).thread_name("connections").enable_all().build()?;
-        let _context = runtime.enter();
+        let context = runtime.enter();
         let connections = Connections::of_lanes(self)?;
         thread::scope(|scope| {
             let spawn = |((log, connections), index): ((&Arc<Log>, _), u32)| {
@@ -126,13 +127,19 @@ impl Trial<'_> {
             };
             let threads: Vec<_> = logs.iter().zip(connections).zip(0..).map(spawn).collect();
             progress.set_length(self.schedule.seconds());
-            let awaits =
-                |log: &Arc<Log>| log.writes_awaited.load(Relaxed) + log.reads_awaited.load(Relaxed) > 0;
-            while !threads.iter().all(|thread| thread.is_finished()) || logs.iter().any(awaits) {
+            while !threads.iter().all(|thread| thread.is_finished()) {
                 show(logs, progress);
                 thread::sleep(PROGRESS_PERIOD);
             }
         });
+        // A client that is swamped may not keep to its own timeout.
+        let give_up_at = Instant::now() + MISS_LATENCY * self.retries.saturating_add(2);
+        let awaits = |log: &Arc<Log>| log.writes_awaited.load(Relaxed) + log.reads_awaited.load(Relaxed) > 0;
+        while logs.iter().any(awaits) && Instant::now() < give_up_at {
+            thread::sleep(PROGRESS_PERIOD);
+        }
+        drop(context);
+        runtime.shutdown_background();
         Ok(())
     }
 }
