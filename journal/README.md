@@ -62,9 +62,6 @@ If you read only a few, read these, in this order:
 - [Five million ids](five-million-ids.md)
 - [A late request goes twice](a-late-request-goes-twice.md)
 - [A gateway that lags](retired/a-gateway-that-lags.md) (deleted)
-- [Overload by Little's law](overload-by-littles-law.md)
-- [Telling overload from a stall](telling-overload-from-a-stall.md) (replaced)
-- [A gateway that lags](a-gateway-that-lags.md)
 - [Admission by measurement](admission-by-measurement.md)
 
 **Security**
