@@ -37,7 +37,9 @@ Version 0.2 confirmed 0.34 and 0.57 of it.
 
 **On the reference cluster,** whose machines were noisy, a fresh venue took `market` at 80,000 a second with no refusal, and with a p99 of 57 and 143 ms in two runs. Version 0.2 confirmed a fifth of it in time.
 
-`market-heavy` has a capacity of about 150,000 a second there, which swings by a quarter from one second to the next. With admission off, 130,000 had a p99 of 196 ms. With it on, 5.5% were refused.
+`market-heavy` has a capacity of about 150,000 a second there, which swings by a quarter from one second to the next. With admission off, 130,000 had a p99 of 196 ms. With it on, 5.5% were refused, and 17% on other machines.
+**So there admission still refuses some of what the cluster can carry.** Results take about 65 ms at that load, which leaves the window little to spare. We tried 50 ms more window while no deadline has been missed.
+In the model that got honest brokers refused when a flood began, and our run of it on the cluster failed, so it is not in the product. It is the first thing to try again.
 
 Overload misses its target there. At twice the capacity, about 0.8 of the capacity was in time, and the slowest refusals took 1.7 s. At about three times, with retries, under a fifth was in time, and service had not recovered
 after three seconds. A gateway's queue holds nothing for that long, so we suspect the connections or the machines that made the load, but have not shown it.

@@ -125,7 +125,7 @@ Each of these failed a run. None was mended by changing a seed, a rate or a limi
 | flooded a gateway with requests of 4,000 transactions | They are now `too_large`, so nothing was overloaded. | As many transactions go in smaller requests. |
 | forbade `too_large` for a repeat while both resolvers were dead | A repeat is promised its results only with a resolver in reach. | The claim has that condition. |
 | had two forgeries that could pick an unfit target | One needs a request with two results, and one a batch that changes the root. | Mended. |
-| took one of the forty ordinary brokers for the one that asks for little during a flood | In `absence` that broker also has its part of the load. Once, at `0275839`, it was refused 10 times in 20, like its peers, while the cast's modest broker was never refused at that gateway. We first blamed two bursts of its own. A second reader found that each refusal overlapped its ordinary requests, and that a burst of the whole market had probably begun the overload. | The modest broker sends those requests. The flood and the threshold are the same, but the test is easier to pass, and no longer sees that [ordinary brokers are shed](../docs/shares.md#what-is-not-prevented) beside a flooder. Neither form of it notices a gateway that no longer spares small brokers, since the flooder meets its own share first. A test of the gateway now does. |
+| took one of the forty ordinary brokers for the one that asks for little during a flood | In `absence` that broker also has its part of the load. Once, at `0275839`, it was refused 10 times in 20, like its peers, while the cast's modest broker was never refused at that gateway. We first blamed two bursts of its own. A second reader found that each refusal overlapped its ordinary requests, and that a burst of the whole market had probably begun the overload. | The modest broker sends those requests. The flood and the threshold are the same, but the test is easier to pass, and no longer sees that [ordinary brokers are shed](../docs/shares.md) beside a flooder. Neither form of it notices a gateway that no longer spares small brokers, since the flooder meets its own share first. A test of the gateway now does. |
 
 ## The runs on the way
 
