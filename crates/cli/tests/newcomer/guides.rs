@@ -50,7 +50,8 @@ fn follow(guide: &str, clone: &Path) {
         } else if language == "console" {
             for step in format!("\n{block}").split("\n$ ").skip(1) {
                 let (command, expected) = step.split_once('\n').unwrap_or((step, ""));
-                let (has_succeeded, printed) = terminal.run(command);
+                // A store that the guide puts under /mnt must not be made on this machine's own.
+                let (has_succeeded, printed) = terminal.run(&command.replace("file:///mnt/", "file://$PWD/"));
                 let is_right = matches(expected.trim_end(), printed.trim_end())
                     && has_succeeded != expected.starts_with("keelhaul: ");
                 assert!(is_right, "{guide}: `{command}` printed\n{printed}\nand not\n{expected}");

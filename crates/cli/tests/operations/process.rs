@@ -55,11 +55,16 @@ pub fn keelhaul(dir: &TempDir, arguments: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+/// The path of every file under a folder, in order.
+pub fn paths_under(dir: &Path) -> Vec<PathBuf> {
+    let of = |path: PathBuf| if path.is_dir() { paths_under(&path) } else { vec![path] };
+    let mut paths: Vec<_> = fs::read_dir(dir).unwrap().flat_map(|entry| of(entry.unwrap().path())).collect();
+    paths.sort_unstable();
+    paths
+}
+
 /// Every file under a folder.
 pub fn contents(dir: &Path) -> BTreeMap<PathBuf, blake3::Hash> {
-    let of = |path: PathBuf| match path.is_dir() {
-        true => contents(&path),
-        false => [(path.clone(), blake3::hash(&fs::read(path).unwrap()))].into(),
-    };
-    fs::read_dir(dir).unwrap().flat_map(|entry| of(entry.unwrap().path())).collect()
+    let hashed = |path: PathBuf| (path.clone(), blake3::hash(&fs::read(path).unwrap()));
+    paths_under(dir).into_iter().map(hashed).collect()
 }

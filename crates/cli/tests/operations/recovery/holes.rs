@@ -6,9 +6,13 @@ use keelhaul_protocol::{RequestId, Timestamp};
 use serde_json::json;
 
 use super::*;
+use crate::process::paths_under;
 
+/// The objects under a folder of a store. A live venue may be writing others, under names with a `#`.
 fn files(venue: &Venue, folder: &str) -> Vec<PathBuf> {
-    contents(&venue.path(folder)).into_keys().filter(|path| !path.to_string_lossy().contains('#')).collect()
+    let mut paths = paths_under(&venue.path(folder));
+    paths.retain(|path| !path.to_string_lossy().contains('#'));
+    paths
 }
 
 fn works(connection: &Connection, key: &str) -> bool {

@@ -40,7 +40,7 @@ pub use tuning::Tuning;
 /// The plans of 0.2 named no format.
 const FORMAT: u32 = 3;
 /// This file lies beside a plan from its making until its venue is bootstrapped. Only then does `up` bootstrap.
-const NEW_MARK: &str = "new";
+const NEW_MARK: &str = "awaits-bootstrap";
 /// The venue and this many brokers start with a key. More can be added while the cluster runs.
 const BROKERS_WITH_KEYS: u16 = 200;
 

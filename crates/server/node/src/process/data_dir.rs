@@ -74,14 +74,14 @@ fn owner(config: &Config) -> String {
     format!("{}.{}.{generation}{FORMAT}", config.name, config.venue)
 }
 
-/// The name that a folder bears, if any.
+/// The name that a folder bears, if any. Several are joined into one that is no node's.
 pub fn read_stamp(path: &Path) -> io::Result<Option<String>> {
+    let mut stamps = Vec::new();
     for file in fs::read_dir(path)? {
-        if let Some(stamp) = file?.file_name().to_string_lossy().strip_prefix(STAMP_PREFIX) {
-            return Ok(Some(stamp.to_owned()));
-        }
+        stamps.extend(file?.file_name().to_string_lossy().strip_prefix(STAMP_PREFIX).map(str::to_owned));
     }
-    Ok(None)
+    stamps.sort_unstable();
+    Ok((!stamps.is_empty()).then(|| stamps.join(" and ")))
 }
 
 /// The node and the generation in such a name, unless it is of another venue or format.
