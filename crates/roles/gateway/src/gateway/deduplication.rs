@@ -16,7 +16,7 @@ use crate::{
     call::{Provenance, Reply, Submission, numbered},
     duplicates::{self, Found, Search},
     hedged_requests::Query,
-    job::{Job, Task},
+    job::{Job, Task, outcome_unknown},
 };
 
 impl<Ticket> Gateway<Ticket> {
@@ -121,6 +121,10 @@ impl<Ticket> Gateway<Ticket> {
         let Task::Submit { original_results: Found { results, reasons }, .. } = job.task else {
             panic!("only a submission can be a duplicate")
         };
+        // The original may be this very attempt, and a broker must be able to tell its own doing from another's.
+        if job.is_in_doubt && results.iter().any(|&(seq, _)| seq > job.arrived_after) {
+            return self.fail(job.ticket, outcome_unknown());
+        }
         self.replayed += 1;
         self.reply(
             job.ticket,

@@ -168,3 +168,21 @@ fn a_gateway_that_is_cut_from_the_sequencers_says_so_within_60_ms() {
         assert!(matches!(scene.ask(0, Call::Ping), Ok(Reply::Pong { is_connected: false, .. })));
     }
 }
+
+/// A broker takes `replayed` for a sign that somebody else uses its stream.
+#[test]
+fn a_gateway_that_gives_up_on_a_request_and_then_finds_it_applied_does_not_call_it_replayed() {
+    for deaf_ms in (3_000..4_600).step_by(20) {
+        let mut scene = Scene::new(0, 100_000, Settings::default());
+        scene.topology.nodes.iter().for_each(|&node| scene.world.cut(node, gateway(0)));
+        scene.call(0, 1, submission(1, Some(1), [1]));
+        scene.world.run_for(ms(deaf_ms));
+        scene.world.heal();
+        scene.world.run_for(ms(2_000));
+        match scene.step().pop().expect("every call is answered").1 {
+            Ok(Reply::Results(_, provenance)) => assert!(!provenance.is_replayed, "deaf for {deaf_ms} ms"),
+            other => assert_eq!(other.err().map(|failure| failure.code), Some(Code::OutcomeUnknown)),
+        }
+        assert_eq!(scene.model.borrow().marks, [1]);
+    }
+}
