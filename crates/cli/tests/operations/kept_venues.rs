@@ -99,6 +99,7 @@ fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
     let archives: Vec<_> = files
         .filter(|path| path.extension().is_some_and(|end| end == "gz") && !path.ends_with(VENUE_0_2))
         .collect();
+    assert!(!archives.is_empty(), "no venue is kept: run tools/bless-formats --venue");
     for archive in archives {
         let [whole, ruined] = [(); 2].map(|()| TempDir::new().unwrap());
         tar(&whole, "-xzf", &archive, &[]);
