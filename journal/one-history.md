@@ -59,6 +59,18 @@ Their token is not the cluster's secret, which every gateway holds. An order nam
   A survey now draws it, and the commands check that each order was taken.
 - With the log refusing to start, a read with `min_seq` was still answered from the old copy. It was a true prefix, but under the old copy's API keys. Gateways now refuse those too.
 
+## Two histories with the same terms
+
+A fault test made a fork, and then put back the true disks of two sequencers and forgot the third. Both histories had used term 2, so by Raft's rule the logs matched, and the two true replicas
+copied the fork's entries after their own. The resolvers stopped at the broken link, but the true disks were spoilt. We had compared hashes wherever a reader joins two stretches, and not where the log itself does.
+
+Now every question and answer of a recovery carries a *fingerprint*: the position and checksum of the last committed entry and of the last entry. A payload holds the chain's hash, so one entry vouches for all before it.
+Logs differ only if both have committed the index, or both have it from the same term, so an uncommitted tail raises no alarm. A peer that differs counts as silent: nothing is copied from it, a cold start waits for it to be
+emptied, and beside a working majority it alone stays out. We did not let two disks outvote the third, since the two may be the fork. Terms that never repeat would not have been enough, as the
+true tails would then be cut off in favour of a later term. Checking each link on appending would come after that cut too.
+
+What is pruned or damaged is not compared. So if one log has been pruned beyond the end of the other, the shorter is still given up, and only the witnesses can then stop the longer. Replicas that have both joined do not compare again.
+
 ## What remains
 
 A transaction that no witness holds is lost without a sign if most of the sequencers' disks go back to before it. That takes the loss of the resolvers' memory and of the archives' last moments too.

@@ -214,6 +214,8 @@ pub enum OutageKind {
     Shorter { witness: Witness, theirs: Position, last: LogIndex },
     /// The log is starting cold, and is not the one that a witness was made from.
     Forked { witness: Witness, theirs: Position, ours: ChainHash },
+    /// It has started, and a peer's log is of another history: the two differ at this entry, if not before.
+    Estranged { peer: NodeId, index: LogIndex },
 }
 
 impl From<OutageKind> for Outage {
@@ -225,7 +227,7 @@ impl From<OutageKind> for Outage {
 impl OutageKind {
     /// Whether it lasts until an operator acts, however many nodes return.
     pub fn is_lasting(self) -> bool {
-        matches!(self, Self::EmptyDisks | Self::Shorter { .. } | Self::Forked { .. })
+        matches!(self, Self::EmptyDisks | Self::Shorter { .. } | Self::Forked { .. } | Self::Estranged { .. })
     }
 }
 
@@ -272,6 +274,11 @@ impl fmt::Display for Outage {
                 formatter,
                 "has another history than {witness}, with the hash {ours} and not {} up to entry {}: {RECOVER}",
                 theirs.hash, theirs.index.0
+            ),
+            OutageKind::Estranged { peer, index } => write!(
+                formatter,
+                "has another history than {peer}, as entry {} shows: move away the folder of whichever is not the true one",
+                index.0
             ),
         }?;
         if !self.waiting_for.is_empty() {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     log::{Entry, Position},
     raft_storage::{self, RaftStorage},
+    recovery::Fingerprint,
 };
 
 /// A replica's name in the Raft library: its node's index plus one.
@@ -54,6 +55,8 @@ pub enum PeerMessage {
 pub struct RecoveryRequest {
     pub incarnation: Incarnation,
     pub round: u64,
+    /// Of the log that this incarnation began with.
+    pub fingerprint: Fingerprint,
 }
 
 /// How far a replica is from taking part.
@@ -75,11 +78,16 @@ pub struct LogState {
     pub last: Position,
     /// From a leader: an entry that it made after the asker's incarnation began, and has committed.
     pub marker: Option<Position>,
+    pub fingerprint: Fingerprint,
+    /// An index at which this log contradicts the asker's fingerprint.
+    pub contradiction: Option<u64>,
 }
 
 /// A stretch of a replica's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogRange {
+    /// The sender's.
+    pub incarnation: Incarnation,
     pub pruned: Position,
     /// The entry before the first of these.
     pub previous: Position,

@@ -143,12 +143,16 @@ impl Sequencers {
             .filter(|&shortest| shortest < Duration::MAX)
     }
 
-    /// Whether the log does not start, because it lacks what was made from it.
+    /// Whether the log does not start, because it lacks what was made from it, or its disks are of two histories.
     pub fn are_contradicted(&self, now: Time) -> bool {
         let mut outages =
             self.links.iter().filter_map(|link| link.status(now, FAILOVER_MAX)?.outage.as_ref());
-        outages.any(|outage| matches!(outage.kind, OutageKind::Shorter { .. } | OutageKind::Forked { .. }))
-            && self.reachable_leader(now, FAILOVER_MAX).is_none()
+        outages.any(|outage| {
+            matches!(
+                outage.kind,
+                OutageKind::Shorter { .. } | OutageKind::Forked { .. } | OutageKind::Estranged { .. }
+            )
+        }) && self.reachable_leader(now, FAILOVER_MAX).is_none()
     }
 
     /// Why there is no way to a leader, in words for a broker or an operator.

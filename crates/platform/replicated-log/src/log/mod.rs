@@ -195,6 +195,17 @@ impl Log {
         Ok(entries)
     }
 
+    /// The last entry up to `through` that is not empty, or else an empty entry 0. There is no answer if it is pruned or damaged.
+    pub fn last_proposed(&mut self, through: u64) -> io::Result<Option<Entry>> {
+        for index in (1..=through.min(self.last_index)).rev() {
+            match self.read(index, index, 0)?.pop() {
+                Some(entry) if entry.payload.is_empty() => {}
+                entry => return Ok(entry),
+            }
+        }
+        Ok(Some(Entry { position: Position::default(), payload: Bytes::new() }))
+    }
+
     /// Appends consecutive entries, in place of any from the first one's index on.
     pub fn append(&mut self, entries: &[Entry], committed: u64) -> io::Result<()> {
         let Some(first) = entries.first().map(|entry| entry.position.index) else { return Ok(()) };

@@ -2,14 +2,19 @@
 //!
 //! A recovering replica learns a [`target`] from its peers, copies one peer's log up to it, and only then joins the
 //! Raft group. The peers' side of this is in [`server`].
+//!
+//! A peer whose [`fingerprint`] shows another history is a *stranger*. Its answers count for nothing, so nothing is copied
+//! from it, and no cold start goes ahead until its disk is changed or an operator says to go on without it.
 
+mod fingerprint;
 pub mod server;
 mod target;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_protocol::Io;
+use keelhaul_protocol::{Fatal, Io};
 
+pub use self::fingerprint::Fingerprint;
 use self::target::Target;
 use crate::{
     log::Position,
@@ -23,6 +28,10 @@ pub struct Recovery {
     target: Target,
     /// What each peer last said.
     peers: BTreeMap<Peer, LogState>,
+    /// Taken once, so that peers need not read one old file after another while this log catches up.
+    fingerprint: Option<Fingerprint>,
+    /// The incarnations that have shown another history, and at which index. None of them is in `peers`.
+    strangers: BTreeMap<Peer, (Incarnation, u64)>,
     /// Our log is known to match the source's up to this index.
     copied: u64,
     /// The peer whose log is being copied.
@@ -52,8 +61,22 @@ impl Recovery {
         empty_peers + usize::from(!member.log().is_whole()) + member.quorum() > member.peers.len() + 1
     }
 
+    /// A stranger that is still awaited, and the index at which its log differs.
+    pub fn stranger(&self, member: &Member) -> Option<(Peer, u64)> {
+        member.awaited().find_map(|peer| Some((*peer, self.strangers.get(peer)?.1)))
+    }
+
+    pub fn is_stranger(&self, peer: Peer) -> bool {
+        self.strangers.contains_key(&peer)
+    }
+
     /// Asks for what is missing. Returns the waking time at which to be called again.
-    pub fn advance(&mut self, member: &Member, incarnation: Incarnation, io: &mut dyn Io) -> Duration {
+    pub fn advance(
+        &mut self,
+        member: &Member,
+        incarnation: Incarnation,
+        io: &mut dyn Io,
+    ) -> Result<Duration, Fatal> {
         let now = member.now();
         if now >= self.fetch_at
             && Some(member.log().last()) < self.target.position()
@@ -66,13 +89,31 @@ impl Recovery {
         }
         if now >= self.request_at {
             self.request_at = now + member.timers.heartbeat;
-            let request = RecoveryRequest { incarnation, round: self.target.round };
+            let fingerprint = self.fingerprint.map_or_else(|| Fingerprint::of(member), Ok)?;
+            self.fingerprint = Some(fingerprint);
+            let request = RecoveryRequest { incarnation, round: self.target.round, fingerprint };
             member.broadcast(&PeerMessage::RecoveryRequest(request), io);
         }
-        self.request_at
+        Ok(self.request_at)
     }
 
-    pub fn on_log_state(&mut self, member: &mut Member, from: Peer, round: u64, state: LogState) {
+    pub fn on_log_state(
+        &mut self,
+        member: &mut Member,
+        from: Peer,
+        round: u64,
+        state: LogState,
+    ) -> Result<(), Fatal> {
+        // The verdict stands even when the entry that showed it has been pruned.
+        if self.strangers.get(&from).is_some_and(|&(incarnation, _)| incarnation == state.incarnation) {
+            return Ok(());
+        }
+        if let Some(index) = state.contradiction.or(state.fingerprint.contradiction(member)?) {
+            self.strangers.insert(from, (state.incarnation, index));
+            self.peers.remove(&from);
+            return Ok(());
+        }
+        self.strangers.remove(&from);
         self.peers.insert(from, state);
         if state.marker.is_some() {
             self.leader = from;
@@ -81,14 +122,16 @@ impl Recovery {
             self.request_at = Duration::ZERO;
         }
         adopt_term(member, state.term);
+        Ok(())
     }
 
     /// Takes entries from a log that is more up to date, just as from the leader that made its last.
     pub fn on_log_range(&mut self, member: &mut Member, from: Peer, range: LogRange) {
-        let LogRange { pruned, previous, entries, last, committed } = range;
+        let LogRange { incarnation, pruned, previous, entries, last, committed } = range;
+        let was_compared = self.peers.get(&from).is_some_and(|state| state.incarnation == incarnation);
         let log = &member.raft.raft_log;
         let own_last = Position { term: log.last_term(), index: log.last_index() };
-        if last <= own_last || previous.index < log.committed {
+        if !was_compared || last <= own_last || previous.index < log.committed {
             return;
         }
         adopt_term(member, last.term);

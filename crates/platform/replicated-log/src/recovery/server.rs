@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use keelhaul_protocol::{Fatal, Io};
 
+use super::Fingerprint;
 use crate::{
     log::Position,
     member::{MESSAGE_BYTES_MAX, Member},
@@ -54,7 +55,17 @@ impl RecoveryServer {
         for (peer, request) in std::mem::take(&mut self.requests) {
             let marker =
                 self.marker(member, peer, request.incarnation).filter(|marker| marker.index <= committed);
-            let state = LogState { incarnation, stage, term: member.raft.term, last, marker };
+            let (fingerprint, contradiction) =
+                (Fingerprint::of(member)?, request.fingerprint.contradiction(member)?);
+            let state = LogState {
+                incarnation,
+                stage,
+                term: member.raft.term,
+                last,
+                marker,
+                fingerprint,
+                contradiction,
+            };
             member.send(peer, &PeerMessage::LogState(request, state), io);
         }
         for (peer, after) in std::mem::take(&mut self.fetches) {
@@ -64,7 +75,7 @@ impl RecoveryServer {
             let entries = log.read(previous.index + 1, last.index, MESSAGE_BYTES_MAX)?;
             member.send(
                 peer,
-                &PeerMessage::LogRange(LogRange { pruned, previous, entries, last, committed }),
+                &PeerMessage::LogRange(LogRange { incarnation, pruned, previous, entries, last, committed }),
                 io,
             );
         }

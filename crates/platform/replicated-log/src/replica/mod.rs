@@ -114,10 +114,13 @@ impl Replica {
             (PeerMessage::RecoveryRequest(request), _) => {
                 self.recovery_server.on_request(member, &mut self.proposals, from, request);
             }
+            // While its own history is in doubt, it lends its entries to nobody, and it never takes a stranger's.
+            (PeerMessage::FetchRange(_), Some(recovery)) if recovery.stranger(member).is_some() => {}
+            (PeerMessage::EntryCopy(..), Some(recovery)) if recovery.is_stranger(from) => {}
             (PeerMessage::FetchRange(after), _) => self.recovery_server.on_fetch(from, after),
             (PeerMessage::LogState(request, state), Some(recovery)) if request.incarnation == incarnation => {
                 self.answered_at.insert(from, member.now());
-                recovery.on_log_state(member, from, request.round, state);
+                recovery.on_log_state(member, from, request.round, state)?;
             }
             (PeerMessage::LogRange(range), Some(recovery)) => recovery.on_log_range(member, from, range),
             // These answer a recovery that is over.
@@ -211,14 +214,8 @@ impl Replica {
     /// The last saved entry up to `through` that is not one of consensus's own, whether or not it is committed. If the
     /// log never had one, that is an empty entry 0. There is no answer if it is pruned or damaged.
     pub fn last_proposed(&mut self, through: LogIndex) -> Result<Option<(LogIndex, Bytes)>, Fatal> {
-        let mut log = self.member.log_mut();
-        for index in (1..=through.0.min(log.last().index)).rev() {
-            match log.read(index, index, 0)?.pop() {
-                Some(entry) if entry.payload.is_empty() => {}
-                entry => return Ok(entry.map(|entry| (LogIndex(index), entry.payload))),
-            }
-        }
-        Ok(Some(Default::default()))
+        let entry = self.member.log_mut().last_proposed(through.0)?;
+        Ok(entry.map(|entry| (LogIndex(entry.position.index), entry.payload)))
     }
 
     /// The last entry that it has saved, whether or not that is committed.
@@ -317,7 +314,7 @@ impl Replica {
             if !(recovery.may_join(durable, &self.member)
                 || is_cleared && recovery.may_start_cold(&self.member))
             {
-                return Ok(recovery.advance(&self.member, incarnation, io));
+                return recovery.advance(&self.member, incarnation, io);
             }
             self.join()?;
             return Ok(self.member.now());

@@ -2,7 +2,7 @@
 
 use keelhaul_protocol::{
     Fatal, Io,
-    log::{Outage, OutageKind},
+    log::{LogIndex, Outage, OutageKind},
     timing::FAILOVER_MAX,
 };
 
@@ -70,6 +70,9 @@ impl Replica {
     /// What keeps this replica from helping to commit, if anything does for longer than an election takes.
     pub fn outage(&self) -> Option<Outage> {
         match &self.recovery {
+            Some(recovery) if let Some((peer, index)) = recovery.stranger(&self.member) => {
+                Some(OutageKind::Estranged { peer: self.member.node_of(peer), index: LogIndex(index) }.into())
+            }
             Some(recovery) if recovery.lacks_whole_disks(&self.member) => Some(OutageKind::EmptyDisks.into()),
             Some(recovery)
                 if recovery.may_start_cold(&self.member)

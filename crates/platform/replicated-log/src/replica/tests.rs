@@ -74,6 +74,8 @@ impl Script {
     fn answer_round(&mut self, incarnations: [u64; 2]) {
         for (peer, incarnation) in (2..).zip(incarnations) {
             let state = LogState {
+                fingerprint: Default::default(),
+                contradiction: None,
                 incarnation: Incarnation(incarnation),
                 stage: Stage::Whole,
                 term: 5,
@@ -83,7 +85,11 @@ impl Script {
             self.tell(
                 peer,
                 &PeerMessage::LogState(
-                    RecoveryRequest { incarnation: INCARNATION, round: self.round },
+                    RecoveryRequest {
+                        incarnation: INCARNATION,
+                        round: self.round,
+                        fingerprint: Default::default(),
+                    },
                     state,
                 ),
             );

@@ -3,6 +3,7 @@
 mod cluster;
 mod damage;
 mod failover;
+mod forks;
 mod host;
 mod operator;
 mod restarts;

@@ -1,0 +1,85 @@
+//! Disks of two histories meet, and neither is spoilt.
+
+use std::time::Duration;
+
+use keelhaul_disk::{Disk, OverlayDisk};
+use keelhaul_protocol::log::{LogIndex, OutageKind};
+use keelhaul_replicated_log::StoppedLog;
+
+use crate::{
+    cluster::{Cluster, node},
+    host::Host,
+};
+
+/// A stopped cluster whose first disk is of a history that was made after all disks had been put back.
+fn with_one_forked_disk(forked_ms: u64, forked_starts: usize) -> Cluster {
+    let mut cluster = Cluster::new(3, 0);
+    let stop = |cluster: &mut Cluster| cluster.all().for_each(|index| cluster.cut_power(index));
+    let run = |cluster: &mut Cluster, duration_ms| {
+        cluster.all().for_each(|index| cluster.start(index));
+        cluster.settle();
+        cluster.load_for(duration_ms);
+        stop(cluster);
+    };
+    stop(&mut cluster);
+    let old_disks: Vec<_> = cluster.disks.iter().map(|disk| disk.snapshot()).collect();
+    (0..forked_starts).for_each(|_| run(&mut cluster, forked_ms));
+    let forked = cluster.disks[0].snapshot();
+    cluster.history.take();
+    cluster.disks.iter().zip(&old_disks).for_each(|(disk, old)| disk.restore(old));
+    run(&mut cluster, 100);
+    cluster.disks[0].restore(&forked);
+    cluster
+}
+
+/// Its host would otherwise object to reading back what its disk held all along.
+fn start_forked(cluster: &mut Cluster) {
+    cluster.start(0);
+    cluster.world.call(node(0), |host: &mut Host, _| host.checked = LogIndex(u64::MAX / 2));
+}
+
+fn is_estranged(cluster: &Cluster, index: usize) -> bool {
+    let outage = cluster.host(index).unwrap().replica.outage();
+    outage.is_some_and(|outage| matches!(outage.kind, OutageKind::Estranged { .. }))
+}
+
+/// The fork is longer in the same term, shorter in the same term, or shorter in a later one.
+#[test]
+fn a_cold_start_with_a_disk_of_another_history_changes_no_log_and_waits_until_that_is_emptied() {
+    for (forked_ms, forked_starts) in [(300, 1), (10, 1), (10, 2)] {
+        let mut cluster = with_one_forked_disk(forked_ms, forked_starts);
+        let ends = |cluster: &Cluster| -> Vec<_> {
+            cluster
+                .disks
+                .iter()
+                .map(|disk| StoppedLog::open(Box::new(OverlayDisk::new(disk.share()))).unwrap().last())
+                .collect()
+        };
+        let before = ends(&cluster);
+        start_forked(&mut cluster);
+        (1..3).for_each(|index| cluster.start(index));
+        cluster.world.run_for(Duration::from_secs(2));
+        assert_eq!(ends(&cluster), before);
+        assert!(cluster.all().all(|index| is_estranged(&cluster, index)));
+
+        cluster.world.kill(node(0));
+        cluster.disks[0].wipe();
+        cluster.start(0);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_disk_of_another_history_does_not_join_a_working_majority() {
+    let mut cluster = with_one_forked_disk(10, 1);
+    let forked = cluster.disks[0].snapshot();
+    cluster.disks[0].wipe();
+    cluster.all().for_each(|index| cluster.start(index));
+    cluster.settle();
+    cluster.world.kill(node(0));
+    cluster.settle();
+    cluster.disks[0].restore(&forked);
+    start_forked(&mut cluster);
+    assert!(cluster.load_for(1000) < 100);
+    assert!(is_estranged(&cluster, 0));
+}
