@@ -68,11 +68,14 @@ def wait_for_a_whole_backup(venue):
     """A spoilt backup must be mended, or else an archive must say that it is not healthy."""
 
     def is_whole():
-        sources[:] = json.loads(venue.operate("recover", "--json").stdout or "{}").get("sources", [])
-        parts = [source for source in sources if source["name"] in ("backup", "snapshots", "tables", "keys")]
-        return parts and all(source["condition"] == "whole" for source in parts)
+        report = json.loads(venue.operate("recover", "--json").stdout or "{}")
+        sources[:], snapshot = report.get("sources", []), int(report.get("executed_after", 0))
+        # Only the newest snapshot is mended. Older ones may stay damaged, if one as new as before the harm serves.
+        names = ["backup", "tables", "keys"] + ([] if 0 < before <= snapshot else ["snapshots"])
+        venue.newest_snapshot = max(venue.newest_snapshot, snapshot)
+        return sources and all(source["condition"] == "whole" for source in sources if source["name"] in names)
 
-    sources = []
+    sources, before = [], venue.newest_snapshot
     try:
         wait_for("a whole backup", is_whole)
     except Broken:
