@@ -25,13 +25,16 @@ Every writer did the same before it wrote, so the last transaction speaks for al
 
 ## Mending
 
-Every historian reads the files back in two rounds that take turns: one through all history, and one through what its archive still holds, since only then can a file of transactions
+Every historian reads the files back in two rounds that take turns: one through what its archive has pruned, and one through what its archive still holds, since only then can a file of transactions
 be made again. A bad run of the index loses its manifest, and the code that finishes an interrupted range does the rest. That is slow for a large run, and meanwhile holds up new files.
 Making one part again in place would need every merge that led to it, and we did not build that.
 
 - The first checker took every file of legs that had no rows for damaged, and made it again for ever. All tests passed. We saw it only because 800 seeds mended 4,247 files, far more
   than they had harmed. A seed whose store nobody harms now fails if anything is mended.
 - Only the historian that writes did the rounds at first. When a rebuilt run joined the catalog to the runs after it, that one took the leap for a rival's work and stood by, and so nobody checked.
+- A round began again only when it reached the end of the store, which under load moved as fast as it did. Deleted files stayed missing while every archive was healthy.
+  A round's end is now fixed when it begins, and the two rounds no longer overlap.
+- The merger waited for ever to see a run that it had committed, if another archive's checker deleted that first. It now merges again after a while.
 
 ## Where a file ends
 

@@ -44,24 +44,26 @@ enum Finding {
     BadTransactions(Seq),
 }
 
-/// One round through the store, in the order of the sequence.
+/// One round through a part of the store, in the order of the sequence.
 #[derive(Default)]
 struct Round {
-    next: Seq,
+    /// The transactions that it has yet to come to. The end is fixed when it begins, as the store may grow faster than
+    /// it is checked.
+    ahead: Range<Seq>,
     keys: VecDeque<String>,
 }
 
 impl Round {
-    /// The next object. After the last, the round begins again with the file that holds `first`.
-    fn next_key(&mut self, catalog: &Catalog, first: Seq) -> Option<String> {
+    /// The next object. After the last, the round begins again, through what its `part` has become.
+    fn next_key(&mut self, catalog: &Catalog, part: Range<Seq>) -> Option<String> {
         if self.keys.is_empty() {
-            let next =
-                Some(self.next).filter(|next| (first..=catalog.stored()).contains(next)).unwrap_or(first);
-            let file = catalog.file_span(next)?;
+            let left = self.ahead.start.max(part.start)..self.ahead.end.min(part.end);
+            self.ahead = if left.is_empty() { part } else { left };
+            let file = catalog.file_span(self.ahead.start).filter(|_| !self.ahead.is_empty())?;
             let run = catalog.runs.iter().find(|run| run.span.first == file.first);
             self.keys.extend(run.into_iter().flat_map(|run| run.keys()));
             self.keys.extend([transactions::key(file.first), legs::key(file.first)]);
-            self.next = Seq(file.last.0 + 1);
+            self.ahead.start = Seq(file.last.0 + 1);
         }
         self.keys.pop_front()
     }
@@ -70,7 +72,7 @@ impl Round {
 pub(crate) struct Checker {
     files: Files,
     worker: Worker<io::Result<(String, Finding)>>,
-    /// They take turns: one goes through all history, and one through what the archive can still make again.
+    /// They take turns: one goes through what the archive has pruned, and one through what it can still make again.
     rounds: [Round; 2],
     is_recent_round: bool,
     resume_at: Time,
@@ -167,13 +169,16 @@ impl Checker {
                     .map(|()| (key, Finding::Mended))
             });
         }
-        let mut key = self.files.take_suspect();
-        if key.is_none() {
+        let end = Seq(catalog.stored().0 + 1);
+        let mut take_turn = || {
             self.is_recent_round ^= true;
-            let first = if self.is_recent_round { held.start } else { Seq(1) };
-            key = self.rounds[usize::from(self.is_recent_round)].next_key(catalog, first);
-        }
-        let Some(key) = key else { return Ok(()) };
+            let part = if self.is_recent_round { held.start..end } else { Seq(1)..held.start.min(end) };
+            self.rounds[usize::from(self.is_recent_round)].next_key(catalog, part)
+        };
+        // A round that has nothing to check leaves its turn to the other.
+        let Some(key) = self.files.take_suspect().or_else(&mut take_turn).or_else(take_turn) else {
+            return Ok(());
+        };
         let (catalog, held) = (catalog.clone(), held.clone());
         self.worker.start_job(is_simulated, move || {
             background::begin(is_simulated, false);

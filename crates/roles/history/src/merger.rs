@@ -35,6 +35,8 @@ pub(crate) struct Merger {
     worker: Worker<io::Result<Done>>,
     /// The merges that have begun, and `None` for those that are committed but not yet in the catalog.
     merges: BTreeMap<Span, Option<Box<Merge>>>,
+    /// What is committed and still not in the catalog by this time has been deleted since, and is merged again.
+    expected_by: Time,
     /// A replaced run stays this long, for the nodes that have yet to learn of its replacement.
     sweep_delay: Duration,
     /// A catalog whose replaced runs may go, and from when.
@@ -55,6 +57,7 @@ impl Merger {
             sizes,
             worker: Worker::new("history-merger"),
             merges: BTreeMap::new(),
+            expected_by: Time::ZERO,
             sweep_delay,
             sweep: None,
             has_garbage: true,
@@ -74,6 +77,7 @@ impl Merger {
             Some(Ok(Done::Step(merge))) => drop(self.merges.insert(merge.span(), Some(merge))),
             Some(Ok(Done::Merged(span))) => {
                 self.merges.insert(span, None);
+                self.expected_by = now + self.sweep_delay;
                 self.merge_count += 1;
                 return true;
             }
@@ -99,6 +103,7 @@ impl Merger {
         let wanted: Vec<_> = candidates(catalog, self.sizes.fanout).collect();
         let known = self.merges.len();
         self.merges.retain(|&span, _| wanted.iter().any(|inputs| span_of(inputs) == span));
+        self.merges.retain(|_, merge| merge.is_some() || now < self.expected_by);
         // A rival may have merged and then stopped before it could sweep.
         self.has_garbage |= self.merges.len() < known || !is_active;
         if !is_active {

@@ -105,6 +105,39 @@ fn a_file_of_transactions_that_is_harmed_together_with_the_index_is_made_again()
 }
 
 #[test]
+fn an_old_file_is_made_again_while_the_store_grows_faster_than_it_is_checked() {
+    let mut rig = Rig::new(book(1, 6_000, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    let trade = |rig: &mut Rig, slots| {
+        for _ in 0..slots {
+            rig.execute(1);
+            rig.run_for(SLOT);
+        }
+    };
+    trade(&mut rig, 20);
+    let (key, intact) = objects(&rig, "transactions").pop_first().unwrap();
+    rig.store.delete(&key).unwrap();
+    trade(&mut rig, 100);
+    assert!(rig.executed < rig.book.end(), "the store has stopped growing");
+    assert_eq!(rig.store.get(&key).ok(), Some(intact));
+}
+
+#[test]
+fn a_merged_run_that_is_deleted_before_its_maker_has_seen_it_is_merged_again() {
+    let mut rig = Rig::new(book(1, 1_900, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    rig.execute(u32::MAX.into());
+    let merged = loop {
+        rig.tick();
+        let keys = objects(&rig, "index/manifests").into_keys();
+        if let Some(key) = keys.filter(|key| key.contains("/0000000000000001-")).nth(1) {
+            break key;
+        }
+    };
+    rig.store.delete(&merged).unwrap();
+    rig.run_for(A_WHILE);
+    assert!(objects(&rig, "") == objects(&stored_venue(1), ""));
+}
+
+#[test]
 fn a_file_of_transactions_that_the_archive_has_pruned_is_reported_lost_until_it_is_put_back() {
     let mut rig = stored_venue(1);
     rig.pruned = rig.executed;
