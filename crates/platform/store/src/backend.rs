@@ -11,7 +11,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use object_store::{
     ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
@@ -181,8 +180,17 @@ impl Store for Backend {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
-        let found: Vec<_> =
-            self.run(folder, async |objects, key| objects.list(Some(&key)).try_collect().await)?;
+        // It goes one level at a time. Some S3 servers answer a listing of any depth by going through the whole
+        // bucket, and the owner's marks are listed around every write, which would then slow down as the store grows.
+        let found = self.run(folder, async |objects, key| {
+            let (mut found, mut folders) = (Vec::new(), vec![key]);
+            while let Some(folder) = folders.pop() {
+                let level = objects.list_with_delimiter(Some(&folder)).await?;
+                found.extend(level.objects);
+                folders.extend(level.common_prefixes);
+            }
+            Ok(found)
+        })?;
         let mut objects: Vec<_> =
             found.into_iter().map(|meta| Object { key: meta.location.into(), size: meta.size }).collect();
         objects.sort_unstable_by(|left, right| left.key.cmp(&right.key));

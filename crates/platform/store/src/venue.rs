@@ -11,6 +11,7 @@ use std::{
     fmt, io,
     ops::Range,
     sync::{Arc, OnceLock},
+    thread,
 };
 
 use bytes::Bytes;
@@ -142,6 +143,22 @@ impl VenueStore {
         }
         let reason = format!("{name} is damaged, or is not what this venue stored under that name");
         Err(io::Error::new(io::ErrorKind::InvalidData, reason))
+    }
+
+    /// Writes several objects at once, in no order, and asks whose the store is only before and after them all.
+    pub fn put_all(&self, objects: Vec<(String, Bytes)>) -> io::Result<()> {
+        self.write(|store| {
+            if store.is_simulated() {
+                return objects.into_iter().try_for_each(|(key, bytes)| store.put(&key, bytes));
+            }
+            thread::scope(|scope| {
+                let begin = |(key, bytes): (String, Bytes)| {
+                    thread::Builder::new().spawn_scoped(scope, move || store.put(&key, bytes))
+                };
+                let puts: Vec<_> = objects.into_iter().map(begin).collect();
+                puts.into_iter().try_for_each(|put| put?.join().expect("a store does not panic"))
+            })
+        })
     }
 
     /// Asks the store whose it is. An error means that it is away.

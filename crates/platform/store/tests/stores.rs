@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelhaul_store::{Condition, Location, MemoryStore, SharedStore, Store, VenueStore, make};
+use keelhaul_store::{Condition, Location, MemoryStore, Owner, SharedStore, Store, VenueStore, make};
 
 fn marked_folder(path: &Path) -> SharedStore {
     let store = make(&Location::Folder(path.to_owned())).unwrap();
@@ -57,6 +57,23 @@ fn each_view_of_a_venues_store_keeps_the_contract() {
 fn a_folder_keeps_the_contract() {
     let folder = tempfile::tempdir().unwrap();
     keeps_the_contract(&*marked_folder(&folder.path().join("a store")));
+}
+
+#[test]
+fn objects_that_are_written_together_are_all_stored_unless_the_store_is_anothers() {
+    let folder = tempfile::tempdir().unwrap();
+    let owner = Owner { venue: "tidewater".to_owned(), generation: 0, key: [1; 32] };
+    let store = VenueStore::new(make(&Location::Folder(folder.path().join("store"))).unwrap(), owner);
+    store.found().unwrap();
+    let objects = |folder| (0..4).map(|it| (format!("{folder}/{it}/{it}"), Bytes::new())).collect();
+    store.put_all(objects("a")).unwrap();
+    assert_eq!(store.list("a").unwrap().len(), 4);
+    assert!(store.put_all(vec![("a/0/0/below".to_owned(), Bytes::new())]).is_err());
+
+    let successor = store.of_generation(1);
+    successor.take_over().unwrap();
+    assert_eq!(store.put_all(objects("b")).unwrap_err().kind(), ErrorKind::PermissionDenied);
+    assert_eq!(successor.list("b").unwrap(), []);
 }
 
 #[test]

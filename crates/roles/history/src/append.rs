@@ -134,14 +134,16 @@ fn encode(snapshot: &Snapshot, end: Seq, legs_max: u64) -> Draft {
 /// Stores all that follows from a range's file of transactions.
 fn complete(snapshot: &Snapshot, draft: Draft, sizes: Sizes) -> io::Result<Manifest> {
     let Draft { mut run, legs, lines, mut references, brokers, .. } = draft;
-    let files = &snapshot.files;
-    files.store.put(&legs::key(run.span.first), legs)?;
+    let (files, span, layout) = (&snapshot.files, run.span, sizes.layout());
+    let mut objects = vec![(legs::key(span.first), legs)];
     run.lines =
-        SortedWriter::<Lines, _>::new(files, run.span, sizes.layout()).write_all(lines.into_sorted())?;
+        SortedWriter::<Lines, _>::new(files, span, layout).encode_all(lines.into_sorted(), &mut objects);
     references.sort_unstable();
     run.references =
-        SortedWriter::<References, _>::new(files, run.span, sizes.layout()).write_all(references)?;
-    run.brokers = SortedWriter::<Brokers, _>::new(files, run.span, sizes.layout()).write_all(brokers)?;
+        SortedWriter::<References, _>::new(files, span, layout).encode_all(references, &mut objects);
+    run.brokers = SortedWriter::<Brokers, _>::new(files, span, layout).encode_all(brokers, &mut objects);
+    // The log ends a range in every slot, so a store that takes longer over one is never caught up with.
+    files.store.put_all(objects)?;
     commit(&files.store, &run)?;
     Ok(run)
 }

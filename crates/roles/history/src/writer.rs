@@ -51,6 +51,8 @@ pub(crate) struct Writer {
     is_active: bool,
     rival_seen_at: Time,
     refresh_due: Time,
+    /// When a visit last ended by adding a range and looking at the store again.
+    appended_at: Option<Time>,
     /// Since when the next range has been seen to be begun, by a rival or by a node that has stopped.
     begun_since: Option<Time>,
     /// Since when the next range could have been stored.
@@ -76,6 +78,7 @@ impl Writer {
             is_active: rank == 0,
             rival_seen_at: Time::ZERO,
             refresh_due: Time::ZERO,
+            appended_at: None,
             begun_since: None,
             ready_since: None,
             backoff: Backoff::new(RETRY_DELAY_MIN, slot.clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX)),
@@ -149,11 +152,19 @@ impl Writer {
             return Ok(due);
         }
         self.refresh_due = now + self.slot / 4;
-        self.start_visit(tail, now >= append_due, end)?;
+        let is_fresh = self.appended_at.take() == Some(now);
+        self.start_visit(tail, now >= append_due, is_fresh, end)?;
         Ok(Time::MAX)
     }
 
-    fn start_visit(&mut self, tail: &Tail, may_write: bool, end: Option<Seq>) -> io::Result<()> {
+    /// A visit that follows another at once, as when storing is behind, goes by what that one saw, which `is_fresh`.
+    fn start_visit(
+        &mut self,
+        tail: &Tail,
+        may_write: bool,
+        is_fresh: bool,
+        end: Option<Seq>,
+    ) -> io::Result<()> {
         let (files, sizes, known) = (self.files.clone(), self.sizes, self.catalog.clone());
         let is_behind = self.newest.0 > self.stored().0 + BEHIND_FILES * sizes.file_transactions;
         let tail = end.filter(|_| may_write).map(|end| tail.through(end)).unwrap_or_default();
@@ -161,9 +172,12 @@ impl Writer {
         self.worker.start_job(is_simulated, move || {
             background::begin(is_simulated, is_behind);
             let before = known.as_ref().map(Catalog::stored);
-            let catalog = known.unwrap_or_default().refreshed(&files.store)?;
+            let (mut catalog, mut is_begun) = (known.unwrap_or_default(), was_begun);
+            if !is_fresh {
+                catalog = catalog.refreshed(&files.store)?;
+                is_begun = self::is_begun(&files.store, &catalog)?;
+            }
             let has_rival = before.is_some_and(|before| catalog.stored() > before);
-            let is_begun = is_begun(&files.store, &catalog)?;
             let mut visit = Visit { catalog, has_rival, has_appended: false, is_begun };
             // If the store has moved, the tail that was handed over no longer begins where it ends.
             if !may_write || before != Some(visit.catalog.stored()) {
@@ -212,6 +226,7 @@ impl Writer {
             info!(%stored, "the store works again");
             self.backoff.reset();
         }
+        self.appended_at = visit.has_appended.then_some(now);
         self.file_count += u64::from(visit.has_appended);
         let begun_since = self.begun_since.filter(|_| stored == before).unwrap_or(now);
         self.begun_since = visit.is_begun.then_some(begun_since);

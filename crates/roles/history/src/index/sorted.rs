@@ -2,7 +2,7 @@
 
 use std::io;
 
-use keelhaul_store::Store;
+use bytes::Bytes;
 
 use super::{Manifest, Span};
 use crate::parquet_file::{Column, FileReader, FileWriter, Files, Key, Rows};
@@ -53,6 +53,8 @@ pub(crate) struct SortedWriter<T, const WIDTH: usize> {
     last_key: Option<Key>,
     /// The first key of each part, including the one that is being filled.
     parts: Vec<Key>,
+    /// The parts that are complete and not yet stored, under their keys.
+    unstored: Vec<(String, Bytes)>,
 }
 
 impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
@@ -67,28 +69,34 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
             rows_max: layout.group_rows,
             last_key: None,
             parts: Vec::new(),
+            unstored: Vec::new(),
         }
     }
 
-    /// Adds the next row. After an error the writer must be dropped.
+    /// Adds the next row, and stores a part that is full. After an error the writer must be dropped.
     #[inline]
     pub fn push(&mut self, row: [i64; WIDTH]) -> io::Result<()> {
+        self.add(row);
+        self.store_parts()
+    }
+
+    #[inline]
+    fn add(&mut self, row: [i64; WIDTH]) {
         let key = Some(key_of(&row));
         assert!(self.last_key <= key, "rows come in order of key");
         // Rows of one key stay in one row group, so that a search for that key finds them all.
         if self.last_key.is_none() || (self.rows.len() >= self.rows_max && self.last_key != key) {
-            self.begin_group(&row)?;
+            self.begin_group(&row);
         }
         self.last_key = key;
         self.table.observe(&row);
         self.rows.push(row, []);
-        Ok(())
     }
 
-    fn begin_group(&mut self, next: &[i64; WIDTH]) -> io::Result<()> {
+    fn begin_group(&mut self, next: &[i64; WIDTH]) {
         self.file.write_group(&mut self.rows);
         if self.file.group_count() == self.layout.part_groups {
-            self.store_part()?;
+            self.end_part();
         }
         if self.file.group_count() == 0 {
             self.parts.push(key_of(next));
@@ -97,28 +105,47 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
         // However long the preamble, it is at most a quarter of the row group.
         self.rows_max = self.layout.group_rows.max(4 * preamble.len());
         preamble.into_iter().for_each(|row| self.rows.push(row, []));
-        Ok(())
     }
 
-    /// Whoever else has written this part wrote the same rows, so it replaces nothing but damage.
-    fn store_part(&mut self) -> io::Result<()> {
+    fn end_part(&mut self) {
         let file = std::mem::replace(&mut self.file, FileWriter::new(T::COLUMNS));
         let key = self.span.part_key(T::NAME, self.parts.len() - 1);
-        self.files.store.put(&key, file.finish(&self.files.store, &key))
+        let bytes = file.finish(&self.files.store, &key);
+        self.unstored.push((key, bytes));
     }
 
-    /// Writes a whole table, and gives the first key of each part.
-    pub fn write_all(mut self, rows: impl IntoIterator<Item = [i64; WIDTH]>) -> io::Result<Vec<Key>> {
-        rows.into_iter().try_for_each(|row| self.push(row))?;
-        self.finish()
+    fn end_table(&mut self) {
+        self.file.write_group(&mut self.rows);
+        if self.file.group_count() > 0 {
+            self.end_part();
+        }
+    }
+
+    /// Whoever else has written a part wrote the same rows, so it replaces nothing but damage.
+    #[inline]
+    fn store_parts(&mut self) -> io::Result<()> {
+        if self.unstored.is_empty() {
+            return Ok(());
+        }
+        self.files.store.put_all(std::mem::take(&mut self.unstored))
+    }
+
+    /// Adds a whole table's parts to the `objects` that the caller will store, and gives the first key of each.
+    pub fn encode_all(
+        mut self,
+        rows: impl IntoIterator<Item = [i64; WIDTH]>,
+        objects: &mut Vec<(String, Bytes)>,
+    ) -> Vec<Key> {
+        rows.into_iter().for_each(|row| self.add(row));
+        self.end_table();
+        objects.append(&mut self.unstored);
+        self.parts
     }
 
     /// Stores what is left, and gives the first key of each part.
     pub fn finish(&mut self) -> io::Result<Vec<Key>> {
-        self.file.write_group(&mut self.rows);
-        if self.file.group_count() > 0 {
-            self.store_part()?;
-        }
+        self.end_table();
+        self.store_parts()?;
         Ok(std::mem::take(&mut self.parts))
     }
 }
