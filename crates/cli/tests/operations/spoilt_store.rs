@@ -44,6 +44,18 @@ fn files(dir: &TempDir, folder: &str) -> Vec<PathBuf> {
     contents(&dir.path().join("store").join(folder)).into_keys().collect()
 }
 
+/// Leaves out unfinished writes and the runs that a merge has replaced, since nothing reads those or makes them again.
+fn files_in_use(dir: &TempDir, folder: &str) -> Vec<PathBuf> {
+    let finished = |folder| files(dir, folder).into_iter().filter(|it| !it.to_string_lossy().contains('#'));
+    let span = |path: &Path| {
+        let mut numbers = path.file_name()?.to_str()?.split('-').map(|number| number.parse::<u64>().ok());
+        Some((numbers.next()??, numbers.next()??))
+    };
+    let runs: Vec<_> = finished("index/manifests").filter_map(|path| span(&path)).collect();
+    let is_replaced = |it: (u64, u64)| runs.iter().any(|&run| run != it && run.0 <= it.0 && it.1 <= run.1);
+    finished(folder).filter(|path| !span(path).is_some_and(is_replaced)).collect()
+}
+
 fn total(cluster: &LocalCluster, metric: &str) -> f64 {
     ARCHIVES.iter().filter_map(|name| cluster.metric(node(name), metric)).sum()
 }
@@ -96,11 +108,15 @@ fn pieces_that_are_deleted_flipped_or_copied_over_are_mended_and_then_refill_eve
 #[test]
 fn a_file_that_is_copied_over_another_gives_no_wrong_answer_and_is_made_again() {
     let (dir, mut cluster, mut broker) = stored_venue();
+    // These would be merged into one run, which leaves no other to copy.
+    while files(&dir, "transactions").len() == 16 {
+        trade_and_store(&cluster, &mut broker);
+    }
     let intact = statement(&cluster).unwrap();
     for folder in ["index/lines", "index/references", "index/manifests", "transactions", "legs"] {
-        let keys = files(&dir, folder);
-        let before = fs::read(&keys[1]).unwrap();
         ARCHIVES.iter().for_each(|name| cluster.kill(node(name)).unwrap());
+        let keys = files_in_use(&dir, folder);
+        let before = fs::read(&keys[1]).unwrap();
         fs::copy(&keys[0], &keys[1]).unwrap();
         ARCHIVES.iter().for_each(|name| cluster.restart(node(name)).unwrap());
         until("it is made again", || {
