@@ -49,3 +49,15 @@ old range while the writer agreed on new ones, and rows came out twice. If range
 
 `EndRange` is made by the same few lines as a seal. A file also ends at a size, which is counted from its first transaction and so is the same for every writer.
 The price is that the last slot's transactions wait for the tables while the sequencers have no leader.
+
+It has a second price: a writer that is behind cannot make longer files, so **a store that takes more than a slot over one range is never caught up with**. The test on S3, whose slot is
+200 ms, showed that on a very busy machine. Each range took 27 requests in a row, and 18 of them were listings, for each of which the test's server went through the whole bucket.
+
+| change | the test, with load averages of 80 to 290 on 32 cores |
+|---|---|
+| none | gave up after 190 s |
+| listings go one level at a time, which that server answers from the folder alone | stored 3 of 5 ranges a second, and gave up after 325 s |
+| also, a range's legs and index are written at once, and a visit that follows another does not look again | fell behind, at the highest load, and was stopped |
+| also, the writer adds its own run to its catalog instead of listing the manifests | passed in 34 s |
+
+A writer that is behind now waits for 11 requests for each range. We did not let one look at the owner's marks serve for a while, which would have let more writes into the wrong store.

@@ -51,7 +51,7 @@ pub(crate) struct Writer {
     is_active: bool,
     rival_seen_at: Time,
     refresh_due: Time,
-    /// When a visit last ended by adding a range and looking at the store again.
+    /// When a visit last ended by adding a range.
     appended_at: Option<Time>,
     /// Since when the next range has been seen to be begun, by a rival or by a node that has stopped.
     begun_since: Option<Time>,
@@ -151,8 +151,8 @@ impl Writer {
         if now < due {
             return Ok(due);
         }
+        let is_fresh = self.appended_at.take() == Some(now) && self.refresh_due != Time::ZERO;
         self.refresh_due = now + self.slot / 4;
-        let is_fresh = self.appended_at.take() == Some(now);
         self.start_visit(tail, now >= append_due, is_fresh, end)?;
         Ok(Time::MAX)
     }
@@ -193,6 +193,13 @@ impl Writer {
             // Whoever began the range is given time to finish it.
             visit.has_rival = run.is_none();
             visit.has_appended = run.is_some();
+            if let Some(run) = run {
+                visit.catalog = visit.catalog.with(run);
+                visit.is_begun = self::is_begun(&files.store, &visit.catalog)?;
+                if !visit.is_begun {
+                    return Ok(visit);
+                }
+            }
             // A run that was made again may have joined the catalog to those after it, which are no rival's work.
             visit.catalog = visit.catalog.refreshed(&files.store)?;
             visit.is_begun = self::is_begun(&files.store, &visit.catalog)?;

@@ -68,6 +68,17 @@ impl Catalog {
                 run => fresh.runs.push(run?),
             }
         }
+        Ok(self.followed_by(fresh.runs))
+    }
+
+    /// This catalog and the run that comes next, which spares its maker a listing.
+    pub fn with(&self, run: Manifest) -> Self {
+        assert_eq!(run.span.first.0, self.stored().0 + 1, "runs follow each other without a gap");
+        self.followed_by(self.runs.iter().cloned().chain([Arc::new(run)]).collect())
+    }
+
+    fn followed_by(&self, runs: Vec<Arc<Manifest>>) -> Self {
+        let mut fresh = Self { runs, ..Self::default() };
         // Assets are only ever added, so if their number has not changed, neither have they.
         let listed = fresh.runs.iter().flat_map(|run| &run.listed);
         let is_same = listed.clone().count() == self.terms.len();
@@ -79,7 +90,7 @@ impl Catalog {
         } else {
             Arc::make_mut(&mut fresh.carriers).extend(opened.copied());
         }
-        Ok(fresh)
+        fresh
     }
 
     /// Deletes what this catalog's runs have replaced. Whoever reads the store must have had time to learn of them.
