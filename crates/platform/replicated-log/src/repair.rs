@@ -98,7 +98,13 @@ impl Repair {
             EntryCopy::Pruned if position.index <= member.committed() => {
                 member.log_mut().prune(position.index)?
             }
-            EntryCopy::Pruned | EntryCopy::Nothing => drop(self.lacking.insert(from)),
+            // An entry's term is known only by its file's name, so the file in which that term began has been lost.
+            EntryCopy::OtherTerm(term) if position.index <= member.committed() => {
+                member.log_mut().restore_segment(Position { term, ..position })?
+            }
+            EntryCopy::Pruned | EntryCopy::Nothing | EntryCopy::OtherTerm(_) => {
+                drop(self.lacking.insert(from))
+            }
         }
         Ok(())
     }
@@ -110,7 +116,8 @@ pub fn serve_entry(member: &Member, to: Peer, wanted: Position, io: &mut dyn Io)
     let copy = if wanted.index <= log.pruned().index {
         EntryCopy::Pruned
     } else if log.position(wanted.index) != Some(wanted) {
-        EntryCopy::Nothing
+        let committed = log.position(wanted.index).filter(|own| own.index <= member.committed());
+        committed.map_or(EntryCopy::Nothing, |own| EntryCopy::OtherTerm(own.term))
     } else if let Some(entry) = log.read(wanted.index, wanted.index, 0)?.pop() {
         EntryCopy::Intact(entry.payload)
     } else if wanted.index > member.committed() {

@@ -104,6 +104,8 @@ pub enum EntryCopy {
     Pruned,
     /// No sound copy, and no knowledge that it was committed.
     Nothing,
+    /// The entry that was committed at that index is of this other term.
+    OtherTerm(u64),
 }
 
 impl PeerMessage {

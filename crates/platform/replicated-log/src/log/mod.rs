@@ -265,6 +265,24 @@ impl Log {
         self.load(index)
     }
 
+    /// Makes a lost file anew and empty, if one that begins at this hole fits between its neighbours.
+    pub fn restore_segment(&mut self, first: Position) -> io::Result<()> {
+        let follows =
+            self.segment_of(first.index).is_some_and(|it| it.index < first.index && it.term < first.term);
+        let precedes = self.segments.range(first.index..).next().is_some_and(|(_, &term)| first.term <= term);
+        if follows && precedes && self.holes.contains(&first.index) {
+            self.create_segment(first)?;
+        }
+        Ok(())
+    }
+
+    fn create_segment(&mut self, first: Position) -> io::Result<()> {
+        self.disk.write(&segment::name(first), 0, &[])?;
+        self.disk.sync(&segment::name(first))?;
+        self.segments.insert(first.index, first.term);
+        Ok(())
+    }
+
     /// Checks the next file, and after the last writes the metadata afresh.
     pub fn scrub(&mut self) -> io::Result<()> {
         let Some((&index, &term)) = self.segments.range(self.scrubbed + 1..).next() else {
@@ -320,9 +338,7 @@ impl Log {
 
     /// Starts a file afresh after the pruned point, as no peer may have the entry whose header was lost.
     fn replace_segment(&mut self, first: Position) -> io::Result<Segment> {
-        self.disk.write(&segment::name(first), 0, &[])?;
-        self.disk.sync(&segment::name(first))?;
-        self.segments.insert(first.index, first.term);
+        self.create_segment(first)?;
         // If this is the last file, its length is not known until it is repaired. Append to another.
         self.last_segment_bytes = u64::MAX;
         self.prune(first.index - 1)?;

@@ -102,3 +102,25 @@ fn a_full_disk_stops_its_node_and_no_other() {
     cluster.start(leader);
     cluster.settle();
 }
+
+#[test]
+fn any_one_file_from_the_middle_of_a_log_is_made_again_though_a_term_began_in_it() {
+    let mut cluster = Cluster::new(3, 0);
+    for _ in 0..3 {
+        let [leader] = cluster.ranks();
+        cluster.start(leader);
+        cluster.settle();
+        cluster.load_for(100);
+    }
+    let mut files = segments(&cluster, 0);
+    files.sort_unstable();
+    for lost in &files[1..files.len() - 1] {
+        cluster.world.kill(node(0));
+        // A file that began no term is made again as part of the one before.
+        if segments(&cluster, 0).contains(lost) {
+            cluster.disks[0].remove(lost).unwrap();
+        }
+        cluster.start(0);
+        cluster.settle();
+    }
+}
