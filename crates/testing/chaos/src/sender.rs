@@ -34,7 +34,7 @@ const ECHO_TRANSACTIONS: usize = 3;
 /// Five minutes' worth, which is well within the time that results are kept.
 const ECHOES_MAX: usize = 3_000;
 /// An id of this age has expired.
-const STALE_MS: u64 = 600_000;
+pub(crate) const STALE_MS: u64 = 600_000;
 const DEALERS_PER_READ: usize = 2;
 const CASH: AssetId = AssetId(1);
 

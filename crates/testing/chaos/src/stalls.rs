@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use keelhaul_history_checker::{Failed, Record};
-use keelhaul_protocol::{Time, api::Code};
+use keelhaul_protocol::{Time, api::Code, log::Reference};
 
-use crate::recorder::Attempt;
+use crate::{recorder::Attempt, sender::STALE_MS};
 
 /// A longer delay is a stall.
 pub(crate) const DELAY_MAX: Duration = Duration::from_millis(200);
@@ -28,10 +28,15 @@ pub(crate) struct Stall {
 
 /// The submits, without those that misused an id on purpose.
 pub(crate) fn honest_submits(record: &Record) -> impl Iterator<Item = &Attempt> {
-    record
-        .submits
-        .iter()
-        .filter(|submit| !matches!(submit.answer, Err(Failed::Error(Code::IdConflict | Code::Expired, _))))
+    let is_stale = |submit: &Attempt| {
+        let sent_at_ms = record.epoch.0 + submit.sent.as_millis() as u64;
+        matches!(submit.request.reference, Some(Reference::Id(_, id)) if id.made_at_ms() + STALE_MS / 2 < sent_at_ms)
+    };
+    record.submits.iter().filter(move |submit| match submit.answer {
+        Err(Failed::Error(Code::Expired, _)) => !is_stale(submit),
+        Err(Failed::Error(Code::IdConflict, _)) => false,
+        _ => true,
+    })
 }
 
 /// Every request, in the order that they were due, as a stall of its own.
