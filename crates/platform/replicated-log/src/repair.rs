@@ -103,7 +103,7 @@ impl Repair {
                 member.log_mut().restore_segment(Position { term, ..position })?
             }
             EntryCopy::Pruned | EntryCopy::Nothing | EntryCopy::OtherTerm(_) => {
-                drop(self.lacking.insert(from))
+                self.lacking.insert(from);
             }
         }
         Ok(())
