@@ -43,6 +43,33 @@ Sending every bundle showed no gain, so we kept the form that sends fewer packet
 **A wrong guess.** We thought that forgetting an election after four timeouts would make faults a second apart independent. But the noise caused elections of its own, two in a row took 1.4 s to forget,
 and the next pause came sooner. In one run the pauses cost 77, 113, 170, 297 and 270 ms. An election is now forgotten after two timeouts. That has not run on the reference cluster.
 
+## On one quiet machine
+
+Commit `b9cc9ae` and version 0.2 took turns on one machine of 32 cores, three times, with 300,000 accounts and loads of 4 to 9 s. The new version has this release's other changes too, so **no difference here is the heir's alone.**
+It was driven with request ids, and 0.2 with streams. The table gives the range of the three runs, in ms. A transaction is *missed* if it was refused or its outcome stayed unknown, and the new version missed none.
+[The raw figures](../benchmarks/results/heir/one-machine.txt) say how they were made. The answers were not checked against `replay`.
+
+| at 80,000 a second, unless it says otherwise | | 0.2 | new |
+|---|---|---|---|
+| `close`, 40,000 and then 80,000, no fault | p50 | 5.1 to 5.3 | 6.8 to 7.7 |
+| | p99 | 13 | 15 to 32 |
+| `market`, the same | p50 | about 175,000 of 480,000 missed | 7.7 to 8.4 |
+| | p99 | | 20 to 21 |
+| `close`, no fault, before the stalls below (six runs) | p99 | 20 to 30 | 19 to 44 |
+| `close`, the leader stalls a tenth of the time | p99 | 46 to 49 | 20 to 43 |
+| `close`, a gateway stalls a tenth of the time | p99 | 17 to 21 | 28 to 45 |
+| `close`, each leader is paused for 0.4 s, six times | longest | 483 to 496 | 36 to 44 |
+| `market`, a gateway is paused for 0.3 s | longest | 123,000 to 134,000 of 320,000 missed | 71 to 92 |
+| `plain` at 1,500,000, on shared connections | p99 | over 80% missed | 36 to 37 |
+
+**Met.** With each leader paused, nobody waited for more than the 60 ms that we aim for, where 0.2 waited out the pause. The short patience also cost no refusal at 1,500,000 a second. We did not count the elections.
+
+**Missed.** A stalling leader should raise the p99 by at most 1.3 times. That held in two runs of three, and in one of those only because the calm p99 was 44 ms. A paused gateway costs more than 60 ms in every run.
+Version 0.2 is no baseline for that row, since it misses as large a share of `market` without a fault. The p99 without a fault is over its target of 15 ms in every run, on both workloads.
+
+**Worse than 0.2.** On `close` without a fault, the median is about 2 ms longer and the p99 is longer too; 0.2 meets that target. A stalling gateway raises the p99 by 1.4 to 1.8 times, and 0.2's not at all,
+so these runs show no gain from [sending a late request through a second gateway](a-late-request-goes-twice.md) when stalls are short. We have not found out which change costs this time.
+
 ## What it replaced
 
 Gateways no longer pace the bundles that they send again. The heir appends what it holds in the order of arrival, which puts the oldest work of all gateways first. A bundle that overtakes another now waits in the same inbox,
