@@ -14,7 +14,8 @@ const MOVEMENT_TIME: Duration = Duration::from_micros(1);
 /// Until a broker's calls are measured, each is taken to be a costly one that all the executors share.
 const COSTLY_CALL_TIME: Duration = Duration::from_micros(640);
 /// With very few executors, that guess would make an ordinary basket too large.
-const FIRST_CALL_TIME_MAX: Duration = Duration::from_micros(100);
+/// It is low enough that a guess alone makes no request too large.
+const FIRST_CALL_TIME_MAX: Duration = Duration::from_micros(90);
 /// A broker's calls are priced at the mean of about so many of its latest.
 const CALLS_REMEMBERED: f64 = 256.0;
 
