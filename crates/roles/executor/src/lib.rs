@@ -196,7 +196,8 @@ impl Executor {
         }
         let next = held.next_work().unwrap_or(Time::MAX);
         if let Some(roots) = roots {
-            self.root_publisher.announce(roots, self.shard_follower.archives(), io);
+            let is_of_checkpoint = held.is_at_checkpoint();
+            self.root_publisher.announce(roots, is_of_checkpoint, self.shard_follower.archives(), io);
         }
         next
     }

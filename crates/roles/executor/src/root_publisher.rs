@@ -1,7 +1,7 @@
 //! What an executor vouches for: its shard's roots to the archives, and balances' paths to gateways.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -36,6 +36,9 @@ struct Want {
 pub(crate) struct RootPublisher {
     /// In order of batch, with a gap wherever the shard skipped to a later checkpoint.
     roots: VecDeque<ShardRoots>,
+    /// The batches whose roots were made from a checkpoint. An idle venue may take one some entries after the seal. Its
+    /// roots then serve for a proof, but they name another hash of the log than the seal's, and so can finish no header.
+    of_checkpoints: BTreeSet<BatchNumber>,
     wants: BTreeMap<NodeId, Want>,
     /// When each archive was last heard.
     heard_at: BTreeMap<NodeId, Time>,
@@ -43,13 +46,22 @@ pub(crate) struct RootPublisher {
 }
 
 impl RootPublisher {
-    pub fn announce(&mut self, roots: ShardRoots, archives: &[NodeId], io: &mut dyn Io) {
+    pub fn announce(
+        &mut self,
+        roots: ShardRoots,
+        is_of_checkpoint: bool,
+        archives: &[NodeId],
+        io: &mut dyn Io,
+    ) {
         archives.iter().for_each(|&archive| io.send(archive, ArchiveMessage::Roots(roots.clone()).into()));
         // A shard that went back to an earlier checkpoint makes the later roots again.
         self.roots.truncate(self.roots.partition_point(|kept| kept.batch < roots.batch));
         if self.roots.len() == ROOTS_KEPT {
             self.roots.pop_front();
         }
+        let kept = self.roots.front().map_or(roots.batch, |oldest| oldest.batch)..roots.batch;
+        self.of_checkpoints.retain(|batch| kept.contains(batch));
+        self.of_checkpoints.extend(is_of_checkpoint.then_some(roots.batch));
         self.roots.push_back(roots);
     }
 
@@ -70,7 +82,8 @@ impl RootPublisher {
         self.wants.retain(|&node, want| {
             (node != archive || want.batch == from) && now < want.repeated_at + SILENCE_MAX
         });
-        if self.roots.iter().find(|roots| roots.batch >= from).is_none_or(|next| next.batch == from) {
+        let next = self.roots.iter().find(|roots| roots.batch >= from);
+        if next.is_none_or(|next| next.batch == from) && !self.of_checkpoints.contains(&from) {
             return false;
         }
         self.wants.entry(archive).or_insert(Want { batch: from, since: now, repeated_at: now }).repeated_at =

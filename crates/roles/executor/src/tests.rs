@@ -198,8 +198,8 @@ fn a_delta_that_follows_another_history_stops_it() {
 }
 
 /// An executor that began at batch 9 hears the `live` archives twice a second, and each of the `stuck` ones asks it
-/// for batch 3 from some second on. Gives the archive from which it then loads its shard again, if it does.
-fn source_of_reload(live: &[u16], stuck: &[(u16, u32)]) -> Option<u16> {
+/// for a batch from some second on. Gives the archive from which it then loads its shard again, if it does.
+fn source_of_reload(batch: u64, live: &[u16], stuck: &[(u16, u32)]) -> Option<u16> {
     let archive = |index| NodeId { role: Role::Archive, index };
     let nodes = vec![EXECUTOR, archive(0), archive(1), archive(2)];
     let mut executor = Executor::new(EXECUTOR, &Topology { nodes, shards: 1, ..Topology::default() });
@@ -215,7 +215,9 @@ fn source_of_reload(live: &[u16], stuck: &[(u16, u32)]) -> Option<u16> {
             executor.receive(archive(index), ArchiveMessage::Status(Box::default()).into(), io).unwrap();
         }
         for &(index, _) in stuck.iter().filter(|(_, second)| half_second >= 2 * second) {
-            executor.receive(archive(index), ArchiveMessage::GetRoots(BatchNumber(3)).into(), io).unwrap();
+            executor
+                .receive(archive(index), ArchiveMessage::GetRoots(BatchNumber(batch)).into(), io)
+                .unwrap();
         }
         while executor.advance(io).unwrap() <= io.now.get() {}
         if let Some(asked) = io.asked_for_checkpoint.first() {
@@ -228,19 +230,26 @@ fn source_of_reload(live: &[u16], stuck: &[(u16, u32)]) -> Option<u16> {
 #[test]
 fn roots_that_no_live_archive_has_are_made_again_whenever_each_began_to_ask() {
     for second in 0..12 {
-        assert!(source_of_reload(&[1, 2], &[(1, 0), (2, second)]).is_some(), "{second} s apart");
+        assert!(source_of_reload(3, &[1, 2], &[(1, 0), (2, second)]).is_some(), "{second} s apart");
     }
 }
 
 #[test]
 fn missing_roots_are_made_from_the_checkpoint_of_an_archive_that_lacks_them() {
-    assert_eq!(source_of_reload(&[2], &[(2, 0)]), Some(2));
+    assert_eq!(source_of_reload(3, &[2], &[(2, 0)]), Some(2));
+}
+
+/// The checkpoint may lie some entries after the seal, and the archives take no roots that name another place in the log.
+#[test]
+fn the_roots_of_a_checkpoints_own_batch_are_made_again_too_if_the_archives_go_on_asking() {
+    assert_eq!(source_of_reload(9, &[2], &[(2, 0)]), Some(2));
+    assert_eq!(source_of_reload(10, &[2], &[(2, 0)]), None);
 }
 
 #[test]
 fn one_archive_that_lags_is_left_to_get_old_roots_from_its_peers() {
-    assert_eq!(source_of_reload(&[0, 1, 2], &[(2, 0)]), None);
-    assert_eq!(source_of_reload(&[1, 2], &[(2, 0)]), None);
+    assert_eq!(source_of_reload(3, &[0, 1, 2], &[(2, 0)]), None);
+    assert_eq!(source_of_reload(3, &[1, 2], &[(2, 0)]), None);
 }
 
 #[test]

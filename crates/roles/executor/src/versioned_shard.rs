@@ -48,6 +48,8 @@ pub(crate) struct VersionedShard {
     commitment: Commitment,
     /// The last seal of a batch that the base has reached.
     seal: Position,
+    /// Where the checkpoint stands that it was loaded from.
+    loaded_at: Position,
     phase: Phase,
     head: Position,
     queue: VecDeque<Version>,
@@ -77,6 +79,7 @@ impl VersionedShard {
             base: State::genesis(shard),
             commitment: Commitment::new(shard),
             seal: position,
+            loaded_at: position,
             phase: Phase::Hashing { since: Time::ZERO },
             head: position,
             queue: VecDeque::new(),
@@ -119,6 +122,11 @@ impl VersionedShard {
 
     pub fn shard(&self) -> Shard {
         self.shard
+    }
+
+    /// Whether the last batch that it has reached is that of its checkpoint.
+    pub fn is_at_checkpoint(&self) -> bool {
+        self.seal == self.loaded_at
     }
 
     pub fn head(&self) -> Position {
