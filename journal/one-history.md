@@ -71,6 +71,16 @@ true tails would then be cut off in favour of a later term. Checking each link o
 
 What is pruned or damaged is not compared. So if one log has been pruned beyond the end of the other, the shorter is still given up, and only the witnesses can then stop the longer. Replicas that have both joined do not compare again.
 
+## Three later finds
+
+**Roots that named the wrong place.** Two of 3,000 seeds stopped settling with every node healthy. An archive counts a vote on a root only if it names the hash of the batch's seal. But an idle venue may take a checkpoint
+some entries after the seal, and an executor that loaded one named that later hash. This mattered only once the archives had lost that header. The executor now goes back to an earlier checkpoint if they go on asking.
+
+**A lost file of the log.** An entry's term is known only by its file's name. If a file in which a term began was lost, its entries were taken to be of the term before, and no peer had those. A peer now says which term it has committed there.
+
+**The wrong entries for that file.** Reading that fix showed a worse case, which a test then reproduced: a deposed leader does have entries of the earlier term at those places, and they were copied in as committed.
+A committed entry is now taken only from a peer that knows it to be committed. Until the repair is done, such a replica still gives Raft the wrong terms for that stretch. We know of no run in which that did harm, and have not closed it.
+
 ## What remains
 
 A transaction that no witness holds is lost without a sign if most of the sequencers' disks go back to before it. That takes the loss of the resolvers' memory and of the archives' last moments too.

@@ -88,7 +88,9 @@ impl Repair {
             return Ok(());
         }
         match copy {
-            EntryCopy::Intact(payload) => {
+            // If a whole file was lost, the hole's term may be wrong, and an overruled entry may then match it.
+            EntryCopy::Intact(_, false) if position.index <= member.committed() => {}
+            EntryCopy::Intact(payload, _) => {
                 tracing::info!(index = position.index, from = %member.node_of(from), "repaired an entry");
                 self.wanted = None;
                 self.repaired_count += 1;
@@ -112,15 +114,15 @@ impl Repair {
 
 /// Tells a peer what this replica has of one entry.
 pub fn serve_entry(member: &Member, to: Peer, wanted: Position, io: &mut dyn Io) -> Result<(), Fatal> {
-    let mut log = member.log_mut();
+    let (committed, mut log) = (member.committed(), member.log_mut());
     let copy = if wanted.index <= log.pruned().index {
         EntryCopy::Pruned
     } else if log.position(wanted.index) != Some(wanted) {
-        let committed = log.position(wanted.index).filter(|own| own.index <= member.committed());
-        committed.map_or(EntryCopy::Nothing, |own| EntryCopy::OtherTerm(own.term))
+        let own = log.position(wanted.index).filter(|own| own.index <= committed);
+        own.map_or(EntryCopy::Nothing, |own| EntryCopy::OtherTerm(own.term))
     } else if let Some(entry) = log.read(wanted.index, wanted.index, 0)?.pop() {
-        EntryCopy::Intact(entry.payload)
-    } else if wanted.index > member.committed() {
+        EntryCopy::Intact(entry.payload, wanted.index <= committed)
+    } else if wanted.index > committed {
         EntryCopy::Nothing
     } else {
         // It is committed, and damaged here too. To say `Nothing` could lead the peer to drop it.

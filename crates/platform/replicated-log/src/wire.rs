@@ -100,7 +100,8 @@ pub struct LogRange {
 /// What a replica has of one entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EntryCopy {
-    Intact(Bytes),
+    /// With whether it is known to be committed.
+    Intact(Bytes, bool),
     Pruned,
     /// No sound copy, and no knowledge that it was committed.
     Nothing,

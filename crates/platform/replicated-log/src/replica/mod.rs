@@ -115,7 +115,8 @@ impl Replica {
                 self.recovery_server.on_request(member, &mut self.proposals, from, request);
             }
             // While its own history is in doubt, it lends its entries to nobody, and it never takes a stranger's.
-            (PeerMessage::FetchRange(_), Some(recovery)) if recovery.stranger(member).is_some() => {}
+            (PeerMessage::FetchRange(_) | PeerMessage::FetchEntry(_), Some(recovery))
+                if recovery.stranger(member).is_some() => {}
             (PeerMessage::EntryCopy(..), Some(recovery)) if recovery.is_stranger(from) => {}
             (PeerMessage::FetchRange(after), _) => self.recovery_server.on_fetch(from, after),
             (PeerMessage::LogState(request, state), Some(recovery)) if request.incarnation == incarnation => {

@@ -1,7 +1,10 @@
 //! Damage on a disk is found, never served, and repaired from peers.
 
+use std::time::Duration;
+
 use keelhaul_disk::Disk;
 use keelhaul_protocol::log::LogIndex;
+use keelhaul_replicated_log::Settings;
 use rand::Rng;
 
 use crate::cluster::{Cluster, node};
@@ -123,4 +126,28 @@ fn any_one_file_from_the_middle_of_a_log_is_made_again_though_a_term_began_in_it
         cluster.start(0);
         cluster.settle();
     }
+}
+
+#[test]
+fn a_lost_file_is_not_filled_with_the_entries_that_it_overruled() {
+    let mut cluster = Cluster::with_settings(3, 0, Settings { scrub_ms: 50, ..Settings::default() });
+    let [deposed, victim, other] = cluster.ranks();
+    cluster.isolate(&[deposed]);
+    cluster.load_for(400);
+    let lost = segments(&cluster, victim).into_iter().max().unwrap();
+    // A further term begins a further file.
+    cluster.world.set_paused(node(other), true);
+    cluster.load_for(400);
+    cluster.world.set_paused(node(other), false);
+    cluster.load_for(1_000);
+    assert!(segments(&cluster, victim).into_iter().max().unwrap() > lost);
+
+    cluster.world.kill(node(victim));
+    cluster.world.kill(node(other));
+    cluster.disks[victim].remove(&lost).unwrap();
+    cluster.world.heal();
+    cluster.start(victim);
+    cluster.world.run_for(Duration::from_secs(1));
+    cluster.start(other);
+    cluster.settle();
 }
