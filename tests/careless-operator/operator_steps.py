@@ -64,18 +64,21 @@ def recover(venue, brokers, at_least, *flags):
     return {seq for gap in gaps for seq in range(int(gap["first"]), int(gap["last"]) + 1)}
 
 
-def wait_for_a_whole_backup(venue):
-    """A spoilt backup must be mended, or else an archive must say that it is not healthy."""
+def wait_for_a_whole_backup(venue, newest_snapshot=0):
+    """A spoilt backup must be mended, or else an archive must say that it is not healthy.
+
+    Only the newest snapshot is mended. So given where that stood just before the harm, older ones may stay damaged.
+    """
 
     def is_whole():
         report = json.loads(venue.operate("recover", "--json").stdout or "{}")
-        sources[:], snapshot = report.get("sources", []), int(report.get("executed_after", 0))
-        # Only the newest snapshot is mended. Older ones may stay damaged, if one as new as before the harm serves.
-        names = ["backup", "tables", "keys"] + ([] if 0 < before <= snapshot else ["snapshots"])
-        venue.newest_snapshot = max(venue.newest_snapshot, snapshot)
-        return sources and all(source["condition"] == "whole" for source in sources if source["name"] in names)
+        sources[:], names = report.get("sources", []), ["backup", "tables", "keys"]
+        if not 0 < newest_snapshot <= int(report.get("executed_after", 0)):
+            names.append("snapshots")
+        parts = [source for source in sources if source["name"] in names]
+        return parts and all(source["condition"] == "whole" for source in parts)
 
-    sources, before = [], venue.newest_snapshot
+    sources = []
     try:
         wait_for("a whole backup", is_whole)
     except Broken:

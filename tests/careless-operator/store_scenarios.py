@@ -148,10 +148,11 @@ def folders_of_the_store_deleted(venue, brokers, chance):
     begin(venue, brokers, count=4000)
     brokers.start()
     for folder in ("index", "backup", "legs", "transactions", "snapshots", "leases"):
+        snapshot = int(rehearse(venue)["executed_after"])
         venue.note(f"delete {folder}", "spoilt object")
         shutil.rmtree(venue.store / folder, ignore_errors=True)
         brokers.wait_for_more()
-        require(wait_for_a_whole_backup(venue), f"the archives had everything, yet did not mend {folder}")
+        require(wait_for_a_whole_backup(venue, snapshot), f"the archives had everything, yet did not mend {folder}")
     judge(venue, brokers)
     judge(venue, brokers, lose_every_disk(venue, brokers))
 

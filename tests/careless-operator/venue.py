@@ -73,7 +73,6 @@ class Venue:
         self.journal = open(folder / "journal.txt", "a", buffering=1)
         self.nodes, self.pids, self.children, self.parent = {}, {}, [], None
         self.deeds, self.environment, self.sequencers = Counter(), {}, 3
-        self.newest_snapshot = 0  # The furthest that a rehearsal has started from.
 
     def note(self, text, deed=None):
         if deed:
