@@ -35,4 +35,7 @@ pub trait Node {
 
     /// Describes the node for status pages, metrics and health checks.
     fn report(&self) -> Report;
+
+    /// Asserts what its fields promise each other. The simulation calls it after every turn, and a real process never.
+    fn check_invariants(&self) {}
 }

@@ -151,6 +151,16 @@ impl Chain {
         self.entries.pop_front_if(|(link, _)| link.height <= finalized).map(|(_, entry)| entry)
     }
 
+    /// The entries form one chain with at most one in each slot, and all that are deep enough are final.
+    pub(crate) fn check_invariants(&self) {
+        for ((parent, _), (_, entry)) in self.entries.iter().zip(self.entries.iter().skip(1)) {
+            assert_eq!((entry.height, entry.parent), (parent.height.next(), parent.hash));
+            assert!(entry.slot > parent.slot);
+        }
+        assert!(self.not_final().all(|link| link.slot + FINALITY_SLOTS > self.slot));
+        assert!(self.not_final().filter(|link| link.slot > self.slot).count() <= PENDING_MAX);
+    }
+
     fn check_append(&self, append: &Append) -> Result<(), Rejection> {
         let head = self.head();
         if append.payload.len() > ENTRY_BYTES_MAX {

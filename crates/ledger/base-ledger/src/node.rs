@@ -375,6 +375,12 @@ impl Node for Ledger {
         Ok(self.forwarded.values().map(|waiting| waiting.deadline).chain(slot_end).fold(wake, Time::min))
     }
 
+    fn check_invariants(&self) {
+        self.state.chain().check_invariants();
+        assert!(self.forwarded.len() <= FORWARDED_MAX);
+        assert!(self.leadership.as_ref().is_none_or(|leadership| leadership.queue.len() <= QUEUED_MAX));
+    }
+
     fn report(&self) -> Report {
         let head = self.head();
         let is_replaying = self.leadership.as_ref().is_some_and(|leadership| !leadership.is_current);

@@ -93,6 +93,13 @@ impl Inbox {
     pub fn expire(&mut self, now: Time) {
         self.queues.retain(|_, queue| now < queue.heard_at + SEQUENCER_TIMEOUT);
     }
+
+    pub fn check_invariants(&self) {
+        for queue in self.queues.values() {
+            assert_eq!(queue.bytes, queue.bundles.values().map(|waiting| waiting.bytes).sum::<usize>());
+            assert!(queue.bundles.values().all(|waiting| waiting.bundle.channel == queue.channel));
+        }
+    }
 }
 
 fn weight(request: &Request) -> usize {

@@ -137,6 +137,15 @@ impl Leadership {
         count
     }
 
+    /// A channel's bundles are appended once each and in order, and acknowledged in that order.
+    pub fn check_invariants(&self) {
+        for open in self.channels.values() {
+            let news = open.committed.iter().chain(open.uncommitted.iter().map(|(_, news)| news));
+            assert!(news.map(|news| news.through).chain([open.next]).is_sorted_by(|one, next| one < next));
+            assert!(open.uncommitted.iter().is_sorted_by(|(one, _), (next, _)| one < next));
+        }
+    }
+
     fn appended(&self, channel: Channel) -> u64 {
         self.channels.get(&channel.gateway).filter(|open| open.channel == channel).map_or(0, |open| open.next)
     }

@@ -270,6 +270,12 @@ impl Node for Sequencer {
         self.topology = topology.clone();
     }
 
+    fn check_invariants(&self) {
+        self.inbox.check_invariants();
+        self.subscribers.check_invariants();
+        self.leadership.iter().for_each(Leadership::check_invariants);
+    }
+
     fn report(&self) -> Report {
         self.disk_watch
             .report(self.replica.report())

@@ -76,6 +76,10 @@ impl Subscribers {
     pub fn has_more(&self) -> bool {
         self.has_more
     }
+
+    pub fn check_invariants(&self) {
+        assert!(self.subscribers.values().all(|subscriber| subscriber.confirmed <= subscriber.pushed));
+    }
 }
 
 impl Subscriber {

@@ -116,6 +116,10 @@ impl<N: Node> Node for Leaseholder<N> {
         self.node.reconfigure(topology);
     }
 
+    fn check_invariants(&self) {
+        self.node.check_invariants();
+    }
+
     fn report(&self) -> Report {
         let mut report = self.node.report();
         match &self.standing {

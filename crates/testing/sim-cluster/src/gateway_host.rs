@@ -38,7 +38,6 @@ impl Node for GatewayHost {
             self.gateway.call_late(call_id, call, waited, io);
         }
         let due = self.gateway.advance(io);
-        self.gateway.check_invariants();
         connection.replies.extend(self.gateway.take_replies());
         due
     }
@@ -49,5 +48,9 @@ impl Node for GatewayHost {
 
     fn report(&self) -> Report {
         self.gateway.report()
+    }
+
+    fn check_invariants(&self) {
+        self.gateway.check_invariants();
     }
 }

@@ -350,7 +350,9 @@ impl World {
             while let Some((from, message)) = process.inbox.pop_front() {
                 process.node.receive(from, message, io)?;
             }
-            Ok(process.node.advance(io)?.saturating_sub(io.now()))
+            let due = process.node.advance(io)?;
+            process.node.check_invariants();
+            Ok(due.saturating_sub(io.now()))
         });
         match sleep {
             Some(Ok(sleep)) => self.wake(id, now.saturating_add(sleep)),
