@@ -91,5 +91,6 @@ conversations!(
     Log(log::LogMessage),
     Results(results::ResultMessage),
     Speculation(speculation::SpeculationMessage),
-    Archive(archive::ArchiveMessage)
+    Archive(archive::ArchiveMessage),
+    Ledger(ledger::LedgerMessage)
 );

@@ -1,4 +1,4 @@
-//! One request at a time, to any of several replicas that could answer it.
+//! Ask, wait, and try the next peer: one request at a time, to any of several nodes that could answer it.
 
 use std::time::Duration;
 
@@ -12,10 +12,12 @@ const POLLS_PER_SLOT: u32 = 12;
 const POLL_PERIOD_MIN: Duration = Duration::from_millis(10);
 
 /// Stays with a node while it answers, and turns to the next when it does not.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ReplicaClient {
     nodes: Vec<NodeId>,
     current: usize,
+    /// How long a request may go unanswered before the next node is asked.
+    pub timeout: Duration,
     poll_period: Duration,
     /// The request that is out, and when to give up on it.
     in_flight: Option<(u64, Time)>,
@@ -23,43 +25,76 @@ pub struct ReplicaClient {
 }
 
 impl ReplicaClient {
-    /// Asks the nodes of `role` on behalf of `caller`.
+    /// Asks the nodes of `role` on behalf of `caller`. Callers begin with different nodes, to share the work.
     pub fn new(caller: NodeId, role: Role, topology: &Topology) -> Self {
         Self {
             nodes: topology.of(role).collect(),
             current: caller.index.into(),
+            timeout: RESPONSE_TIMEOUT,
             poll_period: (topology.slot / POLLS_PER_SLOT).clamp(POLL_PERIOD_MIN, RESPONSE_TIMEOUT),
             in_flight: None,
             next_poll: Time::ZERO,
         }
     }
 
-    /// Whether a request may be sent: the last one was answered, or has just been given up on.
-    pub fn is_idle(&mut self, now: Time) -> bool {
-        if self.in_flight.take_if(|&mut (_, deadline)| deadline <= now).is_some() {
-            self.current += 1;
-        }
-        self.in_flight.is_none()
+    /// Every node that could be asked.
+    pub fn nodes(&self) -> &[NodeId] {
+        &self.nodes
     }
 
-    /// Whether it is time to look for news.
-    pub fn is_poll_due(&self, now: Time) -> bool {
-        now >= self.next_poll
+    /// The node that is being asked.
+    pub fn current(&self) -> Option<NodeId> {
+        self.nodes.get(self.current.checked_rem(self.nodes.len())?).copied()
+    }
+
+    /// Turns to `node`, if it is one of them.
+    pub fn choose(&mut self, node: NodeId) {
+        self.current = self.nodes.iter().position(|&known| known == node).unwrap_or(self.current);
+    }
+
+    /// Whether the last request has timed out, so that the next will go to another node.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.in_flight.is_some_and(|(_, deadline)| deadline <= now)
+    }
+
+    /// Whether no answer is awaited any more.
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.in_flight.is_none() || self.is_overdue(now)
+    }
+
+    /// Whether it is time to ask again.
+    pub fn is_due(&self, now: Time) -> bool {
+        self.in_flight.map_or(self.next_poll, |(_, deadline)| deadline) <= now
     }
 
     /// Sends the message that `request` makes of a new id, and gives that id.
-    pub fn send(&mut self, io: &mut dyn Io, request: impl FnOnce(u64) -> Message) -> u64 {
-        let id = io.random();
-        self.in_flight = Some((id, io.now() + RESPONSE_TIMEOUT));
-        self.next_poll = io.now() + self.poll_period;
-        if let Some(current) = self.current.checked_rem(self.nodes.len()) {
-            io.send(self.nodes[current], request(id));
+    pub fn send<M: Into<Message>>(&mut self, io: &mut dyn Io, request: impl FnOnce(u64) -> M) -> u64 {
+        let (id, now) = (io.random(), io.now());
+        self.current += usize::from(self.is_overdue(now));
+        self.in_flight = Some((id, now + self.timeout));
+        self.next_poll = now + self.poll_period;
+        if let Some(node) = self.current() {
+            io.send(node, request(id).into());
         }
         id
     }
 
-    /// Notes an answer, and says whether it is the one awaited. If it brought news it is followed up at
-    /// once, and otherwise at the next poll.
+    /// Sends if that is due, and says when to be called again.
+    pub fn poll<M: Into<Message>>(&mut self, io: &mut dyn Io, request: impl FnOnce(u64) -> M) -> Time {
+        let now = io.now();
+        if self.is_due(now) {
+            self.send(io, request);
+        }
+        self.next_wake(now)
+    }
+
+    /// Awaits no answer any more, and stays with this node, which is asked again at `time`.
+    pub fn ask_again_at(&mut self, time: Time) {
+        (self.in_flight, self.next_poll) = (None, time);
+    }
+
+    /// Notes an answer that bears an id, and says whether it is the one awaited. If it brought news it is followed
+    /// up at once, and otherwise at the next poll.
     pub fn on_response(&mut self, id: u64, brought_news: bool) -> bool {
         let is_awaited = self.in_flight.take_if(|&mut (sent, _)| sent == id).is_some();
         if is_awaited && brought_news {
@@ -75,18 +110,15 @@ impl ReplicaClient {
         }
     }
 
-    /// Turns away from a node whose answer was wrong, and lets some time pass before the next request.
+    /// Turns away from this node, and asks the next one when a timeout has passed.
     pub fn avoid_current(&mut self, now: Time) {
         self.current += 1;
-        self.next_poll = now + RESPONSE_TIMEOUT;
+        self.ask_again_at(now + self.timeout);
     }
 
     /// When to look at it again.
     pub fn next_wake(&self, now: Time) -> Time {
-        match self.in_flight {
-            Some((_, deadline)) => deadline,
-            None if self.next_poll > now => self.next_poll,
-            None => now + self.poll_period,
-        }
+        let due = self.in_flight.map_or(self.next_poll, |(_, deadline)| deadline);
+        if due > now { due } else { now + self.poll_period }
     }
 }

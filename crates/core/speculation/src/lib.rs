@@ -12,12 +12,11 @@
 
 mod access_patterns;
 mod checkpoint_loader;
-mod rotation;
 
 use keelhaul_clearing::View;
 use keelhaul_protocol::speculation::{Cell, Key};
 
-pub use self::{access_patterns::AccessPatterns, checkpoint_loader::CheckpointLoader, rotation::Rotation};
+pub use self::{access_patterns::AccessPatterns, checkpoint_loader::CheckpointLoader};
 
 /// What a key holds in a view.
 pub fn read_cell(view: &impl View, (account, asset): Key) -> Cell {

@@ -209,11 +209,18 @@ impl Node for Referee {
         };
         let now = io.now();
         self.ledger_contact.review(now, |()| true);
-        if self.ledger.is_idle(now) && self.ledger.is_poll_due(now) {
+        if self.ledger.is_due(now) {
             let request = self.next_request(is_executing);
-            self.ledger.send(io, |id| Message::Ledger(LedgerMessage::Request { id, request }));
+            self.ledger.send(io, |id| LedgerMessage::Request { id, request });
         }
         Ok(if is_executing { now } else { self.ledger.next_wake(now) })
+    }
+
+    fn check_invariants(&self) {
+        assert!(self.open.is_disjoint(&self.decided), "a batch is decided once");
+        assert!(self.page.len() <= PAGE_ENTRIES_MAX as usize);
+        let finalized = self.head.as_ref().map(|head| head.finalized.height);
+        assert!(self.page.back().map(|entry| entry.height) <= finalized, "only what is final is judged");
     }
 
     fn report(&self) -> Report {

@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use keelhaul_protocol::{
-    Io, NodeId, Role, Time, Topology,
+    Io, NodeId, ReplicaClient, Role, Time, Topology,
     archive::{ArchiveMessage, Block},
     log::LogIndex,
 };
 
-use crate::peers::{self, Peers, send};
+use crate::peers::{Peers, send};
 
 /// A source of blocks may bring nothing for this many times as long as its last blocks took, before the next is asked.
 const TIMEOUT_FACTOR: u32 = 4;
@@ -20,22 +20,13 @@ const TIMEOUT_MIN: Duration = Duration::from_millis(30);
 const TIMEOUT_MAX: Duration = Duration::from_millis(150);
 
 pub(crate) struct BlockFetcher {
-    resolvers: Vec<NodeId>,
-    /// Picks the resolver that last delivered. It moves on when that one fails to.
-    resolver_turn: usize,
+    resolvers: ReplicaClient,
     pub delivered_at: Time,
-    retry_at: Time,
 }
 
 impl BlockFetcher {
-    /// Archives start on different resolvers, to share the work of sending.
     pub fn new(id: NodeId, topology: &Topology) -> Self {
-        Self {
-            resolvers: topology.of(Role::Resolver).collect(),
-            resolver_turn: id.index.into(),
-            delivered_at: Time::ZERO,
-            retry_at: Time::ZERO,
-        }
+        Self { resolvers: ReplicaClient::new(id, Role::Resolver, topology), delivered_at: Time::ZERO }
     }
 
     /// Returns those of the blocks that follow `stored`, and asks for the next ones, which travel while these
@@ -58,14 +49,13 @@ impl BlockFetcher {
             _ => return Vec::new(),
         };
         let took = io.now() - std::mem::replace(&mut self.delivered_at, io.now());
-        self.retry_at = io.now() + (took * TIMEOUT_FACTOR).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
-        if let Some(turn) = self.resolvers.iter().position(|&resolver| resolver == from) {
-            self.resolver_turn = turn;
-        }
-        if from.role == Role::Resolver || peers.matching(|peer| peer.stored.index > after).contains(&from) {
+        self.resolvers.timeout = (took * TIMEOUT_FACTOR).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
+        self.resolvers.choose(from);
+        self.resolvers.ask_again_at(io.now() + self.resolvers.timeout);
+        if peers.matching(|peer| peer.stored.index > after).contains(&from) {
             send(io, from, ArchiveMessage::GetBlocks { after });
         } else {
-            self.ask_resolver(after, io);
+            self.resolvers.send(io, |_| ArchiveMessage::GetBlocks { after });
         }
         io.flush();
         blocks
@@ -73,25 +63,18 @@ impl BlockFetcher {
 
     /// Turns to other sources if none has delivered, and says when to look again.
     pub fn advance(&mut self, stored: LogIndex, peers: &Peers, io: &mut dyn Io) -> Time {
-        if io.now() >= self.retry_at {
-            self.retry_at = io.now() + TIMEOUT_MAX;
-            self.resolver_turn += 1;
-            self.ask_resolver(stored, io);
+        let now = io.now();
+        if self.resolvers.is_due(now) {
+            self.resolvers.timeout = TIMEOUT_MAX;
+            self.resolvers.send(io, |_| ArchiveMessage::GetBlocks { after: stored });
             ask_peer(stored, peers, io);
         }
-        self.retry_at
-    }
-
-    fn ask_resolver(&self, after: LogIndex, io: &mut dyn Io) {
-        if let Some(resolver) = peers::round_robin(&self.resolvers, self.resolver_turn) {
-            send(io, resolver, ArchiveMessage::GetBlocks { after });
-        }
+        self.resolvers.next_wake(now)
     }
 }
 
 fn ask_peer(after: LogIndex, peers: &Peers, io: &mut dyn Io) {
-    let ahead = peers.matching(|peer| peer.stored.index > after);
-    if let Some(peer) = peers::round_robin(&ahead, io.random() as usize) {
+    if let Some(peer) = peers.pick(|peer| peer.stored.index > after, io) {
         send(io, peer, ArchiveMessage::GetBlocks { after });
     }
 }

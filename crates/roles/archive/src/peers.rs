@@ -41,15 +41,16 @@ impl Peers {
         self.heard.iter().filter(|(_, (status, _))| test(status)).map(|(&peer, _)| peer).collect()
     }
 
+    /// One of those, at random.
+    pub fn pick(&self, test: impl Fn(&ArchiveStatus) -> bool, io: &mut dyn Io) -> Option<NodeId> {
+        let peers = self.matching(test);
+        peers.get((io.random() as usize).checked_rem(peers.len())?).copied()
+    }
+
     /// Whether there is any such peer.
     pub fn any(&self, test: impl Fn(&ArchiveStatus) -> bool) -> bool {
         self.heard.values().any(|(status, _)| test(status))
     }
-}
-
-/// Goes round some nodes, one for each attempt.
-pub(crate) fn round_robin(nodes: &[NodeId], attempt: usize) -> Option<NodeId> {
-    nodes.get(attempt.checked_rem(nodes.len())?).copied()
 }
 
 pub(crate) fn send(io: &mut dyn Io, to: NodeId, message: ArchiveMessage) {

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 };
 
 use crate::{
-    peers::{self, Peers, send},
+    peers::{Peers, send},
     storage::batches::HEADERS_MAX,
 };
 
@@ -25,7 +25,6 @@ pub(crate) struct RootCollector {
     executors: Vec<NodeId>,
     /// The batch that waits for its root.
     awaited: Option<BatchNumber>,
-    peer_turn: usize,
     headers_timer: Periodic,
     ask_executors_at: Time,
 }
@@ -35,7 +34,6 @@ impl RootCollector {
         Self {
             executors: topology.of(Role::Executor).collect(),
             awaited: None,
-            peer_turn: 0,
             headers_timer: Periodic::new(HEADERS_PERIOD),
             ask_executors_at: Time::ZERO,
         }
@@ -48,10 +46,9 @@ impl RootCollector {
             self.ask_executors_at = io.now() + ROOTS_TIMEOUT;
         }
         let Some(from) = awaited else { return };
-        if let Some(peer) = peers::round_robin(&peers.matching(|peer| peer.rooted >= from), self.peer_turn)
+        if let Some(peer) = peers.pick(|peer| peer.rooted >= from, io)
             && self.headers_timer.due(io.now())
         {
-            self.peer_turn += 1;
             let lookup = Lookup::Headers { from, limit: HEADERS_MAX };
             send(io, peer, ArchiveMessage::Lookup { id: from.0, lookup });
         }

@@ -15,7 +15,7 @@ mod versioned_shard;
 use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Report, Role, Shard, Time, Topology,
+    Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology,
     archive::{ArchiveMessage, Position},
     log::LogMessage,
     speculation::{ExecutorStatus, SpeculationMessage},
@@ -30,7 +30,7 @@ use self::{
     root_publisher::RootPublisher,
     shard_follower::ShardFollower,
 };
-use keelhaul_speculation::{AccessPatterns, Rotation};
+use keelhaul_speculation::AccessPatterns;
 
 /// Other executors' reads wait this long at most, or for one rule.
 const SPECULATION_SLICE: Duration = Duration::from_millis(1);
@@ -62,10 +62,7 @@ impl Executor {
         let shard = Shard { index: id.index % topology.shards, count: topology.shards };
         Self {
             resolvers: topology.of(Role::Resolver).collect(),
-            shard_follower: ShardFollower::new(
-                shard,
-                Rotation::new(topology, Role::Archive, id.index.into()),
-            ),
+            shard_follower: ShardFollower::new(shard, ReplicaClient::new(id, Role::Archive, topology)),
             root_publisher: RootPublisher::default(),
             catch_up: CatchUp::default(),
             jobs: VecDeque::new(),

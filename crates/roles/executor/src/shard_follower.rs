@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use keelhaul_protocol::{
-    Io, NodeId, Shard, Time,
+    Io, NodeId, ReplicaClient, Shard, Time,
     archive::{ArchiveMessage, CheckpointPage, Delta},
     chain::Fork,
     log::LogIndex,
 };
 
 use super::versioned_shard::VersionedShard;
-use keelhaul_speculation::{CheckpointLoader, Rotation};
+use keelhaul_speculation::CheckpointLoader;
 
 /// Speculation bears stale state well, and messages are expensive.
 const DELTA_PERIOD: Duration = Duration::from_millis(30);
@@ -20,26 +20,24 @@ const BEHIND_BYTES: usize = 128 << 10;
 const DELTA_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(crate) struct ShardFollower {
-    archives: Rotation,
+    archives: ReplicaClient,
     /// The archive that it returns to, so that the executors stay spread over them.
-    preferred: NodeId,
+    preferred: Option<NodeId>,
     loader: Option<CheckpointLoader>,
     shard: VersionedShard,
-    ask_at: Time,
-    asked: bool,
     /// When a page or a delta last came.
     pub fed_at: Time,
 }
 
 impl ShardFollower {
-    pub fn new(shard: Shard, archives: Rotation) -> Self {
+    pub fn new(shard: Shard, mut archives: ReplicaClient) -> Self {
+        archives.timeout = DELTA_TIMEOUT;
+        archives.ask_again_at(Time::ZERO);
         Self {
             loader: Some(CheckpointLoader::new(shard, archives.clone())),
             preferred: archives.current(),
             archives,
             shard: VersionedShard::new(shard, Default::default()),
-            ask_at: Time::ZERO,
-            asked: false,
             fed_at: Time::ZERO,
         }
     }
@@ -58,7 +56,7 @@ impl ShardFollower {
     }
 
     pub fn archives(&self) -> &[NodeId] {
-        self.archives.all()
+        self.archives.nodes()
     }
 
     /// The shard, once it is loaded.
@@ -108,8 +106,7 @@ impl ShardFollower {
             self.shard.push(delta, now);
         }
         let bytes: usize = deltas.iter().map(|delta| delta.writes.bytes().len()).sum();
-        self.ask_at = if bytes > BEHIND_BYTES { now } else { now + DELTA_PERIOD };
-        self.asked = false;
+        self.archives.ask_again_at(if bytes > BEHIND_BYTES { now } else { now + DELTA_PERIOD });
         self.fed_at = now;
         Ok(())
     }
@@ -121,7 +118,9 @@ impl ShardFollower {
 
     /// Goes back to the usual archive, which may have returned.
     pub fn return_to_preferred(&mut self) {
-        self.archives.choose(self.preferred);
+        if let Some(archive) = self.preferred {
+            self.archives.choose(archive);
+        }
     }
 
     /// Asks for what comes next if that is due, and says when it will be due again.
@@ -129,15 +128,11 @@ impl ShardFollower {
         if let Some(loader) = &mut self.loader {
             return loader.poll(io);
         }
-        let now = io.now();
-        if now >= self.ask_at && !self.shard.is_full() {
-            if self.asked {
-                self.archives.turn();
-            }
-            let want = ArchiveMessage::GetDeltas { shard: self.shard(), after: self.shard.head().index };
-            io.send(self.archives.current(), want.into());
-            (self.asked, self.ask_at) = (true, now + DELTA_TIMEOUT);
+        if self.shard.is_full() {
+            // Hashing makes room, and that keeps the executor awake.
+            return Time::MAX;
         }
-        self.ask_at
+        let (shard, after) = (self.shard(), self.shard.head().index);
+        self.archives.poll(io, |_| ArchiveMessage::GetDeltas { shard, after })
     }
 }

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_protocol::{
-    Io, Message, NodeId, ReplicaClient, Role, Time, Topology,
+    Io, NodeId, ReplicaClient, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup, LookupResult},
     ledger::ENTRY_BYTES_MAX,
     settlement::{BatchNumber, Header},
@@ -20,10 +20,6 @@ const HEADERS_MAX: usize = 1024;
 const HISTORY_MAX: u32 = 16_384;
 /// How far the stream is made ahead of the ledger: the next entry, and one more for slack.
 const LOOKAHEAD_BYTES: u64 = 2 * ENTRY_BYTES_MAX as u64;
-
-fn ask(archives: &mut ReplicaClient, lookup: Lookup, io: &mut dyn Io) {
-    archives.send(io, |id| Message::Archive(ArchiveMessage::Lookup { id, lookup }));
-}
 
 /// Consecutive headers from a given batch on.
 #[derive(Debug, Default)]
@@ -82,11 +78,10 @@ impl HeaderFeed {
     pub fn advance(&mut self, tip: &Watermarks, io: &mut dyn Io) -> Time {
         let now = io.now();
         self.queue.start_at(tip.anchored.next_batch());
-        if self.archives.is_idle(now)
-            && self.archives.is_poll_due(now)
+        if self.archives.is_due(now)
             && let Some(lookup) = self.queue.next_request()
         {
-            ask(&mut self.archives, lookup, io);
+            self.archives.send(io, |id| ArchiveMessage::Lookup { id, lookup });
         }
         self.archives.next_wake(now)
     }
@@ -147,7 +142,6 @@ impl BodyFeed {
         self.encoder.release(finalized.cursor.offset);
         self.queue.start_at(self.encoder.done().next_batch());
         let wants_more = self.encoder.ready() < tip.cursor.offset.saturating_add(LOOKAHEAD_BYTES);
-        let is_idle = self.archives.is_idle(now);
         if wants_more
             && !self.transactions.is_empty()
             && let Some(&header) = self.queue.headers.front()
@@ -160,9 +154,9 @@ impl BodyFeed {
             }
             return now;
         }
-        if wants_more && is_idle && self.archives.is_poll_due(now) {
+        if wants_more && self.archives.is_due(now) {
             let lookup = self.next_request();
-            ask(&mut self.archives, lookup, io);
+            self.archives.send(io, |id| ArchiveMessage::Lookup { id, lookup });
         }
         self.archives.next_wake(now)
     }

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use keelhaul_protocol::{
-    Hash, Io, Message, NodeId, ReplicaClient, Role, Time, Topology,
+    Hash, Io, NodeId, ReplicaClient, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup, LookupResult},
     settlement::{Finding, ForkCheck},
 };
@@ -65,10 +65,9 @@ impl ForkChecker {
             return checked_at + RECHECK_PERIOD;
         }
         // The next append waits for this, so a new tip does not wait for the next poll.
-        if is_new || (self.archives.is_idle(now) && self.archives.is_poll_due(now)) {
+        if is_new || self.archives.is_due(now) {
             let lookup = Lookup::HeaderOf(tip.anchored.seq);
-            let id = self.archives.send(io, |id| Message::Archive(ArchiveMessage::Lookup { id, lookup }));
-            self.lookup_id = Some(id);
+            self.lookup_id = Some(self.archives.send(io, |id| ArchiveMessage::Lookup { id, lookup }));
         }
         self.archives.next_wake(now)
     }

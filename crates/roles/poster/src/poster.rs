@@ -84,7 +84,7 @@ impl Poster {
         let now = io.now();
         let mut wake = Time::MAX;
         if self.ledger.is_idle(now) {
-            let poll_is_due = self.ledger.is_poll_due(now);
+            let poll_is_due = self.ledger.is_due(now);
             let request = match (self.watcher.next_request(), self.next_action(now)) {
                 (Some(unread), _) => poll_is_due.then_some(unread),
                 (None, Action::Post) => self.next_append().map(Request::Append),
@@ -95,7 +95,7 @@ impl Poster {
                 (None, Action::Skip) => None,
             };
             if let Some(request) = request.or(poll_is_due.then_some(Request::Head)) {
-                self.ledger.send(io, |id| Message::Ledger(LedgerMessage::Request { id, request }));
+                self.ledger.send(io, |id| LedgerMessage::Request { id, request });
             }
         }
         wake.min(self.ledger.next_wake(now))

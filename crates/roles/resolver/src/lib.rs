@@ -49,7 +49,7 @@ use std::sync::Arc;
 use keelhaul_engine::Engine;
 pub use keelhaul_engine::Workers;
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Report, Role, Shard, Time, Topology,
+    Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology,
     archive::{ArchiveMessage, CheckpointPage},
     keys::Keyring,
     log::{LogIndex, LogMessage},
@@ -58,7 +58,6 @@ use keelhaul_protocol::{
     timing::CatchUp,
 };
 use keelhaul_sequencing::Registry;
-use keelhaul_speculation::Rotation;
 use keelhaul_state::{PREFETCH_BATCH, State};
 
 pub use self::settings::{Reads, Reruns, Settings};
@@ -111,7 +110,7 @@ impl Resolver {
         initial_keys: Keyring,
         workers: Workers,
     ) -> Self {
-        let archives = Rotation::new(topology, Role::Archive, id.index.into());
+        let archives = ReplicaClient::new(id, Role::Archive, topology);
         let state = State::genesis(Shard::WHOLE);
         let engine = Engine::new(&state, workers, settings.wave_transactions_min);
         Self {
@@ -139,7 +138,7 @@ impl Resolver {
     /// Begins to load another state from `archive`. The present one is kept until that has come.
     fn reload(&mut self, archive: NodeId, cause: &str, now: Time) {
         tracing::warn!(%archive, cause, finished = self.pipeline.finished().0, "loading the state afresh");
-        let mut archives = Rotation::new(&self.topology, Role::Archive, 0);
+        let mut archives = ReplicaClient::new(self.id, Role::Archive, &self.topology);
         archives.choose(archive);
         self.readiness = Readiness::Loading(Box::new(StateLoader::new(archives, now)));
         self.entry_timer = EntryTimer::default();

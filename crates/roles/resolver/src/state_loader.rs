@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use keelhaul_protocol::{Io, NodeId, Shard, Time, archive::CheckpointPage};
+use keelhaul_protocol::{Io, NodeId, ReplicaClient, Shard, Time, archive::CheckpointPage};
 use keelhaul_sequencing::Registry;
-use keelhaul_speculation::{CheckpointLoader, Rotation};
+use keelhaul_speculation::CheckpointLoader;
 use keelhaul_state::State;
 
 /// Long enough for every archive to have been asked.
@@ -22,7 +22,7 @@ pub(crate) struct StateLoader {
 }
 
 impl StateLoader {
-    pub fn new(archives: Rotation, now: Time) -> Self {
+    pub fn new(archives: ReplicaClient, now: Time) -> Self {
         Self {
             pages: CheckpointLoader::new(Shard::WHOLE, archives),
             state: State::genesis(Shard::WHOLE),
