@@ -81,5 +81,7 @@ Streams had only a warning in the runbook. But `submit`, run again after such a 
 | Keep a hash of each of the gap's transactions, up to a cap. | Beyond the cap it must refuse everything, which is a second way of working that would hardly ever run. |
 | Keep them in a Bloom filter, and refuse a request that begins with one, on a stream that has not been used since. | It refuses some honest requests, which must go with an id. |
 
-Only the first transaction is compared, since a resend may be cut differently, and the gap may end inside it. Once a stream has been used it is trusted, as brokers often send the same transaction twice on purpose.
-That leaves one hole: a broker that puts *other* transactions under the gap's numbers, and afterwards sends the gap's own from just the number that the stream has reached.
+Only the first transaction is compared, since a resend may be cut differently, and the gap may end inside it. At first a stream was trusted once it had been used, as brokers often send the same transaction twice on purpose.
+But it may have been given *other* transactions under the gap's numbers, and a test then had a late copy of the gap's next request applied again. Such a stream now refuses a request whose transactions are *all* in the filter,
+as those of any late copy are, until it has passed every number that the gap can have used. To go on comparing the first would stop a new file at any request that happened to begin with a daily sweep.
+What is left is a sender that has changed the transactions under some of its numbers, and also mixes the gap's with new ones in one request.

@@ -184,7 +184,7 @@ impl Registry {
                 if number > next {
                     return Err(Disposition::OutOfOrder { next });
                 }
-                if self.streams.orphans.may_repeat(key, transactions) {
+                if self.streams.orphans.may_repeat(key, number, transactions) {
                     return Err(Disposition::MayRepeat);
                 }
                 self.streams.advance(stream.broker, key, next, transactions.len() as u64)

@@ -1,8 +1,11 @@
 //! The *orphans*: transactions that a recovery took from the base ledger, which does not say what streams they were on.
 //!
 //! A stream that was last used among them expects too low a number, and a resend would be applied a second time. Nobody
-//! knows which streams those are, and even one that seems new may be one. But such a resend begins with an orphan. So a
-//! request that does is refused, unless its stream has been used since, which showed where that stands.
+//! knows which streams those are, and even one that seems new may be one. But such a resend begins with an orphan, so a
+//! stream's first request after the gap is refused if it does.
+//!
+//! A stream that takes other transactions is not cleared by that, as they may have used the gap's numbers again. Until it
+//! has passed all that the gap can have used, it refuses a request that holds only orphans, as any late copy does.
 //!
 //! The orphans are kept in a Bloom filter, of which only the words that are not zero take room. However many there are,
 //! it stays under 80 MB and misses none. It only takes more and more other transactions for orphans.
@@ -16,8 +19,9 @@ const WORD_COUNT: u32 = 1 << 23;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Orphans {
     pub words: PagedMap<u32, u32>,
-    /// The streams that were used after the last orphan, if there is any orphan.
-    pub used_since: PagedMap<StreamKey, ()>,
+    /// Each stream that was used after the last orphan, with a number of it that no orphan can have reached.
+    pub used_since: PagedMap<StreamKey, u64>,
+    pub count: u64,
 }
 
 /// The place of a transaction's word, and its bits in that.
@@ -32,21 +36,26 @@ impl Orphans {
     pub fn add(&mut self, transaction: &Transaction) {
         let (place, bits) = locate(transaction);
         self.words.insert(place, self.words.get(place).unwrap_or(0) | bits);
-        self.used_since = PagedMap::default();
+        (self.used_since, self.count) = (PagedMap::default(), self.count + 1);
     }
 
-    pub fn note_used(&mut self, stream: StreamKey) {
-        if !self.words.is_empty() {
-            self.used_since.insert(stream, ());
+    /// Notes a use of a stream that expected `next`.
+    pub fn note_used(&mut self, stream: StreamKey, next: u64) {
+        if self.count > 0 && self.used_since.get(stream).is_none() {
+            self.used_since.insert(stream, next + self.count);
         }
     }
 
     /// Whether a request that has the number which its stream expects may have been applied all the same.
-    pub fn may_repeat(&self, stream: StreamKey, transactions: &Packed<Transaction>) -> bool {
-        let is_orphan = |(place, bits)| self.words.get(place).is_some_and(|word| word & bits == bits);
-        !self.words.is_empty()
-            && self.used_since.get(stream).is_none()
-            && transactions.iter().next().as_ref().map(locate).is_some_and(is_orphan)
+    pub fn may_repeat(&self, stream: StreamKey, number: u64, transactions: &Packed<Transaction>) -> bool {
+        let is_orphan = |transaction| {
+            let (place, bits) = locate(&transaction);
+            self.words.get(place).is_some_and(|word| word & bits == bits)
+        };
+        match self.used_since.get(stream) {
+            None => self.count > 0 && transactions.iter().next().is_some_and(is_orphan),
+            Some(beyond_gap) => number < beyond_gap && transactions.iter().all(is_orphan),
+        }
     }
 }
 
@@ -60,7 +69,7 @@ fn among_a_million_none_is_missed_and_few_others_are_taken_for_one() {
     let mut orphans = Orphans::default();
     (0..1_000_000).for_each(|number| orphans.add(&numbered(number)));
     let is_refused =
-        |number: &u32| orphans.may_repeat(StreamKey::default(), &[numbered(*number)].iter().collect());
+        |number: &u32| orphans.may_repeat(StreamKey::default(), 1, &[numbered(*number)].iter().collect());
     assert_eq!((0..1_000_000).filter(is_refused).count(), 1_000_000);
     let mistaken = (1_000_000..2_000_000).filter(is_refused).count();
     println!("{mistaken} of a million others are taken for orphans");

@@ -53,10 +53,6 @@ impl<K: Copy + Ord + Default, V: Copy> PagedMap<K, V> {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.pages.is_empty()
-    }
-
     pub fn len(&self) -> usize {
         self.pages.values().map(|page| page.len()).sum()
     }

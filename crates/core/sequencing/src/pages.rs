@@ -23,8 +23,9 @@ enum Page {
     Streams(Vec<(StreamKey, u64)>),
     /// Some of one bucket, with its base.
     Ids(BucketKey, Seq, Vec<(Suffix, u32)>),
-    Orphans(Vec<(u32, u32)>),
-    UsedSinceOrphans(Vec<(StreamKey, ())>),
+    /// Some words of the filter, with the count of all orphans.
+    Orphans(u64, Vec<(u32, u32)>),
+    UsedSinceOrphans(Vec<(StreamKey, u64)>),
 }
 
 impl Registry {
@@ -41,7 +42,9 @@ impl Registry {
             .chain(keys.map(Page::Keys))
             .chain(streams.map(Page::Streams))
             .chain(ids)
-            .chain(in_pages(orphans.words.into_entries()).map(Page::Orphans))
+            .chain(
+                in_pages(orphans.words.into_entries()).map(move |words| Page::Orphans(orphans.count, words)),
+            )
             .chain(in_pages(orphans.used_since.into_entries()).map(Page::UsedSinceOrphans));
         pages.map(|page| postcard::to_stdvec(&page).expect("encoding into memory cannot fail").into())
     }
@@ -59,11 +62,12 @@ impl Registry {
                     self.ids.buckets.entry(key).or_insert(Bucket { base, offsets: Default::default() });
                 offsets.into_iter().for_each(|(suffix, offset)| bucket.offsets.insert(suffix, offset));
             }
-            Page::Orphans(words) => {
+            Page::Orphans(count, words) => {
+                self.streams.orphans.count = count;
                 words.into_iter().for_each(|(place, word)| self.streams.orphans.words.insert(place, word))
             }
             Page::UsedSinceOrphans(streams) => {
-                streams.into_iter().for_each(|(key, ())| self.streams.orphans.used_since.insert(key, ()))
+                streams.into_iter().for_each(|(key, end)| self.streams.orphans.used_since.insert(key, end))
             }
         }
         Ok(())

@@ -41,6 +41,10 @@ impl Registry {
                 let next = self.streams.next(key);
                 let skipped = number.saturating_sub(next);
                 _ = self.streams.advance(stream.broker, key, next, skipped + u64::from(count));
+                // Only a sender that was told of the gap's numbers can have skipped them.
+                if skipped > 0 && self.streams.orphans.count > 0 {
+                    self.streams.orphans.used_since.insert(key, number);
+                }
             }
             // The tables have a row for each of a request's transactions.
             Reference::Id(broker, id) if self.ids.precedent(broker, id, self.time).is_some() => {}

@@ -59,7 +59,7 @@ impl Streams {
             *opened += 1;
         }
         self.next.insert(key, next + count);
-        self.orphans.note_used(key);
+        self.orphans.note_used(key, next);
         Ok(())
     }
 }

@@ -30,14 +30,23 @@ fn through_a_checkpoint(registry: &Registry) -> Registry {
     loaded
 }
 
-/// Submits `count` transactions through a gateway that was never heard of before.
 fn submit_on(registry: &mut Registry, broker: u16, name: &str, first: u64, count: usize) -> Disposition {
+    let transaction = Transaction { by: BrokerId(broker), operation: Operation::SetDate { date: Date(1) } };
+    send_on(registry, broker, name, first, vec![transaction; count])
+}
+
+/// Submits through a gateway that was never heard of before.
+fn send_on(
+    registry: &mut Registry,
+    broker: u16,
+    name: &str,
+    first: u64,
+    list: Vec<Transaction>,
+) -> Disposition {
     let (gateway, opened) = (NodeId { role: Role::Gateway, index: 0 }, registry.position().index);
     let channel = Channel { gateway, nonce: 0, opened };
-    let transaction = Transaction { by: BrokerId(broker), operation: Operation::SetDate { date: Date(1) } };
     let reference = Some(Reference::Stream(StreamId { broker: BrokerId(broker), name: name.into() }, first));
-    let requests =
-        vec![Request::Submit { reference, transactions: vec![transaction; count].iter().collect() }];
+    let requests = vec![Request::Submit { reference, transactions: list.iter().collect() }];
     match admit(
         registry,
         &Command::Bundle(Bundle {
@@ -154,4 +163,23 @@ fn a_transaction_that_lost_its_stream_is_refused_on_any_that_was_not_used_since(
         Disposition::MayRepeat,
         "a later gap casts doubt on it again"
     );
+}
+
+#[test]
+fn a_late_copy_of_a_request_that_lost_its_stream_is_refused_though_the_stream_has_moved_on() {
+    let on = |day| Transaction { by: BrokerId(1), operation: Operation::SetDate { date: Date(day) } };
+    let mut registry = Registry::default();
+    // Numbers 1 to 4 were sent as two requests, and recovered from the base ledger.
+    registry.lose_streams([on(1), on(2), on(3), on(4)].into_iter());
+    let mut send = |first, days: &[_]| {
+        registry = through_a_checkpoint(&registry);
+        send_on(&mut registry, 1, "desk", first, days.iter().map(|&day| on(day)).collect())
+    };
+    assert!(matches!(send(1, &[8, 9]), Sequenced { .. }));
+    assert_eq!(send(3, &[3, 4]), Disposition::MayRepeat);
+    assert!(
+        matches!(send(3, &[3, 10]), Sequenced { .. }),
+        "no request that was applied had a new transaction"
+    );
+    assert!(matches!(send(5, &[3, 4]), Sequenced { .. }), "the gap cannot have used these numbers");
 }
