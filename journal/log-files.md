@@ -26,3 +26,15 @@ fails under that rule. Instead, as in protocol-aware recovery (Alagappan and oth
 
 **Limit.** If both copies of a header in the *last* file are lost, the log does end there at the next start.
 The replica then counts among the minority whose disks [may be old](restarting-without-trusting-the-disk.md).
+
+## A lost file
+
+A lost file left a hole whose entries took the term of the file before, and [that could fork the log](one-history.md#two-later-finds). We weighed three cures, and built the last.
+
+| design | what is wrong with it |
+|---|---|
+| Delete the repair. A replica with any damage sets its files aside, and joins as an empty disk does. | A loss of power tears the last entry on every replica at once, and an empty disk is no witness, so the venue would not start. To excuse damage at the end brings back the rule that loses committed entries. |
+| End the log at a lost file, as if the disk were old. | If each replica loses one file, all drop committed entries that they could have given each other. |
+| **Each file's name also names the file before it.** At a start, a lost file is made again, empty, under its true name. | Only where several files in a row are lost across a change of term must the log end there. That disk then no longer counts as whole. |
+
+Opening still reads only the listing and the last file, unless one is missing. The first file of a log is now repaired too, where its loss used to cost the whole log.

@@ -70,16 +70,16 @@ emptied, and beside a working majority it alone stays out. We did not let two di
 true tails would then be cut off in favour of a later term. Checking each link on appending would come after that cut too.
 
 What is pruned or damaged is not compared. So if one log has been pruned beyond the end of the other, the shorter is still given up, and only the witnesses can then stop the longer. Replicas that have both joined do not compare again.
+To wait there would not do. One long log beside two short ones is also what a replica that lags and one old disk look like, and that must heal by itself. A log is pruned only where the base ledger has made it final, so the longer one is the history that the venue is bound to.
 
-## Three later finds
+## Two later finds
 
 **Roots that named the wrong place.** Two of 3,000 seeds stopped settling with every node healthy. An archive counts a vote on a root only if it names the hash of the batch's seal. But an idle venue may take a checkpoint
 some entries after the seal, and an executor that loaded one named that later hash. This mattered only once the archives had lost that header. The executor now goes back to an earlier checkpoint if they go on asking.
 
-**A lost file of the log.** An entry's term is known only by its file's name. If a file in which a term began was lost, its entries were taken to be of the term before, and no peer had those. A peer now says which term it has committed there.
-
-**The wrong entries for that file.** Reading that fix showed a worse case, which a test then reproduced: a deposed leader does have entries of the earlier term at those places, and they were copied in as committed.
-A committed entry is now taken only from a peer that knows it to be committed. Until the repair is done, such a replica still gives Raft the wrong terms for that stretch. We know of no run in which that did harm, and have not closed it.
+**A lost file of the log.** An entry's term is known only by its file's name. If a file in which a term began was lost, its entries were taken to be of the term before. We mended two of the results in the repair,
+and left the wrong terms, knowing of no harm in them. A scripted test then found it: such a replica came to lead, and a deposed leader's overruled entries seemed to match its own, and were committed.
+[The listing now shows the loss](log-files.md#a-lost-file), and both of the earlier fixes are gone.
 
 ## What remains
 

@@ -88,25 +88,18 @@ impl Repair {
             return Ok(());
         }
         match copy {
-            // If a whole file was lost, the hole's term may be wrong, and an overruled entry may then match it.
-            EntryCopy::Intact(_, false) if position.index <= member.committed() => {}
-            EntryCopy::Intact(payload, _) => {
+            EntryCopy::Intact(payload) => {
                 tracing::info!(index = position.index, from = %member.node_of(from), "repaired an entry");
                 self.wanted = None;
                 self.repaired_count += 1;
                 member.log_mut().repair(&Entry { position, payload })?;
             }
             // What one replica may prune, all may.
-            EntryCopy::Pruned if position.index <= member.committed() => {
-                member.log_mut().prune(position.index)?
+            EntryCopy::Pruned(index) if position.index <= member.committed() => {
+                let through = index.min(member.committed());
+                member.log_mut().prune(through)?
             }
-            // An entry's term is known only by its file's name, so the file in which that term began has been lost.
-            EntryCopy::OtherTerm(term) if position.index <= member.committed() => {
-                member.log_mut().restore_segment(Position { term, ..position })?
-            }
-            EntryCopy::Pruned | EntryCopy::Nothing | EntryCopy::OtherTerm(_) => {
-                self.lacking.insert(from);
-            }
+            EntryCopy::Pruned(_) | EntryCopy::Nothing => _ = self.lacking.insert(from),
         }
         Ok(())
     }
@@ -116,12 +109,11 @@ impl Repair {
 pub fn serve_entry(member: &Member, to: Peer, wanted: Position, io: &mut dyn Io) -> Result<(), Fatal> {
     let (committed, mut log) = (member.committed(), member.log_mut());
     let copy = if wanted.index <= log.pruned().index {
-        EntryCopy::Pruned
+        EntryCopy::Pruned(log.pruned().index)
     } else if log.position(wanted.index) != Some(wanted) {
-        let own = log.position(wanted.index).filter(|own| own.index <= committed);
-        own.map_or(EntryCopy::Nothing, |own| EntryCopy::OtherTerm(own.term))
+        EntryCopy::Nothing
     } else if let Some(entry) = log.read(wanted.index, wanted.index, 0)?.pop() {
-        EntryCopy::Intact(entry.payload, wanted.index <= committed)
+        EntryCopy::Intact(entry.payload)
     } else if wanted.index > committed {
         EntryCopy::Nothing
     } else {

@@ -7,7 +7,7 @@ use keelhaul_disk::Disk;
 use keelhaul_protocol::log::LogIndex;
 
 use crate::{
-    log::{Entry, Log, Position, Segment, first_of},
+    log::{Entry, Log, Name, Position, Segment},
     settings::Settings,
 };
 
@@ -74,10 +74,10 @@ impl StoppedLog {
         let holes = self.0.holes().iter().map(|index| format!("entry {index} is damaged"));
         let (mut flaws, last): (Vec<_>, _) = (holes.collect(), self.0.last());
         for name in original.list()? {
-            let Some(first) = first_of(&name) else { continue };
+            let Some(file) = Name::parse(&name) else { continue };
             // If the last file began before the pruned point, its loss leaves a log that seems to end there.
-            if first.index > last.index
-                || last == self.0.pruned() && Segment::read(&mut *original.share(), first)?.slots.is_empty()
+            if file.first.index > last.index
+                || last == self.0.pruned() && Segment::read(&mut *original.share(), file)?.slots.is_empty()
             {
                 flaws.push(format!("{name} cannot be read"));
             }
@@ -112,7 +112,7 @@ fn a_last_file_that_cannot_be_read_is_damage_even_if_its_first_entry_was_pruned(
     log.append(vec![Bytes::from("entry"); 3]).unwrap();
     log.0.prune(1).unwrap();
     log.0.save_hard_state(FIRST_TERM, raft::INVALID_ID).unwrap();
-    let name = disk.list().unwrap().into_iter().find(|name| first_of(name).is_some()).unwrap();
+    let name = disk.list().unwrap().into_iter().find(|name| Name::parse(name).is_some()).unwrap();
     disk.truncate(&name, 1).unwrap();
     let mut log = StoppedLog::open(Box::new(keelhaul_disk::OverlayDisk::new(disk.share()))).unwrap();
     assert_eq!(log.find_damage(&disk).unwrap(), [format!("{name} cannot be read")]);

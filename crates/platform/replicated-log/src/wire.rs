@@ -100,13 +100,11 @@ pub struct LogRange {
 /// What a replica has of one entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EntryCopy {
-    /// With whether it is known to be committed.
-    Intact(Bytes, bool),
-    Pruned,
+    Intact(Bytes),
+    /// It has pruned all up to here.
+    Pruned(u64),
     /// No sound copy, and no knowledge that it was committed.
     Nothing,
-    /// The entry that was committed at that index is of this other term.
-    OtherTerm(u64),
 }
 
 impl PeerMessage {

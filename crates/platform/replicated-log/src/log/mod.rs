@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{metadata::Metadata, tail_cache::TailCache, write_behind::WriteBehind};
 pub use self::{
-    segment::{Segment, first_of},
+    segment::{Name, Segment},
     tail_cache::weight,
 };
 use crate::settings::Settings;
@@ -55,8 +55,8 @@ pub struct Log {
     handed_over: Option<Position>,
     segment_bytes: u64,
     metadata: Metadata,
-    /// Each file's first index and term.
-    segments: BTreeMap<u64, u64>,
+    /// The files, by their first indexes.
+    segments: BTreeMap<u64, Name>,
     last_index: u64,
     last_segment_bytes: u64,
     /// Where the zeros after the last file's entries end, if there are any.
@@ -74,13 +74,13 @@ impl Log {
     pub fn open(mut disk: Box<dyn Disk>, settings: &Settings) -> io::Result<Self> {
         let metadata = Metadata::load(&mut *disk)?;
         let names = disk.list()?;
-        let firsts = names.iter().filter_map(|name| segment::first_of(name));
+        let names = names.iter().filter_map(|name| Name::parse(name));
         let mut log = Self {
             disk: WriteBehind::new(disk),
             handed_over: None,
             segment_bytes: settings.segment_bytes,
             metadata,
-            segments: firsts.map(|first| (first.index, first.term)).collect(),
+            segments: names.map(|name| (name.first.index, name)).collect(),
             last_index: metadata.pruned.index,
             last_segment_bytes: 0,
             zeros_end: 0,
@@ -90,10 +90,30 @@ impl Log {
             holes: BTreeSet::new(),
             scrubbed: 0,
         };
-        // Files that do not join up with the metadata are of no use. Recovery makes up for them.
-        let joined = log.segment_of(metadata.pruned.index + 1).is_some();
-        log.cut(if joined { u64::MAX } else { 0 })?;
+        let end = log.replace_lost_segments()?;
+        log.metadata.is_whole &= end.is_none();
+        log.cut(end.unwrap_or(u64::MAX))?;
         Ok(log)
+    }
+
+    /// An entry's term is known only by its file's name, and Raft must never be told a wrong one. So a lost file is made
+    /// again, empty, and its entries are holes. Where too much is lost to tell their terms, this returns where the log
+    /// must end, and recovery makes up for the rest.
+    fn replace_lost_segments(&mut self) -> io::Result<Option<u64>> {
+        let start = self.metadata.pruned.index + 1;
+        let names: Vec<_> = self.segments.range(start + 1..).map(|(_, &name)| name).collect();
+        for Name { first, previous } in names {
+            let end = match self.segment_of(first.index - 1) {
+                Some(before) if before.first.term == previous.term => continue,
+                Some(before) => Segment::read(&mut self.disk, before)?.end_index(),
+                None => 0,
+            };
+            if previous.index > start.max(end) || previous.index < end {
+                return Ok(Some(first.index));
+            }
+            self.create_segment(previous)?;
+        }
+        Ok(None)
     }
 
     /// From now on, methods that write return at once, and [`advance_writes`](Self::advance_writes) does their work.
@@ -159,8 +179,8 @@ impl Log {
         if index <= self.metadata.pruned.index {
             return (index == self.metadata.pruned.index).then_some(self.metadata.pruned);
         }
-        let first = self.segment_of(index).filter(|_| index <= self.last_index)?;
-        Some(Position { term: first.term, index })
+        let name = self.segment_of(index).filter(|_| index <= self.last_index)?;
+        Some(Position { index, ..name.first })
     }
 
     pub fn holes(&self) -> &BTreeSet<u64> {
@@ -233,14 +253,12 @@ impl Log {
         self.metadata.pruned = position;
         self.holes.retain(|&hole| hole > index);
         let Some(needed) = self.segment_of(index + 1) else { return Ok(()) };
-        let kept = self.segments.split_off(&needed.index);
+        let kept = self.segments.split_off(&needed.first.index);
         let unused = std::mem::replace(&mut self.segments, kept);
         if !unused.is_empty() {
             self.metadata.save(&mut self.disk)?;
         }
-        unused
-            .into_iter()
-            .try_for_each(|(index, term)| self.disk.remove(&segment::name(Position { term, index })))
+        unused.into_values().try_for_each(|name| self.disk.remove(&name.text()))
     }
 
     /// Gives up the whole log, to go on after an entry that a peer has pruned.
@@ -257,44 +275,39 @@ impl Log {
         if self.position(index) != Some(entry.position) || !self.holes.remove(&index) {
             return Ok(());
         }
-        let first = self.segment_of(index).expect("a hole is in a file");
-        let segment = Segment::read(&mut self.disk, first)?;
+        let name = self.segment_of(index).expect("a hole is in a file");
+        let segment = Segment::read(&mut self.disk, name)?;
         if index <= segment.end_index() {
             segment.rewrite(&mut self.disk, index, &entry.payload)?;
         }
         self.load(index)
     }
 
-    /// Makes a lost file anew and empty, if one that begins at this hole fits between its neighbours.
-    pub fn restore_segment(&mut self, first: Position) -> io::Result<()> {
-        let follows =
-            self.segment_of(first.index).is_some_and(|it| it.index < first.index && it.term < first.term);
-        let precedes = self.segments.range(first.index..).next().is_some_and(|(_, &term)| first.term <= term);
-        if follows && precedes && self.holes.contains(&first.index) {
-            self.create_segment(first)?;
-        }
-        Ok(())
+    fn create_segment(&mut self, first: Position) -> io::Result<Name> {
+        let name = self.add_segment(first);
+        self.disk.write(&name.text(), 0, &[])?;
+        self.disk.sync(&name.text()).map(|()| name)
     }
 
-    fn create_segment(&mut self, first: Position) -> io::Result<()> {
-        self.disk.write(&segment::name(first), 0, &[])?;
-        self.disk.sync(&segment::name(first))?;
-        self.segments.insert(first.index, first.term);
-        Ok(())
+    fn add_segment(&mut self, first: Position) -> Name {
+        let name =
+            Name { first, previous: self.segment_of(first.index).map_or(first, |before| before.first) };
+        self.segments.insert(first.index, name);
+        name
     }
 
     /// Checks the next file, and after the last writes the metadata afresh.
     pub fn scrub(&mut self) -> io::Result<()> {
-        let Some((&index, &term)) = self.segments.range(self.scrubbed + 1..).next() else {
+        let Some((&index, &name)) = self.segments.range(self.scrubbed + 1..).next() else {
             self.scrubbed = 0;
             return self.metadata.save(&mut self.disk);
         };
         self.scrubbed = index;
-        self.inspect(Position { term, index }).map(drop)
+        self.inspect(name).map(drop)
     }
 
-    fn segment_of(&self, index: u64) -> Option<Position> {
-        self.segments.range(..=index).next_back().map(|(&index, &term)| Position { term, index })
+    fn segment_of(&self, index: u64) -> Option<Name> {
+        self.segments.range(..=index).next_back().map(|(_, &name)| name)
     }
 
     fn payload(&self, index: u64) -> Option<Bytes> {
@@ -303,17 +316,17 @@ impl Log {
     }
 
     fn load(&mut self, index: u64) -> io::Result<()> {
-        let first = self.segment_of(index).expect("an entry that is not pruned is in a file");
-        let segment = self.inspect(first)?;
-        self.loaded.retain(|other| other.first != segment.first);
+        let name = self.segment_of(index).expect("an entry that is not pruned is in a file");
+        let segment = self.inspect(name)?;
+        self.loaded.retain(|other| other.name != segment.name);
         self.loaded.push_front(segment);
         self.loaded.truncate(LOADED_SEGMENTS_MAX);
         Ok(())
     }
 
     /// Reads a file, notes its holes, and renews its damaged headers and its zeros.
-    fn inspect(&mut self, first: Position) -> io::Result<Segment> {
-        let mut segment = Segment::read(&mut self.disk, first)?;
+    fn inspect(&mut self, name: Name) -> io::Result<Segment> {
+        let (first, mut segment) = (name.first, Segment::read(&mut self.disk, name)?);
         let end =
             self.segments.range(first.index + 1..).next().map_or(self.last_index + 1, |(&next, _)| next);
         if segment.end_index() == end {
@@ -338,29 +351,28 @@ impl Log {
 
     /// Starts a file afresh after the pruned point, as no peer may have the entry whose header was lost.
     fn replace_segment(&mut self, first: Position) -> io::Result<Segment> {
-        self.create_segment(first)?;
+        let name = self.create_segment(first)?;
         // If this is the last file, its length is not known until it is repaired. Append to another.
         self.last_segment_bytes = u64::MAX;
         self.prune(first.index - 1)?;
-        self.inspect(first)
+        self.inspect(name)
     }
 
     /// Appends entries of one term, with one write and one sync.
     fn append_run(&mut self, run: &[Entry], committed: u64) -> io::Result<()> {
         let start = run[0].position;
         let has_room = self.last_segment_bytes < self.segment_bytes;
-        let first = self.segment_of(start.index).filter(|last| has_room && last.term == start.term);
-        let first = first.unwrap_or_else(|| {
-            self.segments.insert(start.index, start.term);
+        let name = self.segment_of(start.index).filter(|last| has_room && last.first.term == start.term);
+        let name = name.unwrap_or_else(|| {
             (self.last_segment_bytes, self.zeros_end) = (0, 0);
-            start
+            self.add_segment(start)
         });
         let mut bytes = Vec::with_capacity(run.iter().map(|entry| segment::size(&entry.payload)).sum());
         for entry in run {
             segment::append(&mut bytes, entry.position.index, committed, &entry.payload);
             self.tail_cache.push(entry.payload.clone());
         }
-        let (name, offset) = (segment::name(first), self.last_segment_bytes);
+        let (name, offset) = (name.text(), self.last_segment_bytes);
         let end = offset + bytes.len() as u64;
         if offset > 0 && end > self.zeros_end && bytes.len() < LARGE_WRITE_BYTES {
             self.zeros_end = (end + ZEROS_BYTES).min(self.segment_bytes).max(end);
@@ -376,16 +388,16 @@ impl Log {
     /// Ends the log before `end`, or where its headers give out if that is sooner.
     fn cut(&mut self, end: u64) -> io::Result<()> {
         let mut last = None;
-        while let Some(first) = self.segment_of(u64::MAX) {
-            if first.index < end {
-                let segment = Segment::read(&mut self.disk, first)?;
-                if segment.end_index() > first.index.max(self.metadata.pruned.index) {
+        while let Some(name) = self.segment_of(u64::MAX) {
+            if name.first.index < end {
+                let segment = Segment::read(&mut self.disk, name)?;
+                if segment.end_index() > name.first.index.max(self.metadata.pruned.index) {
                     last = Some(segment);
                     break;
                 }
             }
             self.segments.pop_last();
-            self.disk.remove(&segment::name(first))?;
+            self.disk.remove(&name.text())?;
         }
         // This sync makes the removals durable, before anything is written in their place.
         self.metadata.save(&mut self.disk)?;
@@ -397,8 +409,8 @@ impl Log {
         let Some(segment) = last else { return Ok(()) };
         self.committed = self.committed.max(segment.slot(end - 1).map_or(0, |slot| slot.committed));
         (self.last_segment_bytes, self.zeros_end) = (segment.offset(end), 0);
-        self.disk.truncate(&segment::name(segment.first), self.last_segment_bytes)?;
-        self.disk.sync(&segment::name(segment.first))?;
-        self.inspect(segment.first).map(drop)
+        self.disk.truncate(&segment.name.text(), self.last_segment_bytes)?;
+        self.disk.sync(&segment.name.text())?;
+        self.inspect(segment.name).map(drop)
     }
 }

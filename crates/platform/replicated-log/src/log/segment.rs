@@ -1,6 +1,7 @@
 //! One file of the log: consecutive entries of one term.
 //!
-//! The file's name gives its first index and its term, so the folder's listing is the log's whole index.
+//! The file's name gives its first index and its term, so the folder's listing is the log's whole index. It names
+//! the file before it too, so the listing shows a loss.
 //! Each entry is a [`mirrored`] header and then its payload. A damaged payload thus leaves a *hole* of known
 //! place and size, and the entries after it can still be read. The last entry may be followed by zeros.
 
@@ -13,15 +14,28 @@ use super::{Position, mirrored};
 
 const HEADER_BYTES: usize = mirrored::size(4);
 
-/// The name of the file that starts with this entry.
-pub fn name(first: Position) -> String {
-    format!("log-{:020}-{}", first.index, first.term)
+/// What a file's name says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Name {
+    pub first: Position,
+    /// The first entry of the file before, or of this one if there was none.
+    pub previous: Position,
 }
 
-/// The inverse of [`name`].
-pub fn first_of(name: &str) -> Option<Position> {
-    let (index, term) = name.strip_prefix("log-")?.split_once('-')?;
-    Some(Position { term: term.parse().ok()?, index: index.parse().ok()? })
+impl Name {
+    pub fn parse(name: &str) -> Option<Self> {
+        let position = |text: &str| {
+            let (index, term) = text.split_once('-')?;
+            Some(Position { term: term.parse().ok()?, index: index.parse().ok()? })
+        };
+        let (first, previous) = name.strip_prefix("log-")?.split_once("-after-")?;
+        Some(Self { first: position(first)?, previous: position(previous)? })
+    }
+
+    pub fn text(self) -> String {
+        let Self { first, previous } = self;
+        format!("log-{:020}-{}-after-{}-{}", first.index, first.term, previous.index, previous.term)
+    }
 }
 
 /// What an entry takes in a file.
@@ -51,7 +65,7 @@ pub struct Slot {
 /// A file, read and checked as far as its headers lead.
 #[derive(Debug)]
 pub struct Segment {
-    pub first: Position,
+    pub name: Name,
     pub slots: Vec<Slot>,
     /// Where the entry after the last slot belongs.
     pub end_offset: u64,
@@ -60,12 +74,12 @@ pub struct Segment {
 }
 
 impl Segment {
-    pub fn read(disk: &mut dyn Disk, first: Position) -> io::Result<Self> {
-        let bytes = Bytes::from(disk.read(&name(first), 0, usize::MAX)?);
+    pub fn read(disk: &mut dyn Disk, name: Name) -> io::Result<Self> {
+        let bytes = Bytes::from(disk.read(&name.text(), 0, usize::MAX)?);
         let (mut slots, mut offset) = (Vec::new(), 0);
         while let Some(([index, committed, length, checksum], sound)) =
             bytes.get(offset..).and_then(mirrored::parse)
-            && index == first.index + slots.len() as u64
+            && index == name.first.index + slots.len() as u64
         {
             let start = offset + HEADER_BYTES;
             let end = start.saturating_add(length as usize);
@@ -77,16 +91,16 @@ impl Segment {
         }
         let tail = bytes.get(offset..).unwrap_or_default();
         let stray_bytes = tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-        Ok(Self { first, slots, end_offset: offset as u64, stray_bytes })
+        Ok(Self { name, slots, end_offset: offset as u64, stray_bytes })
     }
 
     /// The index after the last slot.
     pub fn end_index(&self) -> u64 {
-        self.first.index + self.slots.len() as u64
+        self.name.first.index + self.slots.len() as u64
     }
 
     pub fn slot(&self, index: u64) -> Option<&Slot> {
-        self.slots.get(index.checked_sub(self.first.index)? as usize)
+        self.slots.get(index.checked_sub(self.name.first.index)? as usize)
     }
 
     /// Where an entry starts, or for any beyond the last slot, where that ends.
@@ -99,15 +113,15 @@ impl Segment {
         if self.stray_bytes == 0 {
             return Ok(());
         }
-        disk.write(&name(self.first), self.end_offset, &vec![0; self.stray_bytes])?;
-        disk.sync(&name(self.first))
+        disk.write(&self.name.text(), self.end_offset, &vec![0; self.stray_bytes])?;
+        disk.sync(&self.name.text())
     }
 
     /// Writes an entry over its damaged self.
     pub fn rewrite(&self, disk: &mut dyn Disk, index: u64, payload: &[u8]) -> io::Result<()> {
         let mut bytes = Vec::new();
         append(&mut bytes, index, self.slot(index).map_or(0, |slot| slot.committed), payload);
-        disk.write(&name(self.first), self.offset(index), &bytes)?;
-        disk.sync(&name(self.first))
+        disk.write(&self.name.text(), self.offset(index), &bytes)?;
+        disk.sync(&self.name.text())
     }
 }

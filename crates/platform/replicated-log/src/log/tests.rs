@@ -22,7 +22,7 @@ fn log_with_zeros() -> (Log, SimulatedDisk) {
     let mut disk = SimulatedDisk::new();
     let mut log = open(&disk);
     (1..=SYNCED).for_each(|index| log.append(&[entry(index, b'a')], 0).unwrap());
-    assert!(disk.length(&segment::name(FIRST)).unwrap() > ZEROS_BYTES);
+    assert!(disk.length(&Name { first: FIRST, previous: FIRST }.text()).unwrap() > ZEROS_BYTES);
     (log, disk)
 }
 
@@ -61,7 +61,7 @@ fn a_write_torn_inside_the_zeros_costs_no_synced_entry_and_leaves_nothing_behind
 
 #[test]
 fn scrubbing_restores_the_zeros_and_nothing_else() {
-    let ((mut log, mut disk), name) = (log_with_zeros(), segment::name(FIRST));
+    let ((mut log, mut disk), name) = (log_with_zeros(), Name { first: FIRST, previous: FIRST }.text());
     let sound = disk.read(&name, 0, usize::MAX).unwrap();
     for byte in [log.last_segment_bytes, sound.len() as u64 - 1] {
         disk.flip_bit_in(&name, byte * 8);
@@ -74,7 +74,7 @@ fn scrubbing_restores_the_zeros_and_nothing_else() {
 fn entries_beyond_a_lost_header_are_not_taken_for_stray_bytes() {
     let (mut log, mut disk) = log_with_zeros();
     let second = segment::size(&entry(1, b'a').payload) as u64;
-    disk.write(&segment::name(FIRST), second, &vec![0; segment::size(&[])]).unwrap();
+    disk.write(&Name { first: FIRST, previous: FIRST }.text(), second, &vec![0; segment::size(&[])]).unwrap();
     log.scrub().unwrap();
     assert_eq!(log.holes(), &BTreeSet::from([2]));
 

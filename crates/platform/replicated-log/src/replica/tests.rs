@@ -168,7 +168,7 @@ fn a_replica_with_a_torn_entry_joins_only_once_that_is_repaired() {
     let mut script = Script::after_census(disk);
     script.tell(2, &PeerMessage::EntryCopy(position, EntryCopy::Nothing));
     assert!(!script.replica.is_ready());
-    script.tell(3, &PeerMessage::EntryCopy(position, EntryCopy::Intact(entry.payload, false)));
+    script.tell(3, &PeerMessage::EntryCopy(position, EntryCopy::Intact(entry.payload)));
     assert!(script.replica.is_ready());
 }
 

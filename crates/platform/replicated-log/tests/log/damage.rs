@@ -7,7 +7,10 @@ use keelhaul_protocol::log::LogIndex;
 use keelhaul_replicated_log::Settings;
 use rand::Rng;
 
-use crate::cluster::{Cluster, node};
+use crate::{
+    cluster::{Cluster, node},
+    host::Host,
+};
 
 fn segments(cluster: &Cluster, index: usize) -> Vec<String> {
     cluster.disks[index].list().unwrap().into_iter().filter(|name| name.starts_with("log-")).collect()
@@ -150,4 +153,86 @@ fn a_lost_file_is_not_filled_with_the_entries_that_it_overruled() {
     cluster.world.run_for(Duration::from_secs(1));
     cluster.start(other);
     cluster.settle();
+}
+
+/// If the lost entries passed for those of the term before, a deposed leader's would seem to match them.
+#[test]
+fn a_leader_that_has_lost_a_file_does_not_confirm_the_entries_that_it_overruled() {
+    let mut cluster = Cluster::with_settings(5, 0, Settings { scrub_ms: 600_000, ..Settings::default() });
+    let replace_leader = |cluster: &mut Cluster| {
+        let [leader] = cluster.ranks();
+        cluster.start(leader);
+        cluster.load_for(400);
+    };
+    // The first file is scrubbed at every start, so the hole must lie beyond the second.
+    replace_leader(&mut cluster);
+    let [deposed, _, _, _, victim] = cluster.ranks();
+    cluster.isolate(&[deposed]);
+    // The next term is so short that the deposed leader has more entries than it.
+    cluster.load_for(40);
+    cluster.until("another leads", |cluster| cluster.ranks() != [deposed]);
+    cluster.load_for(10);
+    let lost = segments(&cluster, victim).into_iter().max().unwrap();
+    replace_leader(&mut cluster);
+
+    cluster.world.kill(node(victim));
+    cluster.disks[victim].remove(&lost).unwrap();
+    cluster.start(victim);
+    // Nothing reads its old entries, so it does not come upon the hole.
+    let committed = cluster.committed();
+    cluster.world.call(node(victim), |host: &mut Host, _| host.checked = committed);
+    cluster.load_for(400);
+    let leads = (0..20).any(|_| {
+        replace_leader(&mut cluster);
+        cluster.ranks() == [victim]
+    });
+    assert!(leads);
+    cluster.world.heal();
+    cluster.settle();
+}
+
+/// Five terms' files, on every disk.
+fn with_five_terms() -> Cluster {
+    let mut cluster = Cluster::new(3, 0);
+    for _ in 0..4 {
+        let [leader] = cluster.ranks();
+        cluster.start(leader);
+        cluster.settle();
+        cluster.load_for(100);
+    }
+    cluster
+}
+
+fn sorted_segments(cluster: &Cluster, index: usize) -> Vec<String> {
+    let mut names = segments(cluster, index);
+    names.sort_unstable();
+    names
+}
+
+#[test]
+fn every_replica_may_lose_another_file_at_once() {
+    for first in 0..segments(&with_five_terms(), 0).len() - 7 {
+        let mut cluster = with_five_terms();
+        cluster.all().for_each(|index| cluster.cut_power(index));
+        for index in cluster.all() {
+            let lost = &sorted_segments(&cluster, index)[first + 2 * index];
+            cluster.disks[index].remove(lost).unwrap();
+            cluster.start(index);
+        }
+        cluster.settle();
+    }
+}
+
+#[test]
+fn any_run_of_lost_files_is_made_up_for_though_the_peers_have_pruned_into_it() {
+    for (first, count) in (0..segments(&with_five_terms(), 0).len() - 4).flat_map(|it| [(it, 1), (it, 4)]) {
+        let mut cluster = with_five_terms();
+        cluster.world.kill(node(0));
+        let lost = &sorted_segments(&cluster, 0)[first..first + count];
+        lost.iter().for_each(|name| cluster.disks[0].remove(name).unwrap());
+        let pruned = LogIndex(lost[0].split('-').nth(1).unwrap().parse::<u64>().unwrap() + 2);
+        (1..3).for_each(|index| cluster.prune(index, pruned));
+        cluster.start(0);
+        cluster.settle();
+    }
 }
