@@ -44,7 +44,7 @@ impl Drop for Running {
 /// Runs a command that must fail, and returns what it said.
 pub fn failure(command: &mut Command) -> String {
     let output = command.output().unwrap();
-    assert!(!output.status.success());
+    assert!(!output.status.success(), "{command:?} said {}", String::from_utf8_lossy(&output.stdout));
     String::from_utf8(output.stderr).unwrap()
 }
 
