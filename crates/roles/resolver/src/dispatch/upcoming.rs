@@ -3,19 +3,22 @@
 //! An entry's rules can run on an executor while the entry is being replicated, which takes about as long. That is
 //! safe, because a trace is a fact about a rule whatever becomes of the entry, and the resolver itself touches only
 //! what is committed. An uncommitted transaction has no sequence number yet, so one is guessed, on the assumption
-//! that every request will be accepted.
+//! that every request will be accepted unless it is a repeat.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_protocol::{
     Time,
-    log::{Command, LogIndex, Request},
+    log::{Command, LogIndex, Reference, Request},
 };
 
 use crate::pipeline::Pipeline;
 
-/// A wrong guess wastes the chunks that rest on it. Any broker can cause one, by repeating a request, so no more
+/// A wrong guess wastes the chunks that rest on it. Any broker can cause one, by leaving a gap in a stream, so no more
 /// guesses are made for this long after it.
 const PAUSE_AFTER_WRONG_GUESS: Duration = Duration::from_millis(500);
 /// Each uncommitted transaction is decoded twice. With more than this waiting, an early start gains nothing.
@@ -29,6 +32,8 @@ pub(super) struct Uncommitted {
     /// The last committed transaction, which these follow.
     after: Seq,
     transactions: VecDeque<Transaction>,
+    /// The entry that has each request, by which a copy in a later one is known.
+    references: BTreeMap<Reference, LogIndex>,
     paused_until: Time,
 }
 
@@ -43,12 +48,12 @@ impl Uncommitted {
         let Some((index, last)) = guess else { return Ok(()) };
         // If further entries were committed too, the number that this one ended on is no longer known.
         if last > self.after || (index == pipeline.taken() && last != self.after) {
-            self.entries.clear();
-            self.transactions.clear();
-            self.paused_until = now + PAUSE_AFTER_WRONG_GUESS;
+            *self =
+                Self { after: self.after, paused_until: now + PAUSE_AFTER_WRONG_GUESS, ..Self::default() };
             return Err(sound);
         }
         self.transactions.drain(..(last.0 - sound.0) as usize);
+        self.references.retain(|_, entry| *entry > index);
         Ok(())
     }
 
@@ -67,24 +72,31 @@ impl Uncommitted {
                 continue;
             }
             let requests = if let Command::Bundle(bundle) = command { &bundle.requests[..] } else { &[] };
+            // A bundle that does not fit now is looked at again in each turn, so that is decided without a search.
             let submitted = requests.iter().filter_map(|request| match request {
-                Request::Submit { transactions, .. } => Some(transactions),
+                Request::Submit { reference, transactions } => Some((reference, transactions)),
                 _ => None,
             });
-            let last = Seq(self.last().0 + submitted.clone().map(|packed| packed.len() as u64).sum::<u64>());
-            if last.0 > pipeline.executed().0 + WAITING_TRANSACTIONS_MAX {
+            let count: u64 = submitted.clone().map(|(_, packed)| packed.len() as u64).sum();
+            if self.last().0 + count > pipeline.executed().0 + WAITING_TRANSACTIONS_MAX {
                 return;
             }
+            let mut is_new = |reference: &Reference| {
+                pipeline.registry.precedent(reference).is_none()
+                    && self.references.insert(reference.clone(), index).is_none()
+            };
+            let mut new = submitted.filter(|(reference, _)| reference.as_ref().is_none_or(&mut is_new));
             // Nothing has checked an uncommitted entry yet, and its gateway may lie.
             let known = self.transactions.len();
             let mut take = |transaction| {
                 self.transactions.push_back(transaction);
                 true
             };
-            if !submitted.into_iter().all(|packed| packed.decodes_all(&mut take)) {
+            if !new.all(|(_, packed)| packed.decodes_all(&mut take)) {
+                self.paused_until = now + PAUSE_AFTER_WRONG_GUESS;
                 return self.transactions.truncate(known);
             }
-            self.entries.push_back((index, last));
+            self.entries.push_back((index, self.last()));
         }
     }
 

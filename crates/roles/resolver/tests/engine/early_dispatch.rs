@@ -63,3 +63,25 @@ fn requests_that_the_log_turns_down_waste_few_chunks_and_change_no_result() {
     let [speculated, validated, wrong] = [0, 1, 2].map(|place| counts(&rig)[place] - before[place]);
     assert!(wrong > 0 && validated * 100 >= 2 * speculated * 95, "{wrong}: {validated} of 2 x {speculated}");
 }
+
+#[test]
+fn repeated_requests_do_not_stop_chunks_from_going_early() {
+    let (mut rig, workload) = venue(true);
+    let before = rig.total("wrong_guesses_total");
+    let channel = Channel { gateway: node(Role::Gateway, 1), nonce: 2, opened: LogIndex(0) };
+    let traffic: Vec<_> = workload.traffic().take(600).collect();
+    for (number, honest) in (0..).zip(traffic.chunks(10)) {
+        // Each comes four times, both before and after its first copy is committed.
+        let stream = StreamId { broker: BrokerId(1), name: format!("copies-{}", number / 4) };
+        let reference = Some(Reference::Stream(stream, 1));
+        let request = Request::Submit { reference, transactions: traffic[..3].iter().collect() };
+        let bundles = vec![Bundle::new(channel, number, [(request, crate::rig::venue_key())])];
+        for sequencer in (0..3).map(|index| node(Role::Sequencer, index)) {
+            let proposal = Proposal { first_uncommitted: number, bundles: bundles.clone() };
+            rig.world.send(channel.gateway, sequencer, LogMessage::Propose(proposal).into());
+        }
+        rig.send(honest.to_vec(), 10);
+        rig.world.run_for(Duration::from_millis(2));
+    }
+    assert_eq!(rig.total("wrong_guesses_total"), before);
+}
