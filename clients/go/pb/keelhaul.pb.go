@@ -668,8 +668,10 @@ type Answers struct {
 	PingId uint64 `protobuf:"varint,3,opt,name=ping_id,json=pingId,proto3" json:"ping_id,omitempty"`
 	// After a ping: the round trip from this gateway to the sequencers' leader, or 0 if it is not known.
 	LogRoundTripUs uint64 `protobuf:"varint,4,opt,name=log_round_trip_us,json=logRoundTripUs,proto3" json:"log_round_trip_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// After a ping: how long the oldest request that this gateway has sent to the sequencers has awaited its results.
+	OldestWaitUs  uint64 `protobuf:"varint,5,opt,name=oldest_wait_us,json=oldestWaitUs,proto3" json:"oldest_wait_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answers) Reset() {
@@ -726,6 +728,13 @@ func (x *Answers) GetPingId() uint64 {
 func (x *Answers) GetLogRoundTripUs() uint64 {
 	if x != nil {
 		return x.LogRoundTripUs
+	}
+	return 0
+}
+
+func (x *Answers) GetOldestWaitUs() uint64 {
+	if x != nil {
+		return x.OldestWaitUs
 	}
 	return 0
 }
@@ -2816,12 +2825,13 @@ const file_keelhaul_proto_rawDesc = "" +
 	"Submission\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x124\n" +
-	"\arequest\x18\x03 \x01(\v2\x1a.keelhaul.v1.SubmitRequestR\arequest\"\xad\x01\n" +
+	"\arequest\x18\x03 \x01(\v2\x1a.keelhaul.v1.SubmitRequestR\arequest\"\xd3\x01\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.keelhaul.v1.AnswerR\aanswers\x12!\n" +
 	"\tconnected\x18\x02 \x01(\bH\x00R\tconnected\x88\x01\x01\x12\x17\n" +
 	"\aping_id\x18\x03 \x01(\x04R\x06pingId\x12)\n" +
-	"\x11log_round_trip_us\x18\x04 \x01(\x04R\x0elogRoundTripUsB\f\n" +
+	"\x11log_round_trip_us\x18\x04 \x01(\x04R\x0elogRoundTripUs\x12$\n" +
+	"\x0eoldest_wait_us\x18\x05 \x01(\x04R\foldestWaitUsB\f\n" +
 	"\n" +
 	"_connected\"\x80\x01\n" +
 	"\x06Answer\x12\x0e\n" +

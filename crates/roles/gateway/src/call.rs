@@ -108,5 +108,7 @@ pub enum Reply {
         is_connected: bool,
         /// How far this gateway is from the log, or zero if that is not known.
         log_round_trip: std::time::Duration,
+        /// How long the oldest request that it has proposed has awaited its results.
+        oldest_wait: std::time::Duration,
     },
 }

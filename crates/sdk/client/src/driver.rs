@@ -1,12 +1,8 @@
 //! The one task that owns a client's queues of requests, and decides which gateway each of them uses.
 //!
-//! Each queue has a *home* among the gateways, so that the queues are spread evenly. When its oldest request is late,
-//! it *moves*: all that it has in flight is sent through the next gateway too, in order, and the first answer to each
-//! request counts. It returns home after a while, if that is usable by then.
-//!
-//! Lateness alone moves only a calm queue of ids, so a stall of the whole venue costs one round of copies. Any other
-//! late queue moves once pings show that its gateway is at fault. So does a stream, since a move puts all its requests in
-//! doubt, and then a single refusal holds up every one behind it.
+//! Each queue has a *home* among the gateways, so that the queues are spread evenly. When its oldest request is late and
+//! another gateway is far quicker, it *moves*: all that it has in flight is sent through that gateway too, in order, and
+//! the first answer to each request counts. It returns home after a while, if that is usable by then.
 
 use std::{
     collections::VecDeque,
@@ -32,6 +28,8 @@ use crate::{
 const TICK: Duration = Duration::from_millis(10);
 /// A gateway that has made a request late is likely to do it again, so a queue that has moved stays away this long.
 const ABSENCE: Duration = Duration::from_secs(5);
+/// A late queue asks the next gateway each time that its wait has grown by one part in so many.
+const ASK_GROWTH: u32 = 4;
 const QUEUE_EVENTS_MAX: usize = 1024;
 const BURST_MAX: usize = 4096;
 
@@ -49,7 +47,10 @@ struct RoutedQueue {
     hedging: Hedging,
     home: usize,
     link: usize,
-    away_until: Instant,
+    /// Until then it stays where it is, unless a request is late.
+    stays_until: Instant,
+    /// The gateway that it last asked about a late request, and when it may ask the next.
+    asked: (usize, Instant),
     /// The attempts that went by `link`, from the oldest that is unanswered, and when each did.
     sent: VecDeque<(u64, Instant)>,
     is_closed: bool,
@@ -128,7 +129,8 @@ impl Driver {
                     hedging: Hedging::new(),
                     home,
                     link: home,
-                    away_until: now,
+                    stays_until: now,
+                    asked: (home, now),
                     sent: VecDeque::new(),
                     is_closed: false,
                 };
@@ -157,7 +159,11 @@ impl Driver {
             }
             Event::Heard { answers, pong } => {
                 let link = self.links[link].as_mut().expect("a link is opened before it is heard");
-                pong.into_iter().for_each(|pong| link.hear(pong, now));
+                if let Some(pong) = pong {
+                    link.hear(pong, now);
+                    self.ready
+                        .extend(self.queues.iter().filter(|(_, it)| it.is_late(now)).map(|(queue, _)| queue));
+                }
                 answers.into_iter().for_each(|(attempt, result)| self.answer(attempt, result, now));
             }
             Event::Refused(failure) if self.links.iter().all(Option::is_none) => {
@@ -179,7 +185,8 @@ impl Driver {
         let Some(routed) = self.queues.get_mut(&queue) else { return };
         match &result {
             Ok(_) if routed.requests.awaits(key) => routed.hedging.on_result(now - sent_at),
-            Err(failure) if failure.code == Code::Overloaded => routed.hedging.on_overload(now),
+            // Copies would add to the overload, and pings are late everywhere.
+            Err(failure) if failure.code == Code::Overloaded => routed.stays_until = now + ABSENCE,
             _ => {}
         }
         routed.requests.answer(key, attempt, result, now);
@@ -211,11 +218,9 @@ impl Driver {
 
     fn flush(&mut self, now: Instant) {
         let usable = link::usable(&self.links, now);
-        let mut is_probing = false;
         for queue in self.ready.drain() {
             let Some(routed) = self.queues.get_mut(&queue) else { continue };
-            is_probing |= routed.is_late(now) && routed.needs_evidence(now);
-            routed.choose_link(&usable, &self.links, now);
+            routed.choose_link(&usable, &mut self.links, now);
             let Some(link) = &mut self.links[routed.link] else { continue };
             routed.requests.poll(now, |key, request| {
                 self.attempts_made += 1;
@@ -225,63 +230,66 @@ impl Driver {
                 link.outbox.push(Submission { id, key: key_shown, request: Some(request) });
                 id
             });
-            if let Some(late_at) = routed.late_at(now).filter(|&late_at| late_at > now) {
-                self.tick_at = Some(self.tick_at.map_or(late_at, |tick_at| tick_at.min(late_at)));
+            if let Some(ask_at) = routed.late_at().map(|late_at| late_at.max(routed.asked.1)) {
+                self.tick_at = Some(self.tick_at.map_or(ask_at, |tick_at| tick_at.min(ask_at)));
             }
         }
-        self.links.iter_mut().flatten().for_each(|link| link.flush(is_probing, now));
+        self.links.iter_mut().flatten().for_each(|link| link.flush(now));
     }
 }
 
 impl RoutedQueue {
-    fn late_at(&self, now: Instant) -> Option<Instant> {
-        self.sent.front().map(|&(_, sent_at)| sent_at + self.hedging.patience(now))
+    fn late_at(&self) -> Option<Instant> {
+        self.sent.front().map(|&(_, sent_at)| sent_at + self.hedging.patience())
     }
 
     fn is_late(&self, now: Instant) -> bool {
-        self.late_at(now).is_some_and(|late_at| late_at <= now)
+        self.late_at().is_some_and(|late_at| late_at <= now)
     }
 
-    fn needs_evidence(&self, now: Instant) -> bool {
-        matches!(self.requests, Queue::Stream(..)) || !self.hedging.is_calm(now)
-    }
-
-    /// Moves if a request is late, or its link has closed. Else it heads for home, or for the next link that
-    /// is `usable`. But under overload pings are late everywhere, so a move that costs copies is made only in calm.
-    fn choose_link(&mut self, usable: &[usize], links: &[Option<Link>], now: Instant) {
-        let from =
-            |start: usize| usable.iter().copied().find(|&link| link >= start).or(usable.first().copied());
-        let current = links[self.link].as_ref();
-        let chosen = if let Some(current) = current.filter(|_| self.is_late(now)) {
-            let is_better =
-                |&link: &usize| links[link].as_ref().is_some_and(|link| link.outlasts(current, now));
-            if self.needs_evidence(now) {
-                usable.iter().copied().find(is_better)
-            } else {
-                from(self.link + 1)
-            }
-        } else if current.is_some()
-            && !self.sent.is_empty()
-            && (now < self.away_until || !self.hedging.is_calm(now))
-        {
-            None
-        } else if now < self.away_until {
-            from(self.link)
+    /// Moves if a request is late, or its link has closed. Else it heads for home, or for the next link that is `usable`.
+    fn choose_link(&mut self, usable: &[usize], links: &mut [Option<Link>], now: Instant) {
+        let is_open = links[self.link].is_some();
+        let chosen = if is_open && self.is_late(now) {
+            self.quicker_link(links, now)
+        } else if now >= self.stays_until {
+            first_from(self.home, usable)
+        } else if !is_open || self.sent.is_empty() {
+            first_from(self.link, usable)
         } else {
-            from(self.home)
+            None
         };
         let Some(chosen) = chosen.filter(|&chosen| chosen != self.link) else { return };
         // A queue with nothing in flight has met no trouble, and may come home as soon as it can.
         if !self.sent.is_empty() {
-            self.hedging.on_copies(self.sent.len());
-            self.away_until = now + ABSENCE;
+            self.stays_until = now + ABSENCE;
         }
         self.link = chosen;
         self.send_again(now);
+    }
+
+    /// A gateway that has outrun the oldest request. While there is none, the others are asked in turn.
+    fn quicker_link(&mut self, links: &mut [Option<Link>], now: Instant) -> Option<usize> {
+        let (sent_at, late_at) = (self.sent.front()?.1, self.late_at()?);
+        let others: Vec<_> = (0..links.len()).filter(|&it| it != self.link && links[it].is_some()).collect();
+        let has_outrun =
+            |&it: &usize| links[it].as_ref().is_some_and(|link| link.has_outrun(sent_at, late_at));
+        let quicker = others.iter().copied().find(has_outrun);
+        if quicker.is_none() && now >= self.asked.1 {
+            let next = first_from(self.asked.0 + 1, &others);
+            self.asked = (next.unwrap_or_default(), now + (now - sent_at) / ASK_GROWTH);
+            links[next?].as_mut()?.is_asked = true;
+        }
+        quicker
     }
 
     fn send_again(&mut self, now: Instant) {
         self.requests.abandon(now);
         self.sent.clear();
     }
+}
+
+/// The first of the links from `start` on, going round.
+fn first_from(start: usize, links: &[usize]) -> Option<usize> {
+    links.iter().find(|&&link| link >= start).or(links.first()).copied()
 }

@@ -19,13 +19,12 @@ use tonic::{
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
 
-use crate::{Code, Failure, Results};
+use crate::{Code, Failure, Results, hedging};
 
-/// A gateway that has not answered one ping when the next is due is not used.
-const PING_PERIOD: Duration = Duration::from_millis(200);
-/// While a late queue waits for evidence, a gateway is pinged this often, and is silent if it takes so much longer than another to answer.
-const PROBE_PERIOD: Duration = Duration::from_millis(10);
-const SILENCE_MAX: Duration = Duration::from_millis(25);
+/// A gateway is pinged this often, once its distance is known and it is in touch with the cluster.
+const PING_PERIOD: Duration = Duration::from_secs(1);
+/// Until then it is pinged this often. A gateway that lets a ping wait as long is not used.
+const PING_TIMEOUT: Duration = Duration::from_millis(100);
 /// A gateway's distance is the median of so many pings' round trips, each with its own to the sequencers' leader.
 const DISTANCES_KEPT: usize = 5;
 /// One that is twice as far as the nearest, and this much more, is not used.
@@ -46,6 +45,7 @@ pub type Rpc = KeelhaulClient<Channel>;
 pub struct Pong {
     connected: bool,
     log_round_trip: Duration,
+    oldest_wait: Duration,
 }
 
 /// What a link's task tells the driver.
@@ -118,7 +118,7 @@ pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Send
     }
 }
 
-fn decode(Answers { answers, connected, log_round_trip_us, .. }: Answers) -> Event {
+fn decode(Answers { answers, connected, log_round_trip_us, oldest_wait_us, .. }: Answers) -> Event {
     let garbled = || Code::OutcomeUnknown.because("the gateway's answer cannot be read");
     let results_of = |result| match result {
         Some(answer::Result::Reply(reply)) => {
@@ -139,18 +139,21 @@ fn decode(Answers { answers, connected, log_round_trip_us, .. }: Answers) -> Eve
         None => Err(garbled()),
     };
     let answers = answers.into_iter().map(|answer| (answer.id, results_of(answer.result))).collect();
-    let log_round_trip = Duration::from_micros(log_round_trip_us);
-    Event::Heard { answers, pong: connected.map(|connected| Pong { connected, log_round_trip }) }
+    let [log_round_trip, oldest_wait] = [log_round_trip_us, oldest_wait_us].map(Duration::from_micros);
+    Event::Heard { answers, pong: connected.map(|connected| Pong { connected, log_round_trip, oldest_wait }) }
 }
 
 /// The driver's end of an open session.
 pub struct Link {
     sender: mpsc::Sender<Submissions>,
     pub outbox: Vec<Submission>,
-    /// When the last ping was sent, and whether it is answered.
+    /// A late queue wants to know how this gateway is doing.
+    pub is_asked: bool,
+    /// When the last ping was sent.
     pinged_at: Option<Instant>,
-    is_answered: bool,
-    /// Whether it said that it was in touch with the cluster, in answer to that ping or the one before.
+    /// When its answer came, and the longest wait there as it would be felt here.
+    answer: Option<(Instant, Duration)>,
+    /// Whether it last said that it was in touch with the cluster.
     is_connected: bool,
     distances: VecDeque<Duration>,
     distance: Option<Duration>,
@@ -159,8 +162,7 @@ pub struct Link {
 /// The gateways that answer, are in touch with the cluster and are near it. If there is none, any that is open will do.
 pub fn usable(links: &[Option<Link>], now: Instant) -> Vec<usize> {
     let open = || links.iter().enumerate().filter_map(|(place, link)| Some((place, link.as_ref()?)));
-    let sound =
-        || open().filter(|(_, link)| link.is_connected && (link.is_answered || !link.is_ping_due(now)));
+    let sound = || open().filter(|(_, link)| link.is_connected && !link.is_silent(now));
     let distance_max =
         sound().filter_map(|(_, link)| link.distance).min().map(|nearest| 2 * nearest + DISTANCE_MARGIN);
     let near: Vec<_> =
@@ -170,46 +172,47 @@ pub fn usable(links: &[Option<Link>], now: Instant) -> Vec<usize> {
 
 impl Link {
     pub fn new(sender: mpsc::Sender<Submissions>) -> Self {
-        let (outbox, distances) = Default::default();
-        Self {
-            sender,
-            outbox,
-            pinged_at: None,
-            is_answered: false,
-            is_connected: false,
-            distances,
-            distance: None,
-        }
+        let (outbox, is_asked, pinged_at, answer, is_connected, distances, distance) = Default::default();
+        Self { sender, outbox, is_asked, pinged_at, answer, is_connected, distances, distance }
     }
 
-    pub fn hear(&mut self, Pong { connected, log_round_trip }: Pong, now: Instant) {
-        (self.is_answered, self.is_connected) = (true, connected);
-        let Some(pinged_at) = self.pinged_at else { return };
+    pub fn hear(&mut self, Pong { connected, log_round_trip, oldest_wait }: Pong, now: Instant) {
+        let Some(round_trip) = self.pinged_at.map(|pinged_at| now - pinged_at) else { return };
+        self.is_connected = connected;
+        self.answer = Some((now, round_trip + oldest_wait.max(log_round_trip)));
         self.distances.truncate(DISTANCES_KEPT - 1);
-        self.distances.push_front(now - pinged_at + log_round_trip);
+        self.distances.push_front(round_trip + log_round_trip);
         let mut sorted = Vec::from(self.distances.clone());
         sorted.sort_unstable();
         // One ping alone may have met a hiccup.
         self.distance = (sorted.len() > 1).then(|| sorted[(sorted.len() - 1) / 2]);
     }
 
+    fn is_silent(&self, now: Instant) -> bool {
+        self.answer.is_none() && self.pinged_at.is_some_and(|pinged_at| now >= pinged_at + PING_TIMEOUT)
+    }
+
+    /// Whether it has shown, since `late_at`, that it is far quicker than a request which was sent at `sent_at`.
+    pub fn has_outrun(&self, sent_at: Instant, late_at: Instant) -> bool {
+        self.is_connected
+            && self.pinged_at >= Some(late_at)
+            && self.answer.is_some_and(|(heard_at, wait)| hedging::is_worth_a_copy(heard_at - sent_at, wait))
+    }
+
     fn is_ping_due(&self, now: Instant) -> bool {
-        self.pinged_at.is_none_or(|pinged_at| now >= pinged_at + PING_PERIOD)
+        let is_known = self.is_connected && self.distances.len() == DISTANCES_KEPT;
+        let period = match self.answer {
+            Some(_) if self.is_asked => Duration::ZERO,
+            Some(_) if !is_known => PING_TIMEOUT,
+            _ => PING_PERIOD,
+        };
+        self.pinged_at.is_none_or(|pinged_at| now >= pinged_at + period)
     }
 
-    /// Whether this gateway is well, by a ping that is no older than one which shows that the other is not.
-    pub fn outlasts(&self, other: &Self, now: Instant) -> bool {
-        let is_silent = !other.is_answered && other.pinged_at.is_some_and(|it| now > it + SILENCE_MAX);
-        self.is_answered
-            && self.is_connected
-            && self.pinged_at >= other.pinged_at
-            && (is_silent || !other.is_connected)
-    }
-
-    /// Sends the outbox, as far as there is room, and a ping if one is due or the driver `is_probing`.
-    pub fn flush(&mut self, is_probing: bool, now: Instant) {
-        let may_probe = self.is_answered && self.pinged_at.is_some_and(|it| now >= it + PROBE_PERIOD);
-        let mut ping = self.is_ping_due(now) || (is_probing && may_probe);
+    /// Sends the outbox, as far as there is room, and a ping if one is due.
+    pub fn flush(&mut self, now: Instant) {
+        let mut ping = self.is_ping_due(now);
+        self.is_asked = false;
         while ping || !self.outbox.is_empty() {
             let Ok(permit) = self.sender.try_reserve() else { return };
             let mut bytes = 0;
@@ -222,8 +225,8 @@ impl Link {
             let count = fitting.count();
             let submissions = self.outbox.drain(..count).collect();
             if ping {
-                self.is_connected &= self.is_answered;
-                (self.pinged_at, self.is_answered) = (Some(now), false);
+                self.is_connected &= self.answer.take().is_some();
+                self.pinged_at = Some(now);
             }
             permit.send(Submissions { submissions, ping: std::mem::take(&mut ping), ping_id: 0 });
         }
@@ -239,9 +242,9 @@ fn a_gateway_is_not_used_while_it_is_silent_cut_off_or_much_farther_than_another
     let mut usable_after = |rounds, answers: [Option<(bool, u64)>; 3]| {
         for _ in 0..rounds {
             for (link, answer) in links.iter_mut().flatten().zip(answers) {
-                link.flush(false, now);
+                link.flush(now);
                 answer.inspect(|&(connected, to_log)| {
-                    link.hear(Pong { connected, log_round_trip: ms(to_log) }, now + ms(2))
+                    link.hear(Pong { connected, log_round_trip: ms(to_log), oldest_wait: ms(0) }, now + ms(2))
                 });
             }
             now += PING_PERIOD;
@@ -255,4 +258,22 @@ fn a_gateway_is_not_used_while_it_is_silent_cut_off_or_much_farther_than_another
     assert_eq!(usable_after(5, [far; 3]), [0, 1, 2]);
     assert_eq!(usable_after(1, [None, Some((false, 40)), far]), [2]);
     assert_eq!(usable_after(1, [None; 3]), [0, 1, 2]);
+}
+
+#[test]
+fn a_late_request_is_copied_only_to_a_gateway_that_has_just_shown_itself_far_quicker() {
+    let (sent_at, ms) = (Instant::now(), Duration::from_millis);
+    let (sender, _pings) = mpsc::channel(1_000);
+    let is_copied = |pinged_after, connected, oldest_wait| {
+        let mut link = Link::new(sender.clone());
+        link.flush(sent_at + ms(pinged_after));
+        assert!(!link.has_outrun(sent_at, sent_at + ms(20)), "it has not answered");
+        let pong = Pong { connected, log_round_trip: ms(2), oldest_wait: ms(oldest_wait) };
+        link.hear(pong, sent_at + ms(pinged_after + 2));
+        link.has_outrun(sent_at, sent_at + ms(20))
+    };
+    assert!(is_copied(20, true, 8));
+    assert!(!is_copied(20, true, 19), "the whole venue stalls");
+    assert!(!is_copied(20, false, 0), "it is cut off");
+    assert!(!is_copied(10, true, 0), "its answer is from before the stall");
 }

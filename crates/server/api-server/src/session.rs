@@ -193,11 +193,12 @@ fn gather(bursts: Vec<Replies>) -> Answers {
                 answer::Result::Reply(submit::acknowledge(&results, &provenance, ticket.packed))
             }
             Ok(pong) => {
-                let Reply::Pong { is_connected, log_round_trip } = pong else {
+                let Reply::Pong { is_connected, log_round_trip, oldest_wait } = pong else {
                     panic!("a session makes only submissions and pings")
                 };
                 message.connected = Some(is_connected);
                 message.log_round_trip_us = log_round_trip.as_micros() as u64;
+                message.oldest_wait_us = oldest_wait.as_micros() as u64;
                 message.ping_id = ticket.id;
                 continue;
             }

@@ -142,8 +142,11 @@ impl<Ticket> Gateway<Ticket> {
             }
             Call::Ping => {
                 let log_round_trip = self.cluster.sequencers.round_trip(now).unwrap_or_default();
-                return self
-                    .reply(ticket, Reply::Pong { is_connected: self.is_connected(now), log_round_trip });
+                let oldest_wait = now.saturating_sub(self.proposer.oldest_arrival().unwrap_or(now));
+                return self.reply(
+                    ticket,
+                    Reply::Pong { is_connected: self.is_connected(now), log_round_trip, oldest_wait },
+                );
             }
         };
         let arrived_after = self.cluster.progress.executed;

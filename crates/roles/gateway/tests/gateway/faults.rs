@@ -87,7 +87,7 @@ fn a_gateway_tells_clients_how_far_it_is_from_the_log() {
         );
         scene.world.run_for(ms(1_000));
         match scene.ask(index, Call::Ping) {
-            Ok(Reply::Pong { is_connected: true, log_round_trip }) => log_round_trip.as_millis(),
+            Ok(Reply::Pong { is_connected: true, log_round_trip, .. }) => log_round_trip.as_millis(),
             other => panic!("{other:?}"),
         }
     };
