@@ -27,6 +27,7 @@ struct Program {
 
 fn main() -> ExitCode {
     keep_freed_memory();
+    _ = keelhaul_node::cryptography().install_default();
     Program::parse().command.run()
 }
 

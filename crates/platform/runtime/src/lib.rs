@@ -23,4 +23,4 @@ pub use config::{ClusterView, Identity};
 pub use event_loop::{Runtime, Sockets};
 pub use faults::{Cut, Faults};
 pub use handle::{Busy, Handle};
-pub use tls::{Tls, certificate_expiry};
+pub use tls::{Tls, certificate_expiry, cryptography};

@@ -10,6 +10,7 @@ use keelhaul_protocol::NodeId;
 use rustls::{
     ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
     client::verify_server_name,
+    crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{ClientHello, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier},
     sign::CertifiedKey,
@@ -17,6 +18,16 @@ use rustls::{
 };
 
 use crate::frame::invalid;
+
+/// The algorithms of every TLS connection.
+///
+/// The library would exchange keys over P-384, which takes over a millisecond at each end. A pool of connections that grows
+/// during a delay would then prolong that delay without end. These curves are as strong as the certificates' own.
+#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+pub fn cryptography() -> CryptoProvider {
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    CryptoProvider { kx_groups, ..ring::default_provider() }
+}
 
 /// One node's side of every kind of TLS connection.
 #[derive(Clone)]
@@ -46,11 +57,7 @@ impl Tls {
         let certificate: CertificateDer = decode(certificate, "the certificate")?;
         let key: PrivateKeyDer = decode(key, "the key")?;
 
-        #[expect(
-            deprecated,
-            reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(cryptography());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let verifier = verifier.build().map_err(invalid)?;
         verifier.verify_client_cert(&certificate, &[], UnixTime::now()).map_err(invalid)?;

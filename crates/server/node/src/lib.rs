@@ -15,7 +15,7 @@ mod starting;
 
 pub use config::{Certificates, Config, PublicCertificate, SiteMembers};
 pub use files::allow_many_open_files;
-pub use keelhaul_runtime::{Cut, Faults};
+pub use keelhaul_runtime::{Cut, Faults, cryptography};
 pub use local::{LocalCluster, Options, hold_lock, interrupt_flag, reap};
 pub use plan::{Plan, RotationStep, Tuning, init, rotate};
 pub use process::{LogFormat, run, start_logging};
