@@ -26,6 +26,11 @@ It came with a gain: a revocation or an expiry now takes effect at its exact pla
 **What it broke.** `recover` makes a new log from the archives' blocks, which have no proofs, so the resolvers left out every recovered request. The test of the operator's
 procedures found that the venue then lacked what the ledger held. Such entries are now of a kind of their own, which no message can propose.
 
+## Judging before decoding
+
+The table can judge only a decoded message, and a list of requests of one byte each takes about a hundred times its size in memory. A limit on the frame does not help, as an honest one may hold 6 MiB of transactions.
+But those are one string of bytes, and take no more once decoded. So the decoder counts only the bytes outside strings, and gives a gateway a million of them, whatever kind of message it claims to send.
+
 ## Halting
 
 The referee signs its verdict with a secret that it shares only with the sequencers. A key pair would add nothing, as a thief who has a sequencer's file can write the log anyway.

@@ -37,6 +37,12 @@ impl Link {
 }
 
 impl Message {
+    /// How many bytes a role's message may have outside strings, which bounds what it takes before it can be judged.
+    /// A gateway's largest is the venue's query, and a proposal has about half as many.
+    pub fn item_bytes_max(from: Role) -> usize {
+        if from == Gateway { 1 << 20 } else { usize::MAX }
+    }
+
     /// Whether the node `from` may send this to a node of the role `to`.
     pub fn is_permitted(&self, from: NodeId, to: Role) -> bool {
         let link = Link { from, to };

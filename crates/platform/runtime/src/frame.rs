@@ -4,6 +4,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut, BytesMut};
+use postcard::de_flavors::{Flavor, Slice};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Far above any message that a role sends. It bounds what one peer can make a node hold.
@@ -56,13 +57,15 @@ impl Frames {
 
     /// Takes the first frame, if all of it is here. After an error the stream is of no further use.
     pub fn pop<T: DeserializeOwned>(&mut self, payload_bytes_max: usize) -> io::Result<Option<T>> {
-        self.pop_leniently(payload_bytes_max)?.transpose().map_err(invalid)
+        self.pop_leniently(payload_bytes_max, usize::MAX)?.transpose().map_err(invalid)
     }
 
     /// As [`Self::pop`], but an intact frame that holds no `T` is an inner error, after which the stream goes on.
+    /// So is one that has more than `item_bytes_max` outside its strings.
     pub fn pop_leniently<T: DeserializeOwned>(
         &mut self,
         payload_bytes_max: usize,
+        item_bytes_max: usize,
     ) -> io::Result<Option<postcard::Result<T>>> {
         let Some((mut header, rest)) = self.bytes.split_at_checked(HEADER_BYTES) else { return Ok(None) };
         let (length, checksum) = (header.get_u32_le() as usize, header.get_u32_le());
@@ -73,7 +76,10 @@ impl Frames {
         if crc32fast::hash(payload) != checksum {
             return Err(invalid("a frame's checksum is wrong"));
         }
-        let value = postcard::from_bytes(payload);
+        let value = T::deserialize(&mut postcard::Deserializer::from_flavor(Metered(
+            Slice::new(payload),
+            item_bytes_max,
+        )));
         self.consume(HEADER_BYTES + length);
         Ok(Some(value))
     }
@@ -82,6 +88,34 @@ impl Frames {
 /// The error for bytes that no node of this cluster would send.
 pub fn invalid(reason: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason)
+}
+
+/// Gives up after so many single bytes. A string takes no more room once it is decoded, but any other item may take a
+/// hundred times as much, and each has at least one such byte.
+struct Metered<'a>(Slice<'a>, usize);
+
+impl<'a> Flavor<'a> for Metered<'a> {
+    type Remainder = ();
+    type Source = &'a [u8];
+
+    #[inline]
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.1 = self.1.checked_sub(1).ok_or(postcard::Error::DeserializeBadEncoding)?;
+        self.0.pop()
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.0.size_hint()
+    }
+
+    #[inline]
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
+        self.0.try_take_n(count)
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 struct Append<'a>(&'a mut BytesMut);

@@ -9,9 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use keelhaul_clearing::{AccountId, BrokerId, Seq};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     log::{LogIndex, LogMessage},
+    results::{self, ResultMessage, VENUE_QUERY_ACCOUNTS_MAX},
 };
 use keelhaul_runtime::{ClusterView, Cut, Faults, Handle, Identity, Runtime, Sockets, Tls};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
@@ -30,6 +32,7 @@ impl Node for Listener {
         match message {
             Message::Consensus(bytes) if bytes == "fail" => return Err(Fatal::other("told to fail")),
             Message::Consensus(bytes) => _ = self.0.send((from, bytes.into())),
+            Message::Report(_) => {}
             _ => return Err(Fatal::other("a message that is not permitted got through")),
         }
         Ok(())
@@ -135,7 +138,7 @@ impl Network {
         let address = |listener: &TcpListener| format!("localhost:{}", listener.local_addr().unwrap().port());
         ClusterView {
             topology: Topology {
-                nodes: vec![ANN, BEN, CAT],
+                nodes: self.listeners.keys().copied().collect(),
                 shards: 1,
                 slot: Duration::from_secs(1),
                 ..Topology::default()
@@ -378,5 +381,25 @@ fn a_fatal_error_ends_the_run_and_later_calls_are_refused() {
         ann.say(ANN, "fail");
         assert_eq!(ann.thread.join().unwrap().unwrap_err().to_string(), "told to fail");
         assert!(ann.handle.cast(|_, _| {}).is_err());
+    }
+}
+
+#[test]
+fn a_gateways_message_of_millions_of_items_is_not_decoded() {
+    const GUS: NodeId = NodeId { role: Role::Gateway, index: 0 };
+    for mut network in Network::plain() {
+        network.listeners.insert(GUS, TcpListener::bind("127.0.0.1:0").unwrap());
+        let (gus, ben) = (network.start(GUS), network.start(BEN));
+        // A sequencer is sent no read, so one that was decoded is counted as denied.
+        let send = |accounts: Vec<_>| {
+            let (reader, read) = (BrokerId::VENUE, results::Read::Accounts(accounts));
+            let read = ResultMessage::Read { id: 0, reader, min_seq: Seq(0), min_index: LogIndex(0), read };
+            gus.handle.cast(|_, io| io.send(BEN, read.into())).unwrap();
+        };
+        send(vec![AccountId(u32::MAX); VENUE_QUERY_ACCOUNTS_MAX]);
+        until(|| ben.metric("messages_denied_total") == 1);
+        send(vec![AccountId(0); 2_000_000]);
+        until(|| ben.metric("messages_denied_total") > 1 || ben.metric("connections_refused_total") > 0);
+        assert_eq!(ben.metric("messages_denied_total"), 1);
     }
 }

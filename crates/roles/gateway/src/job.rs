@@ -68,13 +68,11 @@ pub(crate) enum Task {
 }
 
 impl Task {
-    /// How many transactions it has, and their size.
-    pub fn size(&self) -> (usize, usize) {
+    /// About its size in a bundle, with its reference and its key's proof. Those count towards `Message::item_bytes_max`.
+    pub fn bytes(&self) -> usize {
         match self {
-            Self::Submit { submission, .. } => {
-                (submission.transactions.len(), submission.transactions.bytes().len())
-            }
-            _ => (0, 0),
+            Self::Submit { submission, .. } => submission.transactions.bytes().len() + 128,
+            _ => 0,
         }
     }
 

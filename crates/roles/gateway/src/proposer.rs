@@ -173,7 +173,7 @@ impl<Ticket> Proposer<Ticket> {
             && let Some(job) = self.unsent.pop_front_if(|job| job.arrived_at <= horizon)
         {
             price += job.reservation.map_or(Duration::ZERO, |reservation| reservation.price);
-            bytes += job.task.size().1;
+            bytes += job.task.bytes();
             jobs.push(job);
         }
         jobs
@@ -194,7 +194,7 @@ impl<Ticket> Proposer<Ticket> {
         while lacking.peek().is_some() {
             let (mut bundles, mut bytes) = (Vec::new(), 0);
             while let Some(sent) = lacking.next_if(|_| bytes < BUNDLE_BYTES) {
-                bytes += sent.jobs.iter().map(|job| job.task.size().1).sum::<usize>();
+                bytes += sent.jobs.iter().map(|job| job.task.bytes()).sum::<usize>();
                 resends += u64::from(sent.number < self.first_untried);
                 bundles.push(sent.bundle(channel));
             }

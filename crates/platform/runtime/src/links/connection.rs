@@ -128,7 +128,8 @@ impl Connection {
             self.stage = peer.map_or(Stage::Handshake, Stage::Open);
         }
         while let Stage::Open(peer) = self.stage
-            && let Some(message) = self.inbox.pop_leniently(PAYLOAD_BYTES_MAX)?
+            && let Some(message) =
+                self.inbox.pop_leniently(PAYLOAD_BYTES_MAX, Message::item_bytes_max(peer.role))?
         {
             match message {
                 Ok(message) => arrivals.push_back((peer, message)),
