@@ -1,5 +1,6 @@
 // The latest transactions that the key may see, a broker's accounts among them, and the latest batches.
 
+import { accountsGrid, isOwn } from "./accounts.js";
 import { call } from "./api.js";
 import { assetLink, learnSymbols } from "./assets.js";
 import { accountLink, byId, clock, grid, html, link, note, update, whole } from "./page.js";
@@ -13,9 +14,8 @@ let entries = [];
 // How many transactions to look back over. It adapts, so that a page holds the latest and not too many more.
 let reach = ROWS;
 const batches = new Map();
-// The broker's own accounts that its entries have named, the most recent last. The API has no list of them.
-const own = new Set();
-const foreign = new Set();
+// The broker's own accounts that its entries have named, the most recent last.
+const active = new Set();
 
 async function fetchEntries(executed) {
   const known = Number(entries[0]?.seq ?? 0);
@@ -42,28 +42,15 @@ function entryRow({ seq, time, tx, status, amount }) {
   ];
 }
 
-// An account never changes its broker, so each is asked about once.
-async function fetchAccounts() {
+async function activeAccounts() {
   for (const account of entries.toReversed().flatMap(({ legs }) => legs.slice(0, ROWS).flatMap(({ from, to }) => [from, to]))) {
-    if (account === undefined || foreign.has(account)) continue;
-    try {
-      if (!own.delete(account)) await call(`v1/accounts/${account}`);
-      own.add(account);
-    } catch (error) {
-      if (error.code !== "forbidden") throw error;
-      foreign.add(account);
-    }
+    if (account === undefined || !(await isOwn(account))) continue;
+    active.delete(account);
+    active.add(account);
   }
-  const { accounts } = await call("v1/query", { accounts: [...own].slice(-ROWS) });
-  const held = accounts.map(({ account, balances }) => [account, Object.entries(balances)]);
-  await learnSymbols(held.map(([, balances]) => balances[0]?.[0]));
-  return held.sort(([left], [right]) => left - right);
-}
-
-// An account's first asset, which is usually its cash. Its own page has the rest.
-function accountRow([account, balances]) {
-  const [asset, amount] = balances[0] ?? [undefined, 0];
-  return [accountLink(account), whole(balances.length), asset === undefined ? "" : assetLink(asset), whole(amount)];
+  const shown = [...active].slice(-ROWS).sort((left, right) => left - right);
+  if (shown.length === 0) return [note("None lately. Search for “accounts” and a number.")];
+  return [await accountsGrid(shown), html("p", { class: "quiet" }, link(`accounts ${shown[0]}`, "page through them all"))];
 }
 
 // A header never changes, so each is fetched once. Its stage follows from the status.
@@ -84,15 +71,12 @@ function batchRow({ number, first, last, root }, status) {
 export async function showRecent(status) {
   // The health line says when the cluster is in trouble. These panels just keep what they last showed.
   const [accounts, headers] = await Promise.allSettled([
-    fetchEntries(Number(status.executed)).then(() => status.broker !== 0 && fetchAccounts()),
+    fetchEntries(Number(status.executed)).then(() => status.broker !== 0 && activeAccounts()),
     status.batch ? fetchBatches(status.batch) : [],
   ]);
   const headings = ["seq", "time (UTC)", "operation", "asset", "accounts", "result", "amount"];
   update(byId("recent"), [entries.length ? grid(headings, entries.map(entryRow)) : note("None lately.")]);
-  if (accounts.value) {
-    const rows = accounts.value.map(accountRow);
-    update(byId("accounts"), [rows.length ? grid(["account", "holdings", "asset", "balance"], rows) : note("None lately.")]);
-  }
+  if (accounts.value) update(byId("accounts"), accounts.value);
   if (headers.value) {
     const rows = headers.value.map((header) => batchRow(header, status));
     update(byId("batches"), [grid(["batch", "state root", "stage", "transactions"], rows)]);

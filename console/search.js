@@ -3,6 +3,7 @@
 //
 // What is found is looked up again at every refresh, so a transaction can be watched becoming final.
 
+import { accounts } from "./accounts.js";
 import { call } from "./api.js";
 import { assetCalled, assetLink, learnSymbols } from "./assets.js";
 import { accountLink, byId, grid, html, link, moment, note, table, update, whole } from "./page.js";
@@ -79,7 +80,7 @@ async function batch(number) {
   return [steps(header.stage), table(rows)];
 }
 
-const KINDS = { transaction, account, batch, asset };
+const KINDS = { transaction, account, accounts, batch, asset };
 const OTHER_WORDS = { tx: "transaction", seq: "transaction" };
 
 async function card(kind, number, from) {
@@ -109,7 +110,10 @@ async function cards(query) {
   if (query === "") return [];
   if (/^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i.test(query)) return sent(`v1/requests/${query.toLowerCase()}`);
   const [, word, digits, from] = /^([a-z]*)[\s#]*(\d[\d,]*)(?: from (\d+))?$/.exec(query.toLowerCase()) ?? [];
-  const isMeant = (kind) => (word ? kind.startsWith(word) || OTHER_WORDS[word] === kind : kind !== "asset");
+  const isMeant = (kind) => {
+    if (kind === "accounts") return word === kind;
+    return word ? kind.startsWith(word) || OTHER_WORDS[word] === kind : kind !== "asset";
+  };
   const kinds = digits ? Object.keys(KINDS).filter(isMeant) : [];
   if (kinds.length > 0) return Promise.all(kinds.map((kind) => card(kind, digits.replaceAll(",", ""), from)));
   const called = await assetCalled(query);

@@ -150,6 +150,9 @@ fn serves_a_broker_on_a_phone(browser: &mut Browser, clone: &Path) {
     browser.enter("#key", &manifest.keys[&1]);
     browser.see_text("#accounts", "CASH-1");
     browser.set_width(375);
+    browser.enter("#query", "accounts 1");
+    browser.click("#found .accounts p a");
+    browser.see("#found .accounts tr:last-child", |text| text.starts_with("40") && text.contains("CASH-1"));
 
     let id = RequestId::new(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64, 7).to_string();
     let references = [(&*id, json!({"id": id})), ("desk/7/1", json!({"stream": "desk/7", "first": 1}))];

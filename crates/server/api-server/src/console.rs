@@ -14,6 +14,7 @@ const FILES: &[(&str, &str)] = &files![
     "index.html",
     "icon.svg",
     "style.css",
+    "accounts.js",
     "api.js",
     "assets.js",
     "recent.js",
