@@ -4,6 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::bail;
 
+const OLD_VENUE: &str = "Make sure that no broker can reach the old nodes. If they run and cannot reach the store, they \
+                         do not learn of a recovery, and go on acknowledging.";
+
 /// Checks that the venue could be brought back after a disaster, or brings it back
 ///
 /// It rebuilds the venue from the store, the base ledger and the data folders that survive under DIR, and says what it
@@ -42,11 +45,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match (report.refusal, records) {
         (Some(reason), _) => bail!("the venue cannot be recovered, and nothing was changed: {reason}"),
         _ if args.json => {}
-        (_, None) => say!("Nothing was changed. To recover the venue, stop it and run this with --confirm."),
+        (_, None) => say!(
+            "Nothing was changed. To recover the venue, stop it and run this with --confirm.\n{OLD_VENUE}"
+        ),
         (_, Some(records)) => say!(
             "The venue is recovered, and the old folders are in {}.\n\
              Tell the brokers: whatever was acknowledged after that history is lost, and its sequence numbers will be given \
-             out again. Each must ask where its streams stand, and for its last requests' ids.",
+             out again. Each must ask where its streams stand, and for its last requests' ids.\n{OLD_VENUE}",
             records.display()
         ),
     }
