@@ -141,7 +141,7 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 """
 
 
-def clocks_jump(venue, brokers, chance):
+def with_clocks_that_can_jump(venue, brokers):
     """Needs `cc`, for a library that puts the sequencers' clocks a month ahead while a file exists."""
     begin(venue, brokers)
     library, flag = venue.work / "clock.so", venue.work / "ahead"
@@ -151,6 +151,11 @@ def clocks_jump(venue, brokers, chance):
     venue.start()
     venue.wait_healthy()
     brokers.start()
+    return flag
+
+
+def clocks_jump(venue, brokers, chance):
+    flag = with_clocks_that_can_jump(venue, brokers)
     for is_leader_restarted in (False, True):
         brokers.wait_for_more()
         venue.note("the clocks jump", "clock jump")
@@ -160,6 +165,24 @@ def clocks_jump(venue, brokers, chance):
             venue.start()
         time.sleep(3)
         flag.unlink()
+    require_true_time(venue, brokers)
+
+
+def recovered_after_clocks_jump(venue, brokers, chance):
+    """Every disk is lost in the midst of a jump."""
+    flag = with_clocks_that_can_jump(venue, brokers)
+    brokers.wait_for_more()
+    venue.note("the clocks jump", "clock jump")
+    flag.touch()
+    time.sleep(3)
+    brokers.wait_for_more()
+    venue.environment = {}
+    lose_every_disk(venue, brokers)
+    brokers.start()
+    require_true_time(venue, brokers)
+
+
+def require_true_time(venue, brokers):
     brokers.wait_for_more()
     key = venue.get("/v1/keys", body={"broker": 1, "valid_for_seconds": 3600})[1]["key"]
     require(call(venue.gateways[0], "/v1/status", key)[0] == 200, "a new key is expired")
@@ -208,5 +231,5 @@ def falsified_record(venue, brokers, chance):
 
 SCENARIOS = [
     storm, storm_with_pruning, stalling_leaders, stalling_leaders_of_five, deafened_gateway, terminated_gateways,
-    clocks_jump, falsified_record,
+    clocks_jump, recovered_after_clocks_jump, falsified_record,
 ]
