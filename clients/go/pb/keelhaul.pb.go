@@ -222,7 +222,9 @@ type SubmitReply struct {
 	// Absent if all the transactions had been sequenced before.
 	Timing *RequestTiming `protobuf:"bytes,3,opt,name=timing,proto3" json:"timing,omitempty"`
 	// Whether these are the results of an earlier request, with the same id or the same numbers of a stream.
-	Replayed      bool `protobuf:"varint,16,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed bool `protobuf:"varint,16,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// For the venue, if it set a rule with no `charge_max`. A `Session` does not give it.
+	Warning       *string `protobuf:"bytes,17,opt,name=warning,proto3,oneof" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *SubmitReply) GetReplayed() bool {
 		return x.Replayed
 	}
 	return false
+}
+
+func (x *SubmitReply) GetWarning() string {
+	if x != nil && x.Warning != nil {
+		return *x.Warning
+	}
+	return ""
 }
 
 // Names a request, and says where its time went. The gateway's log writes the name as gateway-G/ENTRY/PLACE.
@@ -2785,12 +2794,15 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x05_legsB\x05\n" +
 	"\x03_idB\n" +
 	"\n" +
-	"\b_dry_run\"\xcb\x01\n" +
+	"\b_dry_run\"\xf6\x01\n" +
 	"\vSubmitReply\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.keelhaul.v1.TransactionResultR\aresults\x122\n" +
 	"\x06packed\x18\x02 \x03(\v2\x1a.keelhaul.v1.PackedResultsR\x06packed\x122\n" +
 	"\x06timing\x18\x03 \x01(\v2\x1a.keelhaul.v1.RequestTimingR\x06timing\x12\x1a\n" +
-	"\breplayed\x18\x10 \x01(\bR\breplayed\"\xf2\x01\n" +
+	"\breplayed\x18\x10 \x01(\bR\breplayed\x12\x1d\n" +
+	"\awarning\x18\x11 \x01(\tH\x00R\awarning\x88\x01\x01B\n" +
+	"\n" +
+	"\b_warning\"\xf2\x01\n" +
 	"\rRequestTiming\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\rR\agateway\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\x04R\x05entry\x12\x14\n" +
@@ -3183,6 +3195,7 @@ func file_keelhaul_proto_init() {
 	file_transactions_proto_init()
 	file_keelhaul_proto_msgTypes[0].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[1].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[2].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[8].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[9].OneofWrappers = []any{

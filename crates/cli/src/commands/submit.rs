@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use keelhaul_clearing::{Amount, Operation, Packed, Packer, RuleId, Status, Transaction, files};
+use keelhaul_clearing::{Operation, Packed, Packer, Status, Transaction, files};
 use keelhaul_client::{Code, Stream};
 use tempfile::NamedTempFile;
 
@@ -121,14 +121,9 @@ impl Sender<'_> {
 fn warn_of_uncapped_rule() -> impl FnMut(&anyhow::Result<Transaction>) {
     let mut has_warned = false;
     move |line| {
-        if let Ok(Transaction { operation: Operation::SetRule { asset, rule, charge_max, .. }, .. }) = line
-            && (*rule != RuleId::NONE && *charge_max == Amount::MAX)
-            && !std::mem::replace(&mut has_warned, true)
-        {
-            remark!(
-                "warning: asset {asset} gets a rule with no charge_max. A charge is outside any authority's limit, so the \
-                 rule can empty the account that pays. Set it again with a charge_max, as any other like it."
-            );
+        if !has_warned && let Some(warning) = line.as_ref().ok().and_then(|it| it.operation.warning()) {
+            remark!("warning: {warning}");
+            has_warned = true;
         }
     }
 }

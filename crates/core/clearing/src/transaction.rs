@@ -141,6 +141,17 @@ impl Operation {
         !matches!(self, Self::Move(_) | Self::Atomic(_) | Self::SetAuthority { .. })
     }
 
+    /// What its sender should know, though it is allowed.
+    pub fn warning(&self) -> Option<String> {
+        let Self::SetRule { asset, rule, charge_max: Amount::MAX, .. } = self else { return None };
+        (*rule != RuleId::NONE).then(|| {
+            format!(
+                "asset {asset} gets a rule with no charge_max. A charge is outside any authority's limit, so the rule can \
+                 empty the account that pays. Set it again with a charge_max, as any other like it."
+            )
+        })
+    }
+
     /// Its `op` in JSON.
     pub fn name(&self) -> &'static str {
         match self {

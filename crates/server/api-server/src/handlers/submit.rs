@@ -253,14 +253,16 @@ pub async fn answer(
 ) -> Result<(SubmitReply, Option<Timing>), Failure> {
     let (memory, packed) = (&caller.call.answer, packed && !submission.wants_legs && !is_dry_run);
     memory.add(held_bytes(&submission, packed))?;
+    let warn = || submission.transactions.iter().find_map(|transaction| transaction.operation.warning());
+    let warning = if caller.broker == BrokerId::VENUE { warn() } else { None };
     if is_dry_run {
-        return Ok((dry_run(service, submission, memory).await?, None));
+        return Ok((SubmitReply { warning, ..dry_run(service, submission, memory).await? }, None));
     }
     let legs = submission.wants_legs.then(|| LegsWanted::new(service, caller.broker));
     let Reply::Results(results, provenance) = service.call(Call::Submit(submission)).await? else {
         wrong_reply_kind()
     };
-    let reply = acknowledge(&results, &provenance, packed);
+    let reply = SubmitReply { warning, ..acknowledge(&results, &provenance, packed) };
     let reply = match legs {
         Some(legs) => legs.add_to(reply, memory).await?,
         None => reply,
