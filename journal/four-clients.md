@@ -33,8 +33,16 @@ On a stream the pieces of a `too_large` request keep their numbers, so they and 
 | **the request's own id for the first, and then an id derived from where each begins** | Nothing is paid twice: at each place only one cut can be applied, and the loser gets `id_conflict`, looks up the winner's length, and follows it. |
 
 The price is that a request which extends an earlier one under the same id looks like its continuation. At first we followed it always, and a review showed that this turned a reused id into a payment.
-Now only a resend does, or a call that was itself told `too_large`. We derive with SHA-256 and not by adding the offset, because some libraries make
+Now only a resend does, or a call that was itself told `too_large`. A resend with a longer list therefore still applies its tail, though never twice, which the suite checks. We weighed refusing it unless a second piece exists. But that is also what a crash after the first piece
+leaves, with the second perhaps on its way, and a caller who then sent the rest under a new id would pay twice.
+We derive with SHA-256 and not by adding the offset, because some libraries make
 consecutive ids within a millisecond.
+
+## Two senders on one stream
+
+A sender knows of another if its request is `replayed` though it sent only one copy. But a late request goes twice, and then its own copy is the usual cause, so on a busy venue both senders were told `ok`.
+Of copies that are all answered, exactly one is the original unless somebody else's was. So the Python client waits 25 ms for its other copies when the first answer is a replay. The Rust client copies a stream's
+request only when a gateway has failed, and says `maybe_replayed`. To be sure even then, the log would have to name each request's sender, which is what an id does.
 
 ## What the tests showed
 

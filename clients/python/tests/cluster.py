@@ -69,8 +69,8 @@ class ClusterTest(unittest.TestCase):
 class Relay(ThreadingHTTPServer):
     """Passes requests on to a gateway, once it has met the next ones with the fates in `script`.
 
-    A fate is `lose_answer`, `hold` (no answer, and the request waits in `held`), `pass`, or an error code to
-    refuse with. `too_large` says that two transactions fit.
+    A fate is `lose_answer`, `hold` (no answer, and the request waits in `held`), `pass`, `meet` (it passes once a
+    second has come), or an error code to refuse with. `too_large` says that two transactions fit.
     """
 
     def __init__(self, gateway: str, key: str) -> None:
@@ -79,6 +79,7 @@ class Relay(ThreadingHTTPServer):
         self.script: list[str] = []
         self.held: list[bytes] = []
         self.last_body = b""
+        self.meeting = threading.Barrier(2, timeout=TIMEOUT_SECONDS)
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def deliver(self, body: bytes | None, path: str = "/v1/transactions") -> tuple[int, bytes]:
@@ -103,7 +104,9 @@ class RelayHandler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         body = self.server.last_body = self.rfile.read(int(self.headers["Content-Length"]))
         fate = self.server.script.pop(0) if self.server.script else None
-        if fate in (None, "pass"):
+        if fate == "meet":
+            self.server.meeting.wait()
+        if fate in (None, "pass", "meet"):
             self.answer(*self.server.deliver(body, self.path))
         elif fate == "lose_answer":
             self.server.deliver(body, self.path)

@@ -72,6 +72,17 @@ class Calls(ClusterTest):
         self.assertEqual((repeated, repeated.replayed), (paid, True))
         self.assertEqual(self.client().query([27], latest=True)[27, 1], FUNDS + 500)
 
+    def test_a_second_sender_is_told_though_its_request_was_late_and_went_twice(self) -> None:
+        txs, (_, relay) = [tx.set_authority(26, broker=2, allowed=False)], self.relayed()
+        with Client([relay.url] * 2, relay.key, timeout=TIMEOUT_SECONDS) as twice:
+            first, second = twice.stream(self.id()), twice.stream(self.id())
+            relay.script = ["meet"] * 4
+            # The relay is no silent gateway, however busy the machine.
+            with patch("keelhaul.gateways.SIBLING_PATIENCE", TIMEOUT_SECONDS):
+                [paid] = first.submit(txs)
+                self.assertFalse(paid.replayed)
+                self.assertRaisesRegex(Refused, "stream_conflict", second.submit, txs)
+
     def test_threads_and_forked_processes_share_a_client_and_each_pays(self) -> None:
         client, txs = self.client(), [tx.transfer(28, 29, asset=1, amount=1)]
 

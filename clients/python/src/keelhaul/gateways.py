@@ -7,7 +7,7 @@ import random
 import ssl
 import time
 from collections.abc import AsyncGenerator, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -19,6 +19,8 @@ from .errors import FINAL, OVERLOAD, PASSING, Error, OutcomeUnknown, Refused
 
 # All times are in seconds. A request is late after twice the usual wait, but within these bounds.
 LATE_MIN, LATE_MAX = 0.025, 1.0
+# Copies of one request get their results together, so one that is this much later is at a gateway that has failed.
+SIBLING_PATIENCE = 0.025
 # The pause after a refusal, unless the venue asks for a longer one. It doubles.
 PAUSE_MIN, PAUSE_MAX = 0.02, 0.5
 # A gateway answers within 5 s, and its feed says something every second.
@@ -50,11 +52,16 @@ class Request:
     # Whether the answer usually comes within milliseconds. Any other request is late only after `LATE_MAX`.
     is_quick: bool = False
     unrefused: int = 0
+    # How many copies got the results of an earlier one. On a stream it matters whether that one was ours.
+    replays: int = 0
+    is_on_stream: bool = False
 
     @classmethod
     def submission(cls, body: dict[str, Any], *, was_sent: bool) -> "Request":
         encoded = json.dumps(body, default=dict).encode()
-        return cls("/v1/transactions", encoded, is_submission=True, is_quick=True, unrefused=int(was_sent))
+        request = cls("/v1/transactions", encoded, is_submission=True, is_quick=True, unrefused=int(was_sent))
+        request.is_on_stream = "stream" in body
+        return request
 
     @property
     def in_doubt(self) -> bool:
@@ -82,6 +89,19 @@ class Backoff:
 
 async def _failure(response: aiohttp.ClientResponse) -> Error:
     return errors.from_body(json.loads(await response.read())["error"], response.headers.get("Retry-After", "0"))
+
+
+async def _original(request: Request, answer: Any, outcomes: asyncio.Queue[Outcome | None], siblings: int) -> Any:
+    """If an answer is a replay, gives that of the copy which was applied, should that be one of those under way."""
+    request.replays = int(answer.get("replayed", False))
+    with suppress(asyncio.TimeoutError):
+        while siblings > 0 and answer.get("replayed"):
+            outcome = await asyncio.wait_for(outcomes.get(), SIBLING_PATIENCE)
+            siblings -= outcome is not None
+            if outcome and not isinstance(outcome[1], Error):
+                answer = outcome[1]
+                request.replays += answer.get("replayed", False)
+    return answer
 
 
 class Gateways:
@@ -142,6 +162,8 @@ class Gateways:
                 self._preferred = gateway
                 if request.is_submission:
                     self._usual_wait += (time.monotonic() - began - self._usual_wait) / 8
+                if request.is_on_stream:
+                    return await _original(request, answer, outcomes, len(sent_at))
                 return answer
             last = answer if backoff.until < math.inf else last
             if isinstance(answer, OutcomeUnknown) or answer.code == "unavailable":

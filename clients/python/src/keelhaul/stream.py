@@ -76,8 +76,7 @@ class AsyncStream:
                 raise
             try:
                 results = await self._gateways.submit(request, time.monotonic() + self._gateways.timeout)
-                is_only_copy = request.unrefused == 1 and not self._may_repeat
-                if is_only_copy and any(result.replayed for result in results):
+                if request.replays == request.unrefused and not self._may_repeat:
                     raise Refused("stream_conflict", f"another sender used number {self.next} of {self.name!r} first")
             except AlreadyApplied:
                 self.next, self._open = self.next + len(submission.unconfirmed), None

@@ -94,6 +94,11 @@ async fn each_client_sends_in_pieces_what_is_too_costly_and_can_try_a_rule() {
     let warning = venue.submit(&[json!({"op": "set_rule", "by": 0, "asset": 1, "rule": 1})]);
     assert!(warning.contains("asset 1 gets a rule with no charge_max"), "{warning}");
 
+    let uncapped = json!({"txs": [{"op": "set_rule", "asset": 1, "rule": 1}], "dry_run": true});
+    let plain = reqwest::Client::new().post(format!("{}/v1/transactions", venue.manifest.gateways[0]));
+    let answer = plain.bearer_auth(&venue.manifest.keys[&0]).json(&uncapped).send().await.unwrap();
+    assert!(answer.text().await.unwrap().contains(r#""warning":"asset 1 gets a rule with no charge_max"#));
+
     // The gateway hears of the rule a moment after it is set.
     let txs = vec![json!({"op": "transfer", "from": 1, "to": 2, "asset": 1, "amount": 1}); COSTLY];
     let probe = reqwest::Client::new().post(format!("{}/v1/transactions", venue.manifest.gateways[0]));
@@ -108,11 +113,9 @@ async fn each_client_sends_in_pieces_what_is_too_costly_and_can_try_a_rule() {
     }))
     .await;
 
-    // A dry run says why a rule would fail. The Rust client has no call for it.
+    // A dry run says why a rule would fail.
     venue.submit(&[json!({"op": "set_rule", "by": 0, "asset": 1, "rule": 1, "cost_max": 1})]);
-    for answer in
-        join_all(start_all(&venue.manifest)[1..].iter().map(|client| client.ask("try - 3 4 1"))).await
-    {
+    for answer in join_all(start_all(&venue.manifest).iter().map(|client| client.ask("try - 3 4 1"))).await {
         assert!(answer.starts_with("rule_failed ") && answer.contains("cost"), "{answer}");
     }
 }

@@ -53,6 +53,13 @@ async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(
                 feed.next_entries().await?.iter().for_each(|entry| say(entry.seq.to_string()));
             }
         }
+        ["try", _, from, to, amount] => {
+            let [result] = &client.dry_run(&[transfer(from, to, amount)].iter().collect()).await?.results[..]
+            else {
+                panic!("one transaction has one result")
+            };
+            say(format!("{} {}", result.status, result.reason()));
+        }
         [_, id, from, to, ref amounts @ ..] => {
             let transactions: Vec<_> = amounts.iter().map(|amount| transfer(from, to, amount)).collect();
             let transactions = transactions.iter().collect();

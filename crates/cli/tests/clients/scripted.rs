@@ -148,6 +148,17 @@ async fn any_client_finishes_what_another_split(first: &mut Scene, second: &mut 
     second.assert_begins(&answer, "ok ");
     assert_eq!(answer.split(' ').count(), 6, "{answer}");
     second.assert_paid(31).await;
+
+    // A longer list looks like a request whose last piece is missing. Even so, no place in it is applied twice.
+    for (amounts, told) in
+        [("1 2 4 8 16 32", "ok "), ("1 2 4 8 16 32", "replayed "), ("1 2 4 8 16 64", "partly id_conflict 5")]
+    {
+        let mut answer = second.pay("resend", &id, amounts);
+        let answer =
+            tokio::select! { answer = answer.next() => answer, never = second.relay.pass_all() => never };
+        second.assert_begins(&answer, told);
+        second.assert_paid(63).await;
+    }
 }
 
 /// A slow machine can only lengthen the waits that this and `overload_stops_the_hedging` require.

@@ -205,7 +205,11 @@ impl Pipeline {
             // Results are good whichever attempt brings them.
             (result, _) => {
                 let own_doing = entry.in_doubt;
-                entry.request.finish(result.map(|it| Results { replayed: it.replayed && !own_doing, ..it }));
+                entry.request.finish(result.map(|it| Results {
+                    replayed: it.replayed && !own_doing,
+                    maybe_replayed: it.replayed && own_doing,
+                    ..it
+                }));
                 entry.state = State::Applied;
                 self.window = self.window.saturating_add(1);
                 while self.numbered.pop_front_if(|entry| matches!(entry.state, State::Applied)).is_some() {}

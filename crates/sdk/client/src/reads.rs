@@ -80,6 +80,17 @@ impl Client {
         Ok(reply)
     }
 
+    /// The results that transactions would have had just now, with any `reason`. Nothing is sequenced.
+    pub async fn dry_run(&self, transactions: &Packed<Transaction>) -> Result<rpc::SubmitReply, Failure> {
+        let packed = transactions.bytes().clone();
+        call!(
+            self,
+            SLOW_CALL_HEDGE_DELAY,
+            submit,
+            rpc::SubmitRequest { packed, dry_run: Some(true), ..Default::default() }
+        )
+    }
+
     /// The number that a stream expects next.
     pub async fn stream_next(&self, name: &str) -> Result<u64, Failure> {
         Ok(call!(self, HEDGE_DELAY, get_stream, rpc::StreamRequest { name: name.to_owned() })?.next)

@@ -14,12 +14,15 @@ pub struct Results {
     /// Whether somebody had sent the request before, so that this call added nothing, or only its end. On a stream,
     /// that shows a second sender. It is never set if this client's own resending may be the cause.
     pub replayed: bool,
+    /// Set in its place on a stream, if a gateway failed with a copy under way, and so either may be the cause.
+    pub maybe_replayed: bool,
 }
 
 impl Results {
     /// Adds the results of the request's next piece. Only if a single copy of that was sent is a replay another's doing.
     pub(crate) fn append(&mut self, piece: Self, was_single: bool) {
         self.replayed |= piece.replayed && was_single;
+        self.maybe_replayed |= piece.maybe_replayed;
         self.reasons.extend(piece.reasons);
         if self.outcomes.is_empty() {
             self.outcomes = piece.outcomes

@@ -132,7 +132,8 @@ pub struct Stream(pub(crate) QueueHandle);
 
 impl Stream {
     /// As [`Client::submit`], but after all that was submitted to this stream before. Submit several before awaiting
-    /// any. If [`Results::replayed`] is set, somebody else has used these numbers for the same transactions.
+    /// any. If [`Results::replayed`] is set, somebody else has used these numbers for the same transactions,
+    /// and with [`Results::maybe_replayed`] somebody may have.
     ///
     /// # Errors
     /// Two failures leave it open whether the transactions ran. Any other means that they never will.

@@ -45,6 +45,7 @@ impl Venue {
             reasons: Default::default(),
             outcomes: (first..).take(transactions.len()).map(|seq| (Seq(seq), outcome)).collect(),
             replayed,
+            maybe_replayed: false,
         })
     }
 }
